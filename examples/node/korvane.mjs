@@ -73,6 +73,13 @@ const timing = (o) => {
 const terms = (o) => join(shape(o), timing(o), identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
 export const encode = (o) => join(terms(o), o.buyerSignature, o.sellerSignature);
 
+// reasonOf returns the reason in an answer, which is empty for an acknowledgement. It returns undefined for one that is
+// no answer, even with a proof: the row is to be sent again, and may yet be saved.
+export function reasonOf(answer) {
+  const reason = answer.forgotten ? 'FORGOTTEN' : answer.refusal?.reason ?? '';
+  return ['OBLIGATION_LIMIT', 'RETRY_LIMIT', 'RETRY_LATER', 'NOT_READY'].includes(reason) ? undefined : reason;
+}
+
 const keysOf = (node) => [node.attest_key, node.vote_key, node.link_key];
 
 // A Network is a genesis, and the handovers that have been learned since.
@@ -82,12 +89,13 @@ export class Network {
     this.issuers = [genesis.titlenet.issuer_key, genesis.reserve.issuer_key];
     const rules = [genesis.version, genesis.origin_ms, genesis.cycle_ms, genesis.carry_cycles, genesis.deadline_ms, genesis.trade_days, genesis.obligation_limit, genesis.shards,
       genesis.fail_days, genesis.dated_limit, genesis.obligation_total, genesis.dated_total, genesis.side_total];
-    const members = genesis.members ?? [], securities = genesis.securities ?? [];
+    const members = genesis.members ?? [], securities = genesis.securities ?? [], venues = genesis.venues ?? [];
     this.id = H(text('korvane/1/network'), text(genesis.name), ...[...nodes.flatMap(keysOf), ...this.issuers].map(hex),
       ...rules.map(n => uint(n)), text(genesis.exclusion), text(genesis.effort), ...genesis.operator_keys.map(hex),
       uint(members.length), Buffer.concat(members.flatMap(m => [text(m.name), hex(m.key)])),
       uint(securities.length), Buffer.concat(securities.flatMap(isin => [text(isin), uint(genesis.face_values?.[isin] ?? genesis.default_face_value)])),
-      text(genesis.currency.code), byte(genesis.currency.minor_digits));
+      text(genesis.currency.code), byte(genesis.currency.minor_digits),
+      ...venues.length ? [uint(venues.length), Buffer.concat(venues.flatMap(v => [text(v.name), hex(v.key), uint(v.limit)]))] : []);
     this.shards = genesis.shards;
     this.rosters = [nodes];
     for (const handover of genesis.handovers ?? []) this.learn(hex(handover));

@@ -4,13 +4,13 @@ import { readFileSync } from 'node:fs';
 import { request } from 'node:https';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { connect } from 'node:tls';
-import { encode, hex, Network, privateKey, publicKey } from './korvane.mjs';
+import { encode, hex, Network, privateKey, publicKey, reasonOf } from './korvane.mjs';
 
-if (process.argv.length !== 11) {
-  console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE TRADE_ID ISIN QUANTITY CASH');
+if (process.argv.length !== 12 || !/^\d{8}$/.test(process.argv[7])) {
+  console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE YYYYMMDD TRADE_ID ISIN QUANTITY CASH');
   process.exit(2);
 }
-const [genesis, buyer, buyerFile, seller, sellerFile, tradeId, isin, quantity, cash] = process.argv.slice(2);
+const [genesis, buyer, buyerFile, seller, sellerFile, date, tradeId, isin, quantity, cash] = process.argv.slice(2);
 const network = new Network(JSON.parse(readFileSync(genesis)));
 const keyOf = (file) => privateKey(hex(readFileSync(file, 'utf8').match(/^seed = "(\w{64})"/m)[1]));
 const key = keyOf(buyerFile);
@@ -69,7 +69,8 @@ async function believe(method, message, judge) {
       }
     }
   }
-  throw new Error(`no answer to ${method} (${trouble}). The trade may have been saved, and it is safe to run this again.`);
+  console.error(`no answer to ${method} (${trouble}). The trade may have been saved, and it is safe to run this again.`);
+  process.exit(5);
 }
 
 function refuse(words) {
@@ -79,13 +80,15 @@ function refuse(words) {
 
 for (const authority of network.authorities.keys()) await learnFrom(authority).catch(() => {});
 
-const tradeDate = Number(new Date().toISOString().slice(0, 10).replaceAll('-', ''));
+// The date is part of the trade's identity. If it came from the clock, a second run after midnight would make a second trade.
+const tradeDate = Number(date);
 const obligation = { tradeDate, buyer, seller, tradeId, isin, quantity, cash };
 obligation.buyerSignature = network.sign(obligation, key);
 obligation.sellerSignature = network.sign(obligation, keyOf(sellerFile)); // In real life, on the seller's own host.
 
 const answer = await believe('Submit', { obligations: [obligation] }, ({ answers: [a], attestations }) => {
-  const { cycle = '0', differs = 0, index = 0 } = a, reason = a.forgotten ? 'FORGOTTEN' : a.refusal?.reason ?? '';
+  const { cycle = '0', differs = 0, index = 0 } = a, reason = reasonOf(a);
+  if (reason === undefined) return;
   if (a.attestation === undefined) return reason && { said: { reason } };
   const proof = { attestation: bytes(attestations[a.attestation]), index, path: bytes(a.path) };
   network.checkAnswer(encode(obligation), network.shard(obligation), { reason, cycle, differs }, proof);
@@ -96,7 +99,7 @@ if (answer.reason === 'FORGOTTEN') {
   console.error('the trade date is forgotten, so the trade may have settled long ago');
   process.exit(6);
 }
-if (answer.reason) refuse(`not acknowledged: ${answer.reason}`);
+if (answer.reason) refuse(`not acknowledged: ${answer.reason}. Look that up in docs/PROTOCOL.md, for some refusals can end.`);
 console.log(`acknowledged for cycle ${answer.cycle}, and the proof holds`);
 
 const { state, cycle } = await believe('GetStatus', { identities: [{ tradeDate, buyer, seller, tradeId }] },

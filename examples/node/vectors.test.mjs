@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
-import { encode, hex, Network, privateKey, uint } from './korvane.mjs';
+import { encode, hex, Network, privateKey, reasonOf, uint } from './korvane.mjs';
 
 const vectors = JSON.parse(readFileSync(new URL('../../protocol/testdata/vectors.json', import.meta.url)));
 const network = new Network(vectors.genesis);
@@ -38,3 +38,8 @@ for (const v of vectors.handovers.filter((v) => !['the first again', 'a key of s
   const later = new Network({ ...vectors.genesis, handovers: [vectors.first_handover] });
   test('handover: ' + v.name, () => expect(v.valid, () => later.learn(hex(v.encoding))));
 }
+
+test('a limit that passes is no refusal', () => {
+  for (const reason of ['OBLIGATION_LIMIT', 'RETRY_LIMIT']) assert.equal(reasonOf({ refusal: { reason } }), undefined);
+  assert.equal(reasonOf({ refusal: { reason: 'CONFLICT' } }), 'CONFLICT');
+});
