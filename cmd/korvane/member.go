@@ -151,6 +151,11 @@ func (c *caller) identify() error {
 	return nil
 }
 
+func (c *caller) isVenue() bool {
+	_, ok := c.network.Venue(c.member)
+	return ok
+}
+
 func ledgerOf(asset string) protocol.Group {
 	if asset == protocol.CashName {
 		return protocol.ReserveLedger

@@ -64,6 +64,9 @@ func (c *caller) describeTrade(o *client.Outcome) string {
 	if o.SettlementDate != 0 {
 		clauses += fmt.Sprintf(", due on %d", o.SettlementDate)
 	}
+	if c.isVenue() {
+		return fmt.Sprintf("trade %q%s, %s buys %d of %s from %s for %d", o.TradeID, clauses, o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Cash)
+	}
 	if o.Buyer == c.member {
 		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, clauses, o.Quantity, o.ISIN, o.Seller, o.Cash)
 	}
@@ -86,10 +89,13 @@ func describePart(p protocol.PartOf) string {
 	return fmt.Sprintf(" (part %d of %d)", p.Part, p.Parts)
 }
 
-// lastSettled returns the last cycle that both ledgers have applied.
+// lastSettled returns the last cycle that both ledgers have applied. A venue cannot ask them, and gets the last that is committed.
 func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
+	if c.isVenue() {
+		return c.connections.LastCommitted(ctx)
+	}
 	if err := c.CatchUp(ctx); err != nil {
 		return 0, err
 	}
@@ -129,7 +135,7 @@ as --from, and you get exactly the rest, whichever nodes have come or gone meanw
 
 With millions of obligations in a cycle, use --exceptions. It leaves out all that settled in
 the cycle for which they were acknowledged, and only counts them. Or divide the list among
-several commands with --shards, each with a cursor of its own.`,
+several commands with --shards, each with a cursor of its own. A venue can list only exceptions.`,
 		Example: `  korvane outcomes --member M0001 --from 12 --to 15
   korvane outcomes --member M0001 --from 15.0.14.40 --follow --json
   korvane outcomes --member M0001 --from 12 --to 12 --exceptions --shards 0-3`,
@@ -143,6 +149,9 @@ several commands with --shards, each with a cursor of its own.`,
 	annotate(cmd, aboveZero, "to")
 	cmd.MarkFlagsMutuallyExclusive("to", "follow")
 	return c.bindTable(cmd, func(ctx context.Context, _ []string) error {
+		if c.isVenue() && !exceptions {
+			return usageErrorf("a venue can list only the --exceptions among its trades")
+		}
 		selected, err := selectShards(shards, c.network)
 		if err != nil {
 			return err

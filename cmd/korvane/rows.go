@@ -177,7 +177,7 @@ func readInput(cmd *cobra.Command, args []string) (name string, data []byte, err
 
 // claimForVenue spares a venue naming itself in each row. A row that a party has signed stays the trade that was signed.
 func (c *caller) claimForVenue(f *tradefile.File) {
-	if _, isVenue := c.network.Venue(c.member); !isVenue {
+	if !c.isVenue() {
 		return
 	}
 	for i := range f.Rows {
