@@ -1,8 +1,10 @@
 package main
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
 
@@ -106,6 +109,7 @@ func onlyShards(parts []audit.Part, text string, network *protocol.Network) ([]a
 
 func auditCommand() *cobra.Command {
 	var genesis, dir, shards, reports string
+	var cycle uint64
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "audit --history DIR",
@@ -122,9 +126,13 @@ some with --shards, and writes their reports in the folder --reports. Gather tho
 one host, and audit the rest there with --reports alone. Reports are believed, so take
 them only from your own hosts, and compare the hashes that both steps print.
 
-It exits with 3 if something is wrong with the history.`,
+With --balances it prints, as CSV, what each member held at the end of that cycle, and puts
+its report on standard error.
+
+It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
   korvane audit --history history --genesis genesis.json --json | jq .finding
+  korvane audit --history history --balances 4711 > balances.csv
   korvane audit --history history --shards 0-3 --reports reports
   korvane audit --history history --reports reports`,
 		Args: cobra.NoArgs,
@@ -133,38 +141,76 @@ It exits with 3 if something is wrong with the history.`,
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
 	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
+	cmd.Flags().Uint64Var(&cycle, "balances", 0, "print the balances at the end of this `cycle`, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		network, err := readGenesis(genesis)
 		if err != nil {
 			return err
 		}
-		var report fmt.Stringer
-		var passed bool
-		if shards == "" {
-			report, passed, err = auditAll(cmd, network, dir, reports)
-		} else {
-			report, passed, err = auditShards(cmd, network, dir, reports, shards)
+		if shards != "" {
+			report, passed, err := auditShards(cmd, network, dir, reports, shards)
+			if err != nil {
+				return err
+			}
+			return tellVerdict(cmd.OutOrStdout(), asJSON, report, passed)
 		}
+		var balancesOf *uint64
+		if cmd.Flags().Changed("balances") {
+			balancesOf = &cycle
+		}
+		report, passed, err := auditAll(cmd, network, dir, reports, balancesOf)
 		if err != nil {
 			return err
 		}
-		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || passed {
-			return err
+		if balancesOf == nil {
+			return tellVerdict(cmd.OutOrStdout(), asJSON, report, passed)
 		}
-		return exitError{error: errors.New("the history is not sound"), code: exitNo}
+		return tellBalances(cmd, asJSON, report, cycle)
 	}
 	return cmd
 }
 
-func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports string) (_ *audit.Report, passed bool, _ error) {
+func tellVerdict(out io.Writer, asJSON bool, report fmt.Stringer, passed bool) error {
+	if err := tell(out, asJSON, report, report.String()); err != nil || passed {
+		return err
+	}
+	return exitError{error: errors.New("the history is not sound"), code: exitNo}
+}
+
+// tellBalances prints the balances of a sound history. In JSON they are part of the report.
+func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle uint64) error {
+	out := cmd.ErrOrStderr()
+	if asJSON {
+		out = cmd.OutOrStdout()
+	}
+	switch err := tellVerdict(out, asJSON, report, report.Passed); {
+	case err != nil:
+		return err
+	case cycle > report.Figures.Cycles:
+		return exitError{error: fmt.Errorf("the history ends with cycle %d, so it has no balances of cycle %d", report.Figures.Cycles, cycle), code: exitNo}
+	case asJSON:
+		return nil
+	}
+	rows := [][]string{{"member", "asset", "balance", "pledged"}}
+	for _, b := range report.Figures.Balances {
+		rows = append(rows, []string{statement.Inert(b.Member), statement.Inert(b.Asset), fmt.Sprint(b.Amount), fmt.Sprint(b.Pledged)})
+	}
+	return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
+}
+
+func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports string, balancesOf *uint64) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
 	if err == nil && reports != "" {
 		err = a.UseReports(reports)
 	}
 	if err != nil {
 		return nil, false, err
+	}
+	if balancesOf != nil {
+		a.ListBalances(*balancesOf)
 	}
 	end := showAudit(cmd, a)
 	report, err := a.Run(cmd.Context())

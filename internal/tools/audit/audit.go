@@ -44,6 +44,8 @@ type Audit struct {
 	cores        chan struct{}
 	// fail ends the audit for a reason that says nothing about the history.
 	fail func(error)
+	// balancesOf, unless it is nil, is the cycle whose balances are to be listed.
+	balancesOf *uint64
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
@@ -189,6 +191,9 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		compare(l.replayedLog, c.replayedLog, l.heard, c.said[l.name.Group], false)
 	}
 	report.Figures = figures(c, ledgers)
+	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
+		report.Figures.Balances = notedBalances(ledgers)
+	}
 	return nil
 }
 

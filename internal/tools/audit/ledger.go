@@ -32,6 +32,9 @@ type ledgerAudit struct {
 	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
 	waiting []protocol.Transaction
 
+	// noted has the balances that the report is to list.
+	noted []Balance
+
 	transactions, reservations uint64
 }
 
@@ -53,6 +56,7 @@ func (l *ledgerAudit) run(ctx context.Context) {
 	l.replayedLog.run(ctx, l)
 	if l.finding == nil {
 		l.fail(l.balance())
+		l.noteBalances()
 	}
 }
 
@@ -205,6 +209,9 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 		return fmt.Errorf("%x is committed, and was not locked", c.Digest)
 	case held.cycle != 0 && held.cycle != l.cycle:
 		return fmt.Errorf("cycle %d is committed out of turn", held.cycle)
+	}
+	if held.cycle != 0 {
+		l.noteBalances()
 	}
 	byAsset := tally{}
 	for _, leg := range held.legs {

@@ -57,6 +57,9 @@ type Figures struct {
 	// signatures and effects are checked, but they cannot be worked out again.
 	Beyond uint64 `json:"instructions_beyond"`
 
+	// Balances are there only if [Audit.ListBalances] has asked for them. Empty accounts are left out.
+	Balances []Balance `json:"balances,omitempty"`
+
 	// Elsewhere lists the shards that were not audited here, but taken from their reports.
 	Elsewhere []ShardResult `json:"shard_reports,omitempty"`
 }
