@@ -68,12 +68,14 @@ type Outcome struct {
 	Next Cursor
 	// These are the references of the two sides, if the trade was matched from sides.
 	BuyerReference, SellerReference string
+	// OnHoldSince is the cycle from which OnHoldBy applies, or 0 if nobody has ever held the obligation. Only [Funding.AtRisk] sets it.
+	OnHoldSince uint64
 }
 
 // Equal reports whether two outcomes say the same.
 func (o Outcome) Equal(other Outcome) bool {
 	return o.Identity == other.Identity && o.Terms == other.Terms && o.PartOf == other.PartOf && o.Status.Equal(other.Status) && o.Next == other.Next &&
-		o.BuyerReference == other.BuyerReference && o.SellerReference == other.SellerReference
+		o.BuyerReference == other.BuyerReference && o.SellerReference == other.SellerReference && o.OnHoldSince == other.OnHoldSince
 }
 
 // A Page is some outcomes of one cycle. A cycle's last page has none, and its Next is the following cycle.
@@ -386,7 +388,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
 				page.outcomes[i] = Outcome{
-					BuyerReference: outcome.GetBuyerReference(), SellerReference: outcome.GetSellerReference(),
+					BuyerReference: outcome.GetBuyerReference(), SellerReference: outcome.GetSellerReference(), OnHoldSince: outcome.GetOnHoldSince(),
 					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), PartOf: api.ToPartOf(outcome.GetPartOf()), Status: status, Next: Cursor{
 						Cycle:      status.Cycle,
 						Shard:      shard,

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,7 @@ type Funding struct {
 	Obligations int
 	// OnHold counts the unsettled obligations that a party holds. One that the member holds is in no need. Of one that
 	// only the counterparty holds, what goes out counts and what comes in does not, since it may be released at any moment.
+	// The same goes for one that was held or released after the cut of a cycle which has yet to try it.
 	OnHold int
 	// Needs has every asset that those obligations move, in the genesis order.
 	Needs []Need
@@ -55,13 +57,14 @@ type Need struct {
 	Out *big.Int `json:"out"`
 	In  *big.Int `json:"in"`
 	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
+	// While cycles wait, Short is the most that is lacking in any of them, and so may be more than Out less In and Holds.
 	Short *big.Int `json:"short"`
 	Worst *big.Int `json:"worst"`
 }
 
 // Funding works out what the member needs to fund. It counts all that was acknowledged through this
-// handle, and otherwise may lag by a moment, like any read. If cycles are late it counts them all as
-// one. It cannot know whether counterparties are short.
+// handle, and otherwise may lag by a moment, like any read. If cycles are late it takes them
+// in order. It cannot know whether counterparties are short.
 //
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
@@ -83,36 +86,12 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	f.Day = net.Day(max(f.After, net.Due(h.client.now())) + 1)
 
 	var mu sync.Mutex
-	var amount big.Int
-	days, counts := map[protocol.Date]flows{f.Day: {}}, map[protocol.Date]int{}
+	forecast := newForecast(h.name, net, f)
 	count := func(some []Outcome) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range some {
-			o := &some[i]
-			day := max(o.SettlementDate, f.Day)
-			if days[day] == nil {
-				days[day] = flows{}
-			}
-			counts[day]++
-			if o.OnHoldBy != 0 {
-				f.OnHold++
-			}
-			if o.Own.Hold {
-				continue
-			}
-			of := days[day].of
-			cash, units := of(protocol.CashName).Out, of(o.ISIN).In
-			if o.Seller == h.name {
-				cash = of(protocol.CashName).In
-				units = of(o.ISIN).Out
-			}
-			if o.OnHoldBy == 0 || o.Buyer == h.name {
-				cash.Add(cash, amount.SetUint64(o.Cash))
-			}
-			if o.OnHoldBy == 0 || o.Seller == h.name {
-				units.Add(units, amount.SetUint64(o.Quantity))
-			}
+			forecast.count(&some[i])
 		}
 		return true
 	}
@@ -136,13 +115,94 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	for _, p := range slices.Concat(held.Cash.Positions, held.Bonds.Positions) {
 		holds[p.Asset] = p.Available + p.Locked - p.Reserved
 	}
-	sums := flows{}
-	f.Obligations = counts[f.Day]
-	f.Needs = sums.add(h.client.Network(), days[f.Day], holds)
-	for _, day := range slices.Sorted(maps.Keys(days))[1:] {
-		f.Later = append(f.Later, LaterDay{Day: day, Obligations: counts[day], Needs: sums.add(h.client.Network(), days[day], holds)})
-	}
+	forecast.finish(h.client.Network(), holds)
 	return f, nil
+}
+
+// A forecast sums a member's unsettled obligations into a [Funding].
+type forecast struct {
+	*Funding
+	member string
+	net    *protocol.Network
+	// cycles has what is due by the next cut-off, under the first cycle that will try it. There are several while cycles wait.
+	cycles map[uint64]flows
+	// days has the rest, under its settlement date.
+	days   map[protocol.Date]flows
+	counts map[protocol.Date]int
+	amount big.Int // scratch
+}
+
+func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
+	return &forecast{Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{}}
+}
+
+// nextTry returns the first cycle that has yet to settle, and in which the obligation is due.
+func (f *forecast) nextTry(o *Outcome) uint64 {
+	cycle := max(o.FirstCycle, f.After+1)
+	if f.net.Day(cycle) >= o.SettlementDate {
+		return cycle
+	}
+	return max(cycle, f.net.Due(o.SettlementDate.Midnight().Add(-time.Millisecond))+1)
+}
+
+func (f *forecast) count(o *Outcome) {
+	day, cycle := max(o.SettlementDate, f.Day), f.nextTry(o)
+	f.counts[day]++
+	if o.OnHoldBy != 0 {
+		f.OnHold++
+	}
+	var sums flows
+	if day > f.Day {
+		sums = flowsAt(f.days, day)
+	} else {
+		sums = flowsAt(f.cycles, cycle)
+	}
+	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
+	unchanged := o.OnHoldSince <= cycle
+	if o.Own.Hold && unchanged {
+		return
+	}
+	cash, units := sums.of(protocol.CashName).Out, sums.of(o.ISIN).In
+	if o.Seller == f.member {
+		cash = sums.of(protocol.CashName).In
+		units = sums.of(o.ISIN).Out
+	}
+	free := o.OnHoldBy == 0 && unchanged
+	if free || o.Buyer == f.member {
+		cash.Add(cash, f.amount.SetUint64(o.Cash))
+	}
+	if free || o.Seller == f.member {
+		units.Add(units, f.amount.SetUint64(o.Quantity))
+	}
+}
+
+func flowsAt[K comparable](all map[K]flows, key K) flows {
+	if all[key] == nil {
+		all[key] = flows{}
+	}
+	return all[key]
+}
+
+// finish fills in the needs, given what the member holds and a network that lists all the assets.
+func (f *forecast) finish(net *protocol.Network, holds map[string]uint64) {
+	// Cycles settle one by one, so what comes in with a later one does not fund an earlier one.
+	sums, most := flows{}, map[string]*big.Int{}
+	for _, cycle := range slices.Sorted(maps.Keys(f.cycles)) {
+		for _, need := range sums.add(net, f.cycles[cycle], holds) {
+			if most[need.Asset] == nil || need.Short.Cmp(most[need.Asset]) > 0 {
+				most[need.Asset] = need.Short
+			}
+		}
+	}
+	f.Obligations = f.counts[f.Day]
+	for _, asset := range sums.assets(net) {
+		need := *sums[asset]
+		need.Short = most[asset]
+		f.Needs = append(f.Needs, need)
+	}
+	for _, day := range slices.Sorted(maps.Keys(f.days)) {
+		f.Later = append(f.Later, LaterDay{Day: day, Obligations: f.counts[day], Needs: sums.add(net, f.days[day], holds)})
+	}
 }
 
 // flows has what goes out and comes in, by asset.
@@ -155,14 +215,19 @@ func (f flows) of(asset string) *Need {
 	return f[asset]
 }
 
-// add adds one day's flows to those of the days before. It returns the needs in that day's assets, in the genesis order.
-func (f flows) add(net *protocol.Network, day flows, holds map[string]uint64) (needs []Need) {
-	for _, asset := range slices.SortedFunc(maps.Keys(day), func(a, b string) int {
+// assets returns the assets that move, in the genesis order.
+func (f flows) assets(net *protocol.Network) []string {
+	return slices.SortedFunc(maps.Keys(f), func(a, b string) int {
 		i, _ := net.Asset(a)
 		j, _ := net.Asset(b)
 		return cmp.Or(cmp.Compare(i, j), cmp.Compare(a, b))
-	}) {
-		need, earlier := day[asset], f.of(asset)
+	})
+}
+
+// add adds the flows of one cycle or day to those before it. It returns the needs in the assets that those move, in the genesis order.
+func (f flows) add(net *protocol.Network, next flows, holds map[string]uint64) (needs []Need) {
+	for _, asset := range next.assets(net) {
+		need, earlier := next[asset], f.of(asset)
 		need.Out.Add(need.Out, earlier.Out)
 		need.In.Add(need.In, earlier.In)
 		need.Holds = holds[asset]

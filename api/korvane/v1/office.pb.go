@@ -171,8 +171,11 @@ type Outcome struct {
 	// The references of the two sides, if the trade was matched from sides.
 	BuyerReference  string `protobuf:"bytes,20,opt,name=buyer_reference,json=buyerReference,proto3" json:"buyer_reference,omitempty"`
 	SellerReference string `protobuf:"bytes,21,opt,name=seller_reference,json=sellerReference,proto3" json:"seller_reference,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by GetUnsettled: the cycle from which the status's on_hold_by applies, or 0 if nobody has ever held the obligation.
+	// An earlier cycle that has yet to settle goes by the holds that it was cut with.
+	OnHoldSince   uint64 `protobuf:"varint,22,opt,name=on_hold_since,json=onHoldSince,proto3" json:"on_hold_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -245,6 +248,13 @@ func (x *Outcome) GetSellerReference() string {
 		return x.SellerReference
 	}
 	return ""
+}
+
+func (x *Outcome) GetOnHoldSince() uint64 {
+	if x != nil {
+		return x.OnHoldSince
+	}
+	return 0
 }
 
 // Places an obligation in its shaped trade.
@@ -1216,7 +1226,7 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
 	"firstCycle\x12\x10\n" +
-	"\x03row\x18\x03 \x01(\rR\x03row\"\x80\x02\n" +
+	"\x03row\x18\x03 \x01(\rR\x03row\"\xa4\x02\n" +
 	"\aOutcome\x126\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\v2\x16.korvane.v1.ObligationR\n" +
@@ -1225,7 +1235,8 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x03row\x18\x03 \x01(\rR\x03row\x12+\n" +
 	"\apart_of\x18\x04 \x01(\v2\x12.korvane.v1.PartOfR\x06partOf\x12'\n" +
 	"\x0fbuyer_reference\x18\x14 \x01(\tR\x0ebuyerReference\x12)\n" +
-	"\x10seller_reference\x18\x15 \x01(\tR\x0fsellerReference\"x\n" +
+	"\x10seller_reference\x18\x15 \x01(\tR\x0fsellerReference\x12\"\n" +
+	"\ron_hold_since\x18\x16 \x01(\x04R\vonHoldSince\"x\n" +
 	"\x06PartOf\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12%\n" +

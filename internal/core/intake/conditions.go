@@ -50,7 +50,9 @@ func ReadModifications(r *wire.Reader) []Modification {
 // TradeConditions are both parties' conditions of one trade.
 type TradeConditions struct {
 	HeldBy, UrgentBy protocol.Party
-	versions         [protocol.BothParties]uint64 // by party
+	// HeldSince is the cycle from which HeldBy applies, or 0 if that has never changed.
+	HeldSince uint64
+	versions  [protocol.BothParties]uint64 // by party
 }
 
 // Of returns one party's conditions.
@@ -63,7 +65,11 @@ func (c TradeConditions) count() uint64 {
 	return c.versions[protocol.BuyerParty] + c.versions[protocol.SellerParty]
 }
 
-func (c TradeConditions) after(side protocol.Side) TradeConditions {
+// after returns the conditions that a modification leaves, if it is saved for this cycle.
+func (c TradeConditions) after(side protocol.Side, cycle uint64) TradeConditions {
+	if side.Hold != c.Of(side.From).Hold {
+		c.HeldSince = cycle
+	}
 	c.versions[side.From]++
 	c.HeldBy &^= side.From
 	c.UrgentBy &^= side.From
@@ -84,7 +90,7 @@ type savedModification struct {
 
 func (m *savedModification) encode() []byte {
 	b := wire.AppendUint(wire.AppendUint([]byte{byte(m.HeldBy), byte(m.UrgentBy)}, m.versions[protocol.BuyerParty]), m.versions[protocol.SellerParty])
-	return wire.AppendUint(b, m.batch)
+	return wire.AppendUint(wire.AppendUint(b, m.HeldSince), m.batch)
 }
 
 func readSavedModification(r *wire.Reader) (m savedModification) {
@@ -92,6 +98,7 @@ func readSavedModification(r *wire.Reader) (m savedModification) {
 	m.UrgentBy = readParties(r)
 	m.versions[protocol.BuyerParty] = r.Uint()
 	m.versions[protocol.SellerParty] = r.Uint()
+	m.HeldSince = r.Uint()
 	m.batch = r.Uint()
 	return m
 }
@@ -231,7 +238,7 @@ func (s *Shard) modify(row *Row, trade *savedTrade, filing *Filing) {
 	// The search passes only what the other party has done since this one last did anything.
 	known, _ := s.reached(first, row.Side.From, row.Side.Replaces)
 	batch := s.open.last + 1
-	saved := savedModification{TradeConditions: conditionsSince(s.records, first, known, batch).after(row.Side), batch: batch}
+	saved := savedModification{TradeConditions: conditionsSince(s.records, first, known, batch).after(row.Side, s.Open()), batch: batch}
 	s.records.Put(modificationKey(first, saved.count()), saved.encode())
 	replaced := replacement{number: saved.count(), cycle: s.Open(), tag: tagOf(row.Side)}
 	s.records.Put(versionKey(first, row.Side.From, row.Side.Replaces), replaced.encode())

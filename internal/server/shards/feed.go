@@ -256,6 +256,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 		}
 		if o.Conditions != (intake.TradeConditions{}) { // The obligation is open, so its status is its own.
 			noteConditions(m.Status, new(api.ToIdentity(&obligations[i])).PartyOf(reader), o.Conditions)
+			m.OnHoldSince = o.Conditions.HeldSince
 		}
 		m.Obligation = &obligations[i]
 		m.Row = o.Position

@@ -1,0 +1,96 @@
+//go:build long
+
+package office
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// oneScarceUnit returns an obligation for one unit of the scarce security, which either party may hold.
+func (m *market) oneScarceUnit(id string, buyer, seller *client.Handle) protocol.Obligation {
+	o := protocol.Obligation{
+		Identity: protocol.Identity{TradeDate: m.today, Buyer: buyer.Name(), Seller: seller.Name(), TradeID: id},
+		Terms:    protocol.Terms{ISIN: scarce, Quantity: 1, Cash: 10},
+	}
+	o.MayHold = true
+	m.must(errors.Join(buyer.SignObligation(&o), seller.SignObligation(&o)))
+	return o
+}
+
+// awaitCutOf waits until the council has closed a cycle, by having a small trade of others acknowledged for a later one.
+func (m *market) awaitCutOf(cycle uint64) {
+	for ; m.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		o := protocol.Obligation{
+			Identity: protocol.Identity{TradeDate: m.today, Buyer: "ada", Seller: "bob", TradeID: time.Now().Format(time.RFC3339Nano)},
+			Terms:    protocol.Terms{ISIN: plentiful, Quantity: 1, Cash: 1},
+		}
+		m.must(errors.Join(m.ada.SignObligation(&o), m.bob.SignObligation(&o)))
+		if m.submit(m.ada, o) > cycle {
+			return
+		}
+	}
+	m.must(m.ctx.Err())
+}
+
+// depositWhatIsAskedFor mints all that a funding read says the member needs if every counterparty performs.
+func (m *market) depositWhatIsAskedFor(h *client.Handle) {
+	needs, _ := m.funding(h)
+	m.Logf("%s's needs: %v", h.Name(), needs)
+	for _, need := range needs {
+		if need.Short.Sign() > 0 {
+			m.transact(protocol.Mint, "asked for "+need.Asset, nil, h.Name(), need.Asset, need.Short.Uint64())
+		}
+	}
+}
+
+// resumeAndExpectSettled ends a halt, and requires the obligation to have settled by the cycle.
+func (m *market) resumeAndExpectSettled(by *client.Handle, o protocol.Obligation, cycle uint64) {
+	m.Helper()
+	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
+	m.await(cycle)
+	for ; m.ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		statuses, err := by.Status(m.ctx, o.Identity)
+		m.must(err)
+		switch s := statuses[0]; {
+		case s.State == client.Settled:
+			return
+		case s.State == client.Rejected || s.Cycle >= cycle:
+			m.Fatalf("%s deposited all that the funding read asked for, and every counterparty performed, but %q is %v in cycle %d: %+v", by.Name(), o.TradeID, s.State, s.Cycle, s.Shortfall)
+		}
+	}
+	m.must(m.ctx.Err())
+}
+
+// A hold applies only from the cycle in its acknowledgement (H3). A cycle that was cut before it still settles the trade, so that must be funded (B3).
+func TestFundingCountsAHeldTradeThatAnEarlierCycleWillStillTry(t *testing.T) {
+	m := open(t, 0)
+	m.transact(protocol.Mint, "one unit", nil, "bob", scarce, 1)
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	heldTooLate, wanted := m.oneScarceUnit("held too late", m.ada, m.bob), m.oneScarceUnit("wanted", m.ada, m.bob)
+	m.awaitCutOf(m.submit(m.bob, heldTooLate))
+	_, err := m.bob.Hold(m.ctx, heldTooLate.Identity)
+	m.must(err)
+	last := m.submit(m.bob, wanted)
+
+	m.depositWhatIsAskedFor(m.bob)
+	m.resumeAndExpectSettled(m.bob, wanted, last)
+}
+
+// Cycles that wait are settled one by one. What comes in with a later one cannot fund an earlier one, whose obligations run out of carries (B3).
+func TestFundingDoesNotNetAWaitingCycleAgainstALaterOne(t *testing.T) {
+	m := open(t, 0)
+	m.transact(protocol.Mint, "one unit", nil, "cyd", scarce, 1)
+	m.transact(protocol.Mint, "some cash", nil, "bob", cash, 100)
+	m.must(m.Enact(m.ctx, m.client, protocol.SetCarry{Cycles: 3}, protocol.Halt{}))
+	sale := m.oneScarceUnit("sale", m.ada, m.bob)
+	m.awaitCutOf(m.submit(m.bob, sale) + 3)
+	last := m.submit(m.bob, m.oneScarceUnit("purchase", m.bob, m.cyd))
+
+	m.depositWhatIsAskedFor(m.bob)
+	m.resumeAndExpectSettled(m.bob, sale, last)
+}
