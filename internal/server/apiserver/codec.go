@@ -37,7 +37,10 @@ type codec struct {
 func codecs() []connect.Codec {
 	binary, cores := connectproto.NewBinaryCodec(), NewCores(0.5)
 	binary.UnmarshalOptions.DiscardUnknown = true
-	return []connect.Codec{codec{Codec: binaryCodec{Codec: binary}, parts: binaryParts, cores: cores}, codec{Codec: connectproto.NewJSONCodec(), parts: jsonParts, cores: cores}}
+	// JSON is written by hand, and a misspelt name that was passed over could drop a guard.
+	json := connectproto.NewJSONCodec()
+	json.UnmarshalOptions.DiscardUnknown = false
+	return []connect.Codec{codec{Codec: binaryCodec{Codec: binary}, parts: binaryParts, cores: cores}, codec{Codec: json, parts: jsonParts, cores: cores}}
 }
 
 // UnmarshalRead implements connect.Codec.
