@@ -30,8 +30,12 @@ func (c *caller) ownSides(f *tradefile.File, err error) (*tradefile.File, error)
 	expect(f, false, "ask for it with 'korvane request-cancel'")
 	c.requireParty(f)
 	for i := range f.Rows {
-		f.Rows[i].Side.From = f.Rows[i].PartyOf(c.member)
-		f.Rows[i].Side.Withdraw = false
+		row := &f.Rows[i]
+		if row.Fault == nil && row.Side.Modify {
+			row.Fault = f.Errorf(row, tradefile.Reference, "this is a modification, and no side: use 'korvane hold' or 'korvane urgent'")
+		}
+		row.Side.From = row.PartyOf(c.member)
+		row.Side.Withdraw = false
 	}
 	return f, nil
 }

@@ -71,7 +71,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
 	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 20,000, or 2,500 times the members if they are over 600); the other limits and the totals rise with it")
 	flags.BoolVar(&f.json, "json", false, "describe the network as JSON")
-	annotate(cmd, aboveZero, "obligation-limit")
+	annotate(cmd, aboveZero, "shards", "obligation-limit")
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
@@ -83,6 +83,9 @@ func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
 	defer cluster.Close()
 	if err := f.checkAgainst(cluster.Network(), cmd.Flags().Changed); err != nil {
 		return err
+	}
+	if has := len(cluster.Processes(protocol.Council.Node(0))) - 1; cmd.Flags().Changed("workers") && has != f.workers {
+		return fmt.Errorf("the cluster in %s was made with --workers %d: leave that flag out, or use another --dir", f.dir, has)
 	}
 	cmd.PrintErrf("Starting %d nodes in %s ...\n", protocol.Nodes, f.dir)
 	ready, cancel := context.WithTimeout(ctx, upReadyWait)

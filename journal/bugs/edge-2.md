@@ -15,7 +15,7 @@ that it does not know to be used. A file's rows never get today's date by defaul
 
 A search of all other flags found more that were dropped, and those are now refused: `--trade-id` beside a file of sides; `join --data`, and a worker's addresses, when `node.toml` says otherwise; the flags of a new workload beside
 `generate --divide`; `--late-ms`, `--fault-gap-ms` and `--share` without what they qualify; `check --summary --outside-faults`; and `replay`'s `--record`, `--history` and `--first` at a driver that has no use for them.
-`mandate --revoke=false` signed a mandate with limits of 0.
+`mandate --revoke=false` signed a mandate with limits of 0, `up --workers 0` ran a cluster's old workers, and `match` would send a modification in a JSON file and call it matched.
 
 ## Tests
 
