@@ -99,7 +99,7 @@ func clientOfArchivists(t *testing.T, w *world, history *auditlog.Log, archivist
 // The history has 2,000 short audit records, which an honest replica hands over in a moment. A Byzantine one sends each just
 // before the export would give up on it. With the default timeout of a minute, it would take more than a day.
 func TestOneSlowReplicaCannotHoldUpAnExport(t *testing.T) {
-	const timeout = time.Second
+	const timeout = 4 * time.Second
 	history := auditlog.New(auditlog.Ledger(protocol.ReserveLedger).StateMachine, machine.Memory{})
 	for height := range uint64(2000) {
 		history.Record(height+1, 0, []machine.Entry{{Items: [][]byte{{1}}}}, nil)

@@ -187,13 +187,11 @@ func (c *caller) claimForVenue(f *tradefile.File) {
 	}
 }
 
-// glanceTimeout bounds a read whose only use is a warning, so that it cannot hold up what is to be sent.
-const glanceTimeout = 2 * time.Second
-
 // warnOfAbsent warns of the rows that are to end something which has not arrived. That is allowed, so that they can
 // overtake it. More often the name is wrong, and what was meant stays live.
 func (c *caller) warnOfAbsent(ctx context.Context, into []*answered, look func(context.Context) (absent []string)) {
-	ctx, cancel := context.WithTimeout(ctx, min(glanceTimeout, c.timeout/4))
+	// A read whose only use is a warning must not hold up what is to be sent.
+	ctx, cancel := context.WithTimeout(ctx, c.timeout/8)
 	defer cancel()
 	for i, what := range look(ctx) {
 		if what != "" {

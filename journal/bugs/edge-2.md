@@ -23,4 +23,4 @@ A search of all other flags found more that were dropped, and those are now refu
 
 ## Cost
 
-`obligation`, `hold` and the like no longer take a trade by flags and a file at once. `cancel` makes one read before it sends, for at most 2 s.
+`obligation`, `hold` and the like no longer take a trade by flags and a file at once. `cancel` makes one read before it sends, for at most an eighth of `--timeout`.

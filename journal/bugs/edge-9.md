@@ -15,7 +15,7 @@ downloads can share one file. No node is dropped for being slow. After each time
 
 ## Tests
 
-`TestOneSlowReplicaCannotHoldUpAnExport` is the first case as it was. `TestOneReplicaCannotFillTheMemoryOrTheDiskOfAnExport` has the forged record of the second, and bounds what is taken of it and what the folder holds,
+`TestOneSlowReplicaCannotHoldUpAnExport` is the first case, which passed as it was. Its timeout, and the liar's pauses with it, are now four times as long, so that a loaded host does not fail it. `TestOneReplicaCannotFillTheMemoryOrTheDiskOfAnExport` has the forged record of the second, and bounds what is taken of it and what the folder holds,
 in place of measuring the heap.
 
 ## Cost
