@@ -135,6 +135,9 @@ func TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime(t *testing.T) {
 		var motion struct{ Motion, State string }
 		vote := func(args ...string) {
 			out, code := s.command(program, slices.Concat([]string{"motion"}, args, []string{"--json"})...)
+			if strings.HasPrefix(out, "korvane motion propose: to repeat this safely") {
+				_, out, _ = strings.Cut(out, "\n") // That line is on standard error.
+			}
 			if code != 0 || json.Unmarshal([]byte(out), &motion) != nil {
 				s.failf("korvane motion %v exits with %d: %s", args, code, out)
 			}
