@@ -69,7 +69,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
-	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 20,000, or 2,500 times the members if they are over 600); the other limits and the totals rise with it")
+	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 30,000, or 2,500 times the members if they are over 600); the other limits and the totals rise with it")
 	flags.BoolVar(&f.json, "json", false, "describe the network as JSON")
 	annotate(cmd, aboveZero, "shards", "obligation-limit")
 }

@@ -15,7 +15,7 @@ The genesis has `obligation_total` and `dated_total`, and a motion can change ea
 The council judges the second. Half of a total is common, and half is kept in portions. A trade gets in if either party is within its portion, so a small member can still trade with a dealer who has used up its own.
 Venues have totals of their own of the same size, because a venue must not keep out what members sign (V5). The audit checks `dated_total` by its own arithmetic.
 
-The default limits for one member are now 20,000 and 50,000, so it takes twelve members to use up a common half. SIZING.md says what any rules need. `replay` and `init --workload` raise all limits beyond the workload's reach.
+The default limits for one member are now 30,000 and 50,000, so it takes eight members to use up the common half of a cycle, and twelve that of the dated total. The busiest dealer of a generated cycle of 40,000 is a party to about 20,000. SIZING.md says what any rules need. `replay` and `init --workload` raise all limits beyond the workload's reach.
 
 A suspension still expands all that it rejects at once. That now fits, since it needs less than netting the same obligations would.
 
@@ -28,6 +28,6 @@ A suspension still expands all that it rejects at once. That now fits, since it 
 ## Cost
 
 - The network's id covers three more fields, and motions have a new change, with the tag 50. A shard's snapshot has changed.
-- By default a member gets 20,000 new obligations into a cycle and has 50,000 dated ones open, and one venue 120,000 and 300,000. A larger market must raise the rules.
-- Twelve members in league can hold the others to their portions, until they are suspended: trades between two members who each have 200 in the cycle then wait, and dated ones between two who each have 500 open are rejected.
+- By default a member gets 30,000 new obligations into a cycle and has 50,000 dated ones open, and one venue 120,000 and 300,000. A larger market must raise the rules.
+- Eight to twelve members in league can hold the others to their portions, until they are suspended: trades between two members who each have 200 in the cycle then wait, and dated ones between two who each have 500 open are rejected.
 - Tests that have two members stand for a market now ask for the former limits, with `Genesis.RaiseLimits`.

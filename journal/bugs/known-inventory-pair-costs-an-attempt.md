@@ -10,7 +10,7 @@ The table scaled the cost of a plain failing obligation, and the default limits 
 
 ## Fix
 
-The default limits of [known-2](known-2.md) let two members have 130,000 obligations due. The table gives that number, and refers to the measured cost of hostile books of 200,000.
+The default limits of [known-2](known-2.md) let two members have 170,000 obligations due. The table gives that number, and refers to the measured cost of hostile books of 200,000.
 
 ## Tests
 
