@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -84,8 +85,12 @@ func ParseHeader(net *protocol.Network, data []byte) (Header, error) {
 	})
 }
 
-// ParseBatch undoes Encode. The network must have a name for every number. It refuses a batch with a row of another
-// shard: two shards would each take that row as new, and it would settle twice. The batch shares memory with data.
+// ErrUnknownName reports a batch that is well formed, but has a number for which the network has no name. An amendment may
+// yet give it one: a batch names the configuration version of its keys, and a former key can sign a row with a newer name.
+var ErrUnknownName = errors.New("the batch names a member, a security or a venue that is not known")
+
+// ParseBatch undoes Encode. It refuses a batch with a row of another shard:
+// two shards would each take that row as new, and it would settle twice. The batch shares memory with data.
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	b, err := ParseOrdered(net, data)
 	for i := range b.Rows {
@@ -98,7 +103,8 @@ func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 
 // ParseOrdered is ParseBatch for a batch that a shard has answered. It does not hash each identity to find its shard.
 func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
-	return wire.Parse(data, func(r *wire.Reader) Batch {
+	named := true
+	batch, err := wire.Parse(data, func(r *wire.Reader) Batch {
 		b := Batch{Header: readHeader(r, net)}
 		usualDate := protocol.Date(r.Uint32())
 		count := r.UpTo(uint64(min(MaxBatch, r.Len()/minRowSize)))
@@ -113,7 +119,7 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 			}
 			row := &b.Rows[i]
 			rows.read(row)
-			r.Require(row.named(net))
+			named = named && row.named(net)
 			if row.Signatures == nil {
 				continue
 			}
@@ -127,6 +133,10 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 		r.Require(r.Done() == nil && rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
 		return b
 	})
+	if err == nil && !named {
+		return Batch{}, ErrUnknownName
+	}
+	return batch, err
 }
 
 // All yields each row's number, and its obligation as its answer has it. That is valid until the next one.

@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,6 +167,10 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return nil
 	}
 	batch, err := intake.ParseBatch(net, a.data)
+	if errors.Is(err, intake.ErrUnknownName) {
+		w.forget(a.hash) // This node may be behind the amendment that gives the name.
+		return nil
+	}
 	if err != nil {
 		w.complain("a peer sent a malformed batch")
 		return nil
