@@ -53,6 +53,7 @@ type batcher struct {
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
+	emitted        atomic.Bool                        // the shard has been restored, so the next three are its own figures
 	closed         atomic.Uint64                      // the last cycle that the shard has cut
 	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
@@ -303,6 +304,7 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 	for origin := range d.noOpRowsLeft {
 		d.noOpRowsLeft[origin].Store(shard.NoOpRowsLeft(origin))
 	}
+	d.emitted.Store(true)
 	for _, a := range answered {
 		if d.lease.Load() != nil {
 			d.node.Attester.Say(a.Claim, protocol.Council.Node(a.Origin))

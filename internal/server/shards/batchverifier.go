@@ -176,7 +176,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return nil
 	}
 	d := w.batchers[batch.Shard]
-	if d == nil || d.lease.Load() == nil || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
+	if d == nil || d.lease.Load() == nil || !d.emitted.Load() || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
 		w.forget(a.hash) // The origin has yet to hear where the shard is, or one of us is far behind.
 		return nil
 	}
