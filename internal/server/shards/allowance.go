@@ -25,6 +25,8 @@ const (
 	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
 	noOpRowsReserve = 1 << 16
 	lightUse        = 1 << 12
+	// lastNoOpRows is the end of the budget, which is divided among the callers for their new rows.
+	lastNoOpRows = noOpRowsReserve / 4
 )
 
 // allowances bounds the rows that save nothing: retries, conflicts and refusals. The answer to such a row
@@ -87,6 +89,11 @@ type portions struct {
 // setAside returns how much of the budget the portions take together.
 func setAside(net *protocol.Network) int64 { return intake.NoOpBudget(net) / 4 }
 
+// callers returns how many may submit rows. The operators may too.
+func callers(net *protocol.Network) int64 {
+	return int64(len(net.Members) + len(net.Venues) + protocol.Authorities)
+}
+
 // usable is usableAllowance for what the portions leave of the budget.
 func (p *portions) usable(net *protocol.Network, allowance int, originLeft int64) int {
 	common := originLeft - setAside(net)
@@ -102,9 +109,8 @@ func (p *portions) usable(net *protocol.Network, allowance int, originLeft int64
 func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	callers := int64(len(net.Members) + len(net.Venues) + protocol.Authorities) // Operators may submit too.
 	// A restart forgets what was drawn, so the budget itself is looked at as well.
-	if p.drawn[caller] >= setAside(net)/callers || originLeft < noOpRowsReserve/2 {
+	if p.drawn[caller] >= setAside(net)/callers(net) || originLeft < noOpRowsReserve/2 {
 		return false
 	}
 	if p.drawn == nil {
@@ -155,14 +161,50 @@ func exemptionOf(o *protocol.Obligation) exemption {
 // exemptPlaces returns how many exemptions may be under way, for a caller with this allowance to be given another.
 //
 // A row can also lose its effect when nothing is saved: its time for acceptance may pass, or its mandate be revoked. So the
-// budget must be able to bear the loss of all the exemptions. Each loss spends its caller's allowance, and the
-// last of the budget is kept for callers that have spent little. Each row that they save makes room for more.
+// budget must be able to bear the loss of all the exemptions. Each loss spends its caller's allowance, and a part of the
+// budget is kept for callers that have spent little. Each row that they save makes room for more. The end of it is for [lastPlaces].
 func exemptPlaces(allowance int, originLeft int64) int64 {
 	places := originLeft - noOpRowsReserve/2
 	if allowance >= maxAllowance-lightUse {
-		return max(places, originLeft/2)
+		return max(places, (originLeft-lastNoOpRows)/2)
 	}
 	return places
+}
+
+// lastPlaces divides the end of the budget equally, for new rows that find no other place. A league can lose all the rest, and
+// its own parts, but each other caller can still have a few rows under way. A place comes back when its row is saved.
+type lastPlaces struct {
+	mu             sync.Mutex
+	underWay, lost map[string]int64 // There are only so many callers.
+}
+
+// take reports whether a caller has a place left, and holds it until give. Lost places come back once the budget has.
+func (l *lastPlaces) take(net *protocol.Network, caller string, originLeft int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.underWay == nil {
+		l.underWay = map[string]int64{}
+		l.lost = map[string]int64{}
+	}
+	if originLeft >= lastNoOpRows {
+		clear(l.lost)
+	}
+	if l.underWay[caller]+l.lost[caller] >= max(1, (lastNoOpRows-1)/callers(net)) {
+		return false
+	}
+	l.underWay[caller]++
+	return true
+}
+
+// give ends a caller's use of some places, beside which so many of its rows gave the budget something back.
+func (l *lastPlaces) give(caller string, places, saved int64) {
+	if places == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.underWay[caller] -= places
+	l.lost[caller] += max(0, places-saved)
 }
 
 // exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
@@ -208,42 +250,80 @@ func (d *batcher) release(identities []protocol.SideID) {
 	}
 }
 
+// A screening is the state of one call while its parcels are screened.
+type screening struct {
+	net       *protocol.Network
+	caller    string
+	allowance int
+	usable    int // of the allowance, in this shard
+}
+
 // screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
 // member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
-// The caller must release the parcel's exemptions once its batch is done.
+// The caller must finish the parcel once its batch is done.
 func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
-	net, originLeft := d.node.Net(), d.noOpRowsLeft[d.node.ID.Index()].Load()
-	usable := d.portions.usable(net, allowance, originLeft)
-	if usable >= len(p.rows) && !d.limitReached.Load() {
+	call := screening{net: d.node.Net(), caller: caller, allowance: allowance}
+	call.usable = d.portions.usable(call.net, allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
+	if call.usable >= len(p.rows) && !d.limitReached.Load() {
 		return allowance
 	}
 	var kept []int
 	for some := range slices.Chunk(upTo(len(p.rows)), apiserver.RowsPerView) {
 		d.shard.View(func(shard *intake.Shard) {
 			for _, i := range some {
-				places := exemptPlaces(allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
-				switch reason, saves := shard.Preview(&p.obligations[i], p.configVersion); {
-				case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
+				if reason := d.admit(&call, shard, p, &p.obligations[i], shard.NoOpRowsLeft(d.node.ID.Index())); reason != protocol.OK {
 					refuse(p.rows[i], reason)
-				case saves && d.exempt(p, &p.obligations[i], shard.Headroom(&p.obligations[i]), places):
+				} else {
 					kept = append(kept, i)
-				case usable > 0:
-					usable--
-					allowance--
-					kept = append(kept, i)
-				case allowance > 0 && d.portions.draw(net, caller, originLeft):
-					allowance--
-					kept = append(kept, i)
-				default:
-					refuse(p.rows[i], protocol.RetryLimit)
 				}
 			}
 		})
 	}
 	p.rows = pick(p.rows, kept)
 	p.obligations = pick(p.obligations, kept)
-	return allowance
+	return call.allowance
+}
+
+// admit says why one row of a parcel is not worth storing, with so much of this origin's budget left.
+func (d *batcher) admit(call *screening, shard *intake.Shard, p *parcel, o *protocol.Obligation, originLeft int64) protocol.Reason {
+	originLeft -= d.drawnUnderWay.Load()
+	switch reason, saves := shard.Preview(o, p.configVersion); {
+	case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
+		return reason
+	case saves && d.exempt(p, o, shard.Headroom(o), exemptPlaces(call.allowance, originLeft)):
+	case call.usable > 0:
+		call.usable--
+		call.allowance--
+	case saves && d.exemptLast(call, p, o, shard.Headroom(o), originLeft):
+	case call.allowance > 0 && d.portions.draw(call.net, call.caller, originLeft):
+		d.drawnUnderWay.Add(1)
+		p.drawn++
+		call.allowance--
+	default:
+		return protocol.RetryLimit
+	}
+	return protocol.OK
+}
+
+// exemptLast is exempt with one of the caller's last places. A restart forgets which were lost, so it also leaves the budget a row.
+func (d *batcher) exemptLast(call *screening, p *parcel, o *protocol.Obligation, headroom [2]int64, originLeft int64) bool {
+	if !d.lastPlaces.take(call.net, call.caller, originLeft) {
+		return false
+	}
+	if !d.exempt(p, o, headroom, originLeft-1) {
+		d.lastPlaces.give(call.caller, 1, 1)
+		return false
+	}
+	p.lastPlaces++
+	return true
+}
+
+// finish gives back what screening took for a parcel, of whose rows so many have been saved.
+func (d *batcher) finish(p *parcel, caller string, saved int) {
+	d.release(p.exemptions)
+	d.lastPlaces.give(caller, p.lastPlaces, int64(saved))
+	d.drawnUnderWay.Add(-p.drawn)
 }
 
 func upTo(count int) []int {

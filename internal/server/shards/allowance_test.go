@@ -186,6 +186,56 @@ func TestRowsThatMissTheirCutOffCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	}
 }
 
+// In turn, each member of a league has new rows let in that are too late when they are ordered. It
+// needs no cut for that if it can revoke a mandate. Then all of them send their portions of retries at once.
+func TestALeagueCannotCloseIntakeBySpendingTheBudgetOfNoOpRows(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	shard, retried := w.Shards[0], w.Trade("ada", "bob", "GILT", 1, 1)
+	net := &protocol.Network{Genesis: protocol.Genesis{Shards: 1, Members: make([]protocol.MemberInfo, 600)}}
+	var d batcher
+	left, serial := int64(noOpRowsReserve/2+1), 0
+	newRow := func() *protocol.Obligation {
+		serial++
+		row := retried
+		row.TradeID = fmt.Sprint("new", serial)
+		return &row
+	}
+	letIn := func(caller string, p *parcel, row func() *protocol.Obligation) (rows int64) {
+		call := screening{net: net, caller: caller, allowance: maxAllowance}
+		for d.admit(&call, shard, p, row(), left) == protocol.OK {
+			rows++
+		}
+		return rows
+	}
+	lose := func(row func() *protocol.Obligation, callers ...string) {
+		parcels, rows := make([]parcel, len(callers)), int64(0)
+		for i, caller := range callers {
+			rows += letIn(caller, &parcels[i], row)
+		}
+		left -= rows
+		for i, caller := range callers {
+			d.finish(&parcels[i], caller, 0)
+		}
+	}
+	var league []string
+	for member := range 599 {
+		league = append(league, fmt.Sprint("league", member))
+	}
+	lose(func() *protocol.Obligation { return &retried }, league...)
+	for _, member := range slices.Concat(league, league) {
+		lose(newRow, member)
+	}
+
+	for range 3 {
+		var p parcel
+		rows := letIn("ada", &p, newRow)
+		if want := int64((lastNoOpRows - 1) / 607); rows < want || left <= rows {
+			t.Fatalf("the league has left %d rows of the budget, and Ada may have %d new rows under way, of %d", left, rows, want)
+		}
+		d.finish(&p, "ada", int(rows))
+	}
+}
+
 // Every other member takes all that it can, and each has a whole queue of rows let in before the budget shows them.
 func TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows(t *testing.T) {
 	for _, shards := range []int{1, 16} {

@@ -59,6 +59,8 @@ type batcher struct {
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
 	exemptions     exemptions
 	portions       portions
+	drawnUnderWay  atomic.Int64 // rows from those portions that the budget may not show yet
+	lastPlaces     lastPlaces
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each configuration version is added to

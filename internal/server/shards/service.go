@@ -64,14 +64,15 @@ func NewService(set *Set) *Service {
 // A parcel is the rows of one call that belong to one shard, and are signed by the keys of one configuration version,
 // either all by their parties or all by the call's bundle.
 type parcel struct {
-	configVersion uint32
-	bundled       bool
-	rows          []int
-	obligations   []protocol.Obligation
-	exemptions    []protocol.SideID
-	batcher       *batcher
-	batch         *batch
-	first         int // where they start in the batch
+	configVersion     uint32
+	bundled           bool
+	rows              []int
+	obligations       []protocol.Obligation
+	exemptions        []protocol.SideID
+	drawn, lastPlaces int64 // how many of its rows came from the caller's portion, and took its last places
+	batcher           *batcher
+	batch             *batch
+	first             int // where they start in the batch
 }
 
 func parcelFor(parcels *[]parcel, configVersion uint32, bundled bool) *parcel {
@@ -138,7 +139,9 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 				continue
 			}
 			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, consignment{bundle: bundle.keep(p.rows), obligations: p.obligations})
-			sent = append(sent, parcel{rows: p.rows, exemptions: p.exemptions, batcher: s.set.batchers[shard], batch: p.batch, first: p.first})
+			p.batcher = s.set.batchers[shard]
+			p.obligations = nil // The batch lets go of them once it is sent.
+			sent = append(sent, p)
 		}
 	}
 
@@ -148,7 +151,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		var saved, ordered, overtaken int
 		for _, p := range sent {
 			<-p.batch.done
-			p.batcher.release(p.exemptions)
+			p.batcher.finish(&p, request.Pass.Member, p.saved()+p.overtaken())
 			ordered += len(p.rows)
 			overtaken += p.overtaken()
 			saved += p.saved()
