@@ -68,7 +68,8 @@ func (all *forwarders) accept(peer, cost int, check func()) {
 		f.refused++
 		if now.Sub(f.loggedAt) >= junkLogInterval && peer < all.Group.Size() {
 			f.loggedAt = now
-			all.Log.Warn("a peer has forwarded too many entries that have had no effect", "peer", all.Group.Node(peer).String(), "refused", f.refused)
+			// This is no fault: the entries that it has paid for may only be waiting for their blocks.
+			all.Log.Info("a peer's forwarded entries are ahead of the log, so further ones wait for its turn to propose", "peer", all.Group.Node(peer).String(), "refused", f.refused)
 		}
 		return
 	}

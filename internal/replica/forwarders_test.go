@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -102,4 +104,14 @@ func TestMembersRowsAreNotCheckedOnTheLinkOfTheirForwarder(t *testing.T) {
 		synctest.Wait()
 		story.Want(t, "the entry is taken", taken.Load(), true)
 	})
+}
+
+// An honest peer spends its allowance whenever members send rows faster than the log applies them.
+func TestAPeerIsNotAccusedOfForwardingTooMuch(t *testing.T) {
+	var log strings.Builder
+	all := forwarders{Self: &Self{Options: Options{Log: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))}}}
+	for range 3 {
+		all.accept(1, maxForwardAllowance, func() {})
+	}
+	story.Want(t, "entries refused, and warnings", []any{all.byPeer[1].refused, log.String()}, []any{uint64(2), ""})
 }
