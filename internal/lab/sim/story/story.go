@@ -438,3 +438,6 @@ func Want[T any](t testing.TB, what string, got, want T) {
 		t.Fatalf("%s: got %+v, want %+v", what, got, want)
 	}
 }
+
+// Height returns the number of the last block of a group's log.
+func (w *World) Height(g protocol.Group) uint64 { return w.heights[g] }

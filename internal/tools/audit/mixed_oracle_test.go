@@ -1,0 +1,227 @@
+//go:build long
+
+package audit_test
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// A mixedOracle knows only what was sent and what was answered. It holds later answers, outcomes and balances to that.
+type mixedOracle struct {
+	t     *testing.T
+	world *story.World
+
+	sent     map[protocol.Hash][]protocol.Obligation // by batch
+	told     map[protocol.Obligation]lastingAnswer
+	trades   map[protocol.Identity]*mixedTrade
+	saved    []*mixedTrade // in order
+	matched  map[protocol.SideID]protocol.Identity
+	dead     map[protocol.SideID]bool
+	balances map[holding]int64
+}
+
+type holding struct{ member, asset string }
+
+// A lastingAnswer is one that stays true. Saved says that its row has had an effect.
+type lastingAnswer struct {
+	protocol.Answer
+	saved bool
+}
+
+type mixedTrade struct {
+	protocol.Obligation // its identity and its terms
+	first               intake.Ref
+	holdable            bool
+	cancelledIn         uint64
+	modifications       []mixedModification
+}
+
+type mixedModification struct {
+	protocol.Side
+	cycle uint64
+}
+
+func (t *mixedTrade) versionOf(party protocol.Party) (version uint64) {
+	for _, m := range t.modifications {
+		if m.From == party {
+			version++
+		}
+	}
+	return version
+}
+
+func (t *mixedTrade) holdersIn(cycle uint64) (holders protocol.Party) {
+	for _, m := range t.modifications {
+		if m.cycle <= cycle && m.Hold {
+			holders |= m.From
+		} else if m.cycle <= cycle {
+			holders &^= m.From
+		}
+	}
+	return holders
+}
+
+func newMixedOracle(t *testing.T, w *story.World) *mixedOracle {
+	return &mixedOracle{
+		t: t, world: w, sent: map[protocol.Hash][]protocol.Obligation{}, told: map[protocol.Obligation]lastingAnswer{}, trades: map[protocol.Identity]*mixedTrade{},
+		matched: map[protocol.SideID]protocol.Identity{}, dead: map[protocol.SideID]bool{}, balances: map[holding]int64{},
+	}
+}
+
+func (j *mixedOracle) open(t *mixedTrade) bool {
+	for part := range t.PartCount() {
+		if !j.world.Council.Status(intake.PartRef(t.first, part)).Final() {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *mixedOracle) judgeAnswers(a intake.Answered) {
+	next := a.First
+	for i, o := range j.sent[a.Batch] {
+		answer := a.Answers[i]
+		j.judgeRetry(o, answer, a.Saved[i])
+		switch trade := j.trades[o.Identity]; {
+		case answer.Reason == protocol.SideExpired, answer.Reason == protocol.SideWithdrawn, answer.Reason == protocol.OK && o.Side.Withdraw:
+			if _, matched := j.matched[o.SideID()]; matched {
+				j.t.Fatalf("%+v is answered %q, though its side is matched", o, answer.Reason)
+			}
+			j.dead[o.SideID()] = true
+		case answer.Reason != protocol.OK:
+		case o.Side.Modify && a.Saved[i]:
+			if o.Side.Hold && !trade.holdable || o.Side.Replaces != trade.versionOf(o.Side.From) {
+				j.t.Fatalf("%+v is saved without consent, or out of turn", o)
+			}
+			trade.modifications = append(trade.modifications, mixedModification{Side: o.Side, cycle: answer.Cycle})
+		case o.Side.Modify:
+		case o.OneSided() && o.Cancel:
+			trade.cancelledIn = cmp.Or(trade.cancelledIn, answer.Cycle)
+		default:
+			next = j.acknowledge(o, answer, a.Saved[i], next)
+		}
+	}
+	story.Want(j.t, "the end of a batch's positions", a.End, next)
+}
+
+// judgeRetry holds an answer against the last that the same row had for good.
+func (j *mixedOracle) judgeRetry(o protocol.Obligation, answer protocol.Answer, saved bool) {
+	o.Salt = protocol.Salt{}
+	if !o.OneSided() {
+		o = protocol.Obligation{Identity: o.Identity, Terms: o.Terms, Cancel: o.Cancel} // Its answer is the same whichever keys have signed it.
+	}
+	before, told := j.told[o]
+	switch trade := j.trades[o.Trade(before.Match).Identity]; {
+	case answer.Reason == protocol.Forgotten:
+		acknowledged := told && before.Reason == protocol.OK && before.saved && !o.Side.Withdraw
+		if trade != nil && j.open(trade) && (acknowledged || !o.OneSided()) {
+			j.t.Fatalf("%+v is forgotten while its trade is open", o)
+		}
+	case !told, answer == before.Answer:
+	case answer.Reason == protocol.KeyReplaced && o.OneSided() && !before.saved:
+	case o.IsSide() && before.Reason != protocol.OK && before.Reason != protocol.Forgotten && answer.Reason != protocol.OK:
+		// A side that can never match may have more than one reason.
+	default:
+		j.t.Fatalf("%+v was told %+v, and now %+v", o, before, answer)
+	}
+	if answer.Reason.Lasting() && (answer.Reason != protocol.Forgotten || !told) {
+		j.told[o] = lastingAnswer{Answer: answer, saved: saved || before.saved}
+	}
+}
+
+// acknowledge takes the acknowledgement of a trade, of its side or of its cancellation, and returns the next free position.
+func (j *mixedOracle) acknowledge(o protocol.Obligation, answer protocol.Answer, saved bool, next intake.Ref) intake.Ref {
+	terms := o.Trade(answer.Match)
+	trade := j.trades[terms.Identity]
+	if trade == nil {
+		if !saved || answer.Cycle != next.Cycle {
+			j.t.Fatalf("the first acknowledgement of %+v saves nothing for the open cycle: %+v", o, answer)
+		}
+		trade = &mixedTrade{Obligation: terms, first: next, holdable: o.MayHold || o.OneSided()}
+		j.trades[terms.Identity] = trade
+		j.saved = append(j.saved, trade)
+		next = intake.PartRef(next, terms.PartCount())
+		if o.IsSide() {
+			j.useSide(protocol.SideID{Identity: o.Identity, From: o.Side.From.Other(), Reference: answer.Match.Reference}, terms.Identity)
+		}
+	}
+	if trade.Terms != terms.Terms || !o.Cancel && trade.first.Cycle != answer.Cycle {
+		j.t.Fatalf("%+v has a second acknowledgement: %+v for %+v", trade, answer, o)
+	}
+	if o.IsSide() {
+		j.useSide(o.SideID(), terms.Identity)
+	}
+	if o.Cancel {
+		trade.cancelledIn = cmp.Or(trade.cancelledIn, answer.Cycle)
+	}
+	return next
+}
+
+func (j *mixedOracle) useSide(side protocol.SideID, trade protocol.Identity) {
+	if before, matched := j.matched[side]; matched && before != trade || j.dead[side] {
+		j.t.Fatalf("the side %+v is used after it has ended", side)
+	}
+	j.matched[side] = trade
+}
+
+// judgeOutcomes looks at how each obligation has ended, and then at the balances.
+func (j *mixedOracle) judgeOutcomes() {
+	for _, trade := range j.saved {
+		for i, part := range trade.Parts() {
+			ref := intake.PartRef(trade.first, i)
+			status := j.world.Council.Status(ref)
+			if fault := cmp.Or(j.faultOfEnding(trade, status), j.faultOnTheWay(trade, ref, status.Cycle)); fault != "" {
+				j.t.Fatalf("part %d of %+v %s: %+v", i, trade, fault, status)
+			}
+			if status.State == council.Settled {
+				j.balances[holding{member: trade.Buyer, asset: protocol.CashName}] -= int64(part.Cash)
+				j.balances[holding{member: trade.Seller, asset: protocol.CashName}] += int64(part.Cash)
+				j.balances[holding{member: trade.Buyer, asset: part.ISIN}] += int64(part.Quantity)
+				j.balances[holding{member: trade.Seller, asset: part.ISIN}] -= int64(part.Quantity)
+			}
+		}
+	}
+	for account, amount := range j.balances {
+		j.world.Holds(account.member, account.asset, amount, 0)
+	}
+}
+
+func (j *mixedOracle) faultOfEnding(t *mixedTrade, s council.Status) string {
+	net := j.world.Council.Network()
+	cancelled, held := t.cancelledIn != 0 && t.cancelledIn <= s.Cycle, s.Reason == protocol.Held
+	tried := s.State == council.Settled || s.Reason == protocol.Shortfall
+	switch {
+	case !s.Final():
+		return "never ends"
+	case cancelled != (s.Reason == protocol.Cancelled), cancelled && s.Cycle != t.cancelledIn:
+		return "does not end as its cancellation says"
+	case tried && t.holdersIn(s.Cycle) != 0, held && t.holdersIn(s.Cycle) != s.HeldBy:
+		return "does not end as its holds say"
+	case (tried || held) && net.Day(s.Cycle) < t.SettlementDate:
+		return "ends before its settlement date"
+	case (held || s.Reason == protocol.Shortfall) && net.Repairs == 0 && net.Day(s.Cycle+1) <= t.LastDay:
+		return "is rejected before the end of its last day"
+	case tried && t.LastDay != 0 && net.Day(s.Cycle) > t.LastDay:
+		return "is tried after its last day"
+	}
+	return ""
+}
+
+func (j *mixedOracle) faultOnTheWay(t *mixedTrade, ref intake.Ref, lastCycle uint64) string {
+	for cycle := ref.Cycle; cycle < lastCycle; cycle++ {
+		switch s, listed := j.world.Council.Outcomes(cycle, int(ref.Shard)).Find(ref); {
+		case listed && s.Final():
+			return fmt.Sprint("has also ended in cycle ", cycle)
+		case listed && s.State == council.Carried && s.HeldBy != t.holdersIn(cycle):
+			return fmt.Sprint("has other holders in cycle ", cycle)
+		}
+	}
+	return ""
+}
