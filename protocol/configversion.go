@@ -157,7 +157,11 @@ func (n *Network) AppendAmendments(b []byte) []byte {
 func (n *Network) ReadConfigVersion(r *wire.Reader) *Network {
 	n = n.Original()
 	for range r.Count(65) {
-		next, err := n.Amend(ReadAmendment(r))
+		a := ReadAmendment(r)
+		if r.Failed() {
+			break
+		}
+		next, err := n.Amend(a)
 		r.Require(err == nil)
 		if err != nil {
 			break

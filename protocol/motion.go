@@ -50,7 +50,7 @@ func ReadMotion(r *wire.Reader) Motion {
 	for range r.UpTo(MaxChanges) {
 		m.Changes = append(m.Changes, readChange(r))
 	}
-	r.Require(m.Check() == nil)
+	r.Require(!r.Failed() && m.Check() == nil)
 	return m
 }
 

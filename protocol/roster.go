@@ -47,7 +47,7 @@ func (t Transition) Claim(epoch uint32) Claim {
 // ReadReplaceNode undoes Append.
 func ReadReplaceNode(r *wire.Reader) ReplaceNode {
 	c, ok := readChange(r).(ReplaceNode)
-	r.Require(ok && c.check() == nil)
+	r.Require(!r.Failed() && ok && c.check() == nil)
 	return c
 }
 

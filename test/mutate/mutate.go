@@ -1,7 +1,8 @@
-// Package mutate damages messages, for tests that send them to real nodes.
+// Package mutate damages messages, for tests that give them to decoders or send them to real nodes.
 package mutate
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -30,4 +31,22 @@ func Bytes(random *rand.Rand, b []byte) []byte {
 		}
 	}
 	return b
+}
+
+// Each yields every beginning of a message, and every copy in which one byte is a little off, or is at an end of its range.
+func Each(b []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for at, was := range b {
+			if !yield(slices.Clone(b[:at])) {
+				return
+			}
+			for _, now := range [...]byte{0, was - 1, was + 1, 0x7f, 0xff} {
+				damaged := slices.Clone(b)
+				damaged[at] = now
+				if now != was && !yield(damaged) {
+					return
+				}
+			}
+		}
+	}
 }

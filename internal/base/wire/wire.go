@@ -77,6 +77,10 @@ func (r *Reader) Require(ok bool) {
 	}
 }
 
+// Failed reports whether anything so far was malformed. What has been read may then break the rules of its
+// type, so a decoder must ask this before it does more with a value than store it.
+func (r *Reader) Failed() bool { return r.failed }
+
 // Done reports whether everything was well formed and nothing is left.
 func (r *Reader) Done() error {
 	if r.failed || len(r.rest) > 0 {
@@ -172,15 +176,18 @@ func (r *Reader) Text() string { return string(r.Bytes()) }
 // Chunks takes a list of byte strings.
 func (r *Reader) Chunks() [][]byte { return List(r, 1, (*Reader).Bytes) }
 
-// List takes a list whose items have at least minSize bytes each.
+// List takes a list whose items have at least minSize bytes each. It returns no item if any is malformed.
 func List[T any](r *Reader, minSize int, each func(*Reader) T) []T {
 	n := r.Count(minSize)
 	if n == 0 {
 		return nil
 	}
 	items := make([]T, n)
-	for i := 0; i < n && !r.failed; i++ {
+	for i := range items {
 		items[i] = each(r)
+		if r.failed {
+			return nil
+		}
 	}
 	return items
 }

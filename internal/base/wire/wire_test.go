@@ -70,3 +70,10 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestAListWithAMalformedItemHasNoItems(t *testing.T) {
+	r := NewReader([]byte{2, 1, 2})
+	if items := List(r, 1, (*Reader).Bool); items != nil || !r.Failed() {
+		t.Errorf("got %v, and failed is %v", items, r.Failed())
+	}
+}

@@ -90,6 +90,9 @@ func (c *Council) Restore(snapshot []byte) error {
 			behind:        r.Uint(),
 		}
 		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
+		if r.Failed() {
+			break
+		}
 		s.await(o)
 		last = o.digest
 	}

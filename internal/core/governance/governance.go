@@ -359,7 +359,9 @@ func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
 		}
 		r.Require(Open <= d.State && d.State <= Void)
 		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.SignatureShare) bool { return s.Signer >= protocol.Authorities }))
-		d.Digest = net.MotionDigest(d.Motion)
+		if !r.Failed() {
+			d.Digest = net.MotionDigest(d.Motion)
+		}
 		return d
 	})
 	return c

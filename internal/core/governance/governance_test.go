@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 var halt = protocol.Halt{}
@@ -183,7 +184,11 @@ func FuzzRead(f *testing.F) {
 	w := story.New(f)
 	w.Enact(protocol.Suspend{Member: "ada"}, protocol.SetCycle{MS: 1000})
 	w.Approve(w.Motion(halt), 0, 3)
-	f.Add(w.Council.Governance().Append(nil))
+	seed := w.Council.Governance().Append(nil)
+	f.Add(seed)
+	for damaged := range mutate.Each(seed) {
+		governance.Read(w.Net, wire.NewReader(damaged))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := wire.Parse(data, func(r *wire.Reader) *governance.StateMachine { return governance.Read(w.Net, r) })
 		if err == nil && !bytes.Equal(c.Append(nil), data) {

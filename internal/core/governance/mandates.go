@@ -133,6 +133,9 @@ func readMandates(net *protocol.Network, r *wire.Reader) Mandates {
 			changes:  r.Uint32(),
 		}
 		r.Require(s.Number > 0 && venue<<32|member > last)
+		if r.Failed() {
+			return m
+		}
 		last = venue<<32 | member
 		m.set(protocol.Venue(venue), protocol.Member(member), s)
 	}

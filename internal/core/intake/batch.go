@@ -130,7 +130,7 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 			}
 		}
 		b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
-		r.Require(r.Done() == nil && rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
+		r.Require(!r.Failed() && rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
 		return b
 	})
 	if err == nil && !named {
