@@ -167,8 +167,8 @@ func TestAMotionCannotDisguiseItself(t *testing.T) {
 }
 
 func FuzzAmendment(f *testing.F) {
-	for _, change := range everyChange {
-		f.Add(amendmentOf(home, 2, change).Append(nil))
+	for _, a := range everyAmendment() {
+		f.Add(a.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		a, err := wire.Parse(data, ReadAmendment)

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/test/mutate"
 )
 
 // roundTrip demands that whatever parses encodes back to the same bytes, and
-// that use can be given it without a panic.
+// that use can be given it without a panic. Even without fuzzing, it parses every slightly damaged copy of each seed.
 func roundTrip[T any](f *testing.F, read func(*wire.Reader) T, encode func(T, []byte) []byte, use func(T), seeds ...T) {
 	for _, seed := range seeds {
 		b := encode(seed, nil)
@@ -18,6 +19,11 @@ func roundTrip[T any](f *testing.F, read func(*wire.Reader) T, encode func(T, []
 			f.Fatalf("%+v does not parse: %v", seed, err)
 		}
 		f.Add(b)
+		for damaged := range mutate.Each(b) {
+			if v, err := wire.Parse(damaged, read); err == nil && !bytes.Equal(encode(v, nil), damaged) {
+				f.Fatalf("%x came back as %x", damaged, encode(v, nil))
+			}
+		}
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		v, err := wire.Parse(b, read)
@@ -41,8 +47,44 @@ func valuesOf[T any](samples []sample[T]) (values []T) {
 }
 
 func FuzzObligation(f *testing.F) {
+	seeds := valuesOf(slices.Concat(obligationSamples(), sideSamples(), modificationSamples()))
+	ofVenue := Obligation{Identity: seeds[0].Identity, Terms: seeds[0].Terms}
+	ofVenue.Venue = "XAMS"
+	seeds = append(seeds, ofVenue, ofVenue.Cancellation())
 	roundTrip(f, ReadObligation, func(o Obligation, b []byte) []byte { return o.Append(b) },
-		func(o Obligation) { home.CheckObligations([]Obligation{o}) }, valuesOf(obligationSamples())...)
+		func(o Obligation) { market.CheckObligations([]Obligation{o}) }, seeds...)
+}
+
+func FuzzMandate(f *testing.F) {
+	roundTrip(f, ReadMandate, Mandate.Append, func(m Mandate) { market.CheckMandates([]Mandate{m}) }, valuesOf(mandateSamples())...)
+}
+
+// everyAmendment returns one amendment for each kind of change.
+func everyAmendment() (amendments []Amendment) {
+	fresh := publicKey("a venue's new key")
+	for _, change := range slices.Concat(everyChange, []Change{
+		AdmitVenue{Venue: "XPAR", Key: fresh, Limit: 1}, SetVenueLimit{Venue: "XAMS", Limit: 2}, SuspendVenue{Venue: "XAMS"}, ReinstateVenue{Venue: "XAMS"},
+		ReplaceVenueKey{Venue: "XAMS", Key: fresh}, SetFailDays{Days: 2}, SetDatedLimit{Obligations: 100}, RepairSchedule{Cycle: 2, CutoffMS: home.Cutoff(1).UnixMilli()},
+	}) {
+		amendments = append(amendments, amendmentOf(home, 2, change))
+	}
+	return amendments
+}
+
+func FuzzBallot(f *testing.F) {
+	var seeds []Ballot
+	for _, a := range everyAmendment() {
+		seeds = append(seeds, Ballot{Motion: a.Motion, Approval: a.Approvals[0]})
+	}
+	roundTrip(f, ReadBallot, Ballot.Append, func(b Ballot) { _ = market.Allows(b.Motion) }, seeds...)
+}
+
+func FuzzHandover(f *testing.F) {
+	roundTrip(f, ReadHandover, Handover.Append, func(h Handover) { _ = home.CheckHandover(h) }, handoverSamples()[0].value)
+}
+
+func FuzzClosing(f *testing.F) {
+	roundTrip(f, ReadClosing, Closing.Append, nil, Closing{}, Closing{Taken: 3, Balances: []Leg{{Account: AccountOf(1, Cash), Amount: 5}}})
 }
 
 func FuzzTransaction(f *testing.F) {
@@ -92,7 +134,9 @@ func stepSamples() []Step {
 	}
 }
 
-func FuzzStep(f *testing.F) { roundTrip(f, ReadStep, Step.Append, nil, stepSamples()...) }
+func FuzzStep(f *testing.F) {
+	roundTrip(f, ReadStep, Step.Append, nil, append(stepSamples(), BalanceCheck{}, everyAmendment()[0])...)
+}
 
 func FuzzReport(f *testing.F) {
 	f.Add(wire.AppendChunks(nil, report.Items()))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"korvane.example/korvane/test/mutate"
 )
 
 // sampleProof builds a proof of an obligation at index 513 of cycle 7, on whose page the last of the cycles lists these exceptions.
@@ -146,6 +148,9 @@ func TestAnAccumulatorAgreesWithATree(t *testing.T) {
 func FuzzOutcomeProof(f *testing.F) {
 	for _, s := range outcomeSamples() {
 		f.Add(s.value.Encode())
+	}
+	for damaged := range mutate.Each(outcomeSamples()[0].value.Encode()) {
+		_, _ = ParseOutcomeProof(damaged)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := ParseOutcomeProof(data); err == nil {

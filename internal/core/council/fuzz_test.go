@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 func TestRestoreRefusesWhatItCouldNotHaveWritten(t *testing.T) {
@@ -45,6 +46,9 @@ func FuzzRestore(f *testing.F) {
 				w.Reserve("bob", "eve", "GILT", 1)
 			}
 			f.Add(w.Council.Snapshot())
+			for damaged := range mutate.Each(w.Council.Snapshot()) {
+				_ = council.New(w.Net, machine.Memory{}).Restore(damaged)
+			}
 		}
 	}
 	f.Fuzz(func(t *testing.T, snapshot []byte) {

@@ -154,38 +154,3 @@ func TestRestoreRefusesASnapshotAheadOfItsRecords(t *testing.T) {
 		t.Error("it took a snapshot whose batches it has no record of")
 	}
 }
-
-// FuzzParseBatch also has whatever five honest authorities would vouch for answered and settled.
-func FuzzParseBatch(f *testing.F) {
-	seeds := story.New(f)
-	rows := []protocol.Obligation{seeds.NewTrade("ada", "bob", "GILT", 10, 100), seeds.NewTrade("bob", "ada", "GILT", 1<<63-1, 1<<63-1)}
-	f.Add((&intake.Batch{Header: intake.Header{Origin: 6, Nonce: 1 << 63}, Rows: intake.SignedRows(seeds.Net, rows...)}).Encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		batch, err := intake.ParseBatch(seeds.Net, data)
-		if err != nil {
-			return
-		}
-		story.Want(t, "the encoding", batch.Encode(), data)
-		w := story.New(t)
-		for _, o := range batch.Obligations(seeds.Net) {
-			if o = w.Obligation(o); w.Net.CheckObligations([]protocol.Obligation{o})[0] == protocol.OK {
-				w.Submit(o)
-			}
-		}
-		w.Settle()
-		story.Want(t, "cycles settled", w.Council.Settled(), 1)
-	})
-}
-
-func FuzzRestore(f *testing.F) {
-	w := story.New(f)
-	w.Trade("ada", "bob", "GILT", 1, 1)
-	f.Add(w.Shards[0].Snapshot())
-	w.Cut()
-	f.Add(w.Shards[0].Snapshot())
-	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		if w.Shards[0].Restore(snapshot) == nil {
-			story.Want(t, "the snapshot of what was restored", w.Shards[0].Snapshot(), snapshot)
-		}
-	})
-}

@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 // busy is a world whose cash ledger has a reservation, a lock, and news for the council.
@@ -46,8 +47,12 @@ func FuzzRestore(f *testing.F) {
 	w := busy(f)
 	w.Deposit("ada", "GILT", 1)
 	w.Deposit("ada", "OAT", 2)
-	f.Add(w.Ledgers[reserve].Snapshot())
-	f.Add(w.Ledgers[titleNet].Snapshot())
+	for _, g := range protocol.Ledgers {
+		f.Add(w.Ledgers[g].Snapshot())
+		for damaged := range mutate.Each(w.Ledgers[g].Snapshot()) {
+			_ = ledger.New(w.Net, g, machine.Memory{}).Restore(damaged)
+		}
+	}
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		for _, g := range protocol.Ledgers {
 			if l := ledger.New(w.Net, g, machine.Memory{}); l.Restore(snapshot) == nil {

@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 var all = machine.Streams(func(protocol.Slot) bool { return true })
@@ -105,9 +106,29 @@ func TestOtherSignersDoNotMakeAnotherEntry(t *testing.T) {
 }
 
 func FuzzParseEntry(f *testing.F) {
-	c := cast.New()
-	for _, seed := range [][]byte{c.Entry(instruction), c.Entry(receipt), c.Entry(cast.Cut(1)), long(c, nil, protocol.TitleNet), cast.FromMembers(abort)} {
+	c := cast.New(cast.WithVenues)
+	readings := machine.Readings{Replica: protocol.TitleNet.Node(1), UnixMS: []int64{1, 2}}
+	mint := protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "1", Postings: []protocol.Posting{{Member: "ada", Asset: "GILT", Amount: 1}}}
+	seeds := [][]byte{
+		c.Entry(instruction), c.Entry(receipt), long(c, nil, protocol.TitleNet), cast.FromMembers(abort), cast.FromMembers(c.Transaction(mint)),
+		cast.FromMembers(c.Request(protocol.Request{Action: protocol.Margin, ID: "1", Member: "ada", Beneficiary: "bob", Asset: protocol.CashName, Amount: 1})),
+		machine.MandatesEntry(c.Mandate(protocol.Mandate{Member: "ada", Venue: "XAMS", Number: 1})).Encode(),
+		c.Ballots(protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.Suspend{Member: "ada"}}}, 0)[0],
+		readings.Entry(c.Attest(readings.Claim(), 1)).Encode(),
+		c.Entry(machine.Issue(machine.Memory{}, protocol.Slot{Kind: protocol.ClosingBalances, Stream: uint16(protocol.TitleNet), Number: 1}, [][]byte{protocol.Closing{}.Append(nil)})),
+	}
+	for _, kind := range []protocol.Kind{protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.Enacted, protocol.Renewal, protocol.RetentionCutoff} {
+		seeds = append(seeds, c.Entry(machine.Bulletin{Claim: protocol.Claim{Slot: protocol.Slot{Kind: kind, Number: 1}}}))
+	}
+	seeds = append(seeds, machine.HandoverEntry(cast.New(cast.WithVenues).Succeed(protocol.Council.Node(3))).Encode())
+	for _, seed := range seeds {
 		f.Add(seed)
+		for damaged := range mutate.Each(seed) {
+			e, _ := machine.ParseEntry(damaged)
+			machine.BallotIn(e)
+			machine.ReadingsIn(e)
+			machine.ParseHandover(damaged)
+		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, err := machine.ParseEntry(data); err == nil {
