@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The exchanges get no further round once they have taken exchangeShare steps for each
-	// obligation and exchangeSpare more, or maxExchangeSteps in all.
+	// All accounts share exchangeShare steps for each obligation and exchangeSpare more, or maxExchangeSteps in all.
+	// If those run out, each has as many again for each of its own debits.
 	exchangeShare    = 32
 	exchangeSpare    = 1 << 18
 	maxExchangeSteps = 1 << 27
@@ -33,26 +33,33 @@ const (
 // In each round the cores look for such pairs, one account at a time. Then the exchanges are made in a fixed
 // order, and whatever fits after them is put back. An account is looked at again if it has changed, or if it had
 // such a pair that only the levels forbade. Every change keeps an older obligation, so the rounds come to an end.
+//
+// An account that has spent its own steps is passed over. If it is still owed an exchange at the end, its member is a spender.
 func (r *waitingRoom) exchange() {
 	limit := r.steps + min(exchangeShare*int64(r.size)+exchangeSpare, maxExchangeSteps)
-	for exchanged := true; exchanged && r.steps < limit; {
+	ownShare := min(exchangeShare, maxExchangeSteps/int64(r.size))
+	var passedOver []uint32
+	for exchanged := true; exchanged; {
 		queues := r.changed
 		r.changed = nil
-		findings := make([]finding, (len(queues)+examinerQueues-1)/examinerQueues)
-		parallel.Each(len(findings), func(part int) {
-			x := examiner{waitingRoom: r}
-			for _, index := range queues[part*examinerQueues : min(len(queues), (part+1)*examinerQueues)] {
-				q := r.queues.at(index)
-				q.changed = x.examine(q)
-				if q.changed {
-					x.again = append(x.again, index)
-				}
+		onOwnSteps := r.steps >= limit
+		findings := r.examineAll(queues, func(x *examiner, index uint32) {
+			q, before := r.queues.at(index), x.cost()
+			q.changed = x.examine(q)
+			if onOwnSteps {
+				q.used += x.cost() - before
 			}
-			findings[part] = x.finding
+			switch {
+			case q.used > ownShare*int64(x.looked+1):
+				q.changed = true // That keeps it off the list from now on.
+				x.spent = append(x.spent, index)
+			case q.changed:
+				x.again = append(x.again, index)
+			}
 		})
 		for _, found := range findings {
 			r.changed = append(r.changed, found.again...)
-			r.steps += found.work
+			passedOver = append(passedOver, found.spent...)
 		}
 		exchanged = false
 		for _, found := range findings {
@@ -61,6 +68,35 @@ func (r *waitingRoom) exchange() {
 			}
 		}
 		r.wake()
+		if !exchanged {
+			r.nameTheUnfair(findings)
+		}
+	}
+	r.nameTheUnfair(r.examineAll(passedOver, func(x *examiner, index uint32) { x.examine(r.queues.at(index)) }))
+}
+
+// examineAll shares some queues among the cores.
+func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index uint32)) []finding {
+	findings := make([]finding, (len(queues)+examinerQueues-1)/examinerQueues)
+	parallel.Each(len(findings), func(part int) {
+		x := examiner{waitingRoom: r}
+		for _, index := range queues[part*examinerQueues : min(len(queues), (part+1)*examinerQueues)] {
+			visit(&x, index)
+		}
+		findings[part] = x.finding
+	})
+	for _, found := range findings {
+		r.steps += found.work
+	}
+	return findings
+}
+
+// nameTheUnfair takes the findings of some accounts' last turn.
+func (r *waitingRoom) nameTheUnfair(findings []finding) {
+	for _, found := range findings {
+		for _, member := range found.owed {
+			r.spent[member] = true
+		}
 	}
 }
 
@@ -112,8 +148,14 @@ func (f *fitting) canSwap(in, out *entry) bool {
 type finding struct {
 	pairs []pair
 	again []uint32 // the queues to look at in the next round
-	work  int64
+	spent []uint32 // the queues whose accounts have spent their own steps
+	// owed has the member of each account in which a pair was found, or the look for one was cut short.
+	owed []protocol.Member
+	work int64
 }
+
+// cost is the work so far, with the most that the exchange of each pair, and the waits that follow it, can add.
+func (f *finding) cost() int64 { return f.work + (4+maxWaits)*int64(len(f.pairs)) }
 
 // An examiner looks for pairs among one account's debits. It changes nothing but its own lists, which it uses again.
 //
@@ -128,6 +170,7 @@ type examiner struct {
 	places        []place
 	sieve         bitmap
 	share         int
+	looked        int // at how many debits
 }
 
 type debit struct {
@@ -181,6 +224,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		return false
 	}
 	x.share = pairShare*(len(x.waiting)+len(x.kept)) + pairSpare
+	pairsBefore := len(x.pairs)
 	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })
 	others, carried := x.waiting[:firstCarried], x.waiting[firstCarried:]
 	x.pairUp(carried, sameSecuritiesCredited, false)
@@ -192,6 +236,13 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		x.pairUp(carried, unrelated, false)
 		x.pairUp(others, sameSecuritiesCredited, true)
 		x.pairUp(others, unrelated, true)
+	}
+	if len(x.pairs) > pairsBefore || x.share <= 0 || x.looked == maxDebits {
+		debtor := x.waiting[0].Seller
+		if x.side == payment {
+			debtor = x.waiting[0].Buyer
+		}
+		x.owed = append(x.owed, debtor)
 	}
 	return true
 }
@@ -219,6 +270,7 @@ func (x *examiner) gather(oldest uint32) {
 			newer = len(x.kept)
 		}
 	}
+	x.looked = looked
 	x.work += int64(1 + looked)
 	x.kept = x.kept[:newer]
 }

@@ -24,7 +24,7 @@ type fitting struct {
 	steps int64
 	// searched says that the search has chosen among the obligations that were opened, or some of them.
 	searched bool
-	// spent says, by member, whether one of its obligations has spent its share of the budget.
+	// spent says, by member, whether one of its obligations or accounts has spent its share of the budget.
 	spent []bool
 	// shortAtFirst and wanting are sets of accounts' numbers.
 	shortAtFirst, wanting bitmap

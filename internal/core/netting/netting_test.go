@@ -140,10 +140,16 @@ func (m market) check(t failer, book Book, fit Fit) (end levels, kept []int) {
 // checkFair is check, and also tries every exchange that the rules of fairness call for.
 func (m market) checkFair(t failer, book Book, fit Fit) {
 	t.Helper()
-	end, kept := m.check(t, book, fit)
 	if len(fit.Spenders) > 0 {
 		t.Fatalf("members %v spent their share of the budget", fit.Spenders)
 	}
+	m.checkFairToOthers(t, book, fit)
+}
+
+// checkFairToOthers excuses the obligations to which a spender is party.
+func (m market) checkFairToOthers(t failer, book Book, fit Fit) {
+	t.Helper()
+	end, kept := m.check(t, book, fit)
 	type class struct {
 		account  protocol.Account
 		quantity int64 // or zero for all the account's debits
@@ -157,6 +163,9 @@ func (m market) checkFair(t failer, book Book, fit Fit) {
 	}
 	for _, s := range fit.Excluded {
 		older := m.due[s.Index]
+		if slices.Contains(fit.Spenders, older.Buyer) || slices.Contains(fit.Spenders, older.Seller) {
+			continue
+		}
 		p := postings(older)
 		rivals := debits[class{account: p[delivery].Account, quantity: older.Quantity}]
 		if s.Index < m.carried {
@@ -347,7 +356,7 @@ func TestHostileBooksSpendOnlyTheirOwnShare(t *testing.T) {
 		for name, limits := range ways {
 			book := m.open(limits)
 			fit := book.Fit(m.request(ByObligation))
-			m.check(t, book, fit)
+			m.checkFairToOthers(t, book, fit)
 			if len(fit.Spenders) > 0 && fit.Spenders[0] < firstHostile {
 				t.Errorf("%s, %s: the spenders are %v", pattern.Name, name, fit.Spenders)
 			}

@@ -47,6 +47,8 @@ type queue struct {
 	latest  link  // the last of its arrivals
 	least   int64 // the smallest amount among all that wait
 	heap    []waiter
+	// used counts the account's own steps that the exchanges have taken.
+	used int64
 	// oldest is the position of the oldest debit that has waited here.
 	oldest uint32
 	// inVain counts the waiters of members who have spent their share that were popped since the heap was last weeded.

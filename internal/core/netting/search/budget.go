@@ -10,11 +10,12 @@ import (
 // time that it takes to weigh one entry. Every loop is counted, and every stage has a fixed
 // share, so obligations that exhaust one stage take nothing from the next.
 //
-// The stages that only improve a choice stop when their share is spent. Two stages must finish:
-// the auction, which ends every shortfall, and putBack, which restores what fits. Their shares
-// are divided further, among the accounts and the entries, so that nobody can spend another's.
+// The stages that only improve a choice stop when their share is spent. Three stages must finish: the auction, which
+// ends every shortfall, putBack, which restores what fits, and giveWay, which makes the exchanges of fairness.
+// Their shares are divided further, among the accounts and the entries, so that nobody can spend another's.
 // Only an entry that has spent its own share of putBack can be left out though it fits. Then
-// the budget is said to bind, and the entry's two parties are Spenders.
+// the budget is said to bind, and the entry's two parties are Spenders. So is a member whose account
+// has spent its share of giveWay, and is still owed an exchange.
 const (
 	// looksPerStep is how many entries can be passed over, unweighed, in the time of a step.
 	looksPerStep = 8
@@ -39,19 +40,22 @@ const (
 	roughShare     = 4
 	roughFairShare = 16
 
-	// fairShare is the steps, for each entry, after which giveWay starts no further round. leastFairSteps is added.
+	// fairShare is the steps, for each entry, that all accounts share in giveWay. leastFairSteps is added.
 	fairShare      = 128
 	leastFairSteps = 1 << 20
+	// If those run out, each account has ownFairShare steps for each of its debits, in up to ownFairRounds rounds.
+	ownFairShare  = 64
+	ownFairRounds = 32
 	// placeLooks is an account's share of one such round, for each of its debits. leastPlaceLooks is added.
 	placeLooks      = 128
 	leastPlaceLooks = 128
 
 	// These add up the shares, and the worst that the stages which must finish can cost.
-	// journal/26-netting-budget.md and journal/35-netting-value.md have the sum.
-	budgetPerBook    = 1 << 22
+	// journal/26-netting-budget.md, journal/35-netting-value.md and journal/bugs/known-3.md have the sum.
+	budgetPerBook    = 5 << 20
 	budgetPerAccount = 48
-	budgetPerEntry   = 512
-	budgetPerLevel   = 16 // for each entry, and each level of a heap or a sort that holds them all
+	budgetPerEntry   = 896
+	budgetPerLevel   = 20 // for each entry, and each level of a heap or a sort that holds them all
 	// budgetPerCoreEntry is what the deep search adds, for each entry up to maxCore.
 	budgetPerCoreEntry = 2400
 )

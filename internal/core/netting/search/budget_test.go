@@ -75,7 +75,9 @@ func TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare(t *testing.T) {
 				m.checkHostile(t, ByObligation, fit)
 				honest.wantSpared(t, honest.fit(ByObligation), honest.ownPart(fit, offset))
 				// How the two fare depends on where the auction leaves them. In this shape they overspend.
-				if (shape.name == "fails-lean" || len(fit.Spenders) > 0) && !slices.Equal(fit.Spenders, strangers.Members[:2]) {
+				// One of them alone may be named for its exchanges, but an obligation that fits is left out only if both are.
+				onlyTheSeller := slices.Equal(fit.Spenders, strangers.Members[:1])
+				if (shape.name == "fails-lean" || len(fit.Spenders) > 0 && !onlyTheSeller) && !slices.Equal(fit.Spenders, strangers.Members[:2]) {
 					t.Errorf("the spenders are %v, want %v", fit.Spenders, strangers.Members[:2])
 				}
 			}

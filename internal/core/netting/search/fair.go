@@ -14,14 +14,10 @@ import (
 // and if it is marked for that account or both deliver the same quantity. Each exchange keeps an older
 // entry, so they come to an end. It starts and ends with nothing left out that fits.
 //
-// It reports false if the steps ran out first, for the book or for one account.
-func (s *solver) giveWay(marks []Mark) (finished bool) {
-	perEntry := int64(fairShare)
-	if s.rough {
-		perEntry = roughFairShare
-	}
-	share := min(s.limit, s.steps()+leastFairSteps+perEntry*int64(len(s.entries)))
-	common := usher{solver: s, marks: s.marksByEntry(marks), marked: int32(len(marks))}
+// The accounts first share one lot of steps, which is nearly always enough. If it is not, each goes on with steps of its own.
+// An account that is still owed an exchange after that makes its member a spender, unless the caller will finish the choice.
+func (s *solver) giveWay(request Request) {
+	common := usher{solver: s, marks: s.marksByEntry(request.Marks), marked: int32(len(request.Marks))}
 	cash, ushers := common, make([]usher, len(s.lanes))
 	cash.filing = span{end: int32(len(s.accounts))}
 	cash.copies = map[int32][]entry{}
@@ -31,6 +27,25 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 	}
 	s.watch = &watch{calm: make([]bool, len(s.accounts)), noted: make([]bool, len(s.accounts))}
 	defer func() { s.watch = nil }()
+	if s.exchangeOnSharedSteps(&cash, ushers) {
+		return
+	}
+	if !s.rough {
+		cash.exchangeOnOwnSteps()
+	}
+	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
+	if !request.Rough {
+		cash.nameTheUnfair()
+	}
+}
+
+// exchangeOnSharedSteps reports false if the steps ran out before the exchanges did, for the book or for one account in a round.
+func (s *solver) exchangeOnSharedSteps(cash *usher, ushers []usher) (finished bool) {
+	perEntry := int64(fairShare)
+	if s.rough {
+		perEntry = roughFairShare
+	}
+	share := min(s.limit, s.steps()+leastFairSteps+perEntry*int64(len(s.entries)))
 	// Each side goes on until it is quiet, and only then is the other looked at again.
 	side, quietSides := delivery, 0
 	for s.steps() < share {
@@ -40,14 +55,14 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 			parallel.Each(1+len(ushers), func(n int) {
 				if n > 0 {
 					ushers[n-1].survey(s.lanes[n-1].accounts)
-				} else if len(marks) > 0 && len(cash.copies) == 0 {
+				} else if cash.marked > 0 && len(cash.copies) == 0 {
 					cash.copyAhead()
 				}
 			})
 			for l := range ushers {
 				exchanged = ushers[l].serve(ushers[l].unfair) || exchanged
 			}
-		} else if len(marks) > 0 {
+		} else if cash.marked > 0 {
 			exchanged = cash.serve(cash.divided(span{end: s.members}))
 		}
 		if exchanged {
@@ -64,6 +79,51 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 	return false
 }
 
+// exchangeOnOwnSteps gives every account a turn in each round, for as long as it has steps left. So an account
+// gets as many turns beside a hostile book as it would alone. The usher must be able to file under any account.
+func (u *usher) exchangeOnOwnSteps() {
+	used := make([]int64, len(u.accounts))
+	// The accounts' shares come to half of this. The rest is for putting back what their exchanges make room for.
+	end := u.steps() + leastFairSteps + 4*ownFairShare*int64(len(u.entries))
+	sides := [...]span{{start: u.members, end: int32(len(u.accounts))}, {end: u.members}}
+	for turn, quietSides := 0, 0; turn < 2*ownFairRounds && quietSides < 2 && u.steps() < end; turn++ {
+		quietSides++
+		accounts := u.divided(sides[turn%2])
+		u.handIn()
+		for _, a := range accounts {
+			if used[a] > ownFairShare*int64(len(u.debits(a))) {
+				continue
+			}
+			before := u.steps()
+			if u.serve([]int32{a}) {
+				quietSides = 0
+			}
+			used[a] += u.steps() - before
+		}
+		if quietSides == 0 {
+			u.refill()
+		}
+	}
+}
+
+// nameTheUnfair makes a spender of each member with an account that is still owed an exchange, or in which that could not be ruled out.
+func (u *usher) nameTheUnfair() {
+	clear(u.watch.calm)
+	for _, a := range u.divided(span{end: int32(len(u.accounts))}) {
+		u.abandoned = false
+		if u.offer(a, false) || u.abandoned {
+			u.spent[u.accounts[a].Member()] = true
+		}
+	}
+	u.handIn()
+}
+
+// handIn adds the usher's work to the solver's.
+func (u *usher) handIn() {
+	u.add([]meter{u.work})
+	u.work = meter{}
+}
+
 // serve makes the exchanges of some accounts, and reports whether there were any.
 func (u *usher) serve(accounts []int32) (exchanged bool) {
 	for _, a := range accounts {
@@ -76,8 +136,7 @@ func (u *usher) serve(accounts []int32) (exchanged bool) {
 		}
 		u.shortlist = u.shortlist[:0]
 	}
-	u.add([]meter{u.work})
-	u.work = meter{}
+	u.handIn()
 	return exchanged
 }
 

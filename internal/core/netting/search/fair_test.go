@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"korvane.example/korvane/internal/lab/sim/hostilebook"
 	"korvane.example/korvane/protocol"
 )
 
@@ -169,5 +170,42 @@ func TestALaterSaleAtAHigherPriceDoesNotJumpTheQueue(t *testing.T) {
 	m.marks = []Mark{Carried}
 	if out := excluded(m.fit(ByObligation)); out[0] || !out[1] {
 		t.Errorf("left out %v, want the carried sale kept", out)
+	}
+}
+
+// Beside several of these markets the strangers spend all the steps that the accounts share, before any cash account has had a turn.
+func TestStrangersCannotSpendAnotherAccountsExchanges(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 0))
+	small := tier{members: 600, securities: 3000, obligations: 3000, skew: 1.3, lots: true}
+	markets := map[string]market{"a dealer's backlog": dealerWithout(r, small.trades(r), true), "crowded": crowdedMarket(392, 400)}
+	for _, shape := range shapes {
+		markets[shape.name] = shape.short(r, small.trades(r))
+	}
+	for name, honest := range markets {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			honest.marks = slices.Repeat([]Mark{Carried}, len(honest.due)*2/3)
+			m, _ := honest.beside(hostilebook.EndlessDeliveries, strangers, 6000, false)
+			m.marks = honest.marks
+			fit := m.quickly().fit(ByObligation)
+			m.quickly().checkHostile(t, ByObligation, fit)
+			if problem := honest.unfairness(excluded(fit)); problem != "" {
+				t.Error(problem)
+			}
+			if len(fit.Spenders) > 0 && fit.Spenders[0] < strangers.Members[0] {
+				t.Errorf("the spenders are %v, and should all be strangers", fit.Spenders)
+			}
+		})
+	}
+}
+
+func TestAnExchangeIsMissedOnlyIfASpenderIsNamed(t *testing.T) {
+	m, _ := market{}.beside(hostilebook.EndlessDeliveries, strangers, 6000, false)
+	fit := m.fit(ByObligation)
+	if m.unfairness(excluded(fit)) == "" {
+		t.Fatal("no exchange was missed, so the book tests nothing")
+	}
+	if len(fit.Spenders) == 0 {
+		t.Error("an exchange was missed, and the budget is not said to bind")
 	}
 }

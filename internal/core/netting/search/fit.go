@@ -81,7 +81,7 @@ type Fit struct {
 	Wanting []protocol.Account
 	// Steps is the work that it took, which is at most [Book.Budget].
 	Steps int64
-	// Spenders lists, sorted, the members whose obligations spent their whole share
+	// Spenders lists, sorted, the members whose obligations or accounts spent their whole share
 	// of the budget. It is empty unless the budget bound.
 	Spenders []protocol.Member
 	// Lost is the cash value of Excluded. No choice among this book's obligations that leaves no account

@@ -41,9 +41,7 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	}
 	s.favourOlder()
 	s.putBack()
-	if !s.giveWay(request.Marks) {
-		s.favourOlderTwins() // moves no balance, so nothing more can fit after it
-	}
+	s.giveWay(request)
 	fit.Excluded = s.blame(short)
 	fit.Lost = s.lost()
 	fit.Spenders = s.spenders()
@@ -57,7 +55,7 @@ type solver struct {
 	meter
 	limit     int64      // the step at which the stages that only improve a choice stop
 	rough     bool       // whether the caller will finish the choice
-	spent     []bool     // by member: whether one of its entries has spent its share of putBack
+	spent     []bool     // by member: whether one of its entries has spent its share of putBack, or one of its accounts that of giveWay
 	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account
 	queued    []bool     // by account: whether it awaits a turn in the auction

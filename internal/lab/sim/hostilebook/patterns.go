@@ -14,9 +14,23 @@ var EightCents = Pattern{
 	Funds: [Parties][1 + Securities]int64{{2, 7}, {6, 3}},
 }
 
+// EndlessDeliveries keeps the exchanges among deliveries going until the steps that all accounts share for them are spent.
+var EndlessDeliveries = Pattern{
+	Name: "endless-deliveries",
+	Kinds: []Kind{
+		{Buyer: 1, Seller: 0, Security: 2, Quantity: 2, Cash: 12},
+		{Buyer: 1, Seller: 0, Security: 1, Quantity: 1, Cash: 16, Block: 2, Copies: 2},
+		{Buyer: 1, Seller: 0, Security: 2, Quantity: 8, Cash: 12, Copies: 2, Spread: 1000},
+		{Buyer: 1, Seller: 0, Security: 1, Quantity: 1, Cash: 6, Copies: 1, Spread: 1000},
+		{Buyer: 0, Seller: 1, Security: 1, Quantity: 2, Cash: 5, Block: 3, Copies: 1, Spread: 1000},
+	},
+	Funds: [Parties][1 + Securities]int64{{4, 0, 588}, {2, 0, 9}},
+}
+
 // All lists every pattern that is known. Netting's TestSearchForExpensiveBooks prints candidates.
 var All = []Pattern{
 	EightCents,
+	EndlessDeliveries,
 	{
 		// Found by search. It keeps the auction, the exchanges and both rounds of putting back busy.
 		Name: "seesaw",

@@ -1,0 +1,31 @@
+# known-3: two strangers with six cents turned off the priority of everybody's carried purchases
+
+## How it showed
+
+Two members signed 6,000 small trades with each other. A third member's carried purchase for 30 was then rejected as `SHORTFALL` while her newer one for 100 settled. The cycle did not say that its budget bound.
+
+## Cause
+
+The exchanges by age had one lot of steps for the whole book, and cash accounts got a turn only once all deliveries were quiet. Nothing reported that the steps had run out. A large book's exchanges had one lot too.
+
+## Fix
+
+The shared steps are used first, as before. If they run out, every account gets a turn in each further round, for as long as it has steps of its own: 64 for each debit in up to 32 rounds, and in a large book 32 for each debit.
+So an account gets as many turns beside a hostile book as it would alone. Generated markets of 3,000 and 40,000 obligations, of which two thirds were carried, needed at most 7 rounds with no shared steps at all.
+
+A last look at every account then finds any exchange that is still owed. That account's member is named as a spender, and the cycle says that its budget bound.
+
+In a small book the further rounds also stop at 256 steps for each obligation, which keeps the budget true. The accounts' own shares come to half of that.
+A book that spent the other half on putting back could still cut the rounds short for others. We know of none, and the cycle would say so.
+
+## Tests
+
+- council: `TestTwoStrangersCannotTakeAwayACarriedObligationsPlace` is the first case. It printed `Her carried purchase for 30 is rejected for SHORTFALL, and her newer one for 100 has settled: true`, and now passes.
+- search: `TestStrangersCannotSpendAnotherAccountsExchanges` and `TestAnExchangeIsMissedOnlyIfASpenderIsNamed`.
+- netting: `TestHostileBooksSpendOnlyTheirOwnShare` now also tries every exchange that is not a spender's, and has this book too.
+- `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` now lets one of the two be named alone, for its exchanges. It still fails if anybody else is named, or if an obligation that fits is left out without both.
+
+## Cost
+
+Nothing for a book that finishes on the shared steps. One that does not may take up to three times as long over its exchanges. The budget rises from 2^22 + (512 + 16 log2 n) n to 5 × 2^20 + (896 + 20 log2 n) n:
+256 for the further rounds, and the rest for the round that passes that limit and for the last look. No format changed.
