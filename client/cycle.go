@@ -44,6 +44,8 @@ type Netting struct {
 	Bound bool `json:"bound"`
 	// Excluded counts those members' obligations that were excluded though they would have fitted.
 	Excluded uint64 `json:"left_out"`
+	// FellBack says that netting worked around a bug of its own. Every outcome and reason is true, but less may have settled than could have.
+	FellBack bool `json:"fell_back,omitempty"`
 	// ValueSettled is the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried.
 	ValueSettled uint32 `json:"value_settled_bp"`
 	// ValueBound is on the same scale. No choice of whole obligations that members' funds cover settles more.
@@ -93,7 +95,7 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected, Waiting: m.Waiting,
 		Netting: Netting{
 			Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut(),
-			ValueSettled: m.Netting.GetValueSettledBp(), ValueBound: m.Netting.GetValueBoundBp(),
+			ValueSettled: m.Netting.GetValueSettledBp(), ValueBound: m.Netting.GetValueBoundBp(), FellBack: m.Netting.GetFellBack(),
 		},
 	}}
 	for i, am := range m.Attempts {

@@ -86,6 +86,9 @@ func cycleText(w io.Writer, c client.Cycle) {
 	if c.Settled+c.Carried+c.Rejected > 0 {
 		fmt.Fprintf(w, "value: %.2f%% settled, and members' funds allowed at most %.2f%%\n", float64(c.Netting.ValueSettled)/100, float64(c.Netting.ValueBound)/100)
 	}
+	if c.Netting.FellBack {
+		fmt.Fprintln(w, "netting worked around a bug of its own, so less may have settled than could have")
+	}
 	if c.Netting.Bound {
 		fmt.Fprintf(w, "netting's budget bound: some members spent their share of it, and %d of their obligations that would have fitted were excluded\n", c.Netting.Excluded)
 	}

@@ -2028,7 +2028,9 @@ type Netting struct {
 	// The amounts are for operators, since they could show what one member traded or lacked.
 	ValueSettledBp uint32 `protobuf:"varint,5,opt,name=value_settled_bp,json=valueSettledBp,proto3" json:"value_settled_bp,omitempty"`
 	// On the same scale and rounded up: no choice of whole obligations that members' funds cover settles more.
-	ValueBoundBp  uint32 `protobuf:"varint,6,opt,name=value_bound_bp,json=valueBoundBp,proto3" json:"value_bound_bp,omitempty"`
+	ValueBoundBp uint32 `protobuf:"varint,6,opt,name=value_bound_bp,json=valueBoundBp,proto3" json:"value_bound_bp,omitempty"`
+	// Whether netting worked around a bug of its own. Every outcome and reason is true, but less may have settled than could have.
+	FellBack      bool `protobuf:"varint,7,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,6 +2105,13 @@ func (x *Netting) GetValueBoundBp() uint32 {
 		return x.ValueBoundBp
 	}
 	return 0
+}
+
+func (x *Netting) GetFellBack() bool {
+	if x != nil {
+		return x.FellBack
+	}
+	return false
 }
 
 type Attempt struct {
@@ -4124,14 +4133,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"STATE_OPEN\x10\x01\x12\x12\n" +
 	"\x0eSTATE_SETTLING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_COMMITTED\x10\x03\"\xb8\x01\n" +
+	"\x0fSTATE_COMMITTED\x10\x03\"\xd5\x01\n" +
 	"\aNetting\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\bR\x05bound\x12\x19\n" +
 	"\bleft_out\x18\x04 \x01(\x04R\aleftOut\x12(\n" +
 	"\x10value_settled_bp\x18\x05 \x01(\rR\x0evalueSettledBp\x12$\n" +
-	"\x0evalue_bound_bp\x18\x06 \x01(\rR\fvalueBoundBp\"\xe3\x01\n" +
+	"\x0evalue_bound_bp\x18\x06 \x01(\rR\fvalueBoundBp\x12\x1b\n" +
+	"\tfell_back\x18\a \x01(\bR\bfellBack\"\xe3\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +

@@ -19,14 +19,16 @@ type Netting struct {
 	// Spenders lists, sorted, the members whose obligations spent their whole share of the budget in some attempt.
 	Spenders []protocol.Member
 	// Excluded counts the obligations that would have fitted, and that the last attempt excluded because
-	// of the budget. Both parties to each are among the Spenders, unless netting has a bug; see [netting.Fit].
+	// of the budget. Both parties to each are among the Spenders.
 	Excluded uint64
+	// FellBack says that some attempt worked around a bug in netting, and so may have settled less than it could.
+	FellBack bool
 	// Value is that of the last attempt.
 	Value Value
 }
 
-// Bound reports whether the budget bound, or netting has acted as if it had.
-func (n Netting) Bound() bool { return len(n.Spenders) > 0 || n.Excluded > 0 }
+// Bound reports whether the budget bound.
+func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
 func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
@@ -36,6 +38,7 @@ func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
 	n.Steps += uint64(fit.Steps)
 	n.Value = valueOf(book.Value(), fit)
 	n.Excluded = 0
+	n.FellBack = n.FellBack || fit.Unsearched || fit.Mended
 	spenders := slices.Concat(n.Spenders, fit.Spenders)
 	slices.Sort(spenders)
 	n.Spenders = slices.Compact(spenders)
@@ -48,7 +51,7 @@ func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
 
 func (n Netting) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Steps), n.Budget), n.Excluded)
-	b = n.Value.append(b)
+	b = n.Value.append(wire.AppendBool(b, n.FellBack))
 	return wire.AppendList(b, n.Spenders, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 }
 
@@ -56,6 +59,7 @@ func readNetting(r *wire.Reader) (n Netting) {
 	n.Steps = r.Uint()
 	n.Budget = r.Uint()
 	n.Excluded = r.Uint()
+	n.FellBack = r.Bool()
 	n.Value = readValue(r)
 	n.Spenders = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	return n

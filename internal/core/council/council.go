@@ -44,6 +44,8 @@ type Council struct {
 	pageSize int
 	limits   netting.Limits
 	tally    *Tally // only in a job's draft: that of cycle settled+1
+	// withoutSearch is set only in a job's draft, by [Job.SkipSearch].
+	withoutSearch bool
 	state
 }
 

@@ -160,7 +160,7 @@ func (c *Council) fit() {
 	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = book.Fit(netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds)})
+	s.fit = book.Fit(netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds), WithoutSearch: c.withoutSearch})
 	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}

@@ -38,6 +38,33 @@ func (c *Council) needsWork() bool {
 // NeedsTally reports whether [Job.Run] must be given the tally of the oldest cycle without a commit.
 func (j *Job) NeedsTally() bool { return j.draft.settling.due == nil }
 
+// An AttemptID names one attempt at one cycle.
+type AttemptID struct {
+	Cycle   uint64
+	Attempt uint32
+}
+
+// Attempt returns the attempt that the job is to make, if it makes one. Ask before Run.
+func (j *Job) Attempt() (AttemptID, bool) {
+	return AttemptID{Cycle: j.draft.settled + 1, Attempt: uint32(len(j.draft.settling.attempts) + 1)}, j.draft.proposing
+}
+
+// SkipSearch has the job give up the search for value without trying it, as the caller once had to for this attempt.
+func (j *Job) SkipSearch() { j.draft.withoutSearch = true }
+
+// A Search is how the search for value fared in one attempt.
+type Search struct {
+	// Needed is true whenever the attempt called for the search.
+	Needed, GivenUp bool
+	Panic           string
+}
+
+// Search describes the attempt that Run has made.
+func (j *Job) Search() Search {
+	fit := &j.draft.settling.fit
+	return Search{Needed: len(fit.Excluded) > 0 || fit.Unsearched, GivenUp: fit.Unsearched, Panic: fit.Panic}
+}
+
 // Run does the work. It takes the cycle's tally, which must be complete, if the job needs it.
 func (j *Job) Run(tally *Tally) {
 	c := &j.draft

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
 
@@ -22,4 +25,44 @@ func TestAnObligationLeftOutForNoReasonStopsNothing(t *testing.T) {
 	if shortfalls, _ := f.blame(f.lackingAccount); !slices.Equal(shortfalls, []Shortfall{{Index: 0}}) {
 		t.Errorf("the shortfalls are %+v, and nobody should be blamed", shortfalls)
 	}
+}
+
+// The test stands in for a bug that has left out a purchase, and so the sale that depends on it.
+func TestAnObligationLeftOutForNoReasonIsPutBack(t *testing.T) {
+	m := market{
+		due: []Obligation{
+			{Buyer: 2, Seller: 0, Security: 1, Quantity: 1, Cash: 1},
+			{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1},
+			{Buyer: 0, Seller: 1, Security: 2, Quantity: 1, Cash: 9},
+		},
+		held: map[protocol.Account]int64{protocol.AccountOf(0, protocol.Cash): 1, protocol.AccountOf(2, protocol.Cash): 1, protocol.AccountOf(1, 1): 1},
+	}
+	for _, limits := range []Limits{whole, {}} {
+		book := m.open(limits)
+		fit := book.putBackTheForgotten(Fit{
+			Excluded: []Shortfall{{Index: 0, Account: protocol.AccountOf(0, 1), ShortfallAmount: 1}, {Index: 1}, {Index: 2, Account: protocol.AccountOf(1, 2), ShortfallAmount: 1}},
+			Lost:     search.SumOf(11),
+			Wanting:  []protocol.Account{protocol.AccountOf(0, 1), protocol.AccountOf(1, 2)},
+		}, m.request(ByObligation).Funds)
+		if !fit.Mended || len(fit.Excluded) != 1 {
+			t.Fatalf("the fit is %+v, and only the last obligation should be left out", fit)
+		}
+		fit.Mended = false
+		m.checkFair(t, book, fit)
+	}
+}
+
+func TestAFitWithoutTheSearchKeepsEveryPromise(t *testing.T) {
+	same := func(t failer, m market) {
+		request := m.request(ByObligation)
+		request.WithoutSearch = true
+		small, large := m.open(whole), m.open(ways["crowded"])
+		fit := small.Fit(request)
+		m.checkFair(t, small, fit)
+		if !slices.Equal(fit.Excluded, large.Fit(request).Excluded) {
+			t.Fatalf("a small book and a large one leave out different obligations")
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) { same(t, markets.Draw(t, "market")) })
+	same(t, drawMarket(20_000, 50))
 }

@@ -79,6 +79,11 @@ func (f *fitting) contest() (complete bool) {
 		Purchases: purchases,
 		Rough:     true,
 	})
+	f.gaveUp = fit.Unsearched
+	f.panics = fit.Panic
+	if f.gaveUp {
+		return false
+	}
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)
 	f.searched = true

@@ -24,6 +24,9 @@ type fitting struct {
 	steps int64
 	// searched says that the search has chosen among the obligations that were opened, or some of them.
 	searched bool
+	// gaveUp and panics are the search's Unsearched and Panic.
+	gaveUp bool
+	panics string
 	// spent says, by member, whether one of its obligations or accounts has spent its share of the budget.
 	spent []bool
 	// shortAtFirst and wanting are sets of accounts' numbers.
@@ -51,6 +54,10 @@ func (b largeBook) fit(request Request) Fit {
 	default:
 		fit.Excluded, fit.Lost = f.byObligation(short)
 	}
+	if f.gaveUp {
+		return Fit{Unsearched: true, Panic: f.panics}
+	}
+	fit.Panic = f.panics
 	fit.Legs, fit.Wanting = f.movements()
 	for member, spent := range f.spent {
 		if spent {
@@ -64,7 +71,10 @@ func (b largeBook) fit(request Request) Fit {
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	newPeeler(f).peel(short)
 	room := newWaitingRoom(f)
-	complete := f.contest()
+	complete := !f.WithoutSearch && f.contest()
+	if f.gaveUp {
+		return nil, Sum{}
+	}
 	if !complete {
 		room.sweep()
 	}

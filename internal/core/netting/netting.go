@@ -43,6 +43,8 @@ type Request struct {
 	Rule   Rule
 	Effort Effort
 	Funds  Funds
+	// WithoutSearch asks for the fit that ByObligation gives if the search panics.
+	WithoutSearch bool
 }
 
 // Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.
@@ -120,15 +122,23 @@ func (b Book) Budget() int64 {
 
 // Fit leaves out obligations by the rule until no account is short.
 func (b Book) Fit(request Request) (fit Fit) {
-	if b.small != nil {
+	switch {
+	case request.WithoutSearch && request.Rule == ByObligation:
+		fit.Unsearched = true
+	case b.small != nil:
 		fit = b.small.fit(request)
-	} else {
+	default:
 		fit = b.large.fit(request)
 	}
-	if request.Rule == ByObligation {
-		fit = b.favourUrgent(fit, request.Funds)
+	if request.Rule != ByObligation {
+		return fit
 	}
-	return fit
+	if fit.Unsearched {
+		panics := fit.Panic
+		fit = b.fitWithoutSearch(request)
+		fit.Panic = panics
+	}
+	return b.putBackTheForgotten(b.favourUrgent(fit, request.Funds), request.Funds)
 }
 
 // Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.

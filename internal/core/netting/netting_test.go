@@ -81,6 +81,9 @@ type failer interface {
 // It returns the final levels, and the positions that are kept.
 func (m market) check(t failer, book Book, fit Fit) (end levels, kept []int) {
 	t.Helper()
+	if fit.Panic != "" || fit.Mended {
+		t.Fatalf("netting has a bug, which it worked around: %s", fit.Panic)
+	}
 	out := map[int]bool{}
 	for _, position := range m.struck {
 		out[int(position)] = true

@@ -496,7 +496,7 @@ func (r *revision) blame(before Shortfall) Shortfall {
 			return Shortfall{Index: before.Index, Account: debited(&o, side), ShortfallAmount: lack}
 		}
 	}
-	return Shortfall{Index: before.Index} // Only the budget has left it out, which the audit checks.
+	return Shortfall{Index: before.Index} // Only the budget has left it out.
 }
 
 // legs merges the accounts that may have moved into the fit's legs.

@@ -324,6 +324,9 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 			run = 0
 		}
 	}
+	if story.Netting.FellBack {
+		c.fail(noPanic, "netting has worked around a bug of its own")
+	}
 	if !model.short() && c.rogue == nil && story.Carried+story.Rejected > model.struck {
 		c.fail(fundedSettles, "cycle %d left something out, though everyone could pay at every lock", c.committed)
 	}

@@ -5,6 +5,7 @@ package authority
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type authority struct {
 	council    *replica.Follower[*council.Council, []machine.Bulletin]
 	clock      *clock
 	gatherer   *gatherer
+	searches   *searchRecord
 	receipts   [len(protocol.Groups)]*replica.Inbox
 	held       protocol.Slot // what the log was last held for, so that an attempt holds it only once
 	lookahead  *lookahead
@@ -85,6 +87,10 @@ func (a *authority) convene() (err error) {
 	n := a.node
 	n.Links.Serve(replica.TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
 	a.gatherer = newGatherer(a.scheduler)
+	a.searches, err = openSearchRecord(filepath.Join(n.Config.DataDir, "searches"), n.Log)
+	if err != nil {
+		return err
+	}
 	a.council, err = replica.Follow(n, replica.Setup[*council.Council, []machine.Bulletin]{
 		Name:  "council",
 		Build: func(records machine.Records) *council.Council { return council.New(n.Net(), records) },
@@ -167,6 +173,8 @@ func (a *authority) runJob(ctx context.Context, c *council.Council) (resume func
 		}
 		a.node.Log.Debug("tallied", "kind", protocol.Cut.String(), "stream", 0, "number", tally.Cycle()) // for bench/trace.py
 	}
-	job.Run(tally)
+	if err := a.searches.run(job, tally); err != nil {
+		return nil, err
+	}
 	return func() []machine.Bulletin { return c.Resume(job) }, nil
 }

@@ -124,6 +124,9 @@ func (w *watch) run(ctx context.Context) error {
 		value.WithLabelValues("settled").Add(float64(story.Netting.Value.Settled))
 		value.WithLabelValues("bound").Add(float64(story.Netting.Value.Bound))
 		steps.Add(float64(story.Netting.Steps))
+		if story.Netting.FellBack {
+			n.Log.Warn("netting worked around a bug of its own", "cycle", cycle)
+		}
 		if story.Netting.Bound() {
 			bound.Inc()
 			var names []string

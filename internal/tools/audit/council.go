@@ -36,6 +36,7 @@ type councilAudit struct {
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
+	fellBack                                 []uint64
 }
 
 type due struct {
@@ -365,6 +366,9 @@ func spent(cost council.Netting, member protocol.Member) bool {
 func (c *councilAudit) noteBudget(cost council.Netting, excluded uint64) error {
 	if cost.Steps > cost.Budget || cost.Excluded != excluded {
 		return fmt.Errorf("netting took %d steps of %d and its budget excluded %d obligations, where the cycle says %d", cost.Steps, cost.Budget, excluded, cost.Excluded)
+	}
+	if cost.FellBack {
+		c.fellBack = append(c.fellBack, c.cycle)
 	}
 	if cost.Bound() {
 		b := BoundCycle{Cycle: c.cycle, Excluded: excluded}

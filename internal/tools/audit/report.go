@@ -30,6 +30,8 @@ type Figures struct {
 	Legs       uint64       `json:"legs"`
 	// BudgetBound lists the cycles in which netting's budget bound.
 	BudgetBound []BoundCycle `json:"netting_budget_bound,omitempty"`
+	// FellBack lists the cycles in which netting worked around a bug of its own.
+	FellBack []uint64 `json:"netting_fell_back,omitempty"`
 
 	// Every obligation that was saved is settled, rejected, or still open where the export ends.
 	Saved    uint64 `json:"saved"`
@@ -74,7 +76,7 @@ type BoundCycle struct {
 
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
-		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound,
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound, FellBack: c.fellBack,
 		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().ConfigVersion, Handovers: c.Epoch(),
 	}
 	for _, r := range c.audit.replayedLogs {
@@ -114,6 +116,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
+	for _, cycle := range f.FellBack {
+		fmt.Fprintf(w, "Netting\tit worked around a bug of its own in cycle %d\n", cycle)
+	}
 	for _, b := range f.BudgetBound {
 		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.Excluded)
 	}

@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"korvane.example/korvane/internal/base/parallel"
 )
 
 const (
@@ -92,7 +90,7 @@ func (s *solver) auction(short []int32, entries int) {
 // all see the cash as it was at the start. It returns who is then short of cash.
 func (s *solver) auctionInLanes(short []int32) []int32 {
 	left, work := make([][]int32, len(s.lanes)), make([]meter, len(s.lanes))
-	parallel.Each(len(s.lanes), func(l int) {
+	s.each(len(s.lanes), func(l int) {
 		lane, own := &s.lanes[l], *s
 		first, _ := slices.BinarySearch(short, lane.accounts.start)
 		end, _ := slices.BinarySearch(short, lane.accounts.end)

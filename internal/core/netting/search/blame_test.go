@@ -14,3 +14,12 @@ func TestAnObligationLeftOutForNoReasonStopsNothing(t *testing.T) {
 		t.Errorf("the shortfalls are %+v and the spenders %v, and nobody should be blamed", shortfalls, s.spenders())
 	}
 }
+
+func TestAPanicOnAnyGoroutineOfTheSearchComesToItsCaller(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		d := draft{alone: alone}
+		if catch(func() { d.each(64, func(int) { panic("a bug") }) }) == "" {
+			t.Errorf("the panic was lost, with alone %v", alone)
+		}
+	}
+}

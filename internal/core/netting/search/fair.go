@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-
-	"korvane.example/korvane/internal/base/parallel"
 )
 
 // giveWay makes the exchanges that fairness requires, whatever they cost in value. An entry that is left
@@ -52,7 +50,7 @@ func (s *solver) exchangeOnSharedSteps(cash *usher, ushers []usher) (finished bo
 		var exchanged bool
 		if side == delivery {
 			// Looking changes nothing, so the lanes look side by side, while the cash is got ready.
-			parallel.Each(1+len(ushers), func(n int) {
+			s.each(1+len(ushers), func(n int) {
 				if n > 0 {
 					ushers[n-1].survey(s.lanes[n-1].accounts)
 				} else if cash.marked > 0 && len(cash.copies) == 0 {

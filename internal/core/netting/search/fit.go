@@ -66,8 +66,8 @@ type Request struct {
 // A Fit is the part of a book that members' funds can settle.
 //
 // Netting asserts that a fit is safe, and not that it is good. If a bug left out an obligation that fits, a panic would stop
-// all seven authorities, again at each restart, for a choice that harms no balance. So such an obligation is reported
-// like one that the budget left out, though its parties are not among the Spenders. The tests and the audit fail on that.
+// all seven authorities, again at each restart, for a choice that harms no balance. So the search reports such an obligation
+// like one that the budget left out, though its parties are not among the Spenders, and package netting puts it back.
 type Fit struct {
 	// Legs nets what is kept. It is sorted by account, has no zeros, and debits
 	// no account beyond its funds. A credit past 2^63-1 is capped; that takes
@@ -87,6 +87,14 @@ type Fit struct {
 	// Lost is the cash value of Excluded. No choice among this book's obligations that leaves no account
 	// short loses less than LeastLost.
 	Lost, LeastLost Sum
+
+	// The rest is set only if netting has a bug. Unsearched says that the search was given up. [Book.Fit] then
+	// makes no choice at all, and package netting makes one without it.
+	Unsearched bool
+	// Mended says that package netting has put back obligations that were left out for no reason.
+	Mended bool
+	// Panic describes the search's panics for a log. It alone may differ from one host to another.
+	Panic string
 }
 
 // A Shortfall says why an obligation was left out.
@@ -140,7 +148,10 @@ func (b *Book) Fit(request Request) Fit {
 		if rule == ByMember {
 			fit = d.byMember(short)
 		} else {
-			fit = d.byObligation(short, request)
+			fit = d.search(short, request)
+		}
+		if fit.Unsearched {
+			return fit
 		}
 		for a, wanting := range d.wanting {
 			if wanting {
@@ -166,6 +177,7 @@ type draft struct {
 	held    []Sum  // by account: funds
 	out     []bool // by entry: whether it is left out
 	wanting []bool // by account: whether it belongs in Fit.Wanting
+	alone   bool   // whether the search keeps to one goroutine
 }
 
 // flip leaves out an entry that is kept, or puts back one that is left out.

@@ -5,8 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"korvane.example/korvane/internal/base/parallel"
 )
 
 // byObligation applies ByObligation. Keeping the most value is NP-hard, so it
@@ -96,7 +94,7 @@ func newSolver(d *draft) *solver {
 		}
 	}
 	open(span{start: 0, end: s.members})
-	parallel.Each(len(s.lanes), func(l int) { open(s.lanes[l].accounts) })
+	s.each(len(s.lanes), func(l int) { open(s.lanes[l].accounts) })
 	return s
 }
 
@@ -221,7 +219,7 @@ func (s *solver) blame(shortAtFirst []int32) []Shortfall {
 		before[w] = before[w-1] + bits.OnesCount64(ages[w-1])
 	}
 	shortfalls, blamed := make([]Shortfall, len(left)), make([]int32, len(left))
-	parallel.Each(len(left)/leastShare+1, func(share int) {
+	s.each(len(left)/leastShare+1, func(share int) {
 		for k := share * leastShare; k < min(len(left), (share+1)*leastShare); k++ {
 			// If both lack something, the seller is blamed, unless only the buyer
 			// was short before anything was left out.

@@ -25,7 +25,13 @@ func (m market) request(rule Rule) Request {
 	return Request{Rule: rule, Effort: m.effort, Marks: m.marks, Funds: func(a protocol.Account) Sum { return SumOf(m.funds[a]) }}
 }
 
-func (m market) fit(rule Rule) Fit { return Open(m.due).Fit(m.request(rule)) }
+func (m market) fit(rule Rule) Fit {
+	fit := Open(m.due).Fit(m.request(rule))
+	if fit.Panic != "" {
+		panic(fit.Panic)
+	}
+	return fit
+}
 
 // budget is the most steps that the market's effort may take.
 func (m market) budget(book *Book) int64 {
@@ -134,6 +140,9 @@ func (m market) check(t failer, rule Rule, fit Fit) {
 // checkHostile is check for a book on which the budget may bind.
 func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 	t.Helper()
+	if fit.Panic != "" {
+		t.Fatalf("the search panicked: %s", fit.Panic)
+	}
 	out := excluded(fit)
 	if want, _ := m.net(out).legs(); !slices.Equal(fit.Legs, want) {
 		t.Fatalf("legs are %v, want %v", fit.Legs, want)

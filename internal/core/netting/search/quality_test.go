@@ -207,11 +207,17 @@ func TestChoicesArePinned(t *testing.T) {
 	if scarce.fit(ByObligation).Steps == scarce.quickly().fit(ByObligation).Steps {
 		t.Fatal("the book that is short of cash is not searched deeply")
 	}
+	choice := func(f Fit) any {
+		if f.Panic != "" {
+			t.Error(f.Panic)
+		}
+		return struct{ legs, excluded, wanting, steps, spenders, lost, leastLost any }{f.Legs, f.Excluded, f.Wanting, f.Steps, f.Spenders, f.Lost, f.LeastLost}
+	}
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
 			const want = "37afb6093e87f68d"
-			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds), scarce.fit(ByObligation)))
+			digest := sha256.Sum256(fmt.Append(nil, choice(book.fitFunds(ByObligation, funds)), choice(book.fitFunds(ByMember, funds)), choice(scarce.fit(ByObligation))))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)
 			}

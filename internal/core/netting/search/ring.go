@@ -2,8 +2,6 @@ package search
 
 import (
 	"slices"
-
-	"korvane.example/korvane/internal/base/parallel"
 )
 
 // closeRings puts back rings of left-out entries that pass one quantity of one
@@ -13,7 +11,7 @@ import (
 func (s *solver) closeRings() {
 	left, rings := s.excluded(), make([][][]int32, len(s.lanes))
 	work := make([]meter, len(s.lanes))
-	parallel.Each(len(s.lanes), func(l int) {
+	s.each(len(s.lanes), func(l int) {
 		first, _ := slices.BinarySearch(left, s.lanes[l].entries.start)
 		end, _ := slices.BinarySearch(left, s.lanes[l].entries.end)
 		rings[l] = s.findRings(left[first:end], &work[l])

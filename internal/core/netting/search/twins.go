@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-
-	"korvane.example/korvane/internal/base/parallel"
 )
 
 // favourOlderTwins makes sure that of entries with the very same terms, those kept
 // are the oldest. That moves no balance, so every lane can see to its own.
 func (s *solver) favourOlderTwins() {
 	work := make([]meter, len(s.lanes))
-	parallel.Each(len(s.lanes), func(l int) {
+	s.each(len(s.lanes), func(l int) {
 		suspects := s.mayBeTwins(s.lanes[l].entries)
 		work[l].step(int(s.lanes[l].entries.len()))
 		work[l].sort(len(suspects))

@@ -1,0 +1,65 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/base/parallel"
+)
+
+// Members choose the book, and every authority searches the same one, again at each restart. So a panic in the search would
+// stop them all for good. The search only chooses, and changes nothing but its own draft, so it can be given up.
+// The checks that a choice is safe are made by Fit, where nothing recovers.
+
+// search applies ByObligation to a copy of the draft, and takes over the result. After a panic it begins again on one
+// goroutine, since a panic that depends on the cores must not make this authority choose differently from the others.
+func (d *draft) search(short []int32, request Request) Fit {
+	var panics string
+	for _, alone := range []bool{false, true} {
+		trial := *d
+		trial.alone = alone
+		trial.balance = slices.Clone(d.balance)
+		trial.out = slices.Clone(d.out)
+		trial.wanting = slices.Clone(d.wanting)
+		var fit Fit
+		problem := catch(func() { fit = trial.byObligation(slices.Clone(short), request) })
+		if problem == "" {
+			*d = trial
+			fit.Panic = panics
+			return fit
+		}
+		panics += problem
+	}
+	return Fit{Unsearched: true, Panic: panics}
+}
+
+// catch describes the panic, if any, with which some work ends.
+func catch(work func()) (problem string) {
+	defer func() {
+		if value := recover(); value != nil {
+			problem = fmt.Sprintln(value)
+		}
+	}()
+	work()
+	return ""
+}
+
+// each is parallel.Each for the search. A panic comes to the caller, once all the calls have ended.
+func (d *draft) each(n int, work func(i int)) {
+	if d.alone {
+		for i := range n {
+			work(i)
+		}
+		return
+	}
+	var first atomic.Pointer[string]
+	parallel.Each(n, func(i int) {
+		if problem := catch(func() { work(i) }); problem != "" {
+			first.CompareAndSwap(nil, &problem)
+		}
+	})
+	if problem := first.Load(); problem != nil {
+		panic(*problem)
+	}
+}

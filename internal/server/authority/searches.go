@@ -1,0 +1,92 @@
+package authority
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+// maxUnsearched is far more attempts than a restart ever makes again.
+const maxUnsearched = 1 << 14
+
+// A searchRecord makes an authority net an attempt after a restart as it did before. Netting does without the search for
+// value if that panics twice. A faulty host may do so in one life and not in the next, and must not sign both proposals.
+type searchRecord struct {
+	path string
+	log  *slog.Logger
+	// last is the latest attempt that needed the search, and unsearched has those that did without it.
+	last       council.AttemptID
+	unsearched []council.AttemptID
+}
+
+func openSearchRecord(path string, log *slog.Logger) (*searchRecord, error) {
+	s := &searchRecord{path: path, log: log}
+	data, err := disk.ReadOrSalvage(path, log)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var attempts []council.AttemptID
+	if len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+		attempts, err = wire.Parse(data[crc32.Size:], func(r *wire.Reader) []council.AttemptID { return wire.List(r, 2, readAttemptID) })
+	}
+	if err != nil || len(attempts) == 0 {
+		log.Warn("the record of searches is damaged, and is begun again", "path", path) // Like any loss of data, that counts against the fault budget.
+		return s, nil
+	}
+	s.last = attempts[0]
+	s.unsearched = attempts[1:]
+	return s, nil
+}
+
+func readAttemptID(r *wire.Reader) council.AttemptID {
+	return council.AttemptID{
+		Cycle:   r.Uint(),
+		Attempt: r.Uint32(),
+	}
+}
+
+// run runs a job. Its proposal may be signed only if there is no error.
+func (s *searchRecord) run(job *council.Job, tally *council.Tally) error {
+	attempt, nets := job.Attempt()
+	if nets && slices.Contains(s.unsearched, attempt) {
+		job.SkipSearch()
+	}
+	job.Run(tally)
+	if !nets {
+		return nil
+	}
+	return s.note(attempt, job.Search())
+}
+
+func (s *searchRecord) note(attempt council.AttemptID, search council.Search) error {
+	if search.Panic != "" {
+		s.log.Error("the search for value panicked", "cycle", attempt.Cycle, "attempt", attempt.Attempt, "given_up", search.GivenUp, "panic", search.Panic)
+	}
+	isNew := attempt.Cycle > s.last.Cycle || attempt.Cycle == s.last.Cycle && attempt.Attempt > s.last.Attempt
+	if !isNew && search.GivenUp && !slices.Contains(s.unsearched, attempt) {
+		return fmt.Errorf("the search for value panics at attempt %d of cycle %d, whose proposal this node may have signed before: test this host's memory, or give it an empty data folder",
+			attempt.Attempt, attempt.Cycle)
+	}
+	if !isNew || !search.Needed {
+		return nil
+	}
+	s.last = attempt
+	if search.GivenUp {
+		s.unsearched = append(s.unsearched[max(0, len(s.unsearched)-maxUnsearched):], attempt)
+	}
+	body := wire.AppendList(nil, append([]council.AttemptID{s.last}, s.unsearched...), func(a council.AttemptID, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(b, a.Cycle), a.Attempt)
+	})
+	return disk.WriteFile(s.path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+}
