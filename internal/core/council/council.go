@@ -91,10 +91,11 @@ type state struct {
 // A stream is the numbered exchange with one ledger.
 type stream struct {
 	issued, received uint64
-	expected         []expectation  // one for each instruction that has no receipt yet
-	lastCommit       uint64         // the instruction that carries the last commit
-	lastVerdict      uint64         // and the one that carries the last verdict on a cycle
-	blocked          []*openRequest // reservations that wait for the next, oldest first
+	expected         []expectation   // one for each instruction that has no receipt yet
+	lastCommit       uint64          // the instruction that carries the last commit
+	lastVerdict      uint64          // and the one that carries the last verdict on a cycle
+	blocked          []*openRequest  // reservations that wait for the next, oldest first
+	releases         []queuedRelease // by motions, oldest first
 	closing          closing
 	paging           paging
 	reconciled       protocol.Member // the member with whom the next reconciliation begins
@@ -112,6 +113,7 @@ type draft struct {
 	lockAccounts              int            // how many legs and covers its lock has
 	moves                     []protocol.Leg // what its reservations, draws and releases will do to balances, in order
 	hasVerdict                bool           // whether it has a verdict on a cycle
+	released                  int            // how many of the queued releases it has
 	heard                     bool           // whether the block has taken one of the ledger's receipts
 }
 
@@ -251,7 +253,7 @@ func (c *Council) Reported() uint64 {
 // Issued returns the number of the last instruction to a ledger.
 func (c *Council) Issued(ledger protocol.Group) uint64 { return c.streams[ledger].issued }
 
-// Withholds reports whether an instruction belongs to a block that still waits for its job.
+// Withholds reports whether an instruction is yet to be issued, because its block waits for its job, or because it has releases that wait their turn.
 // A certificate in such an instruction cannot be proved yet.
 func (c *Council) Withholds(instruction protocol.Slot) bool {
 	return instruction.Number > c.streams[instruction.Stream].issued

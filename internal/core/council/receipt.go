@@ -95,6 +95,10 @@ func (c *Council) issue(ledger protocol.Group) (instruction machine.Bulletin, is
 		p.asked = s.next()
 		p.left--
 	}
+	// Queued releases go with any instruction, and a receipt calls for one.
+	if s.heard || s.paging.asked == s.next() || len(s.forReservations)+len(s.forCycle) > 0 {
+		s.takeReleases()
+	}
 	steps, inquiry := slices.Concat(s.forReservations, s.forCycle), s.inquiry
 	switch {
 	case s.paging.asked == s.next():
@@ -215,7 +219,8 @@ func (s *stream) append(b []byte) []byte {
 	for _, number := range []uint64{s.received, s.lastCommit, s.lastVerdict, s.repaired, uint64(s.reconciled), s.paging.from, s.paging.asked, s.paging.left} {
 		b = wire.AppendUint(b, number)
 	}
-	return wire.AppendList(s.closing.append(b), s.expected, func(e expectation, b []byte) []byte {
+	b = wire.AppendList(s.closing.append(b), s.releases, queuedRelease.append)
+	return wire.AppendList(b, s.expected, func(e expectation, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(b, e.limit.Results), e.limit.Balances)
 		b = wire.AppendUint(wire.AppendUint(b, e.firstMember), e.endMember)
 		return wire.AppendList(b, e.moves, func(move protocol.Leg, b []byte) []byte { return appendLeg(b, move) })
@@ -236,6 +241,7 @@ func readStream(r *wire.Reader) stream {
 		left:  r.Uint(),
 	}
 	s.closing = readClosing(r)
+	s.releases = wire.List(r, len(protocol.Hash{}), readQueuedRelease)
 	s.expected = wire.List(r, 4, func(r *wire.Reader) expectation {
 		limit := protocol.ReceiptLimit{
 			Results:  int(r.Uint32()),

@@ -136,37 +136,30 @@ func (c *Council) refusal(q *protocol.Request) protocol.Reason {
 
 // certify issues the one certificate of a reservation that is held.
 func (c *Council) certify(digest protocol.Hash, verdict protocol.Verdict) {
+	s := &c.streams[c.held.all[digest].Account.Asset().Ledger()]
+	s.addCertificate(digest, verdict, c.end(digest, verdict, s.next()))
+}
+
+// end decides a reservation's verdict, which an instruction with this number will carry. It returns the credit that this will bring.
+func (c *Council) end(digest protocol.Hash, verdict protocol.Verdict, instruction uint64) protocol.Leg {
 	h := *c.held.all[digest]
 	if h.Ending {
 		panic("a reservation is about to get a second certificate")
 	}
 	h.Ending = true
 	c.held.all[digest] = &h
-	ledger := h.Account.Asset().Ledger()
-	s := &c.streams[ledger]
-	s.forReservations = append(s.forReservations, protocol.Certificate{Digest: digest, Verdict: verdict}.Append(nil))
+	key := requestKey{signer: c.net.MemberName(h.Account.Member()), id: h.ID}
+	c.records.Put(key.record(keyEnding), instructionSlot(h.Account.Asset().Ledger(), instruction).Append([]byte{byte(verdict)}))
 	receiver := h.Account
 	if verdict == protocol.Commit {
 		receiver = protocol.AccountOf(h.Beneficiary, h.Account.Asset())
 	}
-	s.expectMove(receiver, int64(h.Amount))
-	key := requestKey{signer: c.net.MemberName(h.Account.Member()), id: h.ID}
-	c.records.Put(key.record(keyEnding), instructionSlot(ledger, s.next()).Append([]byte{byte(verdict)}))
+	return protocol.Leg{Account: receiver, Amount: int64(h.Amount)}
 }
 
-// release carries out a motion. A reservation that already has its certificate keeps it.
-func (c *Council) release(change protocol.ReleaseReservations) {
-	member, _ := c.net.Member(change.Member)
-	for _, digest := range c.held.between(member, member) {
-		if h := c.held.all[digest]; !h.Ending && change.Covers(change.Member, c.net.MemberName(h.Beneficiary), h.ID) {
-			c.certify(digest, protocol.Abort)
-		}
-	}
-	for _, o := range c.open {
-		if q := &o.request; q.Action.Reserves() && change.Covers(q.Member, q.Beneficiary, q.ID) {
-			o.released = true
-		}
-	}
+func (s *stream) addCertificate(digest protocol.Hash, verdict protocol.Verdict, credit protocol.Leg) {
+	s.forReservations = append(s.forReservations, protocol.Certificate{Digest: digest, Verdict: verdict}.Append(nil))
+	s.expectMove(credit.Account, credit.Amount)
 }
 
 // accountOf returns the account that a request reserves from.

@@ -138,7 +138,7 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	var r council.Reservation
 	s.council.View(func(c *council.Council) {
 		r = c.Reservation(request.Member, request.Id)
-		if c.Withholds(r.Instruction) { // Its certificate travels with a lock that is still being netted.
+		if c.Withholds(r.Instruction) { // Its certificate travels with a lock that is still being netted, or waits behind other releases.
 			r = council.Reservation{Stage: council.Held, Request: r.Request}
 		}
 	})

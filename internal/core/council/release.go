@@ -1,0 +1,59 @@
+package council
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// The motions of one cut may release every reservation in the network, and no ledger would take an instruction with
+// so many certificates. So the verdicts are decided at the cut, and the certificates wait in a queue. Every instruction
+// takes maxReleases of them until none is left, which is why each one's instruction is known from the start.
+
+// maxReleases is enough for all of one member's reservations.
+const maxReleases = protocol.MaxReservations
+
+// A queuedRelease is an abort certificate that no instruction has carried yet.
+type queuedRelease struct {
+	digest protocol.Hash
+	credit protocol.Leg
+}
+
+// release carries out a motion. A reservation that already has its verdict keeps it.
+func (c *Council) release(change protocol.ReleaseReservations) {
+	member, _ := c.net.Member(change.Member)
+	for _, digest := range c.held.between(member, member) {
+		if h := c.held.all[digest]; !h.Ending && change.Covers(change.Member, c.net.MemberName(h.Beneficiary), h.ID) {
+			s := &c.streams[h.Account.Asset().Ledger()]
+			instruction := s.next() + uint64((s.released+len(s.releases))/maxReleases)
+			s.releases = append(s.releases, queuedRelease{digest: digest, credit: c.end(digest, protocol.Abort, instruction)})
+			s.takeReleases()
+		}
+	}
+	for _, o := range c.open {
+		if q := &o.request; q.Action.Reserves() && change.Covers(q.Member, q.Beneficiary, q.ID) {
+			o.released = true
+		}
+	}
+}
+
+// takeReleases gives the present block's instruction its part of the queue.
+func (s *stream) takeReleases() {
+	for ; len(s.releases) > 0 && s.released < maxReleases; s.released++ {
+		s.addCertificate(s.releases[0].digest, protocol.Abort, s.releases[0].credit)
+		s.releases = s.releases[1:]
+	}
+	if len(s.releases) == 0 {
+		s.releases = nil
+	}
+}
+
+func (q queuedRelease) append(b []byte) []byte { return appendLeg(append(b, q.digest[:]...), q.credit) }
+
+func readQueuedRelease(r *wire.Reader) queuedRelease {
+	q := queuedRelease{
+		digest: r.Hash(),
+		credit: readLeg(r),
+	}
+	r.Require(q.credit.Account.Asset() <= maxAsset)
+	return q
+}
