@@ -74,7 +74,7 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 
 	// Every node is well, and only the links are to blame.
 	check(t, c.Cut(reserve, localnet.All()[:protocol.Authorities]))
-	c.says(3, "LATE", "Council does not hear ReserveLedger", "waits for ReserveLedger to answer the lock")
+	c.says(3, "LATE", "Council does not hear ReserveLedger", "waits for ReserveLedger to answer the") // The cut may find a lock or a commit unanswered.
 	c.Heal()
 	c.says(0, "SETTLING")
 

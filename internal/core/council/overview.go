@@ -39,7 +39,7 @@ func (c *Council) Overview() Overview {
 	for _, ledger := range protocol.Ledgers {
 		o.Ledgers[ledger] = Exchange{Issued: c.streams[ledger].issued, Received: c.streams[ledger].received, Repaired: c.streams[ledger].repaired}
 		if c.settling != nil {
-			o.Ledgers[ledger].Awaited = c.settling.replies[ledger].to
+			o.Ledgers[ledger].Awaited = max(c.settling.replies[ledger].to, c.streams[ledger].lastCommit)
 		}
 	}
 	return o

@@ -263,7 +263,7 @@ func (s *observations) step(r *Report, o *pb.GetOverviewResponse) string {
 	case o.Attempt != 0 && who != "":
 		return fmt.Sprintf("Attempt %d at cycle %d waits for %s to answer the lock.", o.Attempt, cycle, who)
 	case who != "":
-		return fmt.Sprintf("An attempt at cycle %d was aborted, and the next waits for %s to take the abort.", cycle, who)
+		return fmt.Sprintf("The next attempt at cycle %d waits for %s to answer the last abort or commit.", cycle, who)
 	}
 	return fmt.Sprintf("Cycle %d waits for the council's next attempt.", cycle)
 }

@@ -69,7 +69,7 @@ func TestJudge(t *testing.T) {
 			s.at = s.at.Add(2 * time.Minute)
 			s.edit(0, 6, func(i *client.Info) { i.ClosedCycle = 11 })
 			s.overviews[3] = &pb.GetOverviewResponse{Awaited: []string{"reserve"}}
-		}, Late, 2, "waits for ReserveLedger to take the abort"},
+		}, Late, 2, "waits for ReserveLedger to answer the last abort or commit"},
 		"a shard lacks its quorum": {func(s *observations) {
 			s.edit(0, 2, func(i *client.Info) { i.UnservedShards = []uint32{0} })
 		}, Settling, 2, "Shards [0] take no obligations"},
