@@ -1,5 +1,5 @@
-// Package overhead rations the processor time that a connection takes before any handler runs: its TLS handshake, and
-// the frames of HTTP/2. That work is spread over goroutines of the standard library, so it is estimated and not measured.
+// Package overhead rations the processor time that a connection takes before any handler runs: its TLS handshake and
+// records, and the frames of HTTP/2. That work is spread over goroutines of the standard library, so it is estimated and not measured.
 package overhead
 
 import (

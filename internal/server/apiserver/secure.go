@@ -32,6 +32,7 @@ func newSecureListener(port net.Listener, config *tls.Config) secureListener {
 // A secureConnection is what net/http reads. It hides its TLS, which net/http would otherwise read for itself.
 type secureConnection struct {
 	net.Conn
+	secure    *overhead.TLS
 	below     *connection
 	turnstile *overhead.Turnstile
 	meter     overhead.Meter
@@ -49,7 +50,10 @@ func (l secureListener) Accept() (net.Conn, error) {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, l.turnstile.Wait(hello.Context(), below.address)
 	}
-	return &secureConnection{Conn: tls.Server(below, config), below: below, turnstile: l.turnstile, meter: overhead.FromClient()}, nil
+	c := &secureConnection{below: below, turnstile: l.turnstile, meter: overhead.FromClient()}
+	c.secure = overhead.Server(below, config, c.charge)
+	c.Conn = c.secure
+	return c, nil
 }
 
 func (c *secureConnection) Read(b []byte) (int, error) {
@@ -57,20 +61,29 @@ func (c *secureConnection) Read(b []byte) (int, error) {
 		c.greeted = true
 		ctx, cancel := context.WithTimeout(c.below.open, handshakeTimeout)
 		defer cancel()
-		if err := c.Conn.(*tls.Conn).HandshakeContext(ctx); err != nil {
+		if err := c.secure.HandshakeContext(ctx); err != nil {
 			return 0, err
 		}
 	}
-	for c.below.credit.Load() < -int64(overhead.Turn) {
-		if err := c.turnstile.Wait(c.below.open, c.below.address); err != nil {
-			return 0, net.ErrClosed
-		}
-		c.below.credit.Add(int64(overhead.Turn))
+	if err := c.charge(0); err != nil {
+		return 0, err
 	}
 	n, err := c.Conn.Read(b)
 	c.below.credit.Add(-int64(c.meter.Cost(b[:n])))
 	return n, err
 }
 
+// charge takes from the connection's credit, and waits for turns until it owes no more than one.
+func (c *secureConnection) charge(cost time.Duration) error {
+	c.below.credit.Add(-int64(cost))
+	for c.below.credit.Load() < -int64(overhead.Turn) {
+		if err := c.turnstile.Wait(c.below.open, c.below.address); err != nil {
+			return net.ErrClosed
+		}
+		c.below.credit.Add(int64(overhead.Turn))
+	}
+	return nil
+}
+
 // CloseWrite lets an HTTP/1 client that is still writing read its refusal.
-func (c *secureConnection) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
+func (c *secureConnection) CloseWrite() error { return c.secure.CloseWrite() }
