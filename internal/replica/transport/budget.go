@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"runtime"
 	"time"
 
@@ -113,11 +114,20 @@ func (p *peer) charge(lane Lane, cost time.Duration) {
 	}
 }
 
+// afford is charge for what a connection itself costs: its handshake, and the records of TLS. It gives up
+// if ctx ends, since a peer that keeps naming new workers would otherwise pile up the waits of its old ones.
+func (p *peer) afford(ctx context.Context, lane Lane, cost time.Duration) error {
+	if p.own() {
+		return nil
+	}
+	return p.budgets.messages[lane].microseconds.WaitN(ctx, int(min(cost, maxSaved).Microseconds()))
+}
+
 func (p *peer) slowDown(wait time.Duration) {
 	if wait <= 0 {
 		return
 	}
-	if p.complaints.allow() {
+	if p.room.complaints.allow() {
 		p.log.Warn("a peer has used up its budget of processor time, and is being slowed down")
 	}
 	idle.For(p.transport.ctx, wait) // Neither cancelling a call nor changing its address lets the peer off.

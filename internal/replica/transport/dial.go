@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/overhead"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -83,8 +83,8 @@ func (d *dialer) replace(old, next *outbound) {
 	p := d.peer
 	if old != nil {
 		old.close(errors.New("it fell silent, but the peer answers on a new connection"))
-		if p.ctx.Err() == nil {
-			p.log.Info("link down", "lane", d.lane, "err", context.Cause(old.ctx))
+		if p.ctx.Err() == nil && p.room.breaks.Allow() {
+			p.log.Info("link down", "lane", d.lane, "err", cut(context.Cause(old.ctx).Error()))
 		}
 	}
 	p.mu.Lock()
@@ -136,7 +136,7 @@ func (d *dialer) connect(old *outbound) *outbound {
 			turn.release()
 			if errors.Is(f.err, errGenesis) || errors.Is(f.err, errGreeting) || errors.Is(f.err, tlspin.ErrWrongKey) {
 				// The other address is only a guess, so a stranger there is no mistake.
-				if f.address == d.peer.Address && d.peer.complaints.allow() {
+				if f.address == d.peer.Address && d.peer.room.complaints.allow() {
 					d.peer.log.Error("cannot link to peer", "address", f.address, "err", f.err)
 				}
 				idle.For(ctx, misconfiguredWait)
@@ -195,8 +195,8 @@ func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) 
 	raw.SetDeadline(deadline)
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := &corked{Conn: raw}
-	secure := tls.Client(socket, d.peer.tls)
-	err = d.handshake(raw, secure, turn)
+	secure := overhead.Client(socket, d.peer.tls, func(cost time.Duration) error { return d.peer.afford(d.peer.ctx, d.lane, cost) })
+	err = d.handshake(ctx, raw, secure, turn)
 	if !keep() {
 		err = errOvertaken
 	}
@@ -211,7 +211,7 @@ func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) 
 	return newOutbound(d, socket, secure), nil
 }
 
-func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) error {
+func (d *dialer) handshake(ctx context.Context, raw net.Conn, secure *overhead.TLS, turn *handshakeTurn) error {
 	var greeted [len(greeting)]byte
 	if _, err := io.ReadFull(raw, greeted[:]); err != nil {
 		return err
@@ -221,6 +221,9 @@ func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) 
 	}
 	if !turn.take() {
 		return errOvertaken
+	}
+	if err := d.peer.afford(ctx, d.lane, overhead.Turn); err != nil {
+		return err
 	}
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	m := d.peer.transport

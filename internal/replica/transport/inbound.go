@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -54,7 +53,7 @@ func (m *Transport) accept() {
 			if in != nil && in.attach() {
 				defer in.detach()
 				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
-				if err := in.read(); errors.Is(err, errMalformed) && in.peer.complaints.allow() {
+				if err := in.read(); errors.Is(err, errMalformed) && in.peer.room.complaints.allow() {
 					in.peer.log.Warn("closing the peer's connection", "err", err)
 				}
 			}
@@ -80,7 +79,19 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 	}
 	socket := &buffered{Conn: raw, r: io.LimitReader(io.MultiReader(bytes.NewReader(first), raw), maxHandshakeBytes)}
 	in := &inbound{raw: raw, socket: &corked{Conn: socket}, evicted: make(chan struct{})}
-	in.secure = tls.Server(in.socket, m.tls)
+	var owed time.Duration
+	in.secure = overhead.Server(in.socket, m.tls, func(cost time.Duration) error {
+		if in.peer != nil {
+			return in.peer.afford(ctx, in.Lane, cost)
+		}
+		owed += cost
+		for ; owed >= overhead.Turn; owed -= overhead.Turn {
+			if err := m.turnstile.Wait(ctx, overhead.Address(raw)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err := in.secure.Handshake(); err != nil {
 		if errors.Is(err, tlspin.ErrWrongKey) && m.unauthenticated.allow() {
 			m.log.Warn("refused an unauthenticated client", "address", raw.RemoteAddr(), "err", err)
@@ -88,7 +99,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 		return nil
 	}
 	key, _ := tlspin.PeerKey(in.secure.ConnectionState())
-	socket.r = bufio.NewReaderSize(raw, socketBuffer)
+	socket.r = raw
 	if binary.Read(in.secure, binary.BigEndian, &in.hello) != nil || in.Lane >= lanes {
 		return nil
 	}
@@ -96,11 +107,12 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 	if in.peer == nil {
 		return nil
 	}
+	socket.r = bufio.NewReaderSize(raw, max(socketBuffer/int(max(in.peer.room.links.Load(), 1)), recordSize))
 	if _, err := in.secure.Write(m.config.Genesis[:]); err != nil {
 		return nil
 	}
 	if in.Genesis != m.config.Genesis {
-		if in.peer.complaints.allow() {
+		if in.peer.room.complaints.allow() {
 			in.peer.log.Error("refused a peer", "err", errGenesis)
 		}
 		return nil
@@ -118,7 +130,7 @@ type inbound struct {
 	peer   *peer
 	raw    net.Conn
 	socket *corked
-	secure *tls.Conn
+	secure *overhead.TLS
 
 	silence  atomic.Int32  // Ticks since anything came.
 	handling atomic.Bool   // Whether the reader is away in a handler.
@@ -183,16 +195,26 @@ func (in *inbound) read() error {
 	}
 	r := bufio.NewReaderSize(in, recordSize)
 	for {
-		f, err := readFrame(r)
+		header, err := r.Peek(headerSize)
+		if err == nil {
+			err = in.receive(bodyLength(header), func() error { return in.handleFrame(r) })
+		}
 		if err != nil {
 			return err
 		}
-		if f.kind == kindMessage {
-			in.deliver(f.topic, f.body)
-		} else {
-			in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() {})
-		}
 	}
+}
+
+func (in *inbound) handleFrame(r *bufio.Reader) error {
+	f, err := readFrame(r)
+	switch {
+	case err != nil:
+	case f.kind == kindMessage:
+		in.deliver(f.topic, f.body)
+	default:
+		in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() {})
+	}
+	return err
 }
 
 func (in *inbound) deliver(topic Topic, msg []byte) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -11,9 +10,10 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/overhead"
 )
 
-// queueBytes is the backlog at which a lane takes no more messages.
+// queueBytes is the backlog at which a lane to another node, with all its workers, takes no more messages.
 var queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
 
 // heartbeatTicks is how long a lane goes without an echo before it asks for one. Alive rests
@@ -31,8 +31,9 @@ const (
 )
 
 var (
-	errSilent = errors.New("the peer has long been silent")
-	errDeaf   = errors.New("the peer has stopped reading")
+	errSilent       = errors.New("the peer has long been silent")
+	errPushAnswered = errors.New("the peer has ended the stream of messages")
+	errDeaf         = errors.New("the peer has stopped reading")
 )
 
 // An outbound is a connection that we dialled, and the queue of frames for it.
@@ -40,7 +41,7 @@ type outbound struct {
 	peer   *peer
 	lane   Lane
 	socket *corked
-	secure *tls.Conn
+	secure *overhead.TLS
 	ctx    context.Context
 	close  context.CancelCauseFunc
 	// streams is nil on the urgent lane.
@@ -52,10 +53,11 @@ type outbound struct {
 
 	mu      sync.Mutex
 	queue   []frame
-	backlog int // The cost of the queue and of the frames being written.
+	backlog int  // The cost of the queue and of the frames being written.
+	ended   bool // Its backlog no longer counts for its node.
 }
 
-func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
+func newOutbound(d *dialer, socket *corked, secure *overhead.TLS) *outbound {
 	o := &outbound{
 		peer:      d.peer,
 		lane:      d.lane,
@@ -66,13 +68,29 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 		recovered: make(chan struct{}, 1),
 	}
 	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
-	context.AfterFunc(o.ctx, func() { socket.Close() })
+	context.AfterFunc(o.ctx, o.end)
 	if o.lane == Bulk {
 		o.streams = o.newStreams()
 	} else {
 		_ = o.push(frame{kind: kindHeartbeat}, 1)
 	}
 	return o
+}
+
+func (o *outbound) end() {
+	o.socket.Close()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.peer.room.queued[o.lane].Add(-int64(o.backlog))
+	o.ended = true
+}
+
+// count changes the backlog. It needs o.mu.
+func (o *outbound) count(change int) {
+	o.backlog += change
+	if !o.ended {
+		o.peer.room.queued[o.lane].Add(int64(change))
+	}
 }
 
 func (o *outbound) start() {
@@ -92,7 +110,7 @@ func (o *outbound) push(f frame, limit int) error {
 		return ErrBusy
 	}
 	o.queue = append(o.queue, f)
-	o.backlog += frameCost + len(f.body)
+	o.count(frameCost + len(f.body))
 	first := len(o.queue) == 1
 	o.mu.Unlock()
 	if first {
@@ -135,7 +153,7 @@ func (o *outbound) drain(send func([]frame) error) error {
 		clear(frames)
 
 		o.mu.Lock()
-		o.backlog -= cost
+		o.count(-cost)
 		o.mu.Unlock()
 	}
 }

@@ -46,10 +46,12 @@ func (m *Transport) put(at int, p *peer) {
 	next := maps.Clone(m.table())
 	if old := next[at]; old != nil {
 		old.drop()
+		old.room.links.Add(-1)
 		delete(next, at)
 	}
 	if p != nil {
 		next[at] = p
+		p.room.links.Add(1)
 		if m.listener != nil {
 			p.start()
 		}
@@ -69,7 +71,9 @@ func (m *Transport) newPeer(at int, to Peer) *peer {
 	}
 	if m.budgets[p.index] == nil {
 		m.budgets[p.index] = newBudgets()
+		m.rooms[p.index] = newRoom()
 	}
+	p.room = m.rooms[p.index]
 	p.budgets = m.budgets[p.index]
 	if workerOf(at) != 0 {
 		p.log = p.log.With("its_worker", workerOf(at))

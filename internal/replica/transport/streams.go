@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -43,12 +44,12 @@ const (
 	lengthSize     = 4
 )
 
-func http2Config() *http.HTTP2Config {
+func http2Config(window int) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          maxStreams,
 		MaxReadFrameSize:              2 * ChunkSize,
-		MaxReceiveBufferPerStream:     streamWindow,
-		MaxReceiveBufferPerConnection: connectionWindow,
+		MaxReceiveBufferPerStream:     window / 2,
+		MaxReceiveBufferPerConnection: window,
 	}
 }
 
@@ -151,12 +152,17 @@ func (d dialledStreams) roundTrip(request *http.Request) (*http.Response, error)
 	if err != nil {
 		return nil, err
 	}
-	return conn.RoundTrip(request)
+	response, err := conn.RoundTrip(request)
+	if err == nil && request.URL.Path == pushSpec.Procedure {
+		// Nobody reads this response, so whatever came in it would stay in memory.
+		return nil, errors.Join(errPushAnswered, conn.Close(), response.Body.Close())
+	}
+	return response, err
 }
 
 func (o *outbound) newStreams() *connect.Client {
 	transport := &http.Transport{
-		Protocols: onlyHTTP2(), HTTP2: http2Config(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		Protocols: onlyHTTP2(), HTTP2: http2Config(connectionWindow), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
 			return &bulkConn{Conn: o.secure, socket: o.socket, peer: o.peer, dialled: true, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
@@ -195,34 +201,55 @@ func (o *outbound) writeStream() error {
 	})
 }
 
-// serveStreams serves a bulk connection until it ends.
-func (in *inbound) serveStreams() error {
-	var pushing atomic.Bool
-	procedures := connect.NewServer()
-	procedures.Register(in.method(callSpec, in.serveCall), in.method(pushSpec, func(_ context.Context, stream connect.ServerStream) error {
-		defer in.raw.Close() // A connection has one such stream, so it has one unfinished message at most.
-		if pushing.Swap(true) {
+// readStream handles the bulk lane's one-way messages until their stream ends. It undoes Connect's framing itself, which is a byte
+// of flags and a length, because Connect would keep a buffer of twice the longest message for each connection that waits.
+func (in *inbound) readStream(stream io.Reader) error {
+	var header [1 + lengthSize + 1]byte
+	for {
+		if _, err := io.ReadFull(stream, header[:]); err != nil {
+			return err
+		}
+		flags := header[0]
+		length := binary.BigEndian.Uint32(header[1:])
+		topic := Topic(header[1+lengthSize])
+		if flags != 0 || length == 0 || length > 1+MaxMessage {
 			return errMalformed
 		}
-		for {
-			var p packet
-			if err := stream.Receive(&p); err != nil {
-				return err
+		err := in.receive(length-1, func() error {
+			body := make([]byte, length-1)
+			_, err := io.ReadFull(stream, body)
+			if err == nil {
+				in.deliver(topic, body)
 			}
-			in.deliver(p.topic, p.body)
+			return err
+		})
+		if err != nil {
+			return err
 		}
-	}))
+	}
+}
+
+// serveStreams serves a bulk connection until it ends.
+func (in *inbound) serveStreams() error {
+	procedures := connect.NewServer()
+	procedures.Register(connect.Method{Spec: callSpec, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+		return in.guarded(func() error { return in.serveCall(ctx, stream) })
+	}})
+	calls := http.NewServeMux()
+	connecthttp.Mount(calls, procedures, connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(1+in.peer.maxRequest()))
 	mux := http.NewServeMux()
-	connecthttp.Mount(mux, procedures, connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(),
-		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
-			limit := MaxMessage
-			if spec.Procedure == callSpec.Procedure {
-				limit = in.peer.maxRequest()
-			}
-			return []connecthttp.Option{connecthttp.WithReadMaxBytes(1 + limit)}
-		}))
+	mux.Handle("/", in.withinRoom(calls))
+	var pushing atomic.Bool
+	mux.HandleFunc(pushSpec.Procedure, func(_ http.ResponseWriter, r *http.Request) {
+		defer in.raw.Close() // A connection has one such stream, so it has one unfinished message at most.
+		if !pushing.Swap(true) {
+			_ = in.guarded(func() error { return in.readStream(r.Body) }) // The peer dials again.
+		}
+	})
+	window, release := in.takeWindow()
+	defer release()
 	server := &http.Server{
-		Handler: mux, Protocols: onlyHTTP2(), HTTP2: http2Config(), MaxHeaderBytes: maxHeaderBytes,
+		Handler: mux, Protocols: onlyHTTP2(), HTTP2: http2Config(window), MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(in.peer.log.Handler(), slog.LevelDebug),
 	}
 	conns := make(chan net.Conn, 1)
@@ -233,23 +260,21 @@ func (in *inbound) serveStreams() error {
 	return server.Serve(oneConn{conns: conns, address: in.raw.LocalAddr()})
 }
 
-// method makes Close wait for a handler, and keeps net/http from surviving a panic in it: a broken invariant must crash.
-func (in *inbound) method(spec connect.Spec, serve func(context.Context, connect.ServerStream) error) connect.Method {
+// guarded makes Close wait for a handler, and keeps net/http from surviving a panic in it: a broken invariant must crash.
+func (in *inbound) guarded(serve func() error) error {
 	m := in.peer.transport
-	return connect.Method{Spec: spec, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-		m.serving.RLock()
-		defer m.serving.RUnlock()
-		if in.peer.ctx.Err() != nil {
-			return ErrDown
+	m.serving.RLock()
+	defer m.serving.RUnlock()
+	if in.peer.ctx.Err() != nil {
+		return ErrDown
+	}
+	defer func() {
+		if r := recover(); r != nil {
+			go panic(fmt.Sprintf("%v\n%s", r, debug.Stack()))
+			select {}
 		}
-		defer func() {
-			if r := recover(); r != nil {
-				go panic(fmt.Sprintf("%v\n%s", r, debug.Stack()))
-				select {}
-			}
-		}()
-		return serve(ctx, stream)
-	}}
+	}()
+	return serve()
 }
 
 // A oneConn is a listener that gives one connection, and fails when that has closed.

@@ -145,6 +145,7 @@ type Transport struct {
 
 	quotas  quotas
 	budgets [256]*budgets // By node. They outlast its connections, and need linking.
+	rooms   [256]*room    // The same.
 	serving sync.RWMutex  // Read-locked while a stream is being served.
 
 	listener        net.Listener
@@ -162,15 +163,15 @@ var _ Network = (*Transport)(nil)
 // A peer is everything that we keep about one other process.
 type peer struct {
 	Peer
-	transport  *Transport
-	index      int // Of its node.
-	ctx        context.Context
-	drop       context.CancelFunc
-	tls        *tls.Config
-	log        *slog.Logger
-	complaints throttle
-	out        [lanes]dialer
-	budgets    *budgets
+	transport *Transport
+	index     int // Of its node.
+	ctx       context.Context
+	drop      context.CancelFunc
+	tls       *tls.Config
+	log       *slog.Logger
+	out       [lanes]dialer
+	budgets   *budgets
+	room      *room
 
 	silence   atomic.Int32         // Ticks since anything came from it.
 	connected atomic.Bool          // Whether it has an urgent connection to us.
@@ -265,8 +266,8 @@ func (m *Transport) Send(to int, lane Lane, topic Topic, msg []byte) {
 	if p == nil {
 		return
 	}
-	err := p.out[lane].push(frame{kind: kindMessage, topic: topic, body: msg}, queueBytes[lane])
-	if err != nil && err != ErrDown && p.complaints.allow() {
+	err := p.out[lane].push(frame{kind: kindMessage, topic: topic, body: msg}, p.queueLimit(lane))
+	if err != nil && err != ErrDown && p.room.complaints.allow() {
 		p.log.Warn("dropping messages", "lane", lane, "topic", topic, "err", err)
 	}
 }

@@ -68,13 +68,15 @@ func writeFrame(w *bufio.Writer, f frame) {
 	_, _ = w.Write(f.body)
 }
 
+func bodyLength(header []byte) uint32 { return binary.BigEndian.Uint32(header[2:]) }
+
 func readFrame(r *bufio.Reader) (frame, error) {
 	header, err := r.Peek(headerSize)
 	if err != nil {
 		return frame{}, err
 	}
 	f := frame{kind: kind(header[0]), topic: Topic(header[1])}
-	length := binary.BigEndian.Uint32(header[2:])
+	length := bodyLength(header)
 	if f.kind >= kinds || length > MaxMessage {
 		return frame{}, fmt.Errorf("%w: kind %d, %d bytes", errMalformed, f.kind, length)
 	}

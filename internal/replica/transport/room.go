@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Another node says for itself how many workers it has. So whatever one connection can make this process hold, in more than
+// small amounts, is counted for the node.
+const (
+	// maxLongMessages is how many of a node's messages of over [ShortMessage] bytes are read or handled at once on each lane.
+	// Further ones wait in their connections, so a node's batches never hold up its votes.
+	maxLongMessages = 8
+	// maxServed is how many of a node's calls may be open here. Further ones are refused.
+	maxServed = 256
+	// workerWindows is what the HTTP/2 windows of a node's workers add up to, but that each has minWindow.
+	workerWindows = 64 << 20
+	minWindow     = 128 << 10
+
+	// The log tells of so many breaks of a node's links at once, and then of one in each breakLineEvery.
+	breakLines     = 100
+	breakLineEvery = 5 * time.Second
+)
+
+// A room is what one node, with all its workers and connections, has of this process's memory and log.
+type room struct {
+	links   atomic.Int64         // how many of its processes are linked
+	long    [lanes]chan struct{} // holds a token for each long message
+	served  atomic.Int64
+	windows atomic.Int64
+	queued  [lanes]atomic.Int64 // the backlogs of our connections to it
+
+	complaints throttle
+	breaks     *rate.Limiter
+}
+
+func newRoom() *room {
+	r := &room{breaks: rate.NewLimiter(rate.Every(breakLineEvery), breakLines)}
+	for lane := range lanes {
+		r.long[lane] = make(chan struct{}, maxLongMessages)
+	}
+	return r
+}
+
+// queueLimit returns the backlog at which one connection takes no more messages. All a node's connections have queueBytes
+// together. Once half of that is taken, each has an equal part, so that a worker that has stopped leaves room for the others.
+func (p *peer) queueLimit(lane Lane) int {
+	switch queued := int(p.room.queued[lane].Load()); {
+	case p.own() || queued < queueBytes[lane]/2:
+		return queueBytes[lane]
+	case queued < queueBytes[lane]:
+		return queueBytes[lane] / int(max(p.room.links.Load(), 1))
+	}
+	return 0
+}
+
+// takeWindow returns how much a bulk connection may send that has not been read. The window cannot shrink
+// later, so it leaves most of what is free for workers that are yet to be named.
+func (in *inbound) takeWindow() (window int, release func()) {
+	p := in.peer
+	if p.own() || in.Worker == 0 {
+		return connectionWindow, func() {}
+	}
+	for {
+		taken := p.room.windows.Load()
+		part := max(min(workerWindows/(2*max(p.room.links.Load(), 1)), (workerWindows-taken)/4), minWindow)
+		if p.room.windows.CompareAndSwap(taken, taken+part) {
+			return int(part), func() { p.room.windows.Add(-part) }
+		}
+	}
+}
+
+// receive reads a one-way message of so many bytes, and handles it. A long one first waits for its turn.
+func (in *inbound) receive(length uint32, readAndHandle func() error) error {
+	p := in.peer
+	if length <= ShortMessage || p.own() {
+		return readAndHandle()
+	}
+	in.handling.Store(true)
+	select {
+	case p.room.long[in.Lane] <- struct{}{}:
+		defer func() { <-p.room.long[in.Lane] }()
+	case <-in.evicted:
+		return ErrDown
+	case <-p.ctx.Done():
+		return ErrDown
+	}
+	in.handling.Store(false)
+	return readAndHandle()
+}
+
+// withinRoom refuses a request before it is read, if its node has too many open.
+func (in *inbound) withinRoom(serve http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer in.peer.room.served.Add(-1)
+		if in.peer.room.served.Add(1) > maxServed && !in.peer.own() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		serve.ServeHTTP(w, r)
+	})
+}
