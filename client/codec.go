@@ -14,12 +14,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// boundedCodec counts a response's fields before it decodes them. Two bytes can stand for an empty
+// boundedCodec counts a response's fields and lists before it decodes them. Two bytes can stand for an empty
 // message of a hundred, so a limit on bytes alone would let a Byzantine node take hundreds of
 // megabytes from every call.
 type boundedCodec struct {
 	*connectproto.BinaryCodec
-	maxFields int
+	// maxFields is how many fields the response itself may have just now.
+	maxFields func() int
 }
 
 // UnmarshalRead implements connect.Codec.
@@ -28,56 +29,67 @@ func (c boundedCodec) UnmarshalRead(_ context.Context, src io.Reader, message an
 	if _, err := io.Copy(&data, src); err != nil {
 		return err
 	}
-	for rest, fields := data.Bytes(), 0; len(rest) > 0; fields++ {
-		_, _, size := protowire.ConsumeField(rest)
-		if size < 0 || fields == c.maxFields {
-			return falsify("it is malformed, or has too many fields")
-		}
-		rest = rest[size:]
-	}
 	decoded := message.(proto.Message)
-	if countParts(data.Bytes(), decoded.ProtoReflect().Descriptor(), 0) > maxPartsInResponse {
-		return falsify("its trades have too many parts")
+	left := allowance{fields: c.maxFields(), parts: maxPartsInResponse, items: maxItemsInResponse}
+	if !left.covers(data.Bytes(), decoded.ProtoReflect().Descriptor(), 0) {
+		return falsify("it is malformed, or has too many fields, parts of trades or items in lists")
 	}
 	return proto.Unmarshal(data.Bytes(), decoded)
 }
 
 const (
 	maxPartsInResponse = api.MaxRows * protocol.MaxParts
-	// maxPartDepth is how deep the status of a part can lie: in a part, in a status, in an outcome, in a response.
-	maxPartDepth = 4
+	// maxItemsInResponse is for all other lists that lie inside a response's fields.
+	maxItemsInResponse = 1 << 17
+	// maxDepth leaves room for a message in the status of a part, in a status, in an outcome, in a response.
+	maxDepth = 5
 )
 
-// countParts counts the parts of shaped trades in an encoded message. They lie inside its fields, and a part's status
-// could have parts again. It stops once there are too many, or at anything malformed, as decoding will.
-func countParts(data []byte, message protoreflect.MessageDescriptor, depth int) (parts int) {
-	if depth > maxPartDepth {
-		return maxPartsInResponse + 1
-	}
-	for len(data) > 0 && parts <= maxPartsInResponse {
+// An allowance is how much more a response may have. What is in no list needs no count, since it is merged if it comes twice.
+type allowance struct{ fields, parts, items int }
+
+// covers takes an encoded message, which lies so deep in the response, from the allowance. It reports whether that was enough.
+func (a *allowance) covers(data []byte, message protoreflect.MessageDescriptor, depth int) bool {
+	for len(data) > 0 {
 		number, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			break
+		if size < 0 || depth > maxDepth {
+			return false
 		}
-		encoded := data[:size]
+		var contents []byte
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			contents, _ = protowire.ConsumeBytes(data[tag:])
+		}
 		data = data[size:]
-		if kind != protowire.BytesType {
-			continue
+		if depth == 0 {
+			a.fields--
 		}
 		field := message.Fields().ByNumber(number)
-		if field == nil || field.Message() == nil {
-			continue
+		if field != nil && field.Cardinality() == protoreflect.Repeated {
+			a.take(field, contents, depth)
 		}
-		switch field.Message().Name() {
-		case "PartStatus":
-			parts++
-		case "Status", "Outcome":
-		default:
-			continue
+		if a.fields < 0 || a.parts < 0 || a.items < 0 {
+			return false
 		}
-		_, _, tag := protowire.ConsumeTag(encoded)
-		value, _ := protowire.ConsumeBytes(encoded[tag:])
-		parts += countParts(value, field.Message(), depth+1)
+		if field != nil && field.Message() != nil && !a.covers(contents, field.Message(), depth+1) {
+			return false
+		}
 	}
-	return parts
+	return true
+}
+
+// take counts one field of a list.
+func (a *allowance) take(field protoreflect.FieldDescriptor, contents []byte, depth int) {
+	switch {
+	case field.Message() != nil && field.Message().Name() == "PartStatus":
+		a.parts--
+	case field.IsPacked() && len(contents) > 0:
+		for _, b := range contents {
+			if b < 0x80 { // It is the last byte of a number.
+				a.items--
+			}
+		}
+	case depth > 0:
+		a.items--
+	}
 }

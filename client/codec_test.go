@@ -2,7 +2,10 @@ package client
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +14,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
+
+var testCodec = boundedCodec{maxFields: func() int { return 2 * api.MaxRows }}
 
 // Each empty part takes two bytes to send and about seventy to hold.
 func TestAResponseWithTooManyPartsIsNotDecoded(t *testing.T) {
@@ -34,9 +39,59 @@ func TestAResponseWithTooManyPartsIsNotDecoded(t *testing.T) {
 			t.Fatal(err)
 		}
 		into := c.response.ProtoReflect().New().Interface()
-		err = boundedCodec{maxFields: 2 * api.MaxRows}.UnmarshalRead(t.Context(), bytes.NewReader(data), into)
+		err = testCodec.UnmarshalRead(t.Context(), bytes.NewReader(data), into)
 		if (err == nil) != c.good {
 			t.Errorf("%s: the error is %v", name, err)
 		}
+	}
+}
+
+func TestAResponseWithALongListInsideIsNotDecoded(t *testing.T) {
+	for _, count := range []int{maxItemsInResponse, maxItemsInResponse + 1} {
+		half := count / 2
+		for name, response := range map[string]proto.Message{
+			"texts":    &pb.GetEvidenceResponse{Evidence: []*pb.Evidence{{Liars: make([]string, half)}, {Liars: make([]string, count-half)}}},
+			"messages": &pb.ListTimelinesResponse{Timelines: []*pb.Timeline{{Attempts: slices.Repeat([]*pb.AttemptTimeline{{}}, count)}}},
+			"numbers":  &pb.GetFinalityResponse{AppliedMs: slices.Repeat([]int64{1 << 40}, count)},
+		} {
+			data, err := proto.Marshal(response)
+			if err != nil {
+				t.Fatal(err)
+			}
+			err = testCodec.UnmarshalRead(t.Context(), bytes.NewReader(data), response.ProtoReflect().New().Interface())
+			if (err == nil) != (count == maxItemsInResponse) {
+				t.Errorf("with %d %s, the error is %v", count, name, err)
+			}
+		}
+	}
+}
+
+// Members need no new genesis file, however many securities have been listed since. This response has too many fields, and
+// too many bytes, for the genesis.
+func TestTheLimitsOnAResponseGrowWithTheSecurities(t *testing.T) {
+	t.Parallel()
+	const listed = api.MaxStatusBytes/100 + 1
+	w := newWorld(t)
+	position := &pb.Position{Asset: strings.Repeat("X", 100)}
+	response, err := proto.Marshal(&pb.GetPositionsResponse{Positions: slices.Repeat([]*pb.Position{position}, listed)})
+	w.must(err)
+	replica := protocol.TitleNet.Node(0)
+	w.fakes[replica].server.Handler = http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		out.Header().Set("Content-Type", r.Header.Get("Content-Type"))
+		_, _ = out.Write(response)
+	})
+	n := w.seat(replica)
+	if _, err := n.ledger.GetPositions(w.ctx, new(pb.GetPositionsRequest)); err == nil || !strings.Contains(err.Error(), "bytes") {
+		t.Errorf("with one security, %d positions give the error %v", listed, err)
+	}
+
+	g := w.Network().Genesis
+	g.Securities = nil
+	for i := range listed {
+		g.Securities = append(g.Securities, strconv.Itoa(i))
+	}
+	w.network.Store(&protocol.Network{Genesis: g})
+	if _, err := n.ledger.GetPositions(w.ctx, new(pb.GetPositionsRequest)); err != nil {
+		t.Errorf("once they are listed, %d positions give the error %v", listed, err)
 	}
 }

@@ -105,5 +105,8 @@ func (d direct) Do(r *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
+	if !wary.IsStream(r) {
+		response.Body = http.MaxBytesReader(nil, response.Body, int64(d.maxBytes()))
+	}
 	return response, nil
 }

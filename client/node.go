@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -39,6 +40,8 @@ type node struct {
 	network *protocol.Network
 	roster  *protocol.Roster // in which it held the seat
 	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
+	// latest returns the latest configuration version that the client knows.
+	latest func() *protocol.Network
 	// onConfigVersion, if it is set, is told the configuration version that each response reports.
 	onConfigVersion func(configVersion uint32)
 	// owner is the authority's listed address, if this is one of its workers.
@@ -74,6 +77,7 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 func (n *node) worker(address string) *node {
 	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey))
 	w.owner = n
+	w.latest = n.latest
 	w.onConfigVersion = n.onConfigVersion
 	return w
 }
@@ -85,15 +89,19 @@ func (n *node) close() {
 
 func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config) *node {
 	transport := newTransport(trust)
-	// The longest honest responses have a proof for each row, or a position in each security.
-	// The sum leaves room for securities that are listed while the client runs.
-	fields := 2*api.MaxRows + len(network.Securities) + 16
 	n := new(node)
 	caller := connect.NewClient(connecthttp.NewTransport(direct{node: n}, "https://"+address,
-		connecthttp.WithCodecs(boundedCodec{BinaryCodec: connectproto.NewBinaryCodec(), maxFields: fields}),
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(api.MaxStatusBytes, 128*fields))))
+		connecthttp.WithCodecs(boundedCodec{BinaryCodec: connectproto.NewBinaryCodec(), maxFields: n.maxFields}),
+		connecthttp.WithCompressors(), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+			limit := api.MaxStatusBytes
+			if spec.StreamType == connect.StreamTypeUnary {
+				limit = math.MaxInt32 // Each response is held to maxBytes as it comes.
+			}
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(limit)}
+		})))
 	*n = node{
 		id: id, address: address, network: network, roster: roster, transport: transport,
+		latest:     func() *protocol.Network { return network },
 		rosters:    rpc.NewRosterServiceClient(caller),
 		router:     rpc.NewRouteServiceClient(caller),
 		clearing:   rpc.NewClearingServiceClient(caller),
@@ -111,6 +119,10 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 	}
 	return n
 }
+
+// maxFields and maxBytes bound a response. The longest honest ones have a proof for each row, or a position in each security.
+func (n *node) maxFields() int { return 2*api.MaxRows + len(n.latest().Securities) + 16 }
+func (n *node) maxBytes() int  { return max(api.MaxStatusBytes, 128*n.maxFields()) }
 
 func (n *node) answered() {
 	n.mu.Lock()

@@ -98,13 +98,17 @@ func pump(to io.Writer, from io.Reader) error {
 	return err
 }
 
+// IsStream reports whether a call is a stream. It goes by the request, since the server may lie about that.
+func IsStream(request *http.Request) bool {
+	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
+}
+
 // limitErrors returns the response's body, which fails before Connect has the whole of a long error.
-// It is the request that says whether the call is a stream, since the server may lie about that.
 func limitErrors(request *http.Request, response *http.Response) io.Reader {
 	switch {
 	case response.StatusCode != http.StatusOK:
 		return &errorBody{source: response.Body}
-	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
+	case IsStream(request):
 		return &streamBody{source: response.Body}
 	}
 	return response.Body
