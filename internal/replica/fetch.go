@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,8 +31,7 @@ const (
 	CallTimeout = 20 * time.Second
 	// bulkTimeout is how long a peer may be silent before another is asked for a great deal.
 	bulkTimeout = time.Second
-	// maxBulkFetches is how many such fetches all of a process's state machines have going at once. With
-	// more, each would get so little of a thin link that it would seem to have stopped.
+	// maxBulkFetches is how many such fetches all of a process's state machines have going at once, on a link that can bear them.
 	maxBulkFetches = 8
 	// silentTimeouts is how many timeouts a silent peer is waited for, once all have been asked.
 	silentTimeouts = 20
@@ -138,21 +138,44 @@ func (f *Fetcher) inOrderOfAsking(g protocol.Group) (live []int) {
 	return live
 }
 
-// bulkFetches holds a token for each fetch that counts towards maxBulkFetches.
+// bulkFetches admits as many long fetches as the link can bear, up to maxBulkFetches, in the order in which they come.
 type bulkFetches struct {
-	once   sync.Once
-	tokens chan struct{}
+	once  sync.Once
+	front chan struct{} // holds a token while a fetch is the next to be admitted
+	ended chan struct{}
+	going atomic.Int64
+	began time.Time // when the last was admitted; it needs front
 }
 
 // acquire waits for a turn, or for ctx to end. Calling release again does nothing.
-func (b *bulkFetches) acquire(ctx context.Context) (release func()) {
-	b.once.Do(func() { b.tokens = make(chan struct{}, maxBulkFetches) })
+func (b *bulkFetches) acquire(ctx context.Context, meter *pace.Meter) (release func()) {
+	b.once.Do(func() {
+		b.front = make(chan struct{}, 1)
+		b.ended = make(chan struct{}, 1)
+	})
 	select {
-	case b.tokens <- struct{}{}:
-		return sync.OnceFunc(func() { <-b.tokens })
+	case b.front <- struct{}{}:
+		defer func() { <-b.front }()
 	case <-ctx.Done():
 		return func() {}
 	}
+	for b.going.Load() == maxBulkFetches || !meter.HasRoom(int(b.going.Load()), time.Since(b.began)) {
+		select {
+		case <-b.ended:
+		case <-time.After(RetryInterval / 4):
+		case <-ctx.Done():
+			return func() {}
+		}
+	}
+	b.going.Add(1)
+	b.began = time.Now()
+	return sync.OnceFunc(func() {
+		b.going.Add(-1)
+		select {
+		case b.ended <- struct{}{}:
+		default:
+		}
+	})
 }
 
 // Blob returns a blob that a quorum of the group holds. If this node lacks it,
@@ -208,7 +231,7 @@ func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, has
 	}
 	release := func() {}
 	if timeout >= bulkTimeout {
-		release = f.bulk.acquire(ctx)
+		release = f.bulk.acquire(ctx, &f.pace)
 	}
 	// The siblings are asked as soon as the peers are exhausted, though one of those may still be dripping a reply.
 	asking, stop := context.WithCancel(ctx)

@@ -97,6 +97,34 @@ func TestASlowReplyIsNotAskedForAgain(t *testing.T) {
 	}
 }
 
+// blobLink is a thinLink whose peers give the one blob that there is.
+type blobLink struct{ *thinLink }
+
+func (l blobLink) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+	blob, err := l.thinLink.Call(ctx, to, topic, request)
+	return wire.AppendChunks(nil, [][]byte{blob}), err
+}
+
+// On the thinnest link a reply outlasts the longest wait for one peer, so all six are asked for it.
+func TestHistoryIsFetchedOverAnyLinkWithLittleWaste(t *testing.T) {
+	for _, c := range []struct{ mbit, most float64 }{{mbit: 1000, most: 2}, {mbit: 30, most: 1.1}, {mbit: 3, most: 1.2}, {mbit: 1.5, most: 1.2}, {mbit: 0.5, most: 6.1}} {
+		synctest.Test(t, func(t *testing.T) {
+			const blobs = 40
+			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: c.mbit}
+			n, began := link.node(), time.Now()
+			n.Links = blobLink{thinLink: link}
+			ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+			defer cancel()
+			hashes := slices.Repeat([]protocol.Hash{sha256.Sum256([]byte{1})}, blobs)
+			err := n.gatherInto(ctx, func(...[]byte) error { return nil }, hashes, 1)
+			onWire := blobs * chunksPerReply * transport.ChunkSize * 8 / (c.mbit * 1e6)
+			if ratio := time.Since(began).Seconds() / onWire; err != nil || ratio > c.most {
+				t.Errorf("at %v Mbit/s it took %.2f times what the line needs, and gave %v", c.mbit, ratio, err)
+			}
+		})
+	}
+}
+
 func TestPeersThatDripHoldAFetchOnlyBrieflyAndOnlyOnce(t *testing.T) {
 	for _, c := range []struct{ drip, most time.Duration }{
 		{drip: time.Hour, most: 4 * RetryInterval},

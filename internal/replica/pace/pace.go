@@ -33,13 +33,20 @@ const (
 	// A Byzantine peer can therefore hold up a node for only that small a part of the time.
 	demotionFactor = 200
 	maxDemotion    = 2 * time.Hour
+	// Each long download needs chunksLately of what the link has lately carried, which is 2 Mbit/s. While no long
+	// reply is arriving, the peers are only far away or silent, and another download may begin after each stagger.
+	chunksLately = 32
+	lately       = 4 * time.Second
+	stagger      = 500 * time.Millisecond
 )
 
 // A Meter remembers how fast each peer has been. Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
 	mu       sync.Mutex
-	chunks   int            // Of all downloads.
-	latency  map[int]sample // To the first chunk.
+	chunks   int                         // Of all downloads.
+	arrivals [8 * chunksLately]time.Time // Of the latest chunks, by their number.
+	flowed   time.Time                   // When a chunk last came that was not the first of its reply.
+	latency  map[int]sample              // To the first chunk.
 	perChunk map[int]sample
 	demoted  map[int]time.Time // Until when each peer is asked last.
 }
@@ -82,6 +89,22 @@ func (d *Download) Progress() {
 	}
 	d.chunks++
 	d.meter.chunks++
+	d.meter.arrivals[d.meter.chunks%len(d.meter.arrivals)] = d.last
+	if d.chunks > 1 {
+		d.meter.flowed = d.last
+	}
+}
+
+// HasRoom reports whether the link has lately carried enough to bear another long download beside so many. On a thin link they
+// would each seem slow and be asked for again, and all the copies would share it. The newest of them began so long ago.
+func (m *Meter) HasRoom(downloads int, newest time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	needed := min(downloads*chunksLately, len(m.arrivals))
+	if needed == 0 || m.chunks >= needed && time.Since(m.arrivals[(m.chunks+1-needed)%len(m.arrivals)]) < lately {
+		return true
+	}
+	return time.Since(m.flowed) >= lately && newest >= stagger
 }
 
 // Silence returns how long it is since the last chunk, or else since the request.

@@ -20,7 +20,7 @@ var (
 	ErrDown     = errors.New("the link to the peer is down")
 	ErrBusy     = errors.New("the link to the peer is overloaded")
 	ErrTooLarge = errors.New("the message is too large for a link")
-	ErrStalled  = errors.New("the peer is sending its reply too slowly, or not at all")
+	ErrStalled  = errors.New("the peer has stopped sending its reply")
 )
 
 // A RemoteError is the text of an error at the peer, who may be Byzantine.
@@ -41,9 +41,9 @@ const (
 	maxCalls = 64
 	// maxReceiving is how many bytes all the replies that one node has announced, and not finished, may have.
 	maxReceiving = 96 << 20
-	// stallTicks is how far a reply may fall behind a pace of one chunk in chunkTicks, which is 64 KiB a second.
+	// stallTicks is how long a call waits for each chunk. It sets no pace, because whatever pace a peer must keep, some
+	// honest link is too thin for it. A caller that cannot wait for a slow peer asks another too, as package pace judges.
 	stallTicks = 200
-	chunkTicks = 5
 	// trustedLength is how much of a reply must arrive before room is made for the rest.
 	trustedLength = 1 << 20
 	// maxFailure is the length to which an error's text is cut.
@@ -84,8 +84,8 @@ func WithMaxReply(ctx context.Context, bytes int) context.Context {
 
 // A call is one of ours that is open.
 type call struct {
-	fail   context.CancelCauseFunc
-	behind int // In ticks. It needs peer.mu.
+	fail    context.CancelCauseFunc
+	silence int // Ticks since the last chunk. It needs peer.mu.
 }
 
 // Call implements [Network].
@@ -118,7 +118,7 @@ func (m *Transport) Call(ctx context.Context, to int, topic Topic, request []byt
 	}
 	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, receiving, func() {
 		p.mu.Lock()
-		c.behind = max(0, c.behind-chunkTicks)
+		c.silence = 0
 		p.mu.Unlock()
 		Progress(ctx)
 	})
@@ -174,10 +174,10 @@ func (p *peer) callable() bool {
 func (p *peer) tickCalls() {
 	callable := p.callable()
 	for c := range p.calls {
-		c.behind++
+		c.silence++
 		if !callable {
 			c.fail(ErrDown)
-		} else if c.behind >= stallTicks {
+		} else if c.silence >= stallTicks {
 			c.fail(ErrStalled)
 		}
 	}

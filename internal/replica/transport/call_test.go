@@ -224,3 +224,23 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+// Many replies may share a thin link, and each is then slow through no fault of its peer.
+func TestAReplyIsNotGivenUpWhileItsChunksKeepComing(t *testing.T) {
+	t.Parallel()
+	sent := make([]byte, 20*ChunkSize)
+	a, _ := newPair(t).linked(func(m *Transport) {
+		m.Serve(topicTest, func(int, []byte) ([]byte, error) { return sent, nil })
+	})
+	p := a.peer(1)
+	slowly := WithProgress(t.Context(), func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for range stallTicks / 4 {
+			p.tickCalls()
+		}
+	})
+	if reply, err := a.Call(slowly, 1, topicTest, nil); err != nil || len(reply) != len(sent) {
+		t.Errorf("with a chunk every %v, the call gave %d bytes and %v", stallTicks/4*tick, len(reply), err)
+	}
+}
