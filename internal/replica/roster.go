@@ -36,7 +36,7 @@ var ErrRetired = errors.New("this node has been replaced")
 // with no links finds out why it has none.
 type notice struct {
 	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
-	// caught up. Nothing proves this.
+	// caught up. Nothing but its own signature proves this.
 	deciding  uint32
 	handovers []protocol.Handover
 }
@@ -58,12 +58,12 @@ func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
 	}
 }
 
-func enquire(ctx context.Context, read func(context.Context, string) ([]byte, error), c *config.Node, id protocol.NodeID) notice {
+func enquire(ctx context.Context, read func(context.Context, string) (transport.Notice, error), c *config.Node, id protocol.NodeID) notice {
 	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 	defer cancel()
 	address := cmp.Or(c.Dials(id), c.Network.Node(id).PeerAddress) // It may ask a node to which it never links.
-	data, _ := read(ctx, address)                                  // Nothing does not parse.
-	posted, err := wire.Parse(data, func(r *wire.Reader) notice {
+	signed, _ := read(ctx, address)                                // Nothing does not parse.
+	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
 		return notice{
 			deciding:  r.Uint32(),
 			handovers: readHandovers(r),
@@ -73,6 +73,9 @@ func enquire(ctx context.Context, read func(context.Context, string) ([]byte, er
 		return notice{}
 	}
 	learnFrom(c.Network, posted.handovers)
+	if signed.Key != c.Network.Node(id).LinkKey || signed.Genesis != c.Network.ID {
+		return notice{} // Handovers prove themselves, but only the seat's holder may speak of its log.
+	}
 	return posted
 }
 

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -23,16 +25,43 @@ func must[T any](v T, err error) T {
 }
 
 // posting returns the address of a peer who gives every enquirer this notice.
-func posting(t *testing.T, notice []byte) string {
-	_, key, _ := ed25519.GenerateKey(nil)
+func posting(t *testing.T, key ed25519.PrivateKey, genesis protocol.Hash, notice []byte) string {
 	self := transport.Peer{Key: protocol.Key(key.Public().(ed25519.PublicKey))}
 	for {
 		spare := must(net.Listen("tcp", "127.0.0.1:0"))
 		spare.Close()
-		links := must(transport.New(transport.Config{Peers: []transport.Peer{self}, Key: key, Listen: spare.Addr().String()}))
+		links := must(transport.New(transport.Config{Peers: []transport.Peer{self}, Key: key, Listen: spare.Addr().String(), Genesis: genesis}))
 		t.Cleanup(func() { links.Close() })
 		if links.Post(notice); links.Start() == nil { // Somebody else may have taken the port.
 			return spare.Addr().String()
+		}
+	}
+}
+
+func linkKey(i byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{i}, ed25519.SeedSize))
+}
+
+// What a notice says of a log dismisses a retired node, and lets the next handover be signed.
+func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
+	id, other := protocol.TitleNet.Node(0), protocol.TitleNet.Node(3)
+	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[0].LinkKey = protocol.Key(linkKey(0)[32:]) })
+	done := appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{c.Succeed(other)})
+	for who, poster := range map[string]struct {
+		address  string
+		believed uint32
+	}{
+		"the holder":                  {address: posting(t, linkKey(0), c.Net.ID, done), believed: 1},
+		"a stranger at its address":   {address: posting(t, linkKey(9), c.Net.ID, done)},
+		"its key, in another network": {address: posting(t, linkKey(0), protocol.Hash{1}, done)},
+	} {
+		conf := &config.Node{Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}
+		conf.PeerAddresses[id] = poster.address
+		patiently := func(_ context.Context, address string) (transport.Notice, error) {
+			return must(transport.Enquire(t.Context(), address)), nil
+		}
+		if got := enquire(t.Context(), patiently, conf, id).deciding; got != poster.believed {
+			t.Errorf("on the word of %s, the log is taken to be in epoch %d", who, got)
 		}
 	}
 }
@@ -42,10 +71,14 @@ func posting(t *testing.T, notice []byte) string {
 func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 	const g = protocol.TitleNet
 	id, keys := g.Node(3), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
-	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[3] = keys.Info("", "") })
+	c := cast.New(func(genesis *protocol.Genesis) {
+		genesis.TitleNet.Replicas[0].LinkKey = protocol.Key(linkKey(0)[32:])
+		genesis.TitleNet.Replicas[1].LinkKey = protocol.Key(linkKey(1)[32:])
+		genesis.TitleNet.Replicas[3] = keys.Info("", "")
+	})
 	done := appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{c.Succeed(id)})
 	conf := &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)}
-	conf.PeerAddresses[g.Node(0)], conf.PeerAddresses[g.Node(1)] = posting(t, done), posting(t, done)
+	conf.PeerAddresses[g.Node(0)], conf.PeerAddresses[g.Node(1)] = posting(t, linkKey(0), c.Net.ID, done), posting(t, linkKey(1), c.Net.ID, done)
 
 	var stopped error
 	n := must(Open(Options{

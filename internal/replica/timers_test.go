@@ -99,7 +99,7 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 			Config:  &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
 			Log:     slog.New(slog.DiscardHandler),
 			Links:   links[id],
-			Enquire: func(context.Context, string) ([]byte, error) { return nil, transport.ErrDown },
+			Enquire: func(context.Context, string) (transport.Notice, error) { return transport.Notice{}, transport.ErrDown },
 			Clock:   steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: time.Now(), Running: time.Since(began)} }),
 			Fatal:   func(err error) { t.Error(err) },
 		}, noRole{}, Alone{}))

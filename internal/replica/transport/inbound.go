@@ -72,9 +72,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 		return nil
 	}
 	if first[0] == enquiry {
-		if notice := m.notice.Load(); notice != nil {
-			_, _ = raw.Write(*notice) // The enquirer asks again.
-		}
+		m.answerEnquiry(raw)
 		return nil
 	}
 	socket := &buffered{Conn: raw, r: io.LimitReader(io.MultiReader(bytes.NewReader(first), raw), maxHandshakeBytes)}

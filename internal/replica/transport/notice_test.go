@@ -2,6 +2,9 @@ package transport
 
 import (
 	"context"
+	"io"
+	"net"
+	"slices"
 	"testing"
 )
 
@@ -10,11 +13,57 @@ func TestAnUnauthenticatedClientReadsTheNotice(t *testing.T) {
 	a, b := newPair(t).linked()
 	for _, notice := range []string{"", "news"} {
 		a.Post([]byte(notice))
-		if got, err := Enquire(t.Context(), a.listener.Addr().String()); err != nil || string(got) != notice {
-			t.Errorf("read %q, error %v", got, err)
+		if got, err := Enquire(t.Context(), a.listener.Addr().String()); err != nil || string(got.Body) != notice || got.Key != a.key {
+			t.Errorf("read %+v, error %v", got, err)
 		}
 	}
 	getsThrough(t, b, a, Urgent, "as before")
+}
+
+func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	a := p.start(p.config(0))
+	a.Post([]byte("news"))
+	between, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer between.Close()
+	relay := func(change func(answer []byte) []byte) error {
+		ended := make(chan error, 1)
+		go func() {
+			_, err := Enquire(t.Context(), between.Addr().String())
+			ended <- err
+		}()
+		near, err := between.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		far, err := net.Dial("tcp", a.listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer far.Close()
+		_, _ = io.CopyN(near, far, int64(len(greeting)))
+		_, _ = io.CopyN(far, near, int64(1+len(challenge{})))
+		answer, _ := io.ReadAll(far)
+		_, _ = near.Write(change(answer))
+		near.Close()
+		return <-ended
+	}
+	var old []byte
+	if err := relay(func(answer []byte) []byte { old = slices.Clone(answer); return answer }); err != nil {
+		t.Fatal(err)
+	}
+	if err := relay(func([]byte) []byte { return old }); err != errForgedNotice {
+		t.Errorf("an old answer gave %v", err)
+	}
+	for _, at := range []int{0, 32, 64, len(old) - 1} {
+		if err := relay(func(answer []byte) []byte { answer[at]++; return answer }); err != errForgedNotice {
+			t.Errorf("an answer with byte %d changed gave %v", at, err)
+		}
+	}
 }
 
 func TestAPeerCanBeHeldToOneTopic(t *testing.T) {

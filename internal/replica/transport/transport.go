@@ -151,7 +151,7 @@ type Transport struct {
 	listener        net.Listener
 	handshakePool   *eviction.Pool      // the connections that have not yet proven who they are, by address
 	turnstile       *overhead.Turnstile // for their handshakes and enquiries
-	notice          atomic.Pointer[[]byte]
+	notice          atomic.Pointer[posted]
 	unauthenticated throttle
 	ctx             context.Context
 	stop            context.CancelFunc
