@@ -63,6 +63,29 @@ func MutualClient(key ed25519.PrivateKey, server [32]byte) *tls.Config {
 	return c
 }
 
+// siblingName is the name of the server for which a client asks if it means to show the server's own key.
+const siblingName = "sibling"
+
+// Sibling is for a client that is another process of the same node as the server.
+func Sibling(key ed25519.PrivateKey) *tls.Config {
+	c := MutualClient(key, [32]byte(key.Public().(ed25519.PublicKey)))
+	c.ServerName = siblingName
+	return c
+}
+
+// ForSibling returns a [Server] that accepts only its own key if the client claims to be a [Sibling], and otherwise nil.
+// Other clients are thus never asked for a key.
+func ForSibling(server *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+	if hello.ServerName != siblingName {
+		return nil
+	}
+	own := [32]byte(server.Certificates[0].PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey))
+	c := server.Clone()
+	c.ClientAuth = tls.RequireAnyClientCert
+	c.VerifyConnection = require(func(key [32]byte) bool { return key == own })
+	return c
+}
+
 // PeerKey returns the other side's key, if it showed an Ed25519 key. That it
 // holds the key is proven only once the handshake is complete.
 func PeerKey(state tls.ConnectionState) (key [32]byte, ok bool) {

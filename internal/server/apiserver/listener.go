@@ -43,7 +43,7 @@ type connection struct {
 	address                     string
 	asMember, asUnauthenticated eviction.Place
 	known                       sync.Once
-	// usual says that it is one of a member's first few. It is set by belongsTo.
+	// usual says that it is one of a member's first few, or a sibling's. It is set once it is known.
 	usual bool
 	// open ends when the connection is closed or evicted.
 	open context.Context
@@ -76,6 +76,15 @@ func (c *connection) belongsTo(member string) {
 	c.known.Do(func() {
 		c.listener.unauthenticated.Leave(&c.asUnauthenticated)
 		c.usual = c.listener.members.Join(&c.asMember, member, 1) <= usualConnections
+	})
+}
+
+// belongsToSibling takes the connection out of every count. The council process passes all members' calls on to a
+// worker over it, so no one of them must be able to have it closed.
+func (c *connection) belongsToSibling() {
+	c.known.Do(func() {
+		c.listener.unauthenticated.Leave(&c.asUnauthenticated)
+		c.usual = true
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/internal/base/tlspin"
 )
 
 const (
@@ -48,7 +49,7 @@ func (l secureListener) Accept() (net.Conn, error) {
 	config := l.config.Clone()
 	// This is called once the client has spoken, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, l.turnstile.Wait(hello.Context(), below.address)
+		return tlspin.ForSibling(l.config, hello), l.turnstile.Wait(hello.Context(), below.address)
 	}
 	c := &secureConnection{below: below, turnstile: l.turnstile, meter: overhead.FromClient()}
 	c.secure = overhead.Server(below, config, c.charge)
@@ -63,6 +64,9 @@ func (c *secureConnection) Read(b []byte) (int, error) {
 		defer cancel()
 		if err := c.secure.HandshakeContext(ctx); err != nil {
 			return 0, err
+		}
+		if _, sibling := tlspin.PeerKey(c.secure.ConnectionState()); sibling {
+			c.below.belongsToSibling()
 		}
 	}
 	if err := c.charge(0); err != nil {

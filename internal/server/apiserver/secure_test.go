@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/overhead"
 	"korvane.example/korvane/internal/base/tlspin"
 )
@@ -90,5 +93,47 @@ func TestPingsToTheAPIAreRationed(t *testing.T) {
 	}
 	if took := time.Since(began); took < 2*time.Second {
 		t.Errorf("%d pings took only %v", rounds*pings, took)
+	}
+}
+
+func TestAMemberCannotHaveTheCouncilsConnectionToAWorkerClosed(t *testing.T) {
+	t.Parallel()
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	l := newSecureListener(port, tlspin.Server(key))
+	l.members = eviction.NewPool(2)
+	served := make(chan *connection, 1)
+	server := &http.Server{ConnContext: withConnection, Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		c := r.Context().Value(connectionKey{}).(*connection)
+		c.belongsTo("mallory")
+		served <- c
+	})
+	go server.Serve(l)
+	defer server.Close()
+	call := func(config *tls.Config) *connection {
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
+		response, err := client.Get("https://" + port.Addr().String())
+		if err != nil {
+			return nil
+		}
+		response.Body.Close()
+		return <-served
+	}
+
+	council, own := call(tlspin.Sibling(key)), call(tlspin.Anyone())
+	call(tlspin.Anyone())
+	call(tlspin.Anyone())
+	if council.open.Err() != nil || own.open.Err() == nil {
+		t.Errorf("the council's connection has met %v, and the member's oldest %v", council.open.Err(), own.open.Err())
+	}
+	_, otherKey, _ := ed25519.GenerateKey(nil)
+	impostor := tlspin.Sibling(otherKey)
+	impostor.VerifyConnection = nil
+	if call(impostor) != nil {
+		t.Error("another key has passed for the node's own")
 	}
 }

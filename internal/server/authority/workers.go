@@ -86,7 +86,7 @@ func (a *authority) Elsewhere(shard int) *connect.Client {
 	if !ok {
 		transport := &http.Transport{
 			DialContext:     (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-			TLSClientConfig: tlspin.Client(a.node.Config.Keys.Info("", "").LinkKey), TLSHandshakeTimeout: 10 * time.Second,
+			TLSClientConfig: tlspin.Sibling(a.node.Config.Keys.Link), TLSHandshakeTimeout: 10 * time.Second,
 			ForceAttemptHTTP2: true, MaxConnsPerHost: 2, IdleConnTimeout: time.Minute, DisableCompression: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
 		}
