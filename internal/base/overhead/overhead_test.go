@@ -3,6 +3,11 @@ package overhead
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"korvane.example/korvane/internal/base/tlspin"
 )
 
 func TestFramesAreCountedHoweverTheyAreSplit(t *testing.T) {
@@ -61,4 +68,71 @@ func TestAFloodFromOneAddressIsRationedAndDelaysNoOther(t *testing.T) {
 			t.Error("an address that has gone is remembered")
 		}
 	})
+}
+
+// A script is a connection that gives these reads.
+type script struct {
+	net.Conn
+	reads [][]byte
+}
+
+func (s *script) Read(b []byte) (int, error) {
+	if len(s.reads) == 0 {
+		return 0, io.EOF
+	}
+	n := copy(b, s.reads[0])
+	s.reads = s.reads[1:]
+	return n, nil
+}
+
+func TestRecordsThatBringNoPlainTextAreCharged(t *testing.T) {
+	record := func(contents int) []byte {
+		header := binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(contents+sealSize))
+		return append(header, make([]byte, contents+sealSize)...)
+	}
+	sent := slices.Concat(bytes.Repeat(record(keyUpdateSize), 15), record(0), record(0), record(1000))
+	for _, size := range []int{1, 4, 5, 27, 100, len(sent)} {
+		var cost time.Duration
+		below := &records{Conn: &script{reads: slices.Collect(slices.Chunk(sent, size))}, charge: func(d time.Duration) error {
+			cost += d
+			return nil
+		}}
+		buffer := make([]byte, len(sent))
+		for left := len(sent); left > 0; {
+			n, _ := below.Read(buffer)
+			left -= n
+		}
+		below.unseen -= 1000 // The last record is plain text.
+		_, _ = below.Read(buffer)
+		if want := 15*keyUpdateCost + 2*emptyRecordCost; cost != want {
+			t.Errorf("in reads of %d bytes, the records cost %v, and not %v", size, cost, want)
+		}
+	}
+}
+
+func TestPlainTextIsNotChargedBelowTLS(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	var cost time.Duration
+	server := Server(near, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), func(d time.Duration) error {
+		cost += d
+		return nil
+	})
+	go func() {
+		defer far.Close()
+		client := tls.Client(far, tlspin.Anyone())
+		for size := range 200 {
+			_, _ = client.Write(make([]byte, 1+size*size))
+		}
+	}()
+	if _, err := server.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	handshake := cost
+	for err := error(nil); err == nil; {
+		_, err = server.Read(make([]byte, 999))
+	}
+	if cost != handshake {
+		t.Errorf("it cost %v", cost-handshake)
+	}
 }

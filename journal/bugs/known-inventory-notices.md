@@ -1,0 +1,24 @@
+# known-inventory-notices: notices in the clear paced handovers and dismissed nodes
+
+## How it showed
+
+It was found by reading, and then shown. Whatever answered at a seat's address was believed about that seat's log. The test of a retired node even dismissed it on the word of two listeners with random keys.
+Somebody on the path could so send an outgoing validator away early, or have a handover signed before its group could bear it.
+
+## Cause
+
+A notice was not signed. Its handovers prove themselves, but the epoch of its log does not.
+
+## Fix
+
+An enquiry carries a random challenge, and the answer is signed over it, the genesis and the notice with the node's link key. The epoch counts only if that key is the seat's in the latest roster.
+Byzantine holders still count towards the quorum that a handover waits for. To ask for more would let them hold it up for ever by silence.
+
+## Tests
+
+`TestOnlyASeatsHolderIsBelievedAboutItsLog` fails without the check of the key: "on the word of a stranger at its address, the log is taken to be in epoch 1". `TestANoticeCannotBeChangedOrReplayedOnItsWay` covers the signature.
+The two peers of `TestARetiredNodeDoesNotStopOnOnePeersWord` now have their seats' keys.
+
+## Cost
+
+One signature for each enquiry, within its turn at the port. The enquiry and its answer changed on the wire. Nothing that is stored or that members verify changed.

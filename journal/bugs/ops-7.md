@@ -1,0 +1,22 @@
+# ops-7: a member with 8,200 more positions than the genesis has securities could never read them
+
+## How it showed
+
+Motions listed 8,448 securities, and one member held them all. The SDK called every honest answer false: "it is malformed, or has too many fields".
+
+## Cause
+
+The SDK's limits on a response's fields and bytes were fixed from the network as it stood when the SDK dialled.
+
+## Fix
+
+Both limits are worked out for each response, from the latest configuration version that the client knows. A client that is far behind learns the later version from the refused response's header, and its next try succeeds.
+
+## Tests
+
+`TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed. The first case, `TestAMemberCanReadItsPositionsInSecuritiesThatMotionsHaveListed`, printed
+"of its 8448 positions, the member reads 0", and now passes on real processes. It takes minutes, so it runs only with `-many-listings`.
+
+## Cost
+
+None.
