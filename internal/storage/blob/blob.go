@@ -36,6 +36,7 @@ type Store struct {
 	large    *largeFiles
 	recent   cache
 	failure  failure
+	readOnly bool
 
 	mu     sync.RWMutex // Close takes it to wait for calls in progress.
 	closed bool
@@ -83,6 +84,25 @@ func Open(dir string) (*Store, error) {
 	return s, nil
 }
 
+// OpenReadOnly opens the store in dir as it is now, and needs neither room nor the right to write. It takes no lock, so a
+// store can be open for writing beside it, though what that one adds or rebuilds may not be seen. Every Put fails.
+func OpenReadOnly(dir string) (*Store, error) {
+	s := &Store{lock: io.NopCloser(nil), readOnly: true}
+	s.large = &largeFiles{dir: filepath.Join(dir, "large"), failure: &s.failure}
+	var err error
+	s.segments, err = readSegments(filepath.Join(dir, "segments"), filepath.Join(dir, "index"), &s.failure)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// ReadOnly reports whether the store was opened by OpenReadOnly.
+func (s *Store) ReadOnly() bool { return s.readOnly }
+
+// Err returns the store's first failure. After one, it may find fewer blobs than it would if it were opened again.
+func (s *Store) Err() error { return s.failure.err() }
+
 // Put stores blobs and returns their hashes once all are synced. It rewrites
 // any whose copy on disk is damaged. The caller keeps ownership of data. After
 // any failed write or sync, every later Put fails.
@@ -98,6 +118,9 @@ func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
 	defer s.mu.RUnlock()
 	if s.closed {
 		return nil, fs.ErrClosed
+	}
+	if s.readOnly {
+		return nil, fs.ErrPermission
 	}
 	if err := s.failure.err(); err != nil {
 		return nil, err

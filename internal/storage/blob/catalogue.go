@@ -11,10 +11,11 @@ import (
 // catalogue is the index of finished segments. Its count is the number of the
 // first segment that it does not cover. It rebuilds itself when damaged.
 type catalogue struct {
-	dir     string // Of the segments.
-	failure *failure
-	mu      sync.RWMutex // Locked for writing only to rebuild.
-	index   *index.Index
+	dir      string // Of the segments.
+	failure  *failure
+	readOnly bool
+	mu       sync.RWMutex // Locked for writing only to rebuild.
+	index    *index.Index
 }
 
 // openCatalogue indexes every segment that is not indexed yet.
@@ -95,6 +96,9 @@ func (c *catalogue) repairing(use func() error) error {
 	c.mu.RUnlock()
 	if !errors.Is(err, index.ErrDamaged) {
 		return err
+	}
+	if c.readOnly {
+		return c.failure.record(err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/index"
 )
 
 const (
@@ -61,6 +63,31 @@ func openSegments(dir, indexDir string, f *failure) (*segments, error) {
 	}
 	s := &segments{dir: dir, failure: f, catalogue: c, excerpts: newExcerpts(), requests: make(chan request), next: uint32(c.index.Count())}
 	s.writer.Go(s.run)
+	return s, nil
+}
+
+// readSegments opens the segments without a writer. It holds in memory what the index lacks, which is the last
+// segment or two, unless the index is lost. Of a long history it then finds only the last maxUnindexed segments.
+func readSegments(dir, indexDir string, f *failure) (*segments, error) {
+	const maxUnindexed = 64
+	x, err := index.OpenReadOnly(indexDir)
+	if err != nil {
+		return nil, err
+	}
+	c := &catalogue{dir: dir, failure: f, index: x, readOnly: true}
+	s := &segments{dir: dir, failure: f, catalogue: c, excerpts: newExcerpts(), requests: make(chan request), current: make(locations)}
+	all, err := listSegments(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	for _, segment := range all[max(0, len(all)-maxUnindexed):] {
+		if err == nil && int(segment.number) >= x.Count() {
+			err = segment.recover(dir, s.current)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, x.Close())
+	}
 	return s, nil
 }
 

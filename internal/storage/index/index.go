@@ -44,6 +44,7 @@ const (
 type Index struct {
 	dir         string
 	mergeFailed func(error)
+	readOnly    bool
 
 	writing sync.Mutex // Held throughout Add, Reset and Close.
 	ctx     context.Context
@@ -63,6 +64,10 @@ func Open(dir string, mergeFailed func(error)) (*Index, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
 	}
+	// A process that was killed may have left a rename unsynced.
+	if err := disk.SyncDir(dir); err != nil {
+		return nil, err
+	}
 	x := &Index{dir: dir, mergeFailed: mergeFailed}
 	x.merged = sync.NewCond(&x.mu)
 	x.ctx, x.cancel = context.WithCancel(context.Background())
@@ -79,11 +84,22 @@ func Open(dir string, mergeFailed func(error)) (*Index, error) {
 	return x, nil
 }
 
-func (x *Index) load() error {
-	// A process that was killed may have left a rename unsynced.
-	if err := disk.SyncDir(x.dir); err != nil {
-		return err
+// OpenReadOnly opens an index only for Get, MayHave and Count, and writes nothing. It is empty if it is missing or damaged.
+func OpenReadOnly(dir string) (*Index, error) {
+	x := &Index{dir: dir, readOnly: true}
+	x.ctx, x.cancel = context.WithCancel(context.Background())
+	err := x.load()
+	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		err = x.stop()
+		x.mu.Unlock()
 	}
+	if err != nil {
+		return nil, errors.Join(err, x.Close())
+	}
+	return x, nil
+}
+
+func (x *Index) load() error {
 	entries, err := os.ReadDir(x.dir)
 	if err != nil {
 		return err
@@ -113,6 +129,9 @@ func (x *Index) load() error {
 			return err
 		}
 		x.runs = append(x.runs, r)
+	}
+	if x.readOnly {
+		return nil
 	}
 	for _, name := range stale {
 		if err := os.RemoveAll(filepath.Join(x.dir, name)); err != nil {
@@ -160,7 +179,7 @@ func (x *Index) Get(key []byte) (value []byte, ok bool, err error) {
 func (x *Index) fail(err error) error {
 	if x.err == nil {
 		x.err = err
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) && !x.readOnly {
 			x.err = errors.Join(err, x.condemn())
 		}
 	}
