@@ -154,7 +154,7 @@ func outcomesOn(records machine.Records, cycle uint64, pages []intake.Ref) (list
 const (
 	// StretchRows is the length of a stretch, which is so many consecutive obligations of one shard and first cycle.
 	// A cycle may have millions of exceptions, so they are read a stretch at a time.
-	StretchRows = 1 << 18
+	StretchRows = intake.StretchRows
 	// MaxQueryPages is the most pages in an [OutcomeQuery]. They have no more positions than a stretch.
 	MaxQueryPages = StretchRows / protocol.PagePositions
 )

@@ -128,10 +128,11 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 	}
 	a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
 	s.records.Put(key, a.scratch)
-	s.keepIfLasting(row)
+	lasting := s.keepIfLasting(row)
 	before := len(a.saved.terms)
 	a.saved.add(row)
-	for _, part := range a.saved.terms[before:] {
+	for number, part := range a.saved.terms[before:] {
+		s.countInStretch(row, number, lasting)
 		s.saved++
 		s.usage.add(row.bundledBy(), part)
 	}

@@ -64,7 +64,7 @@ func (k *keeper) open() {
 }
 
 func (k *keeper) load() {
-	_, err := k.records.Load(k.contents, func(hash archive.Hash) ([]byte, error) { return k.volumes[hash], nil })
+	_, err := k.records.Load(k.contents, func(hash archive.Hash) ([]byte, error) { return k.volumes[hash], nil }, nil)
 	k.must(err)
 	k.volumes = map[archive.Hash][]byte{}
 }

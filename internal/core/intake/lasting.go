@@ -15,18 +15,19 @@ func lastingKey(row *Row) []byte {
 }
 
 // keepIfLasting copies a trade that is being saved, if it may be tried later than one without dates can be saved.
-func (s *Shard) keepIfLasting(row *Row) {
+func (s *Shard) keepIfLasting(row *Row) (lasting bool) {
 	if !row.Timing.Dated() {
-		return
+		return false
 	}
 	lastDay := s.net.LastDayOf(row.Timing, s.net.Day(s.Open()))
 	if lastDay <= row.TradeDate.AddDays(s.net.TradeDays) {
-		return
+		return false
 	}
 	terms := *row
 	terms.TradeID = "" // The key has it.
 	value := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, lastDay), s.Open()), s.saved)
 	s.records.Put(lastingKey(row), terms.append(value, row.TradeDate))
+	return true
 }
 
 // searchLasting looks for an identity whose trade date is forgotten. It finds it until its last day is forgotten too.

@@ -25,6 +25,7 @@ const (
 	keyIdentity    = 'i' // an identity, short or whole: the row that saved it
 	keyLastingSide = 'l' // a side of a trade with a distant last day: its acknowledgement and its row
 	keyPair        = 'm' // the position of a matched trade: its earlier side
+	keyInStretch   = 'n' // a stretch and a number: an obligation in it with a distant last day
 	keyRequest     = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout      = 'r' // a batch's number: where its rows are
 	keySide        = 's' // a side: its row
@@ -75,6 +76,7 @@ type Shard struct {
 	open            span          // of the cycle after it
 	noOps           noOpCharges
 	usage           usage // in the open cycle
+	stretch         stretchCounts
 	matching        matching
 	modifiedBy      modificationCounts
 
@@ -206,7 +208,7 @@ func (s *Shard) Busy() bool { return false }
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
 	b := wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff)
-	return s.modifiedBy.append(s.matching.append(s.usage.append(s.noOps.append(b))))
+	return s.modifiedBy.append(s.matching.append(s.stretch.append(s.usage.append(s.noOps.append(b)))))
 }
 
 // Restore implements machine.StateMachine.
@@ -217,6 +219,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	retentionCutoff := protocol.Date(r.Uint32())
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
+	stretch := readStretchCounts(r)
 	sides := readMatching(r, ch.Network())
 	modifiedBy := readModificationCounts(r)
 	if err := r.Done(); err != nil {
@@ -236,6 +239,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.cancelled, s.modified = changesIn(s.records, s.index, open)
 	s.modifiedBy = modifiedBy
 	s.usage = used
+	s.stretch = stretch
 	s.matching = sides
 	s.noOps = idle
 	clear(s.recent)
