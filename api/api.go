@@ -63,6 +63,17 @@ func Error(reason protocol.Reason) error {
 	return connect.NewError(code, string(reason)+": "+reason.Advice())
 }
 
+const archiveAway = string(protocol.NotReady) + ": The node cannot reach that archived history just now; ask another node, or again later."
+
+// ArchiveAway returns the error for a read that needs archived history, when the node could not get that in time.
+func ArchiveAway() error { return connect.NewError(connect.CodeUnavailable, archiveAway) }
+
+// IsArchiveAway undoes ArchiveAway.
+func IsArchiveAway(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && e.Message() == archiveAway
+}
+
 // retryInfo is the standard detail in which an error says when to come back.
 const retryInfo = "google.rpc.RetryInfo"
 

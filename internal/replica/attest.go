@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -24,6 +27,10 @@ const (
 	// with enough shares that each quorum has them. Longer ones must be asked for.
 	alwaysAttached = 4 << 10
 	maxAttached    = 512 << 10
+	// recallsPerPeer is how many of one peer's messages about archived slots are dealt with at a time.
+	recallsPerPeer = 16
+	// recallsPerSecond is how many slots those messages may be about. The transport does not meter work in the background.
+	recallsPerSecond = 1024
 )
 
 func streamOf(slot protocol.Slot) protocol.Slot {
@@ -57,10 +64,31 @@ type Attester struct {
 	closings *ClosingInbox                     // only at an authority
 	records  map[protocol.Slot]machine.Records // where each of our own streams is published
 
+	recalls [protocol.Nodes]recalls
+
 	mu      sync.Mutex
 	tally   quorum.Tally
 	waiting map[protocol.Claim]chan struct{}
 }
+
+// recalls bounds what one peer's messages about archived slots can cost.
+type recalls struct {
+	underWay atomic.Int32
+	once     sync.Once
+	slots    *rate.Limiter
+}
+
+// begin reports whether a message about so many slots may be dealt with. If so, call end afterwards.
+func (r *recalls) begin(slots int) bool {
+	r.once.Do(func() { r.slots = rate.NewLimiter(recallsPerSecond, recallsPerSecond) })
+	if r.underWay.Add(1) > recallsPerPeer || !r.slots.AllowN(time.Now(), slots) {
+		r.end()
+		return false
+	}
+	return true
+}
+
+func (r *recalls) end() { r.underWay.Add(-1) }
 
 func newAttester(self *Self, orderer *Orderer, evidence *EvidenceFile, role Role) *Attester {
 	at := &Attester{
@@ -84,16 +112,17 @@ func (at *Attester) Publishes(kind protocol.Kind, stream int, records machine.Re
 	at.records[protocol.Slot{Kind: kind, Stream: uint16(stream)}] = records
 }
 
-func (at *Attester) publishedManifests(slot protocol.Slot) (s protocol.Claim, manifests machine.Manifests, ok bool) {
-	if records := at.records[streamOf(slot)]; records != nil && at.Ready() {
-		return machine.PublishedManifests(records, slot)
+// publishedManifests returns none if this node has published nothing in the slot.
+func (at *Attester) publishedManifests(ctx context.Context, slot protocol.Slot) (s protocol.Claim, manifests machine.Manifests, err error) {
+	if history := at.records[streamOf(slot)]; history != nil && at.Ready() {
+		err = Recall(ctx, ArchivePatience, history, func(records machine.Records) { s, manifests, _ = machine.PublishedManifests(records, slot) })
 	}
-	return s, nil, false
+	return s, manifests, err
 }
 
 // published leaves out items that are too long to go with a share.
-func (at *Attester) published(slot protocol.Slot) (machine.Bulletin, bool) {
-	s, manifests, ok := at.publishedManifests(slot)
+func published(records machine.Records, slot protocol.Slot) (machine.Bulletin, bool) {
+	s, manifests, ok := machine.PublishedManifests(records, slot)
 	b := machine.Bulletin{Claim: s}
 	if manifests.Size() <= maxAttached {
 		for _, o := range manifests {
@@ -101,6 +130,18 @@ func (at *Attester) published(slot protocol.Slot) (machine.Bulletin, bool) {
 		}
 	}
 	return b, ok
+}
+
+// forMessage does what a peer's message asks of some slots' records. All that the peer sends on that lane waits meanwhile, so work that needs
+// the archive folder is done again in the background. It is dropped if that peer has too much there already.
+func (at *Attester) forMessage(from protocol.NodeID, slots int, history machine.Records, work func(machine.Records)) {
+	if AtHand(history, work) == nil || !at.recalls[from].begin(slots) {
+		return
+	}
+	go func() {
+		defer at.recalls[from].end()
+		_ = Recall(context.Background(), ArchivePatience, history, work) // A peer asks again for what it still needs.
+	}()
 }
 
 // Sign returns this node's share, unless it has yet to catch up. Nothing else signs a claim.
@@ -357,7 +398,10 @@ func (at *Attester) Attest(ctx context.Context, s protocol.Claim, timeout time.D
 
 // Prove returns the proof that a short item is in what this group published in a slot.
 func (at *Attester) Prove(ctx context.Context, slot protocol.Slot, item []byte) (protocol.Proof, error) {
-	s, manifests, _ := at.publishedManifests(slot)
+	s, manifests, err := at.publishedManifests(ctx, slot)
+	if err != nil {
+		return protocol.Proof{}, err
+	}
 	i := slices.IndexFunc(manifests, func(o protocol.Manifest) bool { return o.Size == len(item) && bytes.Equal(o.Body, item) })
 	if i < 0 {
 		return protocol.Proof{}, fmt.Errorf("the item is not in %s", slot)
@@ -382,14 +426,20 @@ func (at *Attester) onWant(from int, msg []byte) {
 	if r.Done() != nil || !at.mayRead(reader, slot) {
 		return
 	}
-	for range count {
-		b, ok := at.published(slot)
-		if !ok {
-			return
-		}
-		at.send(b, []protocol.NodeID{reader})
-		slot.Number++
+	history := at.records[streamOf(slot)]
+	if history == nil || !at.Ready() {
+		return
 	}
+	at.forMessage(reader, int(count), history, func(records machine.Records) {
+		for ; count > 0; count-- {
+			b, ok := published(records, slot)
+			if !ok {
+				return
+			}
+			at.send(b, []protocol.NodeID{reader})
+			slot.Number++
+		}
+	})
 }
 
 func (at *Attester) serveItems(from int, request []byte) ([]byte, error) {
@@ -397,8 +447,8 @@ func (at *Attester) serveItems(from int, request []byte) ([]byte, error) {
 	if err != nil || !at.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}
-	_, manifests, _ := at.publishedManifests(slot)
-	return manifests.Append(nil), nil
+	_, manifests, err := at.publishedManifests(context.Background(), slot)
+	return manifests.Append(nil), err
 }
 
 // trace logs a step that a cycle waits for. bench/trace.py makes a timeline of these.
@@ -432,10 +482,15 @@ func (at *Attester) serveChunk(from int, request []byte) ([]byte, error) {
 	if r.Done() != nil || !at.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}
-	if records := at.records[streamOf(slot)]; records != nil {
-		if chunk, ok := machine.Chunk(records, slot, hash); ok {
-			return chunk, nil
-		}
+	history := at.records[streamOf(slot)]
+	if history == nil {
+		return nil, errNoSuchChunk
 	}
-	return nil, errNoSuchChunk
+	var chunk []byte
+	var found bool
+	err := Recall(context.Background(), ArchivePatience, history, func(records machine.Records) { chunk, found = machine.Chunk(records, slot, hash) })
+	if err == nil && !found {
+		err = errNoSuchChunk
+	}
+	return chunk, err
 }

@@ -48,6 +48,7 @@ func linked(t *testing.T, c *cast.Cast, links transport.Network) testInbox {
 	t.Cleanup(func() {
 		n.Registrar.consensusLog.Close()
 		n.Fetcher.Blobs.Close()
+		n.Fetcher.lasting.Close()
 	})
 	n.ready.Store(true)
 	return testInbox{Inbox: n.Inbox(protocol.Receipt, protocol.ReserveLedger, machine.Memory{}), node: n}

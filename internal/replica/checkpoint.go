@@ -79,17 +79,18 @@ func readOffer(r *wire.Reader) offer {
 
 // checkpoints is the durable side of a follower, whatever its state machine.
 type checkpoints struct {
-	self        *Self
-	fetcher     *Fetcher
-	followers   *Followers
-	name        string
-	dir         string
-	archive     *archive.Archive
-	applied     watermark.Height
-	resting     atomic.Bool
-	stateSynced chan struct{}
-	saving      sync.WaitGroup
-	hurry       context.CancelFunc // ends the wait before the last save
+	self      *Self
+	fetcher   *Fetcher
+	followers *Followers
+	name      string
+	about     func(context.Context) context.Context // derives the context for calls to other nodes
+	dir       string
+	archive   *archive.Archive
+	applied   watermark.Height
+	resting   atomic.Bool
+	scrubSoon chan struct{}
+	saving    sync.WaitGroup
+	hurry     context.CancelFunc // ends the wait before the last save
 
 	inventory inventory
 
@@ -101,7 +102,8 @@ type checkpoints struct {
 }
 
 func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name string) (*checkpoints, error) {
-	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, stateSynced: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, scrubSoon: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	c.about = func(ctx context.Context) context.Context { return ctx }
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}
@@ -214,16 +216,16 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 
 // load makes the archive hold exactly these contents, and sends the archived days to cold storage.
 func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error {
-	archivedAt, err := c.archive.Load(contents, c.fetch(ctx))
+	archivedAt, err := c.archive.Load(contents, c.fetch(ctx), func(hash protocol.Hash) ([]byte, error) { return c.fetcher.recall(ctx, hash, nil) })
 	if err != nil {
 		return err
 	}
+	c.mu.Lock()
+	c.contents = contents
+	c.mu.Unlock()
 	if !archivedAt.IsZero() {
 		c.fetcher.coldStorage.archive(archivedAt)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.contents = contents
 	return nil
 }
 

@@ -3,12 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
@@ -16,71 +17,211 @@ import (
 const (
 	// coldStorageReaders bounds the reads that a slow archive folder can hold up.
 	coldStorageReaders = 8
-	// coldStorageTimeout is how long a read waits for it, before the peers are asked instead.
+	// The results of reads that took longer than their callers could wait are kept for the next to ask, up to so many and so large.
+	lateReads, lateBytes = 64, 64 << 20
+	// coldStorageGlance is how long a state machine, or a peer's call, waits for the folder before it tries elsewhere.
+	coldStorageGlance = 200 * time.Millisecond
+	// coldStorageTimeout is the same for a reader of history.
 	coldStorageTimeout = 2 * time.Second
+	// coldStorageWatch is how often the node looks whether the folder has come or gone.
+	coldStorageWatch = 2 * time.Second
 	// coldStorageRetry is how long after a failure it is tried again.
 	coldStorageRetry = 10 * time.Second
 )
 
 // A coldStorage is the blobs of archived days, in the archive folder. That may be on cheap storage
-// which is slow, full or away, so neither a start nor a cycle ever depends on it.
+// which is slow, full, away or late, so nothing but a read of those days ever depends on it.
 type coldStorage struct {
 	dir      string
-	store    atomic.Pointer[blob.Store] // nil until it is open
-	opening  sync.Mutex
-	readers  chan struct{}
-	archived chan time.Time // all that was written before this may move
+	folder   atomic.Pointer[coldFolder] // nil while there is none
+	changing sync.Mutex                 // It is held to open, write to or close the folder, and may be held for long.
+	archived chan time.Time             // all that was written before this may move
+
+	readers chan struct{}
+	mu      sync.Mutex
+	reads   []*coldRead // under way or late, oldest first
+}
+
+// A coldFolder is an archive folder that is open.
+type coldFolder struct {
+	store *blob.Store
+	// identity tells the folder from another that comes to have its path, as when a file system is mounted or lost.
+	identity fs.FileInfo
+}
+
+// A coldRead is one read of the folder, which all who ask for its blob share.
+type coldRead struct {
+	hash protocol.Hash
+	done chan struct{}
+	// These are set under the lock.
+	ended bool
+	data  []byte
 }
 
 func newColdStorage(dir string) *coldStorage {
 	return &coldStorage{dir: dir, readers: make(chan struct{}, coldStorageReaders), archived: make(chan time.Time, 1)}
 }
 
-func (v *coldStorage) open() (*blob.Store, error) {
-	v.opening.Lock()
-	defer v.opening.Unlock()
-	if store := v.store.Load(); store != nil {
-		return store, nil
+// look opens the folder that now has the path, if there is one, and lets go of any other.
+func (v *coldStorage) look() error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	if err := v.dropIfGone(); err != nil {
+		return err
 	}
-	store, err := blob.Open(v.dir)
-	v.store.Store(store)
-	return store, err
+	folder := v.folder.Load()
+	if folder != nil && folder.store.Err() == nil {
+		return nil
+	}
+	if _, err := os.Stat(v.dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	// Only a store that can be written repairs its index, but a full folder must still be read.
+	if (folder == nil || folder.store.ReadOnly()) && v.open(blob.Open) == nil {
+		return nil
+	}
+	return v.open(blob.OpenReadOnly)
 }
 
-// put returns once the blobs are synced. After a failure it opens the folder afresh.
-func (v *coldStorage) put(blobs ...[]byte) error {
-	store, err := v.open()
+// dropIfGone closes the folder unless it still has the path. It needs v.changing.
+func (v *coldStorage) dropIfGone() error {
+	folder := v.folder.Load()
+	if folder == nil {
+		return nil
+	}
+	if now, err := os.Stat(v.dir); err == nil && os.SameFile(now, folder.identity) {
+		return nil
+	}
+	v.folder.Store(nil)
+	return folder.store.Close()
+}
+
+// open replaces the store, without a moment in which nothing can be read. It needs v.changing.
+func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
+	store, err := how(v.dir)
 	if err != nil {
 		return err
 	}
-	if _, err = store.Put(blobs...); err != nil && v.store.CompareAndSwap(store, nil) {
-		err = errors.Join(err, store.Close())
+	identity, err := os.Stat(v.dir)
+	if err != nil {
+		return errors.Join(err, store.Close())
 	}
-	return err
+	if old := v.folder.Swap(&coldFolder{store: store, identity: identity}); old != nil {
+		return old.store.Close()
+	}
+	return nil
 }
 
-func (v *coldStorage) get(hash protocol.Hash) ([]byte, bool) {
-	store := v.store.Load()
-	if store == nil {
+// put returns once the blobs are synced. It makes the folder if there is none. If it fails, the folder can still be read.
+func (v *coldStorage) put(blobs ...[]byte) error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	if err := v.dropIfGone(); err != nil {
+		return err
+	}
+	if folder := v.folder.Load(); folder == nil || folder.store.ReadOnly() {
+		if err := v.open(blob.Open); err != nil {
+			return err
+		}
+	}
+	if _, err := v.folder.Load().store.Put(blobs...); err != nil {
+		return errors.Join(err, v.open(blob.OpenReadOnly))
+	}
+	return nil
+}
+
+// get returns a blob that is in the folder, and intact, unless ctx ends first. The read then goes on, and whoever asks next has its result.
+func (v *coldStorage) get(ctx context.Context, hash protocol.Hash) ([]byte, bool) {
+	if v.folder.Load() == nil {
 		return nil, false
 	}
+	read := v.find(hash)
+	if read == nil {
+		if !await(ctx, v.readers) {
+			return nil, false
+		}
+		read = v.begin(hash)
+	}
 	select {
-	case v.readers <- struct{}{}:
+	case <-read.done:
+	case <-ctx.Done():
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if read.ended {
+		v.reads = slices.DeleteFunc(v.reads, func(other *coldRead) bool { return other == read })
+	}
+	return read.data, read.data != nil
+}
+
+// await takes a place if one is free, even after ctx has ended, and otherwise waits for one until then.
+func await(ctx context.Context, places chan struct{}) bool {
+	select {
+	case places <- struct{}{}:
+		return true
 	default:
-		return nil, false
 	}
-	got := make(chan []byte, 1)
-	go func() {
-		data, _ := store.Get(hash)
-		<-v.readers
-		got <- data
-	}()
 	select {
-	case data := <-got:
-		return data, data != nil
-	case <-time.After(coldStorageTimeout):
-		return nil, false
+	case places <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
 	}
+}
+
+func (v *coldStorage) find(hash protocol.Hash) *coldRead {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if i := slices.IndexFunc(v.reads, func(read *coldRead) bool { return read.hash == hash }); i >= 0 {
+		return v.reads[i]
+	}
+	return nil
+}
+
+// begin starts a read, which gives up its caller's place among the readers when it ends.
+func (v *coldStorage) begin(hash protocol.Hash) *coldRead {
+	read := &coldRead{hash: hash, done: make(chan struct{})}
+	v.mu.Lock()
+	v.reads = append(v.reads, read)
+	v.mu.Unlock()
+	go func() {
+		var data []byte
+		// A store that is replaced meanwhile says that it is closed.
+		for err := fs.ErrClosed; errors.Is(err, fs.ErrClosed); {
+			folder := v.folder.Load()
+			if folder == nil {
+				break
+			}
+			data, err = folder.store.Get(hash)
+		}
+		v.end(read, data)
+		<-v.readers
+	}()
+	return read
+}
+
+// end hands over a read's result, and forgets the oldest results for which there is no room.
+func (v *coldStorage) end(read *coldRead, data []byte) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	read.data = data
+	read.ended = true
+	close(read.done)
+	count, bytes := 0, 0
+	for i, other := range slices.Backward(v.reads) {
+		count++
+		bytes += len(other.data)
+		if other.ended && other != read && (count > lateReads || bytes > lateBytes) {
+			v.reads = slices.Delete(v.reads, i, i+1)
+		}
+	}
+}
+
+// within is get with a limit on the wait.
+func (v *coldStorage) within(ctx context.Context, limit time.Duration, hash protocol.Hash) ([]byte, bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return v.get(ctx, hash)
 }
 
 // archive asks for the files from before a time to be moved. If a request is already
@@ -90,46 +231,4 @@ func (v *coldStorage) archive(before time.Time) {
 	case v.archived <- before:
 	default:
 	}
-}
-
-// keepColdStorage opens the archive folder, if there is one yet, and moves old blobs into it.
-func (f *Fetcher) keepColdStorage(ctx context.Context) error {
-	v := f.coldStorage
-	insist := func(what string, do func() error) {
-		for err := do(); err != nil && ctx.Err() == nil; err = do() {
-			f.Log.Error("cannot "+what+" the archive folder, and will try again", "folder", v.dir, "err", err)
-			idle.For(ctx, coldStorageRetry)
-		}
-	}
-	if _, err := os.Stat(v.dir); !errors.Is(err, os.ErrNotExist) {
-		insist("open", func() error {
-			_, err := v.open()
-			return err
-		})
-	}
-	for {
-		select {
-		case before := <-v.archived:
-			insist("move history to", func() error {
-				moved, err := f.Blobs.Move(before, func(blobs ...[]byte) error {
-					idle.For(ctx, f.untilCalm())
-					return v.put(blobs...)
-				})
-				if moved > 0 {
-					f.Log.Info("moved history to the archive folder", "bytes", moved)
-				}
-				return err
-			})
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// stored returns a blob that is on this node's disks, and intact.
-func (f *Fetcher) stored(hash protocol.Hash) ([]byte, bool) {
-	if data, err := f.Blobs.Get(hash); err == nil {
-		return data, true
-	}
-	return f.coldStorage.get(hash)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -41,9 +43,12 @@ const (
 type Fetcher struct {
 	*Self
 	Blobs *blob.Store
+	// lasting has the blobs that are as old as archived days, and that a rebuild needs all the same.
+	lasting *blob.Store
 
 	siblings    Siblings
 	coldStorage *coldStorage
+	recalling   chan struct{} // has a place for the call that readers of history may make
 	pace        pace.Meter
 	bulk        bulkFetches
 	scrubbing   sync.Mutex // held through each pause of a scrub, so that they add up
@@ -55,8 +60,15 @@ func openFetcher(self *Self, siblings Siblings) (*Fetcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fetcher{Self: self, Blobs: blobs, siblings: siblings, coldStorage: newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))}
-	self.Go(f.keepColdStorage)
+	lasting, err := blob.Open(filepath.Join(c.DataDir, "lasting"))
+	if err != nil {
+		return nil, errors.Join(err, blobs.Close())
+	}
+	f := &Fetcher{
+		Self: self, Blobs: blobs, lasting: lasting, siblings: siblings, recalling: make(chan struct{}, 1),
+		coldStorage: newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive"))),
+	}
+	self.Go(f.watchColdStorage)
 	self.Links.Serve(TopicBlobs, self.ForPeers(f.ServeBlobs))
 	return f, nil
 }
@@ -178,16 +190,19 @@ func (b *bulkFetches) acquire(ctx context.Context, meter *pace.Meter) (release f
 	})
 }
 
-// Blob returns a blob that a quorum of the group holds. If this node lacks it,
-// or its copy is damaged, it gets one from a peer. Either way it is then on this disk.
+// Blob returns a blob that a quorum of the group holds, and that a state machine needs. If this node lacks it,
+// or its copy is damaged, it gets one from a peer. Either way it is then in the data folder.
 func (f *Fetcher) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	return f.blob(ctx, hash, RetryInterval)
 }
 
 func (f *Fetcher) blob(ctx context.Context, hash protocol.Hash, timeout time.Duration) ([]byte, error) {
 	for {
-		if data, ok := f.stored(hash); ok {
+		if data, ok := f.atHand(hash); ok {
 			return data, nil
+		}
+		if data, ok := f.coldStorage.within(ctx, coldStorageGlance, hash); ok {
+			return data, f.put(data)
 		}
 		if _, err := f.fetchBlobs(ctx, f.put, []protocol.Hash{hash}, timeout); err != nil {
 			return nil, err
@@ -198,6 +213,29 @@ func (f *Fetcher) blob(ctx context.Context, hash protocol.Hash, timeout time.Dur
 func (f *Fetcher) put(blobs ...[]byte) error {
 	_, err := f.Blobs.Put(blobs...)
 	return err
+}
+
+// putLasting stops the node if it fails, as any failed write to the data folder does. The store would refuse every later write.
+func (f *Fetcher) putLasting(blobs ...[]byte) error {
+	_, err := f.lasting.Put(blobs...)
+	if err != nil {
+		f.Fatal(fmt.Errorf("storing lasting records: %w", err))
+	}
+	return err
+}
+
+// atHand returns a blob that is in the data folder, and intact.
+func (f *Fetcher) atHand(hash protocol.Hash) ([]byte, bool) {
+	data, err := f.Blobs.Get(hash)
+	if err != nil {
+		data, err = f.lasting.Get(hash) // This comes second: a blob leaves the other store only after reaching it.
+	}
+	return data, err == nil
+}
+
+func (f *Fetcher) hasAtHand(hash protocol.Hash) bool {
+	_, ok := f.atHand(hash)
+	return ok
 }
 
 // fetchBlobs stores what one peer can give, or else another process of this node,
@@ -257,7 +295,7 @@ func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, has
 
 // gather makes sure that all these blobs are on this disk, asking perCall at a time.
 func (f *Fetcher) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
-	return f.gatherInto(ctx, f.put, slices.DeleteFunc(slices.Clone(hashes), f.Blobs.Has), perCall)
+	return f.gatherInto(ctx, f.put, slices.DeleteFunc(slices.Clone(hashes), f.hasAtHand), perCall)
 }
 
 // gatherInto gets blobs from the peers, and puts them.
@@ -275,16 +313,22 @@ func (f *Fetcher) gatherInto(ctx context.Context, put func(...[]byte) error, has
 	return calls.Wait()
 }
 
-// ServeBlobs answers a request for blobs from what is on this node's disks.
+// ServeBlobs answers a request for blobs from what is on this node's disks. The caller's next request may be for today's
+// batches, so it hardly waits for the archive folder. What comes from there too late is kept for when the caller asks again.
 func (f *Fetcher) ServeBlobs(request []byte) ([]byte, error) {
 	hashes, err := wire.Parse(request, readHashes)
 	if err != nil {
 		return nil, err
 	}
+	glance, cancel := context.WithTimeout(context.Background(), coldStorageGlance)
+	defer cancel()
 	var blobs [][]byte
 	total := 0
 	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
-		data, _ := f.stored(hash)
+		data, ok := f.atHand(hash)
+		if !ok {
+			data, _ = f.coldStorage.get(glance, hash)
+		}
 		blobs = append(blobs, data)
 		total += len(data)
 		if total >= replyBytes {

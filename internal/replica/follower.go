@@ -72,7 +72,7 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 	since    stretch
 	auditLog *auditlog.Log
 
-	restoring sync.RWMutex // A slow read of history holds this, and so holds up no block.
+	restoring sync.RWMutex // A read of history holds this, and so holds up no block.
 
 	mu           sync.RWMutex
 	stateMachine M
@@ -96,13 +96,11 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 			series[key] = 1
 		}
 	}
+	if setup.Context != nil {
+		c.about = setup.Context
+	}
 	for _, task := range []func(context.Context) error{c.scrub, c.scrubArchived, f.run} {
-		n.Go(func(ctx context.Context) error {
-			if setup.Context != nil {
-				ctx = setup.Context(ctx)
-			}
-			return task(ctx)
-		})
+		n.Go(func(ctx context.Context) error { return task(c.about(ctx)) })
 	}
 	return f, nil
 }
@@ -116,18 +114,7 @@ func (f *Follower[M, Out]) AuditLog() *auditlog.Log { return f.auditLog }
 // History is Records for a reader to whom a missing record means something. While a checkpoint
 // is being restored some are missing for a moment, and it waits that out.
 func (f *Follower[M, Out]) History() machine.Records {
-	return steady{Records: f.records(), mu: &f.restoring}
-}
-
-type steady struct {
-	machine.Records
-	mu *sync.RWMutex
-}
-
-func (s steady) Get(key []byte) ([]byte, bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.Records.Get(key)
+	return records{Archive: f.archive, of: f.checkpoints, restoring: &f.restoring}
 }
 
 // View reads the state machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
@@ -259,7 +246,7 @@ func (f *Follower[M, Out]) stateSync(ctx context.Context, height uint64) error {
 	} else if err != nil {
 		return err
 	}
-	defer f.hasStateSynced()
+	defer f.scrubArchivedSoon() // A checkpoint from the peers comes without the archived days.
 	return f.restore(ctx, c)
 }
 

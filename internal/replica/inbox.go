@@ -200,11 +200,14 @@ func (in *Inbox) Taken(number uint64) {
 	// The log may have taken something other than what this node was sent.
 	for number := min(number, before+window); number > before; number-- {
 		if !in.heard(number) {
-			continue // After a restore it may be archived, and slow to read.
+			continue
 		}
-		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
-			in.attester.compare(a)
-		}
+		// After a restore the slot may be archived, and the state machine must not wait for it.
+		in.attester.forMessage(in.attester.ID, 1, in.records, func(records machine.Records) {
+			if a, ok := machine.Taken(records, in.slot(number)); ok {
+				in.attester.compare(a)
+			}
+		})
 	}
 }
 
@@ -264,9 +267,11 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 	in.mu.Unlock()
 
 	if old && fresh {
-		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Claim != s {
-			in.attester.evidence.Report(protocol.Evidence{A: taken, B: e.Attestation})
-		}
+		in.attester.forMessage(s.Speaker().Node(int(e.Shares[0].Signer)), 1, in.records, func(records machine.Records) {
+			if taken, ok := machine.Taken(records, s.Slot); ok && taken.Claim != s {
+				in.attester.evidence.Report(protocol.Evidence{A: taken, B: e.Attestation})
+			}
+		})
 	}
 	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
 		c := &content{items: e.Items}

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,6 +27,8 @@ type inventory struct {
 	mu      sync.Mutex
 	days    map[uint32]bool
 	unsaved bool
+	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
+	folder fs.FileInfo
 }
 
 func (v *inventory) set(date uint32, whole bool) {
@@ -50,6 +54,12 @@ func (v *inventory) has(date uint32) bool {
 	return v.days[date]
 }
 
+func (v *inventory) changed() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.unsaved
+}
+
 // archivedDays returns the days that belong in the archive folder, oldest first.
 func archivedDays(contents archive.Contents) []archive.Shelf {
 	return slices.DeleteFunc(slices.Clone(contents.Past), func(day archive.Shelf) bool { return day.Date >= contents.From })
@@ -72,6 +82,31 @@ func (c *checkpoints) inventoryPaths() [2]string {
 	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+".days")}
 }
 
+// followFolder makes the list be about the archive folder that is now there. What was known of one that has gone is void.
+func (c *checkpoints) followFolder() {
+	v := &c.inventory
+	var now fs.FileInfo
+	if folder := c.fetcher.coldStorage.folder.Load(); folder != nil {
+		now = folder.identity
+	}
+	if now == nil && v.folder == nil || os.SameFile(now, v.folder) {
+		return
+	}
+	if v.folder != nil {
+		v.mu.Lock()
+		v.days = nil
+		v.unsaved = false // The lists on the disks stay true of that folder, which may come back.
+		v.mu.Unlock()
+	}
+	v.folder = now
+	if now != nil {
+		c.loadInventory()
+	}
+	if now != nil && c.MissingDays() > 0 {
+		c.scrubArchivedSoon()
+	}
+}
+
 func (c *checkpoints) loadInventory() {
 	var lists [2][]uint32
 	for i, path := range c.inventoryPaths() {
@@ -88,6 +123,10 @@ func (c *checkpoints) loadInventory() {
 // keepInventory saves each change of the list. It has a goroutine of its own, since the archive folder may be slow.
 func (c *checkpoints) keepInventory(ctx context.Context) {
 	for idle.Beat(ctx, time.Second) == nil {
+		if c.inventory.changed() {
+			_ = c.fetcher.coldStorage.look() // One folder's list must not be written to another. The watcher reports any failure.
+		}
+		c.followFolder()
 		if err := c.saveInventory(); err != nil {
 			c.self.Log.Error("cannot save the list of archived days, and will try again", "state_machine", c.name, "err", err)
 			idle.For(ctx, coldStorageRetry)

@@ -25,7 +25,7 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 		contents := c.loaded()
 		for _, day := range contents.Days() {
 			if day.Date >= contents.From {
-				if err := c.scrubDay(ctx, contents, day, c.fetcher.put, func() {}); err != nil {
+				if err := c.scrubDay(ctx, contents, day, func() {}); err != nil {
 					return err
 				}
 			}
@@ -37,9 +37,10 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 // scrubArchived does the same for the archive folder. That is also how a rebuilt node, which is ready
 // long before, gets it back.
 func (c *checkpoints) scrubArchived(ctx context.Context) error {
-	c.loadInventory()
+	_ = c.fetcher.coldStorage.look() // The folder's watcher reports any failure.
+	c.followFolder()
 	go c.keepInventory(ctx)
-	for wait := firstScrub; c.untilScrub(ctx, wait, c.stateSynced); {
+	for wait := firstScrub; c.untilScrub(ctx, wait, c.scrubSoon); {
 		wait = scrubArchivedEvery
 		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
 			c.self.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
@@ -50,7 +51,7 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 }
 
 // scrubArchivedDays makes one round, and begins with the days that the node lacks. A round may outlast
-// the process, so the rest come in any order. It ends early after a state sync, which brings more to fetch.
+// the process, so the rest come in any order. It ends early after a state sync or a change of folder, which bring more to fetch.
 func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	contents := c.loaded()
 	var missing, whole []archive.Shelf
@@ -64,11 +65,11 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	first := rand.N(len(whole) + 1)
 	days := slices.Concat(missing, whole[first:], whole[:first])
 	for _, day := range days {
-		if len(c.stateSynced) > 0 {
+		if len(c.scrubSoon) > 0 {
 			return nil
 		}
 		lacks := func() { c.inventory.set(day.Date, false) }
-		if err := c.scrubDay(ctx, contents, day, c.fetcher.coldStorage.put, lacks); err != nil {
+		if err := c.scrubDay(ctx, contents, day, lacks); err != nil {
 			return err
 		}
 		c.inventory.set(day.Date, true)
@@ -91,54 +92,103 @@ func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner
 	return ctx.Err() == nil
 }
 
-// hasStateSynced has the archived days looked over now. A checkpoint from the peers came without them.
-func (c *checkpoints) hasStateSynced() {
+// scrubArchivedSoon has the archived days looked over now.
+func (c *checkpoints) scrubArchivedSoon() {
 	select {
-	case c.stateSynced <- struct{}{}:
+	case c.scrubSoon <- struct{}{}:
 	default:
 	}
 }
 
-// scrubDay reads a day's list, its volumes and the blobs that they keep, and puts those that are missing.
+// scrubDay reads a day's list, its volumes and the blobs that they keep, and puts each where it belongs if it is not there.
 // It calls lacks before it asks the peers for any.
-func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, put func(...[]byte) error, lacks func()) error {
-	read := 0
-	check := func(hashes ...protocol.Hash) error {
-		return c.fetcher.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
-			data, ok := c.fetcher.stored(hash)
-			read += len(data)
-			if read >= scrubBytesPerSecond/16 {
-				c.fetcher.scrubbing.Lock()
-				idle.For(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
-				c.fetcher.scrubbing.Unlock()
-				read = 0
-			}
-			if !ok {
-				lacks()
-			}
-			return ok
-		}), blobsPerCall)
+func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, lacks func()) error {
+	f := c.fetcher
+	// A lasting blob goes to its own store when its file is moved.
+	lasting := scrubber{fetcher: f, put: f.put, lacks: lacks, archived: func() bool { return false }}
+	serial := lasting
+	serial.archived = func() bool { return shelf.Date < c.loaded().From } // A round may take days.
+	if shelf.Date < contents.From {
+		lasting.put = f.putLasting
+		serial.put = f.coldStorage.put
 	}
 	day, err := contents.Day(shelf, func(hash protocol.Hash) ([]byte, error) {
-		if err := check(hash); err != nil {
+		if err := lasting.check(ctx, hash); err != nil {
 			return nil, err
 		}
-		return c.fetcher.Blob(ctx, hash)
+		return f.Blob(ctx, hash)
 	})
 	if err == nil {
-		err = check(day.Lasting...)
+		err = lasting.check(ctx, day.Lasting...)
 	}
 	for _, volume := range day.SerialHashes() {
-		var kept []protocol.Hash
 		if err == nil {
-			err = check(volume)
-		}
-		if err == nil {
-			kept, err = c.kept(ctx, volume)
-		}
-		if err == nil {
-			err = check(kept...)
+			err = serial.checkVolume(ctx, volume)
 		}
 	}
 	return err
+}
+
+// A scrubber checks blobs that belong in one place.
+type scrubber struct {
+	fetcher *Fetcher
+	// archived reports whether they belong in the archive folder, though they may not have moved there yet.
+	archived func() bool
+	put      func(...[]byte) error
+	lacks    func()
+	read     int // since the last pause
+}
+
+// checkVolume checks a volume, and the blobs that it keeps.
+func (s *scrubber) checkVolume(ctx context.Context, volume protocol.Hash) error {
+	if err := s.check(ctx, volume); err != nil {
+		return err
+	}
+	data, err := s.fetcher.recall(ctx, volume, nil)
+	if err != nil {
+		return err
+	}
+	kept, err := archive.Kept(data)
+	if err != nil {
+		return err
+	}
+	return s.check(ctx, kept...)
+}
+
+func (s *scrubber) check(ctx context.Context, hashes ...protocol.Hash) error {
+	var missing []protocol.Hash
+	for _, hash := range hashes {
+		data, ok := s.fetcher.atHand(hash)
+		switch {
+		case ok:
+		case s.archived():
+			data, ok = s.fetcher.coldStorage.get(ctx, hash) // However long it takes, for slow is not missing.
+		default:
+			data, ok = s.fetcher.coldStorage.within(ctx, coldStorageTimeout, hash)
+			if ok {
+				if err := s.put(data); err != nil {
+					return err
+				}
+			}
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !ok {
+			s.lacks()
+			missing = append(missing, hash)
+		}
+		s.pace(ctx, len(data))
+	}
+	return s.fetcher.gatherInto(ctx, s.put, missing, blobsPerCall)
+}
+
+func (s *scrubber) pace(ctx context.Context, read int) {
+	s.read += read
+	if s.read >= scrubBytesPerSecond/16 {
+		s.fetcher.scrubbing.Lock()
+		defer s.fetcher.scrubbing.Unlock()
+		idle.For(ctx, time.Duration(s.read)*time.Second/scrubBytesPerSecond)
+		s.read = 0
+	}
 }

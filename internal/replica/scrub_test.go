@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -37,16 +38,16 @@ func TestArchivedHistoryIsFetchedSoonAfterAStateSync(t *testing.T) {
 		defer blobs.Close()
 		links := deaf{calls: new(atomic.Int64)}
 		n := &Self{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}}
-		fetcher := &Fetcher{Self: n, Blobs: blobs, siblings: Alone{}, coldStorage: newColdStorage(t.TempDir())}
+		fetcher := &Fetcher{Self: n, Blobs: blobs, lasting: blobs, siblings: Alone{}, coldStorage: newColdStorage(filepath.Join(t.TempDir(), "archive"))}
 		n.ready.Store(true)
-		c := &checkpoints{self: n, fetcher: fetcher, stateSynced: make(chan struct{}, 1)}
+		c := &checkpoints{self: n, fetcher: fetcher, scrubSoon: make(chan struct{}, 1)}
 		go c.scrubArchived(t.Context())
 		time.Sleep(time.Hour)
 
 		c.mu.Lock()
 		c.contents = archive.Contents{Past: []archive.Shelf{{Date: 1}}, From: 2, Today: archive.Day{Date: 9}}
 		c.mu.Unlock()
-		c.hasStateSynced()
+		c.scrubArchivedSoon()
 		if time.Sleep(time.Minute); links.calls.Load() == 0 {
 			t.Error("nobody was asked for the archived day")
 		}

@@ -34,14 +34,19 @@ func (c *Cores) take(ctx context.Context, caller string) (line chan struct{}, er
 	line = known.(chan struct{})
 	select {
 	case line <- struct{}{}:
-		c.running <- struct{}{}
-		if resume := c.resume.Load(); resume != nil {
-			<-*resume
-		}
-		return line, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	select {
+	case c.running <- struct{}{}:
+	case <-ctx.Done():
+		<-line
+		return nil, ctx.Err()
+	}
+	if resume := c.resume.Load(); resume != nil {
+		<-*resume
+	}
+	return line, nil
 }
 
 func (c *Cores) give(line chan struct{}) {

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"bufio"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
@@ -22,10 +24,18 @@ const (
 	auditLogMessage = 1 << 20
 	// Each caller may have so many calls about audit logs under way.
 	auditLogCalls = 16
+	// auditLogPatience is how long a call waits for any one thing that is archived. It is long, since an export that fails begins again.
+	auditLogPatience = time.Minute
 )
 
-// AuditLogs returns the audit log of a shard, or for nil the node's main one. It returns nil if there is none.
-type AuditLogs func(shard *uint32) *auditlog.Log
+// An Audited is the follower of a state machine.
+type Audited interface {
+	AuditLog() *auditlog.Log
+	History() machine.Records
+}
+
+// AuditLogs returns the follower of a shard, or for nil the node's main one. It returns nil if there is none.
+type AuditLogs func(shard *uint32) Audited
 
 // History serves a node's audit logs to those who run its group.
 func History(n *replica.Node, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
@@ -43,7 +53,7 @@ type history struct {
 	limiter   *Limiter
 }
 
-func (h *history) enter(ctx context.Context, authToken *pb.Pass, shard *uint32) (t *auditlog.Log, leave func(), err error) {
+func (h *history) enter(ctx context.Context, authToken *pb.Pass, shard *uint32) (t Audited, leave func(), err error) {
 	if leave, err = h.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, nil, err
 	}
@@ -61,13 +71,16 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 		return nil, err
 	}
 	defer leave()
-	head, reached := t.Head(), true
+	log := t.AuditLog()
+	head, reached := log.Head(), true
 	if request.Frames != nil {
-		ctx, cancel := context.WithTimeout(ctx, auditLogTimeout)
+		lagging, cancel := context.WithTimeout(ctx, auditLogTimeout)
 		defer cancel()
-		for t.Head().AuditRecords < *request.Frames && idle.For(ctx, replica.RetryInterval/10) == nil {
+		for log.Head().AuditRecords < *request.Frames && idle.For(lagging, replica.RetryInterval/10) == nil {
 		}
-		head, reached = t.HeadAt(*request.Frames)
+		if replica.Recall(ctx, replica.ArchivePatience, t.History(), func(records machine.Records) { head, reached = log.In(records).HeadAt(*request.Frames) }) != nil {
+			return nil, api.ArchiveAway()
+		}
 	}
 	if reached {
 		if share, ok := h.node.Attester.Sign(head.SignedHead(h.node.Net(), h.node.Group)); ok {
@@ -83,11 +96,18 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 		return err
 	}
 	defer leave()
-	if t.Head().AuditRecords < request.Frames {
+	if t.AuditLog().Head().AuditRecords < request.Frames {
 		return api.Error(protocol.NotReady)
 	}
 	w := bufio.NewWriterSize(auditLogSender{stream: stream}, auditLogMessage)
-	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Fetcher.Blob(ctx, hash) }); err != nil {
+	blob := func(hash protocol.Hash) ([]byte, error) {
+		return h.node.Fetcher.RecallBlob(ctx, auditLogPatience, hash)
+	}
+	away := replica.Recall(ctx, auditLogPatience, t.History(), func(records machine.Records) { err = t.AuditLog().In(records).Copy(w, request.Frames, blob) })
+	if away != nil || errors.Is(err, replica.ErrArchiveAway) {
+		return api.ArchiveAway()
+	}
+	if err != nil {
 		return err
 	}
 	return w.Flush()

@@ -77,7 +77,7 @@ func (a *authority) serveAPI() error {
 		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
 		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
 		korvanev1connect.RegisterProofServiceHandler(server, s)
-		korvanev1connect.RegisterHistoryServiceHandler(server, a.shards.History(a.council.AuditLog()))
+		korvanev1connect.RegisterHistoryServiceHandler(server, a.shards.History(a.council))
 	})
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/timeline"
 	"korvane.example/korvane/protocol"
@@ -184,7 +186,12 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 		return nil, api.Error(protocol.NotReady)
 	}
 	net := s.node.Net()
-	accounts := council.ShortfallsIn(s.council.History(), request.Cycle, net.Shards)
+	var accounts []*council.ShortAccount
+	if replica.Recall(ctx, replica.ArchivePatience, s.council.History(), func(records machine.Records) {
+		accounts = council.ShortfallsIn(records, request.Cycle, net.Shards)
+	}) != nil {
+		return nil, api.ArchiveAway()
+	}
 	response := &pb.ListShortfallsResponse{Total: uint64(len(accounts))}
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{

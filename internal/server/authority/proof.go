@@ -8,6 +8,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
@@ -46,7 +48,13 @@ func (s *service) GetOutcomeProof(ctx context.Context, request *pb.GetOutcomePro
 		}
 		commits = append(commits, commit)
 	}
-	proof, ok := council.ProveOutcomeIn(s.council.History(), ref, cycles[len(cycles)-1])
+	var proof *protocol.OutcomeProof
+	var ok bool
+	if replica.Recall(ctx, replica.ArchivePatience, s.council.History(), func(records machine.Records) {
+		proof, ok = council.ProveOutcomeIn(records, ref, cycles[len(cycles)-1])
+	}) != nil {
+		return nil, api.ArchiveAway()
+	}
 	if !ok {
 		return nil, api.Error(protocol.NotReady)
 	}

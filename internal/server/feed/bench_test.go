@@ -82,8 +82,7 @@ func largeCycle(b *testing.B) Source {
 	}
 	shard.Apply(2, []machine.Entry{{Attestation: c.Attest(c.Net.ClockVote(protocol.Cut, 1, 0))}})
 	return Source{
-		Network: shard.Network, Records: records, Turn: atOnce, IndexTurn: atOnce,
-		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return records.blobs.Get(hash) },
+		Network: shard.Network, Records: records, Turn: atOnce, IndexTurn: indexFrom(records, records.blobs.Get),
 		Outcomes: func(_ context.Context, _ uint64, from intake.Ref) (council.Outcomes, error) {
 			return firstStretch(exceptions, from, stretchRows), nil
 		},

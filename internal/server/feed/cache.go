@@ -70,13 +70,14 @@ func (e *entry) use(ctx context.Context, work func(*index) error) error {
 		return ctx.Err()
 	}
 	defer func() { <-e.lock }()
-	err := work(&e.index)
-	w := e.index.weigh()
-	w.memory += entryBytes
-	e.cache.mu.Lock()
-	defer e.cache.mu.Unlock()
-	e.reweigh(w)
-	return err
+	defer func() {
+		w := e.index.weigh()
+		w.memory += entryBytes
+		e.cache.mu.Lock()
+		defer e.cache.mu.Unlock()
+		e.reweigh(w)
+	}()
+	return work(&e.index)
 }
 
 func (e *entry) reweigh(w weight) {

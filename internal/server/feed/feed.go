@@ -1,13 +1,16 @@
 // Package feed answers a member's questions about all its obligations in one shard: what
 // each cycle did with them, and which have yet to settle.
 //
-// Intake keeps nothing by member, and this asks nothing of it. A shard's part of a cycle is divided into
+// Intake keeps no list by member. A shard's part of a cycle is divided into
 // stretches of 262,144 obligations. When somebody first asks about a stretch, its batches are read back and
 // sorted by member into a scratch file, which serves everybody else. A page covers only a few stretches, so the
 // first comes as soon in a large cycle as in a small one. The files are only a cache.
 //
 // A stretch has a second index, with only the obligations that did not settle in their first cycle. That one is
 // small. It serves every later cycle into which they are carried, and readers who ask for exceptions only.
+//
+// An obligation with a distant last day may outlive its batch's stay in the data folder. The shard keeps those in lasting records, from
+// which a stretch has a third index. It serves each later cycle that concerns no other obligation of the stretch.
 //
 // A page follows from the question and the log alone, whatever is cached. So honest
 // authorities give equal pages, and a member may take the next one from any of them.
@@ -66,8 +69,6 @@ type Source struct {
 	// Network returns the latest. Members and securities never change their numbers.
 	Network func() *protocol.Network
 	Records machine.Records
-	// Blob returns a batch. It is called before each piece of indexing, and may wait until that is in nobody's way.
-	Blob func(context.Context, protocol.Hash) ([]byte, error)
 	// Outcomes returns a committed cycle's exceptions in an obligation's stretch, or else in the
 	// shard's next stretch that has any. It is called for every stretch of every page.
 	Outcomes func(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error)
@@ -75,9 +76,13 @@ type Source struct {
 	Unsettled func(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
-	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once.
-	IndexTurn func(ctx context.Context, work func()) error
+	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once. The work reads
+	// only what it is given. Such a read may panic to cut the work short, and IndexTurn may then run the work again.
+	IndexTurn func(ctx context.Context, work func(machine.Records, Batches)) error
 }
+
+// Batches returns a batch. It is called before each piece of indexing, and may wait until that is in nobody's way.
+type Batches func(protocol.Hash) ([]byte, error)
 
 // A Feed is safe for concurrent use.
 type Feed struct {
@@ -191,7 +196,8 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
 	records, settled := f.source.Records, from.Cycle
 	lastCycle := settled
-	if lastBatch > 0 {
+	// The last batch of a quiet shard may be archived, and its cycle matters only if that has yet to settle.
+	if committed, _ := intake.Batches(records, settled); lastBatch > committed {
 		filing, ok := intake.Filed(records, lastBatch)
 		if !ok {
 			return Page{}, ErrEarly
@@ -309,11 +315,16 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		next.First = w.first
 		next.Row = 0
 	}
-	saved, err := r.savedIn(w.first, w.through)
+	older := w.first < next.Cycle
+	// An older cycle's exceptions say where its walk ends, and its count may be archived.
+	var err error
+	saved := uint32(math.MaxUint32)
+	if !older {
+		saved, err = r.savedIn(w.first, w.through)
+	}
 	if err != nil {
 		return err
 	}
-	older := w.first < next.Cycle
 	for next.Row < saved {
 		start := next.Row - next.Row%r.stretchRows
 		var ahead council.Outcomes
@@ -336,6 +347,13 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		}
 		key := indexKey{shard: r.source.Shard, cycle: w.first, start: start, exceptional: w.exceptional}
 		end := min(start+r.stretchRows, saved)
+		covered := end - start
+		if older {
+			key, end, covered, err = r.olderIndex(ctx, key, w.through, ahead)
+		}
+		if err != nil {
+			return err
+		}
 		begins := next.Row == start
 		omitted, err := r.rowsOf(ctx, key, end, w.through, r.reader, next.Row, func(row *Row) bool {
 			ahead = skipTo(ahead, row.Ref)
@@ -348,13 +366,25 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 			return err
 		}
 		next.Row = start + r.stretchRows
-		covered := end - start
-		if older {
-			covered = max(covered/olderDiscount, r.stretchRows/olderStretches)
-		}
 		r.allowance -= min(r.allowance, covered)
 	}
 	return nil
+}
+
+// olderIndex picks the index of an older cycle's stretch that has these obligations. It says where that ends, and what it counts for.
+// The choice follows from the log alone, as a page must.
+func (f *Feed) olderIndex(ctx context.Context, key indexKey, through uint64, wanted council.Outcomes) (_ indexKey, end, covered uint32, err error) {
+	counts := func(rows uint32) uint32 { return max(rows/olderDiscount, f.stretchRows/olderStretches) }
+	if f.stretchRows == intake.StretchRows { // The shard's records know no other length.
+		lasting := key
+		lasting.lasting = true
+		if rows, hasAll, err := f.holdsAll(ctx, lasting, wanted); hasAll || err != nil {
+			return lasting, key.start + f.stretchRows, counts(rows), err
+		}
+	}
+	saved, err := f.savedIn(key.cycle, through)
+	end = min(key.start+f.stretchRows, saved)
+	return key, end, counts(end - key.start), err
 }
 
 // take moves the cursor past a row, given the cursor's cycle's exceptions from there on. It reports whether the page has room for more.

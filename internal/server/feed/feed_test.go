@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -25,7 +28,6 @@ func open(t testing.TB, w *story.World) *Feed {
 	var f *Feed
 	f = New(Source{
 		Network: w.Shards[0].Network, Records: w.Records[w.Shards[0]],
-		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return w.Blob(hash) },
 		Outcomes: func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
 			return firstStretch(w.Council.Outcomes(cycle, 0), from, f.stretchRows), nil
 		},
@@ -38,7 +40,7 @@ func open(t testing.TB, w *story.World) *Feed {
 			}
 			return list, nil
 		},
-		Turn: atOnce, IndexTurn: atOnce,
+		Turn: atOnce, IndexTurn: indexFrom(w.Records[w.Shards[0]], w.Blob),
 	}, cache)
 	return f
 }
@@ -56,6 +58,13 @@ func firstStretch(list council.Outcomes, from intake.Ref, rows uint32) council.O
 func atOnce(_ context.Context, work func()) error {
 	work()
 	return nil
+}
+
+func indexFrom(records machine.Records, batches Batches) func(context.Context, func(machine.Records, Batches)) error {
+	return func(_ context.Context, work func(machine.Records, Batches)) error {
+		work(records, batches)
+		return nil
+	}
 }
 
 // cramped returns a feed that keeps no index, and turns the page at every chance.
@@ -269,10 +278,10 @@ func TestAFirstPageNeedsOnlyTheStartOfItsCycle(t *testing.T) {
 	w.Settle()
 	f, batches := open(t, w), 0
 	f.stretchRows, f.limits.coveredAtFirst = 4, 8
-	f.source.Blob = func(_ context.Context, hash protocol.Hash) ([]byte, error) {
+	f.source.IndexTurn = indexFrom(f.source.Records, func(hash protocol.Hash) ([]byte, error) {
 		batches++
 		return w.Blob(hash)
-	}
+	})
 	for reader, want := range []int{8, 8, 0} {
 		page, err := f.Outcomes(t.Context(), Reader(reader), Cursor{Cycle: 1}, 1)
 		story.Want(t, "the first page, and the batches read so far", []any{len(page.Outcomes), page.Next, err, batches}, []any{want, Cursor{Cycle: 1, First: 1, Row: 8}, nil, 8})
@@ -331,4 +340,63 @@ func TestEachPartOfAShapedTradeHasItsOwnOutcome(t *testing.T) {
 		t.Errorf("before the cancellation these are unsettled: %v", before)
 	}
 	story.Want(t, "after the cancellation", unsettled(2), []line{{id: plain.TradeID, status: w.Status(plain)}})
+}
+
+// withoutSerials is a shard's records when all that it has ever been given is archived, and out of reach.
+type withoutSerials struct {
+	machine.Records
+	t       *testing.T
+	serials []byte
+}
+
+func (r withoutSerials) Get(key []byte) ([]byte, bool) {
+	if slices.Contains(r.serials, key[0]) {
+		r.t.Errorf("the archived record %q was read", key)
+	}
+	return r.Records.Get(key)
+}
+
+func TestOldTradesWithDistantDatesAreToldWithoutTheirBatches(t *testing.T) {
+	w := story.New(t, cast.WithVenues, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays = (24 * time.Hour).Milliseconds(), 1 })
+	venue, distant := cast.Venues[0], protocol.Timing{SettlementDate: w.Today().AddDays(6)}
+	w.Give(w.NextMandate("ada", venue, 1e9, 1e9), w.NextMandate("bob", venue, 1e9, 1e9))
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 1000)
+	// Trades that settle at once come between them, so that each reader has its own positions.
+	dated := func() protocol.Obligation {
+		w.VenueTrade(venue, "ada", "bob", "GILT", 1, 1)
+		w.Trade("ada", "dee", "GILT", 1, 1)
+		return w.NewDatedTrade(distant, "ada", "bob", "GILT", 9, 90)
+	}
+	w.Submit(dated())
+	w.Submit(w.Reshape(dated(), 3))
+	pair := dated()
+	w.Submit(w.Side(pair, protocol.SellerParty, "B1", 0), w.Side(pair, protocol.BuyerParty, "A1", 0))
+	bundled := dated()
+	bundled.Venue = venue
+	w.SubmitBundle(bundled)
+	w.Settle()
+
+	rowsIn := func(page Page, err error) (rows []Row) {
+		story.Want(t, "error", err, nil)
+		for _, o := range page.Outcomes {
+			if o.Timing.Dated() {
+				rows = append(rows, o.Row)
+			}
+		}
+		return rows
+	}
+	fromBatches, atHand := open(t, w), open(t, w)
+	atHand.source.Records = withoutSerials{Records: fromBatches.source.Records, t: t, serials: w.Shards[0].Serials()}
+	atHand.source.IndexTurn = indexFrom(atHand.source.Records, func(protocol.Hash) ([]byte, error) { return nil, errors.New("the batch is archived") })
+	w.SettleUntil(distant.SettlementDate)
+	before := w.Council.Settled()
+	w.Settle()
+	number, _ := w.Net.Venue(venue)
+	for reader, count := range map[Reader]int{0: 6, 1: 6, 3: 0, Operator: 6, VenueReader(number): 1} {
+		want := rowsIn(fromBatches.Exceptions(t.Context(), reader, Cursor{Cycle: 1}, 1))
+		story.Want(t, "dated obligations", len(want), count)
+		story.Want(t, "what is to be funded", rowsIn(atHand.Unsettled(t.Context(), reader, Cursor{Cycle: before}, w.Shards[0].LastBatch())), want)
+		story.Want(t, "what settled", rowsIn(atHand.Exceptions(t.Context(), reader, Cursor{Cycle: before + 1}, before+1)), want)
+	}
 }

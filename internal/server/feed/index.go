@@ -29,6 +29,8 @@ type indexKey struct {
 	start uint32 // the index of the stretch's first obligation
 	// exceptional says that the index has only the obligations that did not settle in their first cycle.
 	exceptional bool
+	// lasting says that it has only those with distant last days instead, and is made without their batches.
+	lasting bool
 }
 
 // An index is one stretch's obligations by reader. They gather on shelves in memory as
@@ -43,6 +45,7 @@ type index struct {
 	path     string
 	segments []segment // of the file, by reader and position
 	omitted  []omission
+	held     []uint32 // the obligations' indexes in the shard, if the index is of lasting ones
 }
 
 // A shelf is one reader's rows. It only grows, so a copy of it can be read at leisure.
@@ -72,9 +75,9 @@ type omission struct {
 
 func (x *index) weigh() weight {
 	if x.path == "" {
-		return weight{memory: 2*x.bytes + 160*int64(len(x.shelves))}
+		return weight{memory: 2*x.bytes + 160*int64(len(x.shelves)) + 4*int64(cap(x.held))}
 	}
-	return weight{memory: 24*int64(cap(x.segments)) + 8*int64(cap(x.omitted)), disk: x.bytes}
+	return weight{memory: 24*int64(cap(x.segments)) + 8*int64(cap(x.omitted)) + 4*int64(cap(x.held)), disk: x.bytes}
 }
 
 // discard leaves the index as new.
@@ -97,6 +100,12 @@ func (x *index) shelfOf(reader Reader) *shelf {
 // add shelves the rows that a batch saved, as far as they are in the stretch. Exceptions are those of the
 // stretch's cycle, and matter only to an exceptional index.
 func (x *index) add(net *protocol.Network, records machine.Records, key indexKey, end uint32, filing intake.Filing, data []byte, exceptions council.Outcomes) error {
+	whole := false
+	defer func() {
+		if !whole {
+			x.discard() // It has only a part of the batch.
+		}
+	}()
 	var body []byte
 	var readers []Reader
 	exceptions = since(exceptions, key.cycle, max(key.start, filing.First.Index))
@@ -121,6 +130,7 @@ func (x *index) add(net *protocol.Network, records machine.Records, key indexKey
 	})
 	x.batch++
 	x.reached = min(filing.First.Index+filing.Count, end)
+	whole = err == nil
 	return err
 }
 
@@ -180,8 +190,8 @@ func (x *index) spill(dir string) error {
 
 // extend reads batches into an index until it has the obligations before an index, which a batch up to through has saved.
 // If the caller hangs up, what was read is kept for the next.
-func (f *Feed) extend(ctx context.Context, x *index, key indexKey, end uint32, through uint64, exceptions council.Outcomes) error {
-	records, net := f.source.Records, f.source.Network()
+func (f *Feed) extend(records machine.Records, batches Batches, x *index, key indexKey, end uint32, through uint64, exceptions council.Outcomes) error {
+	net := f.source.Network()
 	if x.batch == 0 {
 		before, _ := intake.Batches(records, key.cycle-1)
 		x.batch = before + 1 + uint64(sort.Search(int(through-before), func(i int) bool {
@@ -200,12 +210,11 @@ func (f *Feed) extend(ctx context.Context, x *index, key indexKey, end uint32, t
 			x.batch++
 			continue
 		}
-		data, err := f.source.Blob(ctx, filing.Batch)
+		data, err := batches(filing.Batch)
 		if err != nil {
 			return err
 		}
 		if err := x.add(net, records, key, key.start+f.stretchRows, filing, data, exceptions); err != nil {
-			x.discard()
 			return fmt.Errorf("batch %x: %w", filing.Batch, err)
 		}
 	}
@@ -217,6 +226,60 @@ func (f *Feed) extend(ctx context.Context, x *index, key indexKey, end uint32, t
 		}
 	}
 	return nil
+}
+
+// addLasting makes the whole index of a closed stretch's lasting obligations.
+func (f *Feed) addLasting(records machine.Records, x *index, key indexKey) error {
+	x.shelves = map[Reader]*shelf{}
+	var body []byte
+	for o := range intake.LastingIn(records, key.cycle, key.start) {
+		row := lastingRow(&o)
+		x.date = cmp.Or(x.date, row.TradeDate)
+		body = row.appendBody(body[:0], x.date)
+		put := func(reader Reader, before uint32) {
+			x.bytes += int64(x.shelfOf(reader).put(reader, place{position: key.start + before, index: o.Index}, body))
+		}
+		put(Reader(o.Buyer), o.BuyersBefore)
+		put(Reader(o.Seller), o.SellersBefore)
+		put(Operator, o.Index-key.start)
+		if o.Venue != 0 {
+			put(VenueReader(o.Venue), o.VenuesBefore)
+		}
+		x.held = append(x.held, o.Index)
+	}
+	x.reached = key.start + f.stretchRows
+	if len(x.held) == 0 {
+		return nil
+	}
+	err := x.spill(f.indexes.dir)
+	if err != nil {
+		x.discard()
+	}
+	return err
+}
+
+// holdsAll reports whether an index of lasting obligations has all of these, and how many it has.
+func (f *Feed) holdsAll(ctx context.Context, key indexKey, wanted council.Outcomes) (rows uint32, hasAll bool, _ error) {
+	entry := f.indexes.take(key)
+	defer entry.release()
+	var held []uint32
+	if err := entry.use(ctx, func(x *index) error {
+		err := f.complete(ctx, x, key, key.start+f.stretchRows, 0)
+		held = x.held
+		return err
+	}); err != nil {
+		return 0, false, err
+	}
+	rows = uint32(len(held))
+	for _, o := range wanted {
+		for len(held) > 0 && held[0] < o.Ref.Index {
+			held = held[1:]
+		}
+		if len(held) == 0 || held[0] != o.Ref.Index {
+			return rows, false, nil
+		}
+	}
+	return rows, true, nil
 }
 
 // rowsOf visits a reader's rows of one stretch, from a position and up to an index, for as long as more are wanted.
@@ -256,6 +319,10 @@ func (f *Feed) complete(ctx context.Context, x *index, key indexKey, end uint32,
 	if x.reached >= end {
 		return nil
 	}
+	if key.lasting {
+		gone := f.source.IndexTurn(ctx, func(records machine.Records, _ Batches) { err = f.addLasting(records, x, key) })
+		return cmp.Or(gone, err)
+	}
 	var exceptions council.Outcomes
 	if key.exceptional {
 		exceptions, err = f.exceptions(ctx, key.cycle, key.cycle, key.start)
@@ -263,7 +330,9 @@ func (f *Feed) complete(ctx context.Context, x *index, key indexKey, end uint32,
 			return err
 		}
 	}
-	gone := f.source.IndexTurn(ctx, func() { err = f.extend(ctx, x, key, end, through, exceptions) })
+	gone := f.source.IndexTurn(ctx, func(records machine.Records, batches Batches) {
+		err = f.extend(records, batches, x, key, end, through, exceptions)
+	})
 	return cmp.Or(gone, err)
 }
 

@@ -132,10 +132,22 @@ func eachSaved(net *protocol.Network, records machine.Records, filing intake.Fil
 // completePair makes the later side of a pair into its trade, and notes both references.
 func (r *Row) completePair(later *intake.Row, earlier intake.Row) {
 	later.Complete(&earlier)
-	buyer, seller := later, &earlier
+	r.noteReferences(later, earlier.Side.Reference)
+}
+
+func (r *Row) noteReferences(later *intake.Row, earlier string) {
+	r.BuyerReference = later.Side.Reference
+	r.SellerReference = earlier
 	if later.Side.From == protocol.SellerParty {
-		buyer, seller = seller, buyer
+		r.BuyerReference, r.SellerReference = r.SellerReference, r.BuyerReference
 	}
-	r.BuyerReference = buyer.Side.Reference
-	r.SellerReference = seller.Side.Reference
+}
+
+// lastingRow returns all of an obligation's row but its place.
+func lastingRow(o *intake.LastingObligation) Row {
+	row := Row{TradeDate: o.TradeDate, TradeID: o.TradeID, Venue: o.Venue, Terms: o.AppendParts(nil)[o.Part], Timing: o.Timing, PartOf: o.PartOf(o.Part)}
+	if o.OneSided() {
+		row.noteReferences(&o.Row, o.EarlierReference)
+	}
+	return row
 }

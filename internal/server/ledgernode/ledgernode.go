@@ -14,7 +14,6 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
-	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
@@ -57,7 +56,7 @@ func Run(ctx context.Context, options replica.Options) error {
 	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, nil, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
 		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, p.books))
-		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Log { return p.books.AuditLog() }))
+		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) apiserver.Audited { return p.books }))
 	})
 	return n.Run(ctx)
 }

@@ -1,7 +1,9 @@
 package ledgernode
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -23,10 +25,11 @@ type statements struct {
 	filed, timed func() uint64
 	limiter      *apiserver.Limiter
 	cores        *apiserver.Cores
+	recallCore   *apiserver.Cores // for statements of archived days, which may wait for the archive folder
 }
 
 func newStatements(n *replica.Node, books *follower) *statements {
-	s := &statements{node: n, books: books, limiter: apiserver.NewLimiter(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125)}
+	s := &statements{node: n, books: books, limiter: apiserver.NewLimiter(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125), recallCore: apiserver.NewCores(0)}
 	books.View(func(l *ledger.Ledger) {
 		s.filed = l.Filed
 		s.timed = func() uint64 { return min(l.Filed(), l.Timed()) }
@@ -34,7 +37,7 @@ func newStatements(n *replica.Node, books *follower) *statements {
 	return s
 }
 
-// read lets a member read its journal up to a cycle, once that is reached.
+// read lets a member read its journal up to a cycle, once that is reached. The work may be cut short and run again.
 func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
 	leave, err := s.limiter.Enter(ctx, authToken, 0, 0)
 	if err != nil {
@@ -52,13 +55,42 @@ func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64,
 	}
 	var net *protocol.Network
 	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
-	return inTurns(ctx, s.cores, authToken.Member, s.books.History(), func(records machine.Records) { work(records, net, member) })
+	read := func(records machine.Records) { work(records, net, member) }
+	err = inTurns(ctx, s.cores, authToken.Member, func(use func(machine.Records)) error { return replica.AtHand(s.books.History(), use) }, read)
+	if errors.Is(err, replica.ErrArchived) {
+		return s.recall(ctx, authToken.Member, read)
+	}
+	return err
+}
+
+// recall reads archived days. It gives up if any one record takes too long, with the wait for its turn.
+func (s *statements) recall(ctx context.Context, member string, read func(machine.Records)) error {
+	const patience = 2 * replica.ArchivePatience
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(patience, cancel)
+	defer watchdog.Stop()
+	alive := func() bool {
+		watchdog.Reset(patience)
+		return true
+	}
+	history := func(use func(machine.Records)) error {
+		return replica.Recall(ctx, patience, s.books.History(), func(records machine.Records) { use(pausing{Records: records, pause: alive}) })
+	}
+	if inTurns(ctx, s.recallCore, member, history, read) != nil {
+		return api.ArchiveAway()
+	}
+	return nil
 }
 
 // inTurns lets other members read between any two of the records that work reads, since a
 // member can make its own history as long as it likes. After an error, the work is worthless.
-func inTurns(ctx context.Context, cores *apiserver.Cores, member string, history machine.Records, work func(machine.Records)) error {
-	return cores.Stretch(ctx, member, func(pause func() bool) { work(pausing{Records: history, pause: pause}) })
+func inTurns(ctx context.Context, cores *apiserver.Cores, member string, history func(use func(machine.Records)) error, work func(machine.Records)) error {
+	var missed error
+	gone := cores.Stretch(ctx, member, func(pause func() bool) {
+		missed = history(func(records machine.Records) { work(pausing{Records: records, pause: pause}) })
+	})
+	return cmp.Or(gone, missed)
 }
 
 // pausing records all seem to be missing once their reader has gone.
@@ -77,6 +109,7 @@ func (p pausing) Get(key []byte) ([]byte, bool) {
 func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
 	response := new(pb.GetBalancesResponse)
 	return response, s.read(ctx, request.Pass, request.Cycle, s.filed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		response.Reset()
 		for _, b := range ledger.Balances(records, member, request.Cycle) {
 			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount), Pledged: uint64(b.Pledged)})
 		}
@@ -86,6 +119,7 @@ func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesReq
 func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
 	response := new(pb.GetMovementsResponse)
 	return response, s.read(ctx, request.Pass, request.ToCycle, s.timed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		response.Reset()
 		entries, next := ledger.Entries(records, member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
 		response.NextCycle = next.Cycle
 		response.NextStep = next.Step
@@ -116,6 +150,7 @@ func (s *statements) GetFinality(ctx context.Context, request *pb.GetFinalityReq
 	}
 	response := new(pb.GetFinalityResponse)
 	return response, s.read(ctx, request.Pass, last, s.timed, func(records machine.Records, _ *protocol.Network, _ protocol.Member) {
+		response.Reset()
 		for cycle := first; cycle <= last; cycle++ {
 			response.AppliedMs = append(response.AppliedMs, ledger.Finality(records, cycle))
 		}

@@ -8,6 +8,7 @@ import (
 
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 )
 
@@ -22,15 +23,19 @@ func (e endless) Get(key []byte) ([]byte, bool) {
 	return []byte{1, byte(ledger.Transfer), 0, 0, 0}, key[0] == 'e' // There are entries, and no balances.
 }
 
+func atHand(records machine.Records) func(use func(machine.Records)) error {
+	return func(use func(machine.Records)) error { return replica.AtHand(records, use) }
+}
+
 func TestALongHistoryHoldsUpNobodyElsesStatement(t *testing.T) {
 	oneCore, begun, ended := apiserver.NewCores(0), make(chan struct{}), make(chan error)
 	ctx, hangUp := context.WithCancel(t.Context())
 	go func() {
 		history := endless{begun: sync.OnceFunc(func() { close(begun) })}
-		ended <- inTurns(ctx, oneCore, "mallory", history, func(records machine.Records) { ledger.Balances(records, 0, 1) })
+		ended <- inTurns(ctx, oneCore, "mallory", atHand(history), func(records machine.Records) { ledger.Balances(records, 0, 1) })
 	}()
 	<-begun
-	if err := inTurns(t.Context(), oneCore, "ada", machine.Memory{}, func(records machine.Records) { ledger.Balances(records, 1, 1) }); err != nil {
+	if err := inTurns(t.Context(), oneCore, "ada", atHand(machine.Memory{}), func(records machine.Records) { ledger.Balances(records, 1, 1) }); err != nil {
 		t.Error(err)
 	}
 	hangUp()

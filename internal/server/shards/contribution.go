@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 )
 
@@ -89,26 +90,33 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 	if q.SoFar {
 		q.Count = contribution.SoFar(q.From, q.Count)
 	}
-	encode := func() {
-		p, ok := contribution.Chunk(set.batchers[q.Shard].shard.History(), q.From, q.Count)
+	encode := func(records machine.Records) {
+		p, ok := contribution.Chunk(records, q.From, q.Count)
 		if ok {
 			data = p.Encode()
 		}
 	}
+	history := set.batchers[q.Shard].shard.History()
 	if q.Wait {
-		encode()
-	} else {
-		set.encodeForPeer(q.Cycle, contribution.Old(), encode)
+		encode(history)
+		return data
 	}
+	set.encodeForPeer(q.Cycle, contribution.Old(), func(archived bool) {
+		if archived {
+			_ = replica.Recall(context.Background(), replica.ArchivePatience, history, encode) // With no reply, the peer asks again.
+		} else {
+			encode(history)
+		}
+	})
 	return data
 }
 
 // encodeForPeer runs encode on the cores that peers may keep busy. An archived cycle is slow to read, so
 // those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
-func (set *Set) encodeForPeer(cycle uint64, fromRecords bool, encode func()) {
+func (set *Set) encodeForPeer(cycle uint64, fromRecords bool, encode func(archived bool)) {
 	cores, net := set.chunkCores, set.node.Net()
 	if fromRecords && net.Day(cycle) < net.RetentionCutoff(set.verdicts.settled()+1) {
 		cores = set.archiveCore
 	}
-	_ = cores.Do(context.Background(), "", encode) // it fails only with its context
+	_ = cores.Do(context.Background(), "", func() { encode(cores == set.archiveCore) }) // it fails only with its context
 }

@@ -21,13 +21,13 @@ func TestAFloodOfArchivedCyclesTakesOneCoreAndDelaysNoRecentCycle(t *testing.T) 
 		slow := make(chan struct{})
 		var archived, recent atomic.Int32
 		for range calls {
-			go set.encodeForPeer(1, true, func() {
+			go set.encodeForPeer(1, true, func(bool) {
 				archived.Add(1)
 				<-slow
 			})
 		}
 		synctest.Wait()
-		go set.encodeForPeer(settled-10, true, func() { recent.Add(1) })
+		go set.encodeForPeer(settled-10, true, func(bool) { recent.Add(1) })
 		synctest.Wait()
 		story.Want(t, "archived cycles being read", archived.Load(), 1)
 		story.Want(t, "recent cycles served meanwhile", recent.Load(), 1)

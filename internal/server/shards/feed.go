@@ -14,9 +14,10 @@ import (
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/feed"
-	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -24,13 +25,10 @@ import (
 // of a cycle indexed, and so takes a place in the line for the cores, and a file that cannot be dropped.
 const pagesAtOnce = 2
 
-// blobTimeout is how long a core that is set aside for indexing waits for a batch that this process has lost.
-const blobTimeout = 5 * time.Second
-
 // feedService serves members the feeds of the shards that this process holds.
 type feedService struct {
 	set     *Set
-	feeds   map[int]*feed.Feed
+	cache   *feed.Cache
 	limiter *apiserver.Limiter
 	// Indexing has cores of its own, so that pages which are ready do not wait for those which are not.
 	indexCores, pageCores *apiserver.Cores
@@ -42,29 +40,34 @@ type feedService struct {
 func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 	n := set.node
 	s := &feedService{
-		set: set, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 64<<10).Share(128),
+		set: set, limiter: apiserver.NewLimiter(n, 64<<10).Share(128),
 		indexCores: apiserver.NewCores(0.25), pageCores: apiserver.NewCores(0.25),
 	}
-	cache, err := feed.OpenCache(filepath.Join(n.Config.DataDir, "feed"))
-	if err != nil {
-		return nil, err
+	var err error
+	s.cache, err = feed.OpenCache(filepath.Join(n.Config.DataDir, "feed"))
+	return routedFeeds{here: s}, err
+}
+
+// read reads a page of a shard's feed. It waits for archived records only while it holds nothing that a reader of other days needs.
+func (s *feedService) read(ctx context.Context, d *batcher, read func(*feed.Feed) (feed.Page, error)) (page feed.Page, err error) {
+	source := feed.Source{
+		Shard: uint16(d.index), Network: d.network, Turn: s.turn, Outcomes: s.set.verdicts.outcomes, Unsettled: s.set.verdicts.unsettled,
+		IndexTurn: func(ctx context.Context, work func(machine.Records, feed.Batches)) error {
+			return s.set.readBatches(ctx, d, s.indexCores, "", func(records machine.Records, batches feed.Batches) {
+				work(records, func(hash protocol.Hash) ([]byte, error) {
+					if err := s.awaitLull(ctx); err != nil {
+						return nil, err
+					}
+					return batches(hash)
+				})
+			})
+		},
 	}
-	for _, d := range set.ownBatchers() {
-		s.feeds[d.index] = feed.New(feed.Source{
-			Shard: uint16(d.index), Network: d.network, Records: d.shard.History(), Turn: s.turn,
-			IndexTurn: func(ctx context.Context, work func()) error { return s.indexCores.Do(ctx, "", work) },
-			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-				if err := s.awaitLull(ctx); err != nil {
-					return nil, err
-				}
-				ctx, cancel := context.WithTimeout(ctx, blobTimeout)
-				defer cancel()
-				return n.Fetcher.Blob(shardrouter.About(ctx, d.index), hash)
-			},
-			Outcomes: set.verdicts.outcomes, Unsettled: set.verdicts.unsettled,
-		}, cache)
-	}
-	return routedFeeds{here: s}, nil
+	away := replica.Recall(ctx, replica.ArchivePatience, d.shard.History(), func(records machine.Records) {
+		source.Records = records
+		page, err = read(feed.New(source, s.cache))
+	})
+	return page, cmp.Or(away, err)
 }
 
 // network returns the shard's configuration version, which knows every name in its records.
@@ -123,19 +126,21 @@ func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time
 }
 
 // enter admits a call about a shard. Venues may ask for exceptions. So may operators, who can export the whole history anyway.
-func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, exceptionsOnly bool) (f *feed.Feed, reader feed.Reader, leave func(), err error) {
+func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, exceptionsOnly bool) (d *batcher, reader feed.Reader, leave func(), err error) {
 	if leave, err = s.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
 	reader, known := s.readerOf(authToken.GetMember(), exceptionsOnly)
-	f = s.feeds[int(shard)]
+	if int(shard) < len(s.set.batchers) {
+		d = s.set.batchers[shard]
+	}
 	switch {
 	case !known:
 		err = api.Error(protocol.NotAParty)
-	case f == nil:
+	case d == nil:
 		err = api.Error(protocol.Malformed)
 	default:
-		return f, reader, leave, nil
+		return d, reader, leave, nil
 	}
 	leave()
 	return nil, 0, nil, err
@@ -152,7 +157,7 @@ func (s *feedService) readerOf(caller string, exceptionsOnly bool) (_ feed.Reade
 }
 
 func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
-	f, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, request.ExceptionsOnly)
+	d, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, request.ExceptionsOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -160,23 +165,27 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 	if request.From.GetCycle() == 0 {
 		return nil, api.Error(protocol.Malformed)
 	}
-	read := f.Outcomes
+	read := (*feed.Feed).Outcomes
 	if request.ExceptionsOnly {
-		read = f.Exceptions
+		read = (*feed.Feed).Exceptions
 	}
 	return s.page(ctx, request.Pass.GetMember(), request.Shard, request.ToCycle, func() (feed.Page, error) {
-		return read(ctx, reader, toCursor(request.From), request.ToCycle)
+		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
+			return read(f, ctx, reader, toCursor(request.From), request.ToCycle)
+		})
 	})
 }
 
 func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
-	f, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, false)
+	d, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, false)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
 	page, err := s.page(ctx, request.Pass.GetMember(), request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
-		return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
+		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
+			return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -220,7 +229,7 @@ func (s *feedService) page(ctx context.Context, caller string, shard uint32, com
 		if ctx.Err() == nil {
 			s.set.node.Log.Warn("a feed cannot be read", "error", err)
 		}
-		return nil, api.Error(protocol.NotReady)
+		return nil, unread(err)
 	}
 	net := s.set.batchers[shard].network()
 	response := &pb.GetOutcomesResponse{Next: &pb.Cursor{Cycle: page.Next.Cycle, FirstCycle: page.Next.First, Row: page.Next.Row}, Unlisted: page.Unlisted}

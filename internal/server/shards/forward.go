@@ -35,6 +35,9 @@ func fromWorker(err error) error {
 	if wait := api.RetryAfter(err); wait > 0 {
 		return api.RetryLater(wait)
 	}
+	if api.IsArchiveAway(err) {
+		return api.ArchiveAway()
+	}
 	if reason := api.ReasonOf(err); reason != protocol.OK {
 		return api.Error(reason)
 	}

@@ -1,13 +1,15 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/server/shardrouter"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/server/feed"
 	"korvane.example/korvane/protocol"
 )
 
@@ -57,23 +59,32 @@ func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRo
 	if !remembered {
 		return nil, api.Error(protocol.NotReady)
 	}
-	row, found := intake.FindRow(d.shard.History(), intake.PartRef(ref, index))
-	if !found {
-		return nil, api.Error(protocol.NotReady) // The council took the cycle from peers, ahead of this shard.
-	}
-	blob, err := s.set.node.Fetcher.Blob(shardrouter.About(ctx, d.index), row.Batch)
-	if err != nil {
-		return nil, api.Error(protocol.NotReady)
-	}
 	var proof protocol.RowProof
-	if ended := s.ReadCores.Do(ctx, request.Pass.Member, func() { proof, err = row.Prove(d.network(), blob) }); ended != nil {
-		return nil, ended
-	}
-	if err != nil {
+	var found bool
+	var err error
+	gone := s.set.readBatches(ctx, d, s.ReadCores, request.Pass.Member, func(records machine.Records, batches feed.Batches) {
+		proof, found, err = proveRow(d.network(), records, batches, intake.PartRef(ref, index))
+	})
+	if err != nil && ctx.Err() == nil {
 		s.set.node.Log.Warn("a row cannot be proved", "error", err)
-		return nil, api.Error(protocol.NotReady)
+	}
+	if gone != nil || err != nil || !found {
+		return nil, unread(cmp.Or(gone, err))
 	}
 	return &pb.GetRowProofResponse{Status: status, Proof: proof.Append(nil)}, nil
+}
+
+// proveRow finds nothing if the council took the row's cycle from peers, ahead of this shard.
+func proveRow(net *protocol.Network, records machine.Records, batches feed.Batches, ref intake.Ref) (proof protocol.RowProof, found bool, err error) {
+	row, found := intake.FindRow(records, ref)
+	if !found {
+		return proof, false, nil
+	}
+	batch, err := batches(row.Batch)
+	if err == nil {
+		proof, err = row.Prove(net, batch)
+	}
+	return proof, true, err
 }
 
 // partStatus returns the status of the obligation that a caller has named by its number in a trade, and its index there.

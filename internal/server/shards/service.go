@@ -3,6 +3,7 @@ package shards
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
 )
@@ -358,6 +360,9 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 	outcomes := map[bool][]council.Status{}
 	for dated, some := range refs {
 		list, err := s.set.verdicts.statuses(ctx, authToken.Member, some, dated)
+		if errors.Is(err, replica.ErrArchiveAway) {
+			return api.ArchiveAway()
+		}
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,8 @@ type Process interface {
 	Trusted() bool
 	// Outcomes returns some exceptions of a settled cycle. It goes on even if
 	// the member who asked has gone, since others will ask the same.
-	Outcomes(council.OutcomeQuery) (council.Outcomes, error)
+	// It fails with [replica.ErrArchived] if it needs the archive folder, unless it may recall.
+	Outcomes(q council.OutcomeQuery, mayRecall bool) (council.Outcomes, error)
 	// Elsewhere returns the process to which to pass on a call about a shard that is not held here, or nil.
 	Elsewhere(shard int) *connect.Client
 	// OrderedElsewhere reports whether another process of the authority has said that the log ordered a batch.
@@ -45,6 +46,8 @@ type Set struct {
 	checkers    *apiserver.Cores
 	chunkCores  *apiserver.Cores
 	archiveCore *apiserver.Cores
+	// recallCore reads archived batches for members, and may wait for the archive folder.
+	recallCore *apiserver.Cores
 }
 
 // Open adds to a node the shards that its configuration lists. It calls no method of the process before the node runs.
@@ -62,6 +65,7 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		checkers:    apiserver.NewCores(0.75),
 		chunkCores:  apiserver.NewCores(0.25),
 		archiveCore: apiserver.NewCores(0),
+		recallCore:  apiserver.NewCores(0),
 	}
 	for _, shard := range n.Config.Shards {
 		d, err := newBatcher(n, shard, vouched)

@@ -2,13 +2,16 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
 )
 
 const (
@@ -27,7 +30,9 @@ type verdicts struct {
 	closedCycle, settledCycle atomic.Uint64
 	// fetching lets one list be fetched at a time, however members ask.
 	fetching chan struct{}
-	inLine   sync.Map // a channel with one place for each caller
+	// recalling does the same for archived lists, which may be slow or out of reach.
+	recalling chan struct{}
+	inLine    sync.Map // a channel with one place for each caller
 
 	mu     sync.Mutex
 	lists  map[listKey]council.Outcomes
@@ -42,7 +47,7 @@ type listKey struct {
 }
 
 func newVerdicts(process Process) *verdicts {
-	return &verdicts{process: process, fetching: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
+	return &verdicts{process: process, fetching: make(chan struct{}, 1), recalling: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
 }
 
 // learn reports whether a cycle has settled. It has one caller at a time. A council
@@ -189,12 +194,24 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due
 	return statuses, nil
 }
 
-// inFetchingTurn runs a fetch when no other is under way.
-func (v *verdicts) inFetchingTurn(ctx context.Context, fetch func() (council.Outcomes, error)) (council.Outcomes, error) {
+// inFetchingTurn runs a fetch when no other is under way. One that needs the archive folder gives up that turn, and waits for the other.
+func (v *verdicts) inFetchingTurn(ctx context.Context, fetch func(mayRecall bool) (council.Outcomes, error)) (council.Outcomes, error) {
 	select {
 	case v.fetching <- struct{}{}:
-		defer func() { <-v.fetching }()
-		return fetch()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	list, err := fetch(false)
+	<-v.fetching
+	if !errors.Is(err, replica.ErrArchived) {
+		return list, err
+	}
+	select {
+	case v.recalling <- struct{}{}:
+		defer func() { <-v.recalling }()
+		return fetch(true)
+	case <-time.After(replica.ArchivePatience):
+		return nil, replica.ErrArchiveAway
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -202,8 +219,8 @@ func (v *verdicts) inFetchingTurn(ctx context.Context, fetch func() (council.Out
 
 // uncached answers a query about some pages.
 func (v *verdicts) uncached(ctx context.Context, q council.OutcomeQuery) (council.Outcomes, error) {
-	return v.inFetchingTurn(ctx, func() (council.Outcomes, error) {
-		return v.process.Outcomes(q)
+	return v.inFetchingTurn(ctx, func(mayRecall bool) (council.Outcomes, error) {
+		return v.process.Outcomes(q, mayRecall)
 	})
 }
 
@@ -221,11 +238,11 @@ func (v *verdicts) stretch(ctx context.Context, key listKey) (council.Outcomes, 
 	if list, ok := v.cached(key); ok {
 		return list, nil
 	}
-	return v.inFetchingTurn(ctx, func() (council.Outcomes, error) {
+	return v.inFetchingTurn(ctx, func(mayRecall bool) (council.Outcomes, error) {
 		if list, ok := v.cached(key); ok {
 			return list, nil
 		}
-		list, err := v.process.Outcomes(council.OutcomeQuery{Cycle: key.cycle, From: key.stretch, Standing: key.standing})
+		list, err := v.process.Outcomes(council.OutcomeQuery{Cycle: key.cycle, From: key.stretch, Standing: key.standing}, mayRecall)
 		if err != nil {
 			return nil, err
 		}

@@ -5,10 +5,13 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 	"weak"
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
@@ -70,7 +73,7 @@ type crowdedCouncil struct {
 	decoded int
 }
 
-func (c *crowdedCouncil) Outcomes(q council.OutcomeQuery) (list council.Outcomes, _ error) {
+func (c *crowdedCouncil) Outcomes(q council.OutcomeQuery, _ bool) (list council.Outcomes, _ error) {
 	starts, length := q.Pages, uint32(protocol.PagePositions)
 	if starts == nil {
 		starts, length = []intake.Ref{q.From}, council.StretchRows
@@ -123,4 +126,42 @@ func TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached(t *testing.T) {
 			t.Errorf("%+v: %d exceptions were decoded, and %d lists are cached", c, decoded, cached)
 		}
 	}
+}
+
+// A forgetfulCouncil has archived its first cycle in a folder that hangs.
+type forgetfulCouncil struct {
+	Process
+	back chan struct{}
+}
+
+func (c forgetfulCouncil) Outcomes(q council.OutcomeQuery, mayRecall bool) (council.Outcomes, error) {
+	switch {
+	case q.Cycle > 1:
+		return nil, nil
+	case !mayRecall:
+		return nil, replica.ErrArchived
+	}
+	<-c.back
+	return nil, replica.ErrArchiveAway
+}
+
+func TestAQuestionAboutAnArchivedCycleHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		process := forgetfulCouncil{back: make(chan struct{})}
+		defer close(process.back)
+		v := newVerdicts(process)
+		v.learn(100, 100)
+		go v.outcomes(t.Context(), 1, intake.Ref{Cycle: 1})
+		synctest.Wait()
+
+		began := time.Now()
+		for _, cycle := range []uint64{2, 100} {
+			if _, err := v.statuses(t.Context(), "ada", []intake.Ref{{Cycle: cycle}}, false); err != nil || time.Since(began) > 0 {
+				t.Errorf("the status in cycle %d took %v: %v", cycle, time.Since(began), err)
+			}
+		}
+		if statuses, err := v.statuses(t.Context(), "ada", []intake.Ref{{Cycle: 1}}, false); !errors.Is(err, replica.ErrArchiveAway) {
+			t.Errorf("the status in the archived cycle is %v: %v", statuses, err)
+		}
+	})
 }

@@ -111,12 +111,17 @@ func (w *worker) Trusted() bool {
 }
 
 // Outcomes implements [shards.Process]. It asks the council process.
-func (w *worker) Outcomes(q council.OutcomeQuery) (council.Outcomes, error) {
+func (w *worker) Outcomes(q council.OutcomeQuery, mayRecall bool) (council.Outcomes, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), outcomesTimeout)
 	defer cancel()
-	reply, err := w.node.Links.Call(ctx, int(w.node.ID), replica.TopicOutcomes, q.Append(nil))
-	if err != nil {
+	reply, err := w.node.Links.Call(ctx, int(w.node.ID), replica.TopicOutcomes, wire.AppendBool(q.Append(nil), mayRecall))
+	switch {
+	case err != nil:
 		return nil, err
+	case len(reply) == 0 && mayRecall:
+		return nil, replica.ErrArchiveAway
+	case len(reply) == 0:
+		return nil, replica.ErrArchived
 	}
 	return wire.Parse(reply, council.ReadOutcomes)
 }

@@ -28,12 +28,13 @@ type Archive struct {
 	// Series says which records are serial. Set it before any other use, and always the same.
 	Series Series
 
-	dir     string
-	lock    io.Closer
-	fatal   func(error)
-	lasting *index.Index
-	days    map[uint32]*index.Index // all that are on this disk, by date
-	recent  recent
+	dir       string
+	lock      io.Closer
+	fatal     func(error)
+	lasting   *index.Index
+	days      map[uint32]*index.Index // all that are on this disk, by date
+	recent    recent
+	recalling chan struct{} // has one place, for the caller of Recall that is loading
 
 	viewing sync.RWMutex // Readers hold it while they use a day's index.
 	view    view
@@ -57,7 +58,7 @@ func Open(dir string, fatal func(error)) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{dir: dir, lock: lock, fatal: fatal, days: map[uint32]*index.Index{}, open: new(table)}
+	a := &Archive{dir: dir, lock: lock, fatal: fatal, days: map[uint32]*index.Index{}, open: new(table), recalling: make(chan struct{}, 1)}
 	if err := a.openIndexes(); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -67,13 +68,39 @@ func Open(dir string, fatal func(error)) (*Archive, error) {
 // Get looks among all the records. For an archived one it waits until its volume
 // can be fetched. The caller must not modify the value.
 func (a *Archive) Get(key []byte) ([]byte, bool) {
-	// Memory comes first: a record leaves it only after reaching an index.
-	if value, ok := a.unindexed(key); ok {
-		return value, true
+	value, ok, archived := a.AtHand(key)
+	if !archived {
+		return value, ok
 	}
-	value, ok, err := a.stored(key)
+	r := a.archived()
+	p, _ := a.Series.place(key)
+	value, ok, err := r.get(key, p, loader{fetch: r.recall})
 	a.insist(err)
 	return value, ok
+}
+
+// AtHand is Get without the archived days. It reports whether the record may be among those, and then knows nothing more.
+func (a *Archive) AtHand(key []byte) (value []byte, ok, archived bool) {
+	// Memory comes first: a record leaves it only after reaching an index.
+	if value, ok := a.unindexed(key); ok {
+		return value, true, false
+	}
+	value, ok, archived, err := a.indexed(key)
+	a.insist(err)
+	return value, ok, archived
+}
+
+// Recall looks for a record that AtHand has called archived, and fails if fetch does or ctx ends. Its callers load one list or volume
+// at a time between them, so that those who ask about the distant past can take little memory or processor time. Get does not wait for them.
+func (a *Archive) Recall(ctx context.Context, key []byte, fetch Fetch) ([]byte, bool, error) {
+	p, _ := a.Series.place(key)
+	return a.archived().get(key, p, loader{fetch: fetch, ctx: ctx, turn: a.recalling})
+}
+
+func (a *Archive) archived() *archived {
+	a.viewing.RLock()
+	defer a.viewing.RUnlock()
+	return a.view.archived
 }
 
 // insist returns only if there is no error.
@@ -135,31 +162,24 @@ func (a *Archive) MayHave(keys []byte, keySize int) []bool {
 	return maybe
 }
 
-// Fetch returns a blob in the way that was last given to Load.
-func (a *Archive) Fetch(blob Hash) ([]byte, error) {
-	a.viewing.RLock()
-	v := a.view
-	a.viewing.RUnlock()
-	return v.archived.fetch(blob)
-}
+// Fetch returns a blob with the fetch that was last given to Load.
+func (a *Archive) Fetch(blob Hash) ([]byte, error) { return a.archived().fetch(blob) }
 
-func (a *Archive) stored(key []byte) (value []byte, ok bool, err error) {
+func (a *Archive) indexed(key []byte) (value []byte, ok, archived bool, err error) {
 	p, serial := a.Series.place(key)
 	if !serial {
-		return a.lasting.Get(key)
+		value, ok, err = a.lasting.Get(key)
+		return value, ok, false, err
 	}
 	a.viewing.RLock()
+	defer a.viewing.RUnlock()
 	v := a.view
 	for _, day := range v.days {
 		if !ok && err == nil && day.ranges.hold(p) {
 			value, ok, err = day.index.Get(key)
 		}
 	}
-	a.viewing.RUnlock()
-	if ok || err != nil {
-		return value, ok, err
-	}
-	return v.archived.get(key, p)
+	return value, ok, !ok && v.archived != nil && v.archived.ranges.hold(p), err
 }
 
 func (a *Archive) unindexed(key []byte) ([]byte, bool) {
@@ -187,6 +207,17 @@ func (a *Archive) Keep(blob [32]byte) {
 	defer a.mu.Unlock()
 	a.open.kept = append(a.open.kept, blob)
 	a.open.size += len(blob)
+}
+
+// KeptInMemory returns the blobs that the open and the sealed volumes keep.
+func (a *Archive) KeptInMemory() []Hash {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	kept := slices.Clone(a.open.kept)
+	for _, s := range a.sealed {
+		kept = append(kept, s.table.kept...)
+	}
+	return kept
 }
 
 // OpenSize returns the total length of the keys, values and hashes given to

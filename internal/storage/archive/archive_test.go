@@ -76,7 +76,7 @@ func (h *history) fetch(hash Hash) ([]byte, error) {
 
 func (h *history) load(t fataler) {
 	t.Helper()
-	_, err := h.Load(h.contents, h.fetch)
+	_, err := h.Load(h.contents, h.fetch, h.fetch)
 	must(t, err)
 }
 
@@ -246,7 +246,7 @@ func TestDamageIsFatalAndThenDiscarded(t *testing.T) {
 
 		a.Archive, err = Open(a.dir, a.fatal)
 		must(t, err)
-		if _, err := a.Load(a.contents, func(Hash) ([]byte, error) { return []byte("junk"), nil }); err == nil {
+		if _, err := a.Load(a.contents, func(Hash) ([]byte, error) { return []byte("junk"), nil }, nil); err == nil {
 			t.Fatal("indexed what is no volume")
 		}
 		must(t, a.Close())

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sort"
 	"sync"
@@ -12,10 +13,10 @@ import (
 // archived reads the serial records of days that have no index any more, straight from their volumes.
 // That is slow for one key, and quick for keys in order, as an export asks for them.
 type archived struct {
-	shelves []Shelf
-	ranges  ranges // of them all
-	fetch   Fetch
-	recent  *recent
+	shelves       []Shelf
+	ranges        ranges // of them all
+	fetch, recall Fetch  // as they were given to Load
+	recent        *recent
 }
 
 func (r *archived) add(s Shelf) {
@@ -23,15 +24,12 @@ func (r *archived) add(s Shelf) {
 	r.ranges.join(s.ranges...)
 }
 
-func (r *archived) get(key []byte, p place) ([]byte, bool, error) {
-	if r == nil || !r.ranges.hold(p) {
-		return nil, false, nil
-	}
+func (r *archived) get(key []byte, p place, l loader) ([]byte, bool, error) {
 	for _, shelf := range r.shelves {
 		if !shelf.ranges.hold(p) {
 			continue
 		}
-		day, err := r.recent.days.get(shelf.Hash, func() (Day, error) { return shelf.read(r.fetch) })
+		day, err := r.recent.days.get(shelf.Hash, l, func() (Day, error) { return shelf.read(l.fetch) })
 		if err != nil {
 			return nil, false, err
 		}
@@ -39,7 +37,7 @@ func (r *archived) get(key []byte, p place) ([]byte, bool, error) {
 			if !v.ranges.hold(p) {
 				continue
 			}
-			open, err := r.recent.volumes.get(v.Hash, func() (openVolume, error) { return openArchived(v.Hash, r.fetch) })
+			open, err := r.recent.volumes.get(v.Hash, l, func() (openVolume, error) { return openArchived(v.Hash, l.fetch) })
 			if err != nil {
 				return nil, false, err
 			}
@@ -83,8 +81,15 @@ type recent struct {
 	volumes few[openVolume]
 }
 
-// few holds the last few blobs that were asked for, decoded. It loads one at a time,
-// so that those who ask about the distant past can take no more than one core between them.
+// A loader is how one caller gets what is not among the recent.
+type loader struct {
+	fetch Fetch
+	// Unless turn is nil, the caller waits for its place, or until ctx ends.
+	turn chan struct{}
+	ctx  context.Context
+}
+
+// few holds the last few blobs that were asked for, decoded.
 type few[T any] struct {
 	mu   sync.Mutex
 	held []held[T] // most recent first
@@ -95,21 +100,43 @@ type held[T any] struct {
 	value T
 }
 
-func (f *few[T]) get(hash Hash, load func() (T, error)) (T, error) {
+func (f *few[T]) get(hash Hash, l loader, load func() (T, error)) (T, error) {
+	value, ok := f.find(hash)
+	if !ok && l.turn != nil {
+		select {
+		case l.turn <- struct{}{}:
+			defer func() { <-l.turn }()
+		case <-l.ctx.Done():
+			return value, l.ctx.Err()
+		}
+		value, ok = f.find(hash)
+	}
+	if ok {
+		return value, nil
+	}
+	value, err := load()
+	if err == nil {
+		f.keep(hash, value)
+	}
+	return value, err
+}
+
+func (f *few[T]) find(hash Hash) (value T, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.IndexFunc(f.held, func(h held[T]) bool { return h.hash == hash })
+	if i < 0 {
+		return value, false
+	}
+	found := f.held[i]
+	f.held = slices.Insert(slices.Delete(f.held, i, i+1), 0, found)
+	return found.value, true
+}
+
+func (f *few[T]) keep(hash Hash, value T) {
 	const most = 4
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	first := held[T]{hash: hash}
-	if i := slices.IndexFunc(f.held, func(h held[T]) bool { return h.hash == hash }); i >= 0 {
-		first = f.held[i]
-		f.held = slices.Delete(f.held, i, i+1)
-	} else {
-		var err error
-		first.value, err = load()
-		if err != nil {
-			return first.value, err
-		}
-	}
-	f.held = slices.Insert(f.held[:min(len(f.held), most-1)], 0, first)
-	return first.value, nil
+	f.held = slices.DeleteFunc(f.held, func(h held[T]) bool { return h.hash == hash })
+	f.held = slices.Insert(f.held[:min(len(f.held), most-1)], 0, held[T]{hash: hash, value: value})
 }

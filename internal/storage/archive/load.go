@@ -97,14 +97,14 @@ func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uin
 }
 
 // Load makes the indexes hold exactly these contents, durably, and removes those of archived days. If
-// it removed any, it returns when the last of them was last added to. The archive goes on using fetch,
-// to read archived records.
-func (a *Archive) Load(c Contents, fetch Fetch) (archivedAt time.Time, _ error) {
+// it removed any, it returns when the last of them was last added to. It gets what it needs with fetch.
+// Get goes on to use recall, to read archived records.
+func (a *Archive) Load(c Contents, fetch, recall Fetch) (archivedAt time.Time, _ error) {
 	lasting, serial, err := a.Lacks(c, fetch)
 	if err != nil {
 		return archivedAt, err
 	}
-	next := view{archived: &archived{fetch: fetch, recent: &a.recent}}
+	next := view{archived: &archived{fetch: fetch, recall: recall, recent: &a.recent}}
 	total := 0
 	unwanted := maps.Clone(a.days)
 	for _, s := range c.Days() {

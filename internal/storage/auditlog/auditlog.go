@@ -91,6 +91,13 @@ func New(name string, records machine.Records) *Log {
 	return t
 }
 
+// In returns the audit log as it is now, to be read through another view of the same records.
+func (t *Log) In(records machine.Records) *Log {
+	view := &Log{name: t.name, records: records}
+	view.Restore(t.Head())
+	return view
+}
+
 // Head returns the end of the audit log.
 func (t *Log) Head() Head { return *t.head.Load() }
 

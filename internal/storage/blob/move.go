@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -14,19 +16,19 @@ import (
 func (s *Store) Divide() { s.segments.divide.Store(true) }
 
 // Move hands over the blobs of every file that was last written before a time, and removes
-// the file once put has returned. Damaged blobs are dropped: they were already absent.
+// the file once put has returned. It leaves a file in which any blob stays. Damaged blobs are dropped: they were already absent.
 // It returns how many bytes it moved. Only one Move may run at a time.
-func (s *Store) Move(before time.Time, put func(...[]byte) error) (moved int, _ error) {
+func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error) (moved int, _ error) {
 	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
-	move := func(path string, read func() ([][]byte, error)) error {
+	move := func(path string, read func() (map[[32]byte][]byte, error)) error {
 		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
 			return nil
 		}
 		blobs, err := read()
-		if err == nil {
-			err = put(blobs...)
+		if err != nil || slices.ContainsFunc(slices.Collect(maps.Keys(blobs)), stays) {
+			return err
 		}
-		if err != nil {
+		if err := put(blobs); err != nil {
 			return err
 		}
 		for _, blob := range blobs {
@@ -40,13 +42,13 @@ func (s *Store) Move(before time.Time, put func(...[]byte) error) (moved int, _ 
 	for _, segment := range all {
 		// One that is not yet in the catalogue may still be written to.
 		if err == nil && int(segment.number) < s.segments.catalogue.finished() {
-			err = move(filepath.Join(dir, segment.name()), func() ([][]byte, error) { return segment.blobs(dir) })
+			err = move(filepath.Join(dir, segment.name()), func() (map[[32]byte][]byte, error) { return segment.blobs(dir) })
 		}
 	}
 	large, unlisted := os.ReadDir(s.large.dir)
 	for _, file := range large {
 		if name, _ := hex.DecodeString(file.Name()); err == nil && len(name) == sha256.Size {
-			err = move(s.large.path([32]byte(name)), func() ([][]byte, error) { return s.large.blobs([32]byte(name)) })
+			err = move(s.large.path([32]byte(name)), func() (map[[32]byte][]byte, error) { return s.large.blobs([32]byte(name)) })
 		}
 	}
 	return moved, errors.Join(err, unlisted)
@@ -59,20 +61,21 @@ func (c *catalogue) finished() int {
 }
 
 // blobs returns what is intact in a segment. It fails rather than take a passing error for damage.
-func (s segment) blobs(dir string) (blobs [][]byte, _ error) {
+func (s segment) blobs(dir string) (map[[32]byte][]byte, error) {
 	contents, err := s.contents(dir)
 	found := make(locations)
 	s.scan(contents, found)
-	for _, l := range found {
-		blobs = append(blobs, contents[l.offset:l.offset+l.size])
+	blobs := make(map[[32]byte][]byte, len(found))
+	for hash, l := range found {
+		blobs[hash] = contents[l.offset : l.offset+l.size]
 	}
 	return blobs, err
 }
 
-func (l *largeFiles) blobs(hash [32]byte) ([][]byte, error) {
+func (l *largeFiles) blobs(hash [32]byte) (map[[32]byte][]byte, error) {
 	data, err := os.ReadFile(l.path(hash))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && sha256.Sum256(data) != hash {
 		return nil, nil
 	}
-	return [][]byte{data}, err
+	return map[[32]byte][]byte{hash: data}, err
 }

@@ -38,11 +38,16 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 	defer s.Close()
 
 	yesterday, full := time.Now().Add(-24*time.Hour), errors.New("full")
-	if _, err := s.Move(yesterday, func(...[]byte) error { return full }); !errors.Is(err, full) {
+	none := func([32]byte) bool { return false }
+	if _, err := s.Move(yesterday, none, func(map[[32]byte][]byte) error { return full }); !errors.Is(err, full) {
 		t.Errorf("a failed move gave %v", err)
 	}
+	needed := func(hash [32]byte) bool { return hash != sha256.Sum256(old[0]) }
+	if _, err := s.Move(yesterday, needed, func(map[[32]byte][]byte) error { return full }); err != nil {
+		t.Errorf("a file with a blob that stays was moved: %v", err)
+	}
 	elsewhere := map[[32]byte][]byte{}
-	_, err = s.Move(yesterday, func(blobs ...[]byte) error {
+	_, err = s.Move(yesterday, none, func(blobs map[[32]byte][]byte) error {
 		for _, blob := range blobs {
 			elsewhere[sha256.Sum256(blob)] = bytes.Clone(blob)
 		}

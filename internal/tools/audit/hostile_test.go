@@ -146,8 +146,11 @@ func (h *hostileHistory) checkProofsAndFeed(t *testing.T, index int) {
 		return nil
 	}
 	f := feed.New(feed.Source{
-		Shard: uint16(index), Network: shard.Network, Records: records, Turn: atOnce, IndexTurn: atOnce,
-		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return h.Blob(hash) },
+		Shard: uint16(index), Network: shard.Network, Records: records, Turn: atOnce,
+		IndexTurn: func(_ context.Context, work func(machine.Records, feed.Batches)) error {
+			work(records, h.Blob)
+			return nil
+		},
 		Outcomes: func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
 			return council.OutcomeQuery{Cycle: cycle, From: council.StretchOf(from)}.Answer(h.CouncilRecords), nil
 		},

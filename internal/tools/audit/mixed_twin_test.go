@@ -65,12 +65,13 @@ func (d *diskTwin) open() {
 }
 
 func (d *diskTwin) load() {
-	_, err := d.Load(d.contents, func(volume archive.Hash) ([]byte, error) {
+	fetch := func(volume archive.Hash) ([]byte, error) {
 		if d.applying {
 			d.t.Error("a shard reads an archived volume while it applies a block or restores a snapshot")
 		}
 		return d.volumes[volume], nil
-	})
+	}
+	_, err := d.Load(d.contents, fetch, fetch)
 	must(d.t, err)
 }
 

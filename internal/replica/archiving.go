@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/protocol"
+)
+
+// watchColdStorage opens the archive folder whenever it comes.
+func (f *Fetcher) watchColdStorage(ctx context.Context) error {
+	for ctx.Err() == nil {
+		wait := coldStorageWatch
+		if err := f.coldStorage.look(); err != nil {
+			f.Log.Error("cannot open the archive folder, and will try again", "folder", f.coldStorage.dir, "err", err)
+			wait = coldStorageRetry
+		}
+		idle.For(ctx, idle.UntilBeat(wait))
+	}
+	return nil
+}
+
+// moveHistory moves old blobs to the archive folder, whenever a state machine has archived a day.
+func (all *Followers) moveHistory(ctx context.Context, f *Fetcher) error {
+	for {
+		select {
+		case before := <-f.coldStorage.archived:
+			for err := all.move(ctx, f, before); err != nil && ctx.Err() == nil; err = all.move(ctx, f, before) {
+				all.Log.Error("cannot move history to the archive folder, and will try again", "folder", f.coldStorage.dir, "err", err)
+				idle.For(ctx, coldStorageRetry)
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// move empties the files of blobs from before a time. A file's age does not prove that its blobs are of archived
+// days: a rebuild writes many days at once, and the state machines of a process may be days apart.
+func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) error {
+	for !all.Ready() { // Until then a state machine may not know its contents.
+		if err := idle.For(ctx, firstScrub); err != nil {
+			return err
+		}
+	}
+	var lasting, current hashSet
+	for _, c := range all.byName {
+		if err := c.listAtHand(ctx, &lasting, &current); err != nil {
+			return err
+		}
+	}
+	slices.Sort(lasting)
+	slices.Sort(current)
+	moved, err := f.Blobs.Move(before, current.has, func(blobs map[protocol.Hash][]byte) error {
+		idle.For(ctx, f.untilCalm())
+		var stay, leave [][]byte
+		for hash, data := range blobs {
+			if lasting.has(hash) {
+				stay = append(stay, data)
+			} else {
+				leave = append(leave, data)
+			}
+		}
+		if err := f.coldStorage.put(leave...); err != nil {
+			return err
+		}
+		return f.putLasting(stay...)
+	})
+	if moved > 0 {
+		all.Log.Info("moved history to the archive folder", "bytes", moved)
+	}
+	return err
+}
+
+// A hashSet has the first bytes of some hashes, and can be asked once it is sorted. A false hit only keeps a blob in the data folder.
+type hashSet []uint64
+
+func (s *hashSet) add(hashes ...protocol.Hash) {
+	for _, hash := range hashes {
+		*s = append(*s, binary.BigEndian.Uint64(hash[:]))
+	}
+}
+
+func (s hashSet) has(hash protocol.Hash) bool {
+	_, found := slices.BinarySearch(s, binary.BigEndian.Uint64(hash[:]))
+	return found
+}
+
+// listAtHand adds the blobs that a start or a rebuild of the state machine needs. The lasting ones are the days' lists and the volumes of
+// lasting records, which it always will. The current ones are all the rest of the days that are not archived.
+func (c *checkpoints) listAtHand(ctx context.Context, lasting, current *hashSet) error {
+	current.add(c.archive.KeptInMemory()...) // Memory comes first: a hash leaves it only after the contents have it.
+	contents := c.loaded()
+	ctx = c.about(ctx)
+	for _, shelf := range contents.Days() {
+		day, err := contents.Day(shelf, c.fetch(ctx))
+		if err != nil {
+			return err
+		}
+		lasting.add(shelf.Hash)
+		lasting.add(day.Lasting...)
+		if shelf.Date >= contents.From {
+			if err := c.listCurrent(ctx, day, current); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *checkpoints) listCurrent(ctx context.Context, day archive.Day, current *hashSet) error {
+	for _, volume := range day.SerialHashes() {
+		idle.For(ctx, c.self.untilCalm())
+		kept, err := c.kept(ctx, volume)
+		if err != nil {
+			return err
+		}
+		current.add(volume)
+		current.add(kept...)
+	}
+	return nil
+}

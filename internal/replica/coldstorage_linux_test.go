@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"korvane.example/korvane/protocol"
+)
+
+func newTestColdStorage(t *testing.T, dir string) *coldStorage {
+	cold := newColdStorage(dir)
+	t.Cleanup(func() {
+		if folder := cold.folder.Load(); folder != nil {
+			must(0, folder.store.Close())
+		}
+	})
+	return cold
+}
+
+// fillDisk makes every write of this process to a file fail, as on a full disk, until the result is called.
+func fillDisk(t *testing.T) (makeRoom func()) {
+	var before syscall.Rlimit
+	must(0, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))
+	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: before.Max}))
+	makeRoom = func() { must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &before)) }
+	t.Cleanup(makeRoom)
+	return makeRoom
+}
+
+// All the replicas of a group archive the same bytes, so their archive folders are apt to fill on the same day.
+func TestAFullArchiveFolderCanStillBeRead(t *testing.T) {
+	// The limit is for a whole process, so the test runs in one of its own.
+	const alone = "KORVANE_TEST_FULL_ARCHIVE"
+	if os.Getenv(alone) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), alone+"=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
+	cold, history, next := newTestColdStorage(t, t.TempDir()), []byte("an archived volume"), []byte("the next day")
+	must(0, cold.put(history))
+
+	makeRoom := fillDisk(t)
+	if cold.put(next) == nil || cold.put(next) == nil {
+		t.Fatal("the folder was not full")
+	}
+	restarted := newTestColdStorage(t, cold.dir)
+	must(0, restarted.look())
+	for name, v := range map[string]*coldStorage{"after a failed move": cold, "after a restart": restarted} {
+		if _, ok := v.get(t.Context(), sha256.Sum256(history)); !ok {
+			t.Errorf("%s, nothing that is in the full folder can be read", name)
+		}
+	}
+	makeRoom()
+	must(0, cold.put(next))
+}
+
+func TestAnArchiveFolderIsReadOnceItIsMounted(t *testing.T) {
+	dir, history := filepath.Join(t.TempDir(), "archive"), []byte("an archived volume")
+	earlier := newColdStorage(dir + ".away")
+	must(0, errors.Join(earlier.put(history), earlier.folder.Load().store.Close()))
+
+	cold := newTestColdStorage(t, dir)
+	must(0, cold.look())
+	must(0, os.Mkdir(dir, 0o700)) // The mount point is empty.
+	must(0, cold.look())
+	must(0, errors.Join(os.Rename(dir, dir+".hidden"), os.Rename(earlier.dir, dir)))
+	must(0, cold.look())
+	if _, ok := cold.get(t.Context(), sha256.Sum256(history)); !ok {
+		t.Error("the folder is back, and cannot be read")
+	}
+}
+
+// hang makes the next opening of each file wait until the result is called, by holding a lease on it.
+func hang(t *testing.T, pattern string) (release func()) {
+	var files []*os.File
+	for _, path := range must(filepath.Glob(pattern)) {
+		file := must(os.Open(path))
+		files = append(files, file)
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+			t.Fatal(err)
+		}
+	}
+	release = func() {
+		for _, file := range files {
+			_ = file.Close() // It may be called twice.
+		}
+	}
+	t.Cleanup(release)
+	return release
+}
+
+func TestASlowReadOfTheArchiveFolderIsNotThrownAway(t *testing.T) {
+	dir, history := t.TempDir(), []byte("an archived volume")
+	earlier := newColdStorage(dir)
+	must(0, errors.Join(earlier.put(history), earlier.folder.Load().store.Close()))
+	cold, hash := newTestColdStorage(t, dir), protocol.Hash(sha256.Sum256(history))
+	must(0, cold.look())
+
+	release := hang(t, filepath.Join(dir, "segments", "*"))
+	for range 2 * coldStorageReaders {
+		if _, ok := cold.within(t.Context(), 0, hash); ok {
+			t.Fatal("the read was not slow")
+		}
+	}
+	if len(cold.readers) != 1 {
+		t.Errorf("one blob is being read %d times", len(cold.readers))
+	}
+	release()
+	<-cold.find(hash).done
+	if _, ok := cold.within(t.Context(), 0, hash); !ok {
+		t.Error("the read has ended, and the next caller does not get its result")
+	}
+}

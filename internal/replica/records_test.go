@@ -1,0 +1,269 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// archivist is peers that answer calls for blobs with serve.
+type archivist struct {
+	transport.Network
+	serve func(ctx context.Context, request []byte) ([]byte, error)
+}
+
+func (*archivist) Alive(int) bool                                           { return true }
+func (*archivist) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
+
+func (a *archivist) Call(ctx context.Context, _ int, _ transport.Topic, request []byte) ([]byte, error) {
+	return a.serve(ctx, request)
+}
+
+// A past is one state machine's history of three days. Each has a serial record, a lasting record, a batch, an instruction and a receipt.
+// All were written at once, as in a rebuild, and then the first day was archived and moved.
+type past struct {
+	*checkpoints
+	peers   *archivist
+	history records
+}
+
+func serialKey(day uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{'s'}, day) }
+func batchOfDay(day uint64) []byte { return fmt.Append(nil, "the batch of day ", day) }
+
+func instructionOfDay(day uint64) protocol.Slot {
+	return protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.ReserveLedger), Number: day}
+}
+
+func newPast(t *testing.T) past {
+	peers := &archivist{serve: func(context.Context, []byte) ([]byte, error) { return nil, nil }}
+	net := story.New(t).Net
+	options := Options{
+		Config: &config.Node{DataDir: t.TempDir(), Network: net}, Links: peers, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
+		Clock: steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: net.Opened(1).Add(time.Minute)} }),
+	}
+	self := &Self{Options: options, Group: protocol.Council}
+	self.ready.Store(true)
+	f := must(openFetcher(self, Alone{}))
+	followers := &Followers{Self: self, byName: map[string]*checkpoints{}}
+	c := must(openCheckpoints(self, f, followers, "machine"))
+	t.Cleanup(func() { must(0, errors.Join(c.archive.Close(), f.Blobs.Close(), f.lasting.Close())) })
+	c.archive.Series['s'] = 1
+	for key := range machine.SlotKeys {
+		c.archive.Series[key] = machine.SlotSeries
+	}
+	for day := uint64(1); day <= 3; day++ {
+		f.Blobs.Divide()
+		machine.Issue(c.records(), instructionOfDay(day), [][]byte{[]byte("an instruction")})
+		machine.Take(c.records(), protocol.Attestation{Claim: receipt(day).Claim})
+		c.archive.Put(serialKey(day), []byte("serial"))
+		c.archive.Put(fmt.Append(nil, "lasting ", day), []byte("lasting"))
+		c.archive.Keep(must(f.Blobs.Put(batchOfDay(day)))[0])
+		sealed := c.archive.Seal()
+		must(0, c.load(t.Context(), must(c.loaded().Extend(sealed, uint32(day), uint32(day-1), f.Blobs.Put))))
+		c.archive.Release(sealed)
+	}
+	// A segment can be moved once it is indexed, which the next one but one waits for.
+	for i := range byte(2) {
+		f.Blobs.Divide()
+		must(f.Blobs.Put([]byte{i}))
+	}
+	must(0, followers.move(t.Context(), f, time.Now().Add(time.Hour)))
+	must(0, errors.Join(f.Blobs.Close(), f.lasting.Close(), f.coldStorage.folder.Load().store.Close()))
+	f = must(openFetcher(self, Alone{})) // It has empty caches, and has yet to open the archive folder.
+	c.fetcher = f
+	return past{checkpoints: c, peers: peers, history: records{Archive: c.archive, of: c, restoring: new(sync.RWMutex)}}
+}
+
+func TestWhatARebuildNeedsStaysInTheDataFolder(t *testing.T) {
+	p := newPast(t)
+	contents := p.loaded()
+	for _, shelf := range contents.Days() {
+		day, err := contents.Day(shelf, func(hash protocol.Hash) ([]byte, error) {
+			list, _ := p.fetcher.atHand(hash)
+			return list, nil
+		})
+		if err != nil || !p.fetcher.hasAtHand(day.Lasting[0]) {
+			t.Fatalf("the list or the lasting volume of day %d has left (error: %v)", shelf.Date, err)
+		}
+		for _, hash := range []protocol.Hash{day.Serial[0].Hash, sha256.Sum256(batchOfDay(uint64(shelf.Date)))} {
+			if stayed := p.fetcher.hasAtHand(hash); stayed != (shelf.Date > 1) {
+				t.Errorf("a blob of day %d has stayed: %v", shelf.Date, stayed)
+			}
+		}
+	}
+}
+
+func TestARecordThatIsOutOfReachIsNeverCalledMissing(t *testing.T) {
+	p := newPast(t)
+	read := func(day uint64) func(machine.Records) {
+		return func(records machine.Records) {
+			if _, ok := records.Get(serialKey(day)); !ok {
+				t.Errorf("the record of day %d is called missing", day)
+			}
+		}
+	}
+	must(0, AtHand(p.history, read(2)))
+	if err := AtHand(p.history, read(1)); !errors.Is(err, ErrArchived) {
+		t.Errorf("without the archive folder, the read gave %v", err)
+	}
+	if err := Recall(t.Context(), time.Millisecond, p.history, read(1)); !errors.Is(err, ErrArchiveAway) {
+		t.Errorf("with the archive folder away, the read gave %v", err)
+	}
+	must(0, p.fetcher.coldStorage.look())
+	defer p.fetcher.coldStorage.folder.Load().store.Close()
+	must(0, Recall(t.Context(), time.Minute, p.history, read(1)))
+}
+
+func TestReadingThePastFromPeersStoresNothing(t *testing.T) {
+	p, peer := newPast(t), newPast(t)
+	must(0, peer.fetcher.coldStorage.look())
+	defer peer.fetcher.coldStorage.folder.Load().store.Close()
+	p.peers.serve = func(_ context.Context, request []byte) ([]byte, error) { return peer.fetcher.ServeBlobs(request) }
+
+	batch := sha256.Sum256(batchOfDay(1))
+	must(p.fetcher.RecallBlob(t.Context(), time.Minute, batch))
+	must(0, Recall(t.Context(), time.Minute, p.history, func(records machine.Records) { records.Get(serialKey(1)) }))
+	day := must(p.loaded().Day(p.loaded().Past[0], p.fetch(t.Context())))
+	if p.fetcher.hasAtHand(batch) || p.fetcher.hasAtHand(day.Serial[0].Hash) {
+		t.Error("archived history was copied into the data folder")
+	}
+}
+
+// hangUpPeers has the peers never answer, and returns a channel that is closed when one is first asked.
+func (p past) hangUpPeers() <-chan struct{} {
+	asked := make(chan struct{})
+	tell := sync.OnceFunc(func() { close(asked) })
+	p.peers.serve = func(ctx context.Context, _ []byte) ([]byte, error) {
+		tell()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return asked
+}
+
+func TestAReaderOfArchivedHistoryHoldsUpNoRestore(t *testing.T) {
+	p := newPast(t)
+	asked := p.hangUpPeers()
+	ctx, hangUp := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() {
+		ended <- Recall(ctx, time.Hour, p.history, func(records machine.Records) { records.Get(serialKey(1)) })
+	}()
+	<-asked
+	if !p.history.restoring.TryLock() {
+		t.Error("a restore would wait for the reader")
+	}
+	hangUp()
+	<-ended
+}
+
+func TestAPeersMessageAboutAnArchivedSlotHoldsUpNoLane(t *testing.T) {
+	p := newPast(t)
+	asked := p.hangUpPeers()
+	at, answered := &Attester{Self: p.self}, 0
+	began := time.Now()
+	for range 2 * recallsPerPeer {
+		at.forMessage(1, 1, p.history, func(records machine.Records) { records.Get(serialKey(1)) })
+		at.forMessage(1, 1, p.history, func(records machine.Records) {
+			records.Get(serialKey(2))
+			answered++
+		})
+	}
+	<-asked
+	if waiting := at.recalls[1].underWay.Load(); answered != 2*recallsPerPeer || waiting > recallsPerPeer || time.Since(began) > recallsPerPeer*ArchivePatience {
+		t.Errorf("%d messages about recent slots were answered in %v, and %d others are waiting", answered, time.Since(began), waiting)
+	}
+}
+
+// The peers never answer and the archive folder is away, so whoever reads the first day waits for ever.
+func TestNeitherALaneNorARestoreWaitsForAnArchivedSlot(t *testing.T) {
+	c, peer := cast.New(), protocol.ReserveLedger.Node(0)
+	share := machine.Entry{Attestation: c.Attest(receipt(1).Claim, peer.Index())}
+	for name, handle := range map[string]func(in *Inbox){
+		"a request for a share": func(in *Inbox) {
+			in.attester.onWant(int(peer), wire.AppendUint(instructionOfDay(1).Append(nil), 1))
+		},
+		"a late share": func(in *Inbox) {
+			in.Taken(3)
+			in.attester.onShare(int(peer), share.Encode())
+		},
+		"a restore after a share": func(in *Inbox) {
+			in.attester.onShare(int(peer), share.Encode())
+			in.Taken(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, in := newPast(t), lonely(t, c)
+			in.records = p.history
+			in.attester.Publishes(protocol.Instruction, int(protocol.ReserveLedger), p.history)
+			handled, asked := make(chan struct{}), make(chan struct{})
+			tell := sync.OnceFunc(func() { close(asked) })
+			p.peers.serve = func(context.Context, []byte) ([]byte, error) {
+				tell()
+				select {} // It outlasts any patience.
+			}
+			go func() {
+				handle(in.Inbox)
+				close(handled)
+			}()
+			for step, done := range map[string]chan struct{}{"the archived day was never asked for": asked, "it waits for the archived day": handled} {
+				select {
+				case <-done:
+				case <-time.After(30 * time.Second):
+					t.Error(step)
+				}
+			}
+		})
+	}
+}
+
+func TestOnePeerCanHaveOnlySoManyArchivedSlotsSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r recalls
+		slots := 0
+		for range 1000 {
+			if r.begin(window) {
+				slots += window
+				r.end()
+			}
+		}
+		if slots != recallsPerSecond {
+			t.Errorf("%d were allowed at once", slots)
+		}
+	})
+}
+
+func TestWhatWasKnownOfALostArchiveFolderIsVoid(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	missingAfter := func(change error) uint32 {
+		must(0, errors.Join(change, cold.look()))
+		p.followFolder()
+		return p.MissingDays()
+	}
+	p.inventory.set(1, true)
+	before := missingAfter(p.saveInventory())
+	away := missingAfter(os.Rename(cold.dir, cold.dir+".away"))
+	back := missingAfter(os.Rename(cold.dir+".away", cold.dir))
+	defer cold.folder.Load().store.Close()
+	if before != 0 || away != 1 || back != 0 {
+		t.Errorf("%d days were missing at first, %d while the folder was away, and %d once it was back", before, away, back)
+	}
+}
