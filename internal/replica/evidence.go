@@ -36,14 +36,15 @@ func openEvidence(self *Self) *EvidenceFile {
 }
 
 // recount counts only the evidence against a seat's present holder. Every start acts on all handovers
-// again, so that holder may have equivocated since the handover that calls for this.
+// again, so that holder may have equivocated since the handover that calls for this. So may any other node,
+// and what was signed in the new epoch could not be verified if this node started without that handover.
 func (f *EvidenceFile) recount(seat protocol.NodeID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.against[seat] = nil
 	for _, e := range f.kept {
-		if slices.Contains(f.Net().Equivocators(e), seat) {
-			f.charge(seat, e.A.Claim.Slot)
+		for _, equivocator := range f.Net().Equivocators(e) {
+			f.charge(equivocator, e.A.Claim.Slot)
 		}
 	}
 }
@@ -73,8 +74,8 @@ func (f *EvidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) 
 // Report keeps evidence, and tells the operator.
 func (f *EvidenceFile) Report(evidence ...protocol.Evidence) {
 	for _, e := range evidence {
-		equivocators := f.Net().Equivocators(e)
 		f.mu.Lock()
+		equivocators := f.Net().Equivocators(e) // With the lock held, so that no recount comes between this and the charge.
 		if f.add(e, equivocators) {
 			f.Log.Error("contradictory signatures", "equivocators", fmt.Sprint(equivocators), "slot", e.A.Claim.Slot.String())
 			if err := writeSealed(f.path, wire.AppendList(nil, f.kept, protocol.Evidence.Append)); err != nil {

@@ -19,3 +19,9 @@ A handover now counts the kept evidence again for that seat, by its present hold
 ## Cost
 
 Each handover verifies the kept evidence once more, which is at most eight items for each holder that has equivocated. No format changed.
+
+## The attempt to break it
+
+A second reader found two more ways to a wrong count, showed each by a test, and fixed both. A node that started without some handover could not verify evidence from the later epoch, and on learning of it counted again only for that seat, so a liar in another seat went unreported
+(`TestEvidenceOfALaterEpochCountsOnceThatEpochIsKnownAgain`). And evidence that was judged just before a handover, and counted just after, was charged to the innocent newcomer (`TestANewcomerIsNotChargedWithEvidenceThatArrivesDuringItsHandover`).
+A handover now counts for every seat, and evidence is judged and counted in one step.
