@@ -23,3 +23,9 @@ The simulator's model has the rule too, and a governed run must meet a leftover 
 ## Cost
 
 A `resume` or a `reinstate` cannot be left open before its halt or suspension is enacted. It must be proposed afterwards. No format changed.
+
+## The attempt to break it
+
+A second reader went through every kind of change against the rule, and through the order at a cut, repairs, replaced operators and replayed ballots. No leftover can repeat or undo a decision on the same matter, but for the motion that the rule spares.
+A `release-for` is not voided by a `release-all`, since they are different changes. A test then found that the fix let one operator swell the list of motions until no client could read it: see [governance-leftovers-swell-the-list](governance-leftovers-swell-the-list.md).
+The runbook now says to propose a reinstatement only once the suspension is enacted.

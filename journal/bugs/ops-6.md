@@ -21,3 +21,8 @@ A ballot that would open a motion beyond the allowance gets `TOO_MANY_MOTIONS`, 
 ## Cost
 
 The snapshots of the council and the shards have seven more numbers. An operator whose motions keep lapsing can propose about a thousand short ones a day.
+
+## The attempt to break it
+
+A second reader looked, by reading, for bytes that the allowance misses: padded, replayed, refused and postponed ballots, approvals of another's motion, refunds, a change or a repair of the schedule, and a restored snapshot. None gets more into history.
+Nobody can spend another's allowance, and the SDK marks `TOO_MANY_MOTIONS` as provisional. The allowance did not bound what is remembered of motions tightly enough: see [governance-leftovers-swell-the-list](governance-leftovers-swell-the-list.md).

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// MaxOpen is how many motions one authority may have open. One that floods crowds out only itself.
+	// MaxOpen is how many motions one authority may have open, with its leftovers that would still be. One that floods crowds out only itself.
 	MaxOpen = 16
 	// maxEnded is how many motions are remembered past their time, for operators to look back on.
 	maxEnded = 32
@@ -51,6 +51,11 @@ type MotionStatus struct {
 
 func (d *MotionStatus) approvedBy(authority uint8) bool {
 	return slices.ContainsFunc(d.Approvals, func(s protocol.SignatureShare) bool { return s.Signer == authority })
+}
+
+// voidedEarly reports whether the motion became void before it had five approvals.
+func (d *MotionStatus) voidedEarly() bool {
+	return d.State == Void && len(d.Approvals) < protocol.Council.Quorum()
 }
 
 // A StateMachine is the configuration version in force, and the motions that may change it.
@@ -187,7 +192,7 @@ func (c *StateMachine) Judge(b protocol.Ballot) (reason protocol.Reason, counted
 		return protocol.UnknownMotion, false
 	case c.tooFarAhead(b.Motion):
 		return protocol.BadLapse, false
-	case c.openBy(b.Motion.Mover) >= MaxOpen, !c.affords(b.Motion):
+	case c.keptFor(b.Motion.Mover) >= MaxOpen, !c.affords(b.Motion):
 		return protocol.TooManyMotions, false
 	}
 	if !c.net.Approves(digest, b.Approval) {
@@ -226,9 +231,11 @@ func (c *StateMachine) find(digest protocol.Hash) *MotionStatus {
 	return nil
 }
 
-func (c *StateMachine) openBy(mover uint8) (count int) {
+// keptFor counts the motions that are kept on the word of a mover's present key. A leftover is remembered until it would
+// have lapsed, so it counts until then. Otherwise one operator could make the list of motions longer than any client reads.
+func (c *StateMachine) keptFor(mover uint8) (count int) {
 	for _, d := range c.motionStatuses {
-		if d.State == Open && d.Motion.Mover == mover {
+		if d.Motion.Mover == mover && (d.State == Open || d.voidedEarly() && d.approvedBy(mover) && !c.over(d.Motion)) {
 			count++
 		}
 	}
@@ -291,11 +298,11 @@ func (c *StateMachine) enact(d *MotionStatus) []protocol.Amendment {
 func (c *StateMachine) adopt(next *protocol.Network) {
 	replaced := func(s protocol.SignatureShare) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
 	for _, d := range c.motionStatuses {
-		if d.State != Open {
+		if d.State != Open && !d.voidedEarly() {
 			continue
 		}
 		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), replaced)
-		if !d.approvedBy(d.Motion.Mover) {
+		if d.State == Open && !d.approvedBy(d.Motion.Mover) {
 			d.State = Void
 			d.Cycle = c.closed
 		}
