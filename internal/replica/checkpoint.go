@@ -25,12 +25,8 @@ import (
 // keptCheckpoints lets peers that are a little apart still have one in common.
 const keptCheckpoints = 3
 
-const (
-	// maxOffersBytes is more than the offers of keptCheckpoints can take.
-	maxOffersBytes = 1 << 10
-	// offersTimeout is how long peers have to say what they offer.
-	offersTimeout = time.Second
-)
+// stalledAfter is how long a state machine waits for the peers before it says so, and then again.
+const stalledAfter = 30 * time.Second
 
 // A checkpoint is a state machine as of one block. Its hash vouches for the whole history: it names
 // the volumes of records, and they name the blobs.
@@ -93,6 +89,7 @@ type checkpoints struct {
 	hurry     context.CancelFunc // ends the wait before the last save
 
 	inventory inventory
+	poll      poll
 
 	manifests sync.Map // of the checkpoints on offer, encoded, by height
 
@@ -311,38 +308,6 @@ func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protoco
 		return nil, err
 	}
 	return archive.Kept(data)
-}
-
-// agreed returns the latest checkpoint that more peers offer than could be Byzantine.
-func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
-	n := c.self
-	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, maxOffersBytes), offersTimeout)
-	defer cancel()
-	peers := n.Peers(n.Group)
-	offers := make([][]offer, len(peers))
-	var calls sync.WaitGroup
-	for i, peer := range peers {
-		calls.Go(func() {
-			reply, _ := n.Links.Call(ctx, int(peer), TopicOffers, []byte(c.name))
-			offers[i], _ = wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 34, readOffer) })
-		})
-	}
-	calls.Wait()
-	for _, some := range offers {
-		for _, o := range some[:min(len(some), keptCheckpoints)] {
-			var have []protocol.NodeID
-			for i, peer := range peers {
-				if slices.Contains(offers[i], o) {
-					have = append(have, peer)
-				}
-			}
-			if len(have) > n.Group.Faults() && o.height > best.height {
-				best = o
-				holders = have
-			}
-		}
-	}
-	return best, holders
 }
 
 // download gets a checkpoint's manifest, and then its chunks from all the holders at once.

@@ -71,6 +71,7 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 
 	since    stretch
 	auditLog *auditlog.Log
+	stalled  time.Time // since when it has looked for a checkpoint without saying so, or zero
 
 	restoring sync.RWMutex // A read of history holds this, and so holds up no block.
 
@@ -241,17 +242,31 @@ func (f *Follower[M, Out]) days() (d days) {
 func (f *Follower[M, Out]) stateSync(ctx context.Context, height uint64) error {
 	c, err := f.obtain(ctx, height)
 	if errors.Is(err, errNoCheckpoint) {
+		f.noteStalled(height)
 		idle.For(ctx, RetryInterval)
 		return ctx.Err()
 	} else if err != nil {
 		return err
 	}
+	f.stalled = time.Time{}
 	defer f.scrubArchivedSoon() // A checkpoint from the peers comes without the archived days.
 	return f.restore(ctx, c)
 }
 
+func (f *Follower[M, Out]) noteStalled(height uint64) {
+	switch {
+	case f.stalled.IsZero():
+		f.stalled = time.Now()
+	case time.Since(f.stalled) >= stalledAfter:
+		f.stalled = time.Now()
+		f.node.Log.Warn("cannot catch up yet: the next block is pruned, and too few peers give the same checkpoint",
+			"state_machine", f.name, "applied", f.applied.Load(), "checkpoint_from", height, "peers_needed", f.node.Group.Faults()+1)
+	}
+}
+
 func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) error {
 	n := f.node
+	f.stalled = time.Time{}
 	if err := n.Registrar.awaitEpoch(ctx, block.Epoch); err != nil {
 		return err
 	}
@@ -260,6 +275,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		if data, err := n.Fetcher.Blobs.Get(hash); err == nil {
 			return data, nil
 		}
+		defer time.AfterFunc(stalledAfter, func() {
+			n.Log.Warn("still waiting for the peers to give what a block names", "state_machine", f.name, "height", block.Height, "blob", fmt.Sprintf("%x", hash[:]))
+		}).Stop()
 		if !lookedAhead {
 			lookedAhead = true
 			if err := f.fetchAhead(ctx, block.Height); err != nil {

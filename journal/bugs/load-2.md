@@ -1,0 +1,23 @@
+# load-2: a node with a round trip of over 1 s to its peers was never rebuilt
+
+## How it showed
+
+A wiped authority followed the log, applied nothing, never became ready, and did not say why.
+
+## Cause
+
+Each try gave the peers one second to offer their checkpoints, and then cancelled the calls.
+
+## Fix
+
+The calls outlive the try, one to each peer, for up to 20 s, and a late answer counts in the next try. A try still waits only 1 s, so a silent peer costs no more than before.
+A state machine that has waited 30 s for a checkpoint or for a blob now says so in the log.
+
+## Tests
+
+`TestOffersAreHeardHoweverDistantThePeers` printed `no offer was heard over a round trip of 1.1s`.
+`TestAWipedNodeIsRebuiltOverALinkWithALongRoundTrip` (test/faults) is the first case, without its control at 800 ms. Both now pass.
+
+## Cost
+
+None. No call of any kind outlasts 20 s of silence, so that is now the longest round trip.
