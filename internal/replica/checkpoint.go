@@ -91,6 +91,7 @@ type checkpoints struct {
 	inventory inventory
 	poll      poll
 
+	loans     loans
 	manifests sync.Map // of the checkpoints on offer, encoded, by height
 
 	mu       sync.Mutex

@@ -15,7 +15,7 @@ func openCheckpointsIn(t *testing.T, dir string) *checkpoints {
 	t.Helper()
 	options := Options{Config: &config.Node{DataDir: dir}, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
 	self := &Self{Options: options}
-	c, err := openCheckpoints(self, &Fetcher{Self: self}, &Followers{byName: map[string]*checkpoints{}}, "machine")
+	c, err := openCheckpoints(self, &Fetcher{Self: self}, &Followers{Self: self, byName: map[string]*checkpoints{}}, "machine")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -83,7 +83,7 @@ func TestALongCheckpointArrivesDespiteByzantineNodes(t *testing.T) {
 	}
 	c := openCheckpointsIn(t, t.TempDir())
 	c.self.Links = unreliable{serve: func(_ transport.Topic, request []byte) ([]byte, error) {
-		return holder.followers.serveCheckpoint(request)
+		return holder.followers.serveCheckpoint(0, request)
 	}}
 	if got := c.download(t.Context(), holder.offered()[0], []protocol.NodeID{0, 1, 2}); !bytes.Equal(got, saved.encode()) {
 		t.Errorf("it got %d bytes that are not the checkpoint", len(got))

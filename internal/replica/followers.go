@@ -2,8 +2,6 @@ package replica
 
 import (
 	"errors"
-	"os"
-	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
@@ -20,7 +18,7 @@ type Followers struct {
 func newFollowers(self *Self, orderer *Orderer, siblings Siblings) *Followers {
 	all := &Followers{Self: self, orderer: orderer, siblings: siblings, byName: map[string]*checkpoints{}}
 	self.Links.Serve(TopicOffers, self.ForPeers(all.serveOffers))
-	self.Links.Serve(TopicCheckpoint, self.ForPeers(all.serveCheckpoint))
+	self.Links.Serve(TopicCheckpoint, all.serveCheckpoint)
 	return all
 }
 
@@ -72,8 +70,12 @@ func (all *Followers) serveOffers(name []byte) ([]byte, error) {
 	return wire.AppendList(nil, c.offered(), offer.append), nil
 }
 
-// serveCheckpoint gives a checkpoint's manifest as part 0, and then its chunks.
-func (all *Followers) serveCheckpoint(request []byte) ([]byte, error) {
+// serveCheckpoint gives a part of a checkpoint to a node of this group.
+func (all *Followers) serveCheckpoint(from int, request []byte) ([]byte, error) {
+	peer := protocol.NodeID(from)
+	if peer >= protocol.Nodes || peer.Group() != all.Group {
+		return nil, errNotYours
+	}
 	r := wire.NewReader(request)
 	c := all.byName[r.Text()]
 	height := r.Uint()
@@ -81,26 +83,9 @@ func (all *Followers) serveCheckpoint(request []byte) ([]byte, error) {
 	if r.Done() != nil || c == nil {
 		return nil, errNoSuchStateMachine
 	}
-	offers := c.offered()
-	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
-	manifest, ok := c.manifests.Load(height)
-	if i < 0 || !ok {
-		return nil, errNoCheckpoint
-	}
-	if part == 0 {
-		return manifest.([]byte), nil
-	}
-	start := (part - 1) * protocol.ChunkSize
-	size := min(protocol.ChunkSize, int64(offers[i].size)-start)
-	if size <= 0 {
-		return nil, errNoSuchChunk
-	}
-	file, err := os.Open(c.path(height))
+	l, err := c.lend(peer, height)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	chunk := make([]byte, size)
-	_, err = file.ReadAt(chunk, start)
-	return chunk, err
+	return l.part(part)
 }
