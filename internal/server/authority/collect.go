@@ -102,7 +102,8 @@ func (c *collector) collect(ctx context.Context, g *gathering) error {
 
 // fetch tries once for a chunk. If it finds none, it has waited for a moment.
 func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited time.Time) (p intake.Chunk, found bool, err error) {
-	if c.local() {
+	local := c.local()
+	if local && !c.rebuilding(q.Cycle) {
 		q.Wait = true
 		contribution, ready := c.shards.Contribution(ctx, q)
 		if ready {
@@ -113,8 +114,11 @@ func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited ti
 		}
 		return p, found, nil
 	}
-	q.Wait = c.caughtUp(awaited)
-	data, err := c.ownChunk(ctx, q)
+	var data []byte
+	if !local {
+		q.Wait = c.caughtUp(awaited)
+		data, err = c.ownChunk(ctx, q)
+	}
 	waited := err == nil && q.Wait
 	if len(data) == 0 && !waited {
 		data = c.fromPeers(ctx, q)
@@ -130,6 +134,14 @@ func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited ti
 		c.pause(ctx, chunkRetry)
 	}
 	return p, false, nil
+}
+
+// rebuilding reports whether the shard in this process is far from having a cycle's terms, as a standby is when it has just taken over.
+// A node that is not ready has to wait for its shards in any case.
+func (c *collector) rebuilding(cycle uint64) bool {
+	holder, _ := c.holder(c.shard)
+	shard, _ := holder.ShardProgress(c.shard)
+	return c.node.Ready() && shard.Closed < cycle && !(shard.CaughtUp && c.caughtUp(time.Time{}))
 }
 
 // caughtUp reports whether the shard's holder is near enough to the end of the log to be waited for.

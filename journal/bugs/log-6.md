@@ -1,0 +1,22 @@
+# log-6: a council process stopped netting while its standby shard was rebuilt
+
+## How it showed
+
+A worker died, and its council process took the shard over. With two other authorities down, no cycle settled until that shard had fetched all the history that it had missed.
+
+## Cause
+
+The collector always waited for a shard in its own process, and asked the peers only in place of a worker.
+
+## Fix
+
+It asks the peers while the local shard has not caught up, or is over 256 blocks behind, and has not closed the cycle. A shard that keeps up is used as before, so no cycle gains a round trip.
+A process that *starts* as the holder still votes only once the shard has caught up, as promise 17 says.
+
+## Tests
+
+`TestACouncilProcessNetsWhileItsStandbyShardIsRebuilt` (test/faults) is the first case. It printed `no cycle settled for 30s after authority/6 had lost its worker`, and now passes.
+
+## Cost
+
+While a shard is behind, its terms cross the link once more.
