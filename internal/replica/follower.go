@@ -321,6 +321,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
 	n.forwarders.repay(effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
+	if wasted := loaded.Wasted(); wasted > 0 && block.Maker != consensus.NoMaker {
+		n.Orderer.log.Blame(block.Height, block.Maker, wasted)
+	}
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }
 

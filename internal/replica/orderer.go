@@ -20,6 +20,7 @@ type Log interface {
 	CaughtUp(ctx context.Context) (uint64, error)
 	Submit(entry []byte, forward bool) error
 	Backfill(height uint64)
+	Blame(height uint64, maker, bytes int)
 }
 
 // An ownLog adds what only the process that votes can do.

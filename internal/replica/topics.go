@@ -29,6 +29,7 @@ const (
 	TopicTail     transport.Topic = 20 // call: a height, for the blocks from there on
 	TopicSubmit   transport.Topic = 21 // an entry to order
 	TopicBackfill transport.Topic = 60 // a height below the base of the log, which a shard needs
+	TopicBlame    transport.Topic = 61 // a block, its maker, and how many of its bytes had no effect on a shard
 	TopicReport   transport.Topic = 23 // a worker's report; as a call, it is answered by a briefing
 	TopicOutcomes transport.Topic = 25 // call: what a cycle did with a shard's obligations
 	TopicOwnBlobs transport.Topic = 26 // call: as TopicBlobs

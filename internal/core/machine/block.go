@@ -57,6 +57,7 @@ type Loaded struct {
 	// Unwanted has the slots of the entries that were stale, early or over a limit. Some may be forged.
 	Unwanted []protocol.Slot
 
+	read      int // the bytes of the entries that concern the state machine, or nobody
 	junk      Junk
 	postponed []protocol.Hash
 }
@@ -65,6 +66,7 @@ type Loaded struct {
 type effect struct {
 	blobs     []protocol.Hash // that Load fetched for it
 	key       protocol.Hash
+	size      int // of the encoded entry
 	ignored   bool
 	postponed bool
 	rows      [][]byte // of a members' entry: those that were taken
@@ -132,6 +134,23 @@ func (l *Loaded) Effective() (entries []Entry, blobs []protocol.Hash) {
 	return entries, blobs
 }
 
+// Wasted returns, after Apply, how many bytes of the block were meant for this state machine, or for none, and had no effect.
+func (l *Loaded) Wasted() int {
+	wasted := l.read
+	for _, e := range l.Entries {
+		switch {
+		case e.effect.ignored:
+		case e.effect.rows != nil:
+			for _, row := range e.effect.rows {
+				wasted -= len(row)
+			}
+		default:
+			wasted -= e.effect.size
+		}
+	}
+	return wasted
+}
+
 // A streamBudget is how much of its limits one stream has used in a block.
 type streamBudget struct {
 	loaded    uint64
@@ -171,11 +190,13 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 		s := e.Claim
 		if err != nil || !belongs(net, g, s.Slot) {
 			found(Malformed)
+			loaded.read += len(data)
 			continue
 		}
 		if !reader.Reads(s.Slot) {
 			continue
 		}
+		loaded.read += len(data)
 		key := e.key(data)
 		if keys[key] {
 			found(Repeated)
@@ -205,7 +226,7 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 			continue
 		}
 
-		e.effect = &effect{key: key}
+		e.effect = &effect{key: key, size: len(data)}
 		listed, err := e.fetchItems(func(hash protocol.Hash) ([]byte, error) {
 			blob, err := fetch(hash)
 			e.effect.blobs = append(e.effect.blobs, hash)

@@ -79,7 +79,8 @@ func (cometStates) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock)
 // cometMempool is empty, since cometApp fills the blocks.
 type cometMempool = mempool.NopMempool
 
-// cometApp proposes what is in the pool, accepts any entries that their maker has signed, and executes nothing but handovers.
+// cometApp proposes what is in the pool, accepts any entries that their maker has signed
+// unless it wastes the log, and executes nothing but handovers.
 type cometApp struct {
 	proxy.AppConnConsensus
 	engine *engine
@@ -96,7 +97,8 @@ func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 }
 
 func (a cometApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if !a.engine.log.acceptable(req.Height, req.Txs) {
+	l := a.engine.log
+	if !l.acceptable(req.Height, req.Txs) || l.wasteful(req.Height, req.Txs) && !a.engine.backed(req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil

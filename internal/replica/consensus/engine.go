@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -164,6 +165,16 @@ func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
 		_, _ = e.cs.Votes.AddVote(&types.Vote{Type: vote.Type, Round: vote.Round}, p2p.ID(info.PeerID), false)
 		_ = e.cs.Votes.SetPeerMaj23(vote.Round, vote.Type, majority, vote.BlockID)
 	}
+}
+
+// backed reports whether a quorum has prevoted for a block at this height, so that honest nodes may be locked on it.
+func (e *engine) backed(hash []byte) bool {
+	for round := range e.cs.Round + 1 {
+		if id, ok := e.cs.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(id.Hash, hash) {
+			return true
+		}
+	}
+	return false
 }
 
 // blockRoom is how many bytes to propose. Blocks grow while they get through, and shrink with each

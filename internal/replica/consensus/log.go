@@ -143,6 +143,7 @@ type Log struct {
 	peers  []link
 
 	timeouts *timeouts
+	wastes   wastes
 
 	inbox     chan message
 	nudge     chan struct{} // Tells the driver to look at the fields below.
@@ -202,6 +203,7 @@ func Open(cfg Config) (*Log, error) {
 		pool:     newPool(cfg.Self, n),
 		peers:    make([]link, n),
 		timeouts: newTimeouts(chain.size, chain.faults),
+		wastes:   wastes{byMaker: make([]waste, chain.size)},
 		inbox:    make(chan message, n*maxPeerWeight/messageWeight),
 		nudge:    make(chan struct{}, 1),
 		wishes:   wishes{until: map[uint64]time.Time{}},

@@ -69,6 +69,15 @@ func readTailReply(r *wire.Reader) tailReply {
 func Serve(n *replica.Node) {
 	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, request) }))
 	n.Links.Handle(replica.TopicSubmit, n.FromOwn(func(entry []byte) { _ = n.Orderer.Log().Submit(entry, true) })) // the worker tries again
+	n.Links.Handle(replica.TopicBlame, n.FromOwn(func(msg []byte) {
+		r := wire.NewReader(msg)
+		height := r.Uint()
+		maker := int(r.UpTo(protocol.Authorities - 1))
+		bytes := int(r.UpTo(consensus.MaxMessage))
+		if r.Done() == nil {
+			n.Orderer.Log().Blame(height, maker, bytes)
+		}
+	}))
 	n.Links.Handle(replica.TopicBackfill, n.FromOwn(func(msg []byte) {
 		if height, err := wire.Parse(msg, (*wire.Reader).Uint); err == nil {
 			n.Orderer.Log().Backfill(height)
@@ -260,6 +269,11 @@ func (t *Tail) Submit(entry []byte, _ bool) error {
 // Backfill implements [replica.Log].
 func (t *Tail) Backfill(height uint64) {
 	t.links.Send(int(t.self), transport.Urgent, replica.TopicBackfill, wire.AppendUint(nil, height))
+}
+
+// Blame implements [replica.Log].
+func (t *Tail) Blame(height uint64, maker, bytes int) {
+	t.links.Send(int(t.self), transport.Bulk, replica.TopicBlame, wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, height), maker), bytes))
 }
 
 // Head asks the council process how far its log has come at this moment.

@@ -19,7 +19,7 @@ import (
 // topics lists those on which the Byzantine node repeats and damages messages.
 var topics = []transport.Topic{
 	replica.TopicLog, replica.TopicShare, replica.TopicWant, replica.TopicItems, replica.TopicBlobs, replica.TopicOffers, replica.TopicCheckpoint, replica.TopicBatch,
-	replica.TopicTail, replica.TopicSubmit, replica.TopicBackfill, replica.TopicRoutes, replica.TopicReport, replica.TopicTerms, replica.TopicOutcomes,
+	replica.TopicTail, replica.TopicSubmit, replica.TopicBackfill, replica.TopicBlame, replica.TopicRoutes, replica.TopicReport, replica.TopicTerms, replica.TopicOutcomes,
 	replica.TopicHandovers, replica.TopicChunk,
 }
 

@@ -1,0 +1,29 @@
+# sync-1: one proposer's junk kept an honest replica on a slower link behind
+
+## How it showed
+
+A Byzantine replica filled its blocks with 2.7 MB of junk, and signed no receipt. The log grew by 28 Mbit/s, so an honest replica that restarted behind 20 Mbit/s never caught up, and settlement crawled.
+
+## Cause
+
+Honest nodes voted for any signed block, and nothing limited a maker's bytes a second.
+
+## Fix
+
+After each block, the state machines report how many of its bytes had no effect. That covers stale copies of true entries as well as junk, and a worker passes its figure to its council process.
+A node prevotes nil for a new block that would take its maker past 8 MiB, plus twice the (f+1)-th highest figure of the group. Figures halve every five minutes.
+
+Since the limit is relative, a node never turns down more than f makers, however much honest ones are made to waste. It only chooses a prevote: a block that a quorum has
+prevoted for is accepted when it is proposed again, and a decided one is always taken.
+
+A node that has restored a checkpoint still fetches from its peers' oldest block. That is at most two checkpoints' worth more, and the log no longer outruns it.
+A Byzantine node can still have the group decide empty blocks, of about 1 KB, as fast as it can vote.
+
+## Tests
+
+`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s. RESULT
+consensus/waste_test.go covers the rule and the exception, and `TestStaleEntriesAndJunkCountAsWaste` the count.
+
+## Cost
+
+A maker that is over its allowance loses its turns, each of which costs a round. Workers send one more kind of message, `TopicBlame`.
