@@ -241,3 +241,21 @@ func BenchmarkCostliestBlocks(b *testing.B) {
 		b.ReportMetric(float64(len(transactions)*machine.MaxRows), "rows")
 	})
 }
+
+func TestStaleEntriesAndJunkCountAsWaste(t *testing.T) {
+	w := story.New(t)
+	mint := w.NewTransaction(protocol.Mint, "", "ada", "CASH", 1)
+	l := ledger.New(w.Net, mint.Ledger, machine.Memory{})
+	wasted := func(height uint64, entry []byte) int {
+		loaded, _ := countFetches(t, w.Cast, mint.Ledger, l, nil, entry)
+		l.Apply(height, loaded.Entries)
+		return loaded.Wasted()
+	}
+	entry := cast.FromMembers(mint)
+	story.Want(t, "the framing of a new row", wasted(1, entry), len(entry)-len(mint.Append(nil)))
+	story.Want(t, "the same row again", wasted(2, entry), len(entry))
+	story.Want(t, "junk", wasted(3, []byte("junk")), len("junk"))
+	entry = w.Entry(cast.Instruction(mint.Ledger, 1, abort))
+	story.Want(t, "an instruction in its turn", wasted(4, entry), 0)
+	story.Want(t, "the same instruction again", wasted(5, entry), len(entry))
+}
