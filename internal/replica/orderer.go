@@ -33,6 +33,7 @@ type ownLog interface {
 	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
+	Applied(height uint64)
 }
 
 // A mirroredLog leaves all that to its source. Whoever submitted an entry that was passed over submits it again.
@@ -46,6 +47,7 @@ func (mirroredLog) UrgentOnlyFrom(time.Time) {}
 func (mirroredLog) Requeue([32]byte)         {}
 func (mirroredLog) StartVoting()             {}
 func (mirroredLog) Hold(bool)                {}
+func (mirroredLog) Applied(uint64)           {}
 func (mirroredLog) Prune(uint64)             {}
 
 // An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.

@@ -194,12 +194,13 @@ func (h *Health) standing() standing {
 	return own
 }
 
-// measureLag tells the peers how far this node is, and notes how far they and its own log are.
+// measureLag tells the peers how far this node is, and notes how far they and its own log are. It tells the log as well.
 func (h *Health) measureLag(ctx context.Context) error {
 	var telling idle.Routine
 	for ctx.Err() == nil {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
+		h.followers.orderer.log.Applied(own.applied)
 		h.reviewRest(own)
 		if h.mirror == nil && telling.Due(h.Resting()) {
 			for _, peer := range h.Peers(h.Group) {

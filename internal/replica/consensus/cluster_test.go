@@ -40,6 +40,8 @@ type cluster struct {
 	quiet   bool         // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
+	// maxBacklog is as in Config.
+	maxBacklog int64
 	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
 	tap func(msg []byte)
 	// rosters has the validators of each epoch, if they change. So many handovers are announced.
@@ -249,7 +251,7 @@ func (n *node) open() *Log {
 	c, fatal := n.c, n.fatal
 	l, err := Open(Config{
 		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: n.key, Net: n, Admit: admit,
-		Handover: c.handover, Retired: c.retired,
+		Handover: c.handover, Retired: c.retired, MaxBacklog: c.maxBacklog,
 		Fatal: func(err error) {
 			if fatal != nil {
 				fatal <- err

@@ -158,10 +158,15 @@ func (d *driver) review() {
 		d.dropDamaged(height)
 	}
 	d.guard()
-	d.fetch()
 	d.backfill()
-	if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
-		d.startEngine()
+	if d.full.Load() {
+		d.stopEngine()
+		d.cancelFetches(maxHeight + 1)
+	} else {
+		d.fetch()
+		if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
+			d.startEngine()
+		}
 	}
 	d.release()
 }

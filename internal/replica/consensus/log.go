@@ -106,6 +106,8 @@ type Config struct {
 	// Retired, if set, reports whether a key is known to have lost its place, even
 	// by a handover that this node has not found in the log.
 	Retired func(node int, key ed25519.PublicKey) bool
+	// MaxBacklog, unless zero, replaces the number of bytes that may wait for readers. See [Log.Applied].
+	MaxBacklog int64
 	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
 	// It is called once at most, and should end the process, not call Close.
 	Fatal func(error)
@@ -148,6 +150,7 @@ type Log struct {
 	inbox     chan message
 	nudge     chan struct{} // Tells the driver to look at the fields below.
 	view      atomic.Pointer[view]
+	full      atomic.Bool // See Applied.
 	mayVote   atomic.Bool
 	damagedAt atomic.Uint64 // A height that failed its checksum, or zero.
 	wishes    wishes

@@ -14,6 +14,8 @@ const (
 	SilentAfter = 1500 * time.Millisecond
 	// forgottenAfter is when a silent worker leaves the list, unless it still holds a shard.
 	forgottenAfter = time.Hour
+	// maxKeptBlocks is how much more of the log is kept for a live holder than its peers keep for theirs.
+	maxKeptBlocks = 1 << 18
 )
 
 // A Worker is what the council process knows of one process.
@@ -108,14 +110,10 @@ func (c *Table) Holder(shard int, now time.Time) (Worker, bool) {
 
 // Floor returns the first block that some shard may still need. For a shard whose holder
 // is away, that is where five other authorities' checkpoints all begin or have passed:
-// three of them are honest, and so the shard can be rebuilt from those.
+// three of them are honest, and so the shard can be rebuilt from those. A live holder that is stuck has to do that too, in the end.
 func (c *Table) Floor(peers []Routes, now time.Time) uint64 {
 	least := uint64(math.MaxUint64)
 	for shard, post := range c.posts {
-		if _, live := c.Holder(shard, now); live {
-			least = min(least, post.Floor)
-			continue
-		}
 		floors := make([]uint64, protocol.Authorities)
 		for i, routes := range peers {
 			if shard < len(routes.Posts) {
@@ -123,7 +121,11 @@ func (c *Table) Floor(peers []Routes, now time.Time) uint64 {
 			}
 		}
 		slices.Sort(floors)
-		least = min(least, floors[len(floors)-protocol.Council.Quorum()])
+		floor := floors[len(floors)-protocol.Council.Quorum()]
+		if _, live := c.Holder(shard, now); live {
+			floor = max(post.Floor, floor-min(floor, maxKeptBlocks))
+		}
+		least = min(least, floor)
 	}
 	return least
 }

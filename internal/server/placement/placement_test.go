@@ -70,6 +70,7 @@ func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 		want  uint64
 	}{
 		{"the worker is live", 0, peers(500, 500, 500, 500, 500, 500), 100},
+		{"it is live, and stuck", 0, peers(falsehood, falsehood, maxKeptBlocks+700, maxKeptBlocks+600, maxKeptBlocks+500, 0), 500},
 		{"it is away, and two peers are Byzantine", SilentAfter, peers(falsehood, falsehood, 700, 600, 500, 0), 500},
 		{"too few peers have checkpoints", SilentAfter, peers(falsehood, falsehood, 700, 600, 0, 0), 0},
 		{"a peer has left the shard out", SilentAfter, append(peers(falsehood, falsehood, 700, 600), Routes{}), 0},

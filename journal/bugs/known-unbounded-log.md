@@ -1,0 +1,26 @@
+# known-unbounded-log: the log had no bound while a state machine was stuck
+
+## How it showed
+
+By reading. The log is pruned only behind the state machines, so one that waited for ever let the log fill the disk.
+
+## Cause
+
+The log took blocks however far behind its readers were.
+
+## Fix
+
+A node neither votes nor fetches while more than 512 MiB of blocks wait for a state machine in its own process, and logs an error. It discards nothing, and goes on when the state machine does.
+For a worker that is live and stuck, the council process goes on voting, and keeps at most 262,144 blocks before the point from which five other authorities could rebuild the shard.
+
+## Tests
+
+`TestALogTakesNoMoreBlocksWhileItsReaderIsStuck`, and the case "it is live, and stuck" of `TestTheLogIsKeptForAWorkerOrForItsRebuilding`. Both fail with the limit taken out.
+
+## Cost
+
+A node with such a backlog is lost to its group's log, where it would have gone on until its disk was full. If a whole group is stuck, its log stops at that point.
+
+## Cures that failed
+
+On paper: pruning by the peers' bases. If most honest nodes are stuck, liars and one honest node could have them all discard the blocks that they need to go on.
