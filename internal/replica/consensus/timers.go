@@ -136,6 +136,9 @@ func (l *Log) timeout(t timeout) time.Duration {
 	case l.pointless(t):
 		// Even this grows, in case the proposer only seems to be absent.
 		return time.Duration(t.Round) / time.Duration(l.chain.size) * 10 * time.Millisecond
+	case l.failed(t):
+		// This must not grow. A restart resets a node's waits, so some would begin every round long before the others.
+		return voteTimeout
 	}
 	return l.timeouts.at(t.Step)
 }
@@ -144,23 +147,24 @@ func (l *Log) timeout(t timeout) time.Duration {
 func (l *Log) expired(t timeout) {
 	v := l.view.Load()
 	passed := v != nil && t.Step == cstypes.RoundStepPropose && v.height == t.Height && v.round == t.Round && v.hasBlock()
-	if !passed && !l.pointless(t) {
+	if !passed && !l.pointless(t) && !l.failed(t) {
 		l.timeouts.waitedOut(t.Step)
 	}
 }
 
 // pointless reports whether nothing can come of waiting, because the round's proposer is absent.
 func (l *Log) pointless(t timeout) bool {
-	switch t.Step {
-	case cstypes.RoundStepPropose:
-		return l.absent(t.Height, t.Round)
-	case cstypes.RoundStepPrecommitWait:
-		if v := l.view.Load(); v != nil && v.height == t.Height && l.absent(t.Height, t.Round) {
-			id, decided := v.votes.Precommits(t.Round).TwoThirdsMajority()
-			return decided && id.IsZero()
-		}
+	return (t.Step == cstypes.RoundStepPropose || l.failed(t)) && l.absent(t.Height, t.Round)
+}
+
+// failed reports whether this is the last wait of a round in which a quorum has precommitted nil.
+func (l *Log) failed(t timeout) bool {
+	v := l.view.Load()
+	if t.Step != cstypes.RoundStepPrecommitWait || v == nil || v.height != t.Height {
+		return false
 	}
-	return false
+	id, decided := v.votes.Precommits(t.Round).TwoThirdsMajority()
+	return decided && id.IsZero()
 }
 
 // absent reports whether a round's proposer is known not to be taking part.
