@@ -23,6 +23,8 @@ const (
 	// The first waits at a height, unless proposals have lately been slow.
 	proposeTimeout = 250 * time.Millisecond
 	voteTimeout    = 30 * time.Millisecond
+	// failedRoundStep is how much longer the last wait of a failed round is than that of the round before.
+	failedRoundStep = 50 * time.Millisecond
 	// maxTimeout is far longer than the largest block needs on any usable link.
 	maxTimeout = 5 * time.Minute
 	// maxRemembered is the longest that a height's first wait for a proposal can be.
@@ -137,8 +139,9 @@ func (l *Log) timeout(t timeout) time.Duration {
 		// Even this grows, in case the proposer only seems to be absent.
 		return time.Duration(t.Round) / time.Duration(l.chain.size) * 10 * time.Millisecond
 	case l.failed(t):
-		// This must not grow. A restart resets a node's waits, so some would begin every round long before the others.
-		return voteTimeout
+		// This goes by the round alone. A restart resets a node's other waits, so some would begin every round long before
+		// the others. It still has to grow, until the prevotes on which one node has locked reach the rest within the round.
+		return voteTimeout + time.Duration(t.Round)*failedRoundStep
 	}
 	return l.timeouts.at(t.Step)
 }
