@@ -194,6 +194,9 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 			continue
 		}
 		if !reader.Reads(s.Slot) {
+			if s.Kind == protocol.NewRoster && g.IsLedger() {
+				loaded.read += len(data) // No state machine of a ledger reads these, and true ones are short and rare.
+			}
 			continue
 		}
 		loaded.read += len(data)

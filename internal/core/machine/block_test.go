@@ -258,4 +258,6 @@ func TestStaleEntriesAndJunkCountAsWaste(t *testing.T) {
 	entry = w.Entry(cast.Instruction(mint.Ledger, 1, abort))
 	story.Want(t, "an instruction in its turn", wasted(4, entry), 0)
 	story.Want(t, "the same instruction again", wasted(5, entry), len(entry))
+	entry = machine.Entry{Attestation: protocol.Attestation{Claim: protocol.Claim{Slot: protocol.Slot{Kind: protocol.NewRoster}}}, Items: [][]byte{make([]byte, 1<<10)}}.Encode()
+	story.Want(t, "junk in the form of a handover, which no ledger reads", wasted(6, entry), len(entry))
 }
