@@ -12,13 +12,23 @@ faster than their wait for a proposal. If the slower nodes were locked, only the
 
 ## Fix
 
-Once a quorum has precommitted nil, nothing can be decided in that round, so the wait is 30 ms and does not grow. Every other wait grows as before.
+Once a quorum has precommitted nil, nothing can be decided in that round, so the wait goes by the round's number alone, and is the same at every node: 30 ms, and 50 ms more with each round.
+Every other wait grows as before.
 
 ## Tests
 
-`TestNodesWithLongAndShortWaitsStillDecide` builds that state. It printed `never saw a decision`, with the nodes in the same steps as in the first case, and now decides in 0.4 s.
-The first case depends on timing, and did not show again in 160 shorter runs before the fix.
+`TestNodesWithLongAndShortWaitsStillDecide` builds that state. It printed `never saw a decision`, with the nodes in the same steps as in the first case, and now decides in 0.5 s.
+The first case depends on timing. It did not show again in 96 schedules without the fix, or in 96 with it.
 
 ## Cost
 
-None.
+The second to fourth rounds of a height end up to 40 ms later if they fail, and later ones sooner.
+
+## Cures that failed
+
+A fixed wait of 30 ms. See below.
+
+## The attempt to break it
+
+A second reader found that a wait which does not grow at all lets a Byzantine node stall a height. In each round it has one honest node lock at the last moment, and the others leave the round
+before they hear of it, so the next proposer proposes another block. `TestALateLockIsHeardOfBeforeAFailedRoundEnds` plays one such round, and failed until the wait grew with the round.

@@ -21,9 +21,15 @@ A Byzantine node can still have the group decide empty blocks, of about 1 KB, as
 
 ## Tests
 
-`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s. RESULT
+`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s. It now passes: a cycle settled 18 s after the replica came back.
 consensus/waste_test.go covers the rule and the exception, and `TestStaleEntriesAndJunkCountAsWaste` the count.
 
 ## Cost
 
 A maker that is over its allowance loses its turns, each of which costs a round. Workers send one more kind of message, `TopicBlame`.
+
+## The attempt to break it
+
+A second reader looked for bytes that no state machine counts, and found some: no ledger reads handovers, so junk in that form was free. It counts now, and the last case of
+`TestStaleEntriesAndJunkCountAsWaste` failed before. By reading, a node that is locked still prevotes for its block, a block that is proposed again brings its quorum with it,
+and figures only fall while nothing is decided, so the rule cannot stop a group for good.

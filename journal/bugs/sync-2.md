@@ -21,3 +21,8 @@ because a shard's holder and its successor call under one name. A third ends the
 ## Cost
 
 Each peer can keep the disk space of two old checkpoints of each state machine in use, and two open files.
+
+## The attempt to break it
+
+By reading only. A second reader tried a loan that expires or is replaced in the middle of a read (that call fails, and is made again), a caller from another group, a part beyond the end,
+and a peer that asks for every checkpoint in turn (it still holds two). Nothing was found.
