@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -48,9 +49,17 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 		}
 	}
 	var lasting, current hashSet
+	put := f.coldStorage.put
 	for _, c := range all.byName {
 		if err := c.listAtHand(ctx, &lasting, &current); err != nil {
 			return err
+		}
+		begun, err := c.hasLeftDataFolder(ctx)
+		if err != nil {
+			return err
+		}
+		if begun {
+			put = f.coldStorage.add
 		}
 	}
 	slices.Sort(lasting)
@@ -65,7 +74,7 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 				leave = append(leave, data)
 			}
 		}
-		if err := f.coldStorage.put(leave...); err != nil {
+		if err := put(leave...); err != nil {
 			return err
 		}
 		return f.putLasting(stay...)
@@ -73,7 +82,27 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 	if moved > 0 {
 		all.Log.Info("moved history to the archive folder", "bytes", moved)
 	}
+	if errors.Is(err, errStandIn) {
+		for _, c := range all.byName {
+			c.scrubArchivedSoon()
+		}
+	}
 	return err
+}
+
+// hasLeftDataFolder reports whether any volume of an archived day is no longer in the data folder, or never was.
+func (c *checkpoints) hasLeftDataFolder(ctx context.Context) (bool, error) {
+	contents := c.loaded()
+	for _, shelf := range archivedDays(contents) {
+		day, err := contents.Day(shelf, c.fetch(c.about(ctx)))
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(day.SerialHashes(), func(volume protocol.Hash) bool { return !c.fetcher.hasAtHand(volume) }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // A hashSet has the first bytes of some hashes, and can be asked once it is sorted. A false hit only keeps a blob in the data folder.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,11 @@ const (
 	coldStorageWatch = 2 * time.Second
 	// coldStorageRetry is how long after a failure it is tried again.
 	coldStorageRetry = 10 * time.Second
+	// beginAnew is the name of a file by which an operator says that an empty archive folder cannot be refilled.
+	beginAnew = "begin-anew"
 )
+
+var errStandIn = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
 
 // A coldStorage is the blobs of archived days, in the archive folder. That may be on cheap storage
 // which is slow, full, away or late, so nothing but a read of those days ever depends on it.
@@ -116,6 +121,22 @@ func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
 func (v *coldStorage) put(blobs ...[]byte) error {
 	v.changing.Lock()
 	defer v.changing.Unlock()
+	return v.write(blobs)
+}
+
+// add is put for a folder that should have earlier days. One that has nothing may only stand in for a mount that is lost or late, whose
+// return would hide what was written. If a peer has refilled some of it, that peer's own folder is there to take the same blobs.
+func (v *coldStorage) add(blobs ...[]byte) error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	if _, err := os.Stat(filepath.Join(v.dir, beginAnew)); err != nil && !blob.HasAny(v.dir) {
+		return errStandIn
+	}
+	return v.write(blobs)
+}
+
+// write needs v.changing.
+func (v *coldStorage) write(blobs [][]byte) error {
 	if err := v.dropIfGone(); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -107,6 +108,40 @@ func TestWhatARebuildNeedsStaysInTheDataFolder(t *testing.T) {
 				t.Errorf("a blob of day %d has stayed: %v", shelf.Date, stayed)
 			}
 		}
+	}
+}
+
+// A mount that is lost or late leaves an empty folder, and its return would hide whatever had been moved there. All nodes may be in that state at once.
+func TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder(t *testing.T) {
+	for name, mend := range map[string]func(p past, dir string) error{
+		"the folder comes back": func(_ past, dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)) },
+		"a peer refills it":     func(p past, _ string) error { return p.fetcher.coldStorage.put(batchOfDay(1)) },
+		"it is given up":        func(_ past, dir string) error { return os.WriteFile(filepath.Join(dir, beginAnew), nil, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPast(t)
+			cold := p.fetcher.coldStorage
+			must(0, os.Rename(cold.dir, cold.dir+".away"))
+			contents := p.loaded()
+			contents.From++
+			must(0, p.load(t.Context(), contents))
+			moves := func() bool {
+				err := p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour))
+				return err == nil || !p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(2)))
+			}
+			if moves() {
+				t.Fatal("a day was moved while there was no archive folder")
+			}
+			must(0, errors.Join(os.Mkdir(cold.dir, 0o700), cold.look()))
+			defer func() { must(0, cold.folder.Load().store.Close()) }()
+			if moves() {
+				t.Fatal("a day was moved to the empty mount point")
+			}
+			must(0, mend(p, cold.dir))
+			if !moves() || p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(2))) {
+				t.Error("the day is still not moved")
+			}
+		})
 	}
 }
 

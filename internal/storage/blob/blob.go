@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -95,6 +96,13 @@ func OpenReadOnly(dir string) (*Store, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// HasAny reports whether a store in dir can be seen to have any file of blobs.
+func HasAny(dir string) bool {
+	segments, _ := listSegments(filepath.Join(dir, "segments"))
+	large, _ := os.ReadDir(filepath.Join(dir, "large"))
+	return len(segments)+len(large) > 0
 }
 
 // ReadOnly reports whether the store was opened by OpenReadOnly.
