@@ -177,7 +177,7 @@ func (l *Ledger) File() {
 		if !j.early[m] {
 			l.writeLegs(m)
 		}
-		if h := &l.portfolios[m]; lastBalanced(l.settled, m) == l.settled && len(h.totals) > 0 {
+		if h := &l.portfolios[m]; lastBalanced(l.settled, m) == l.settled && len(h.totals) > 0 || l.turnIsTooOld(m) {
 			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, h.balances(), Amount.append))
 		}
 	}
@@ -193,6 +193,13 @@ func (j *journal) resume(filed uint64) {
 
 // Filed returns the last cycle whose journal can be read. It may be called at any time.
 func (l *Ledger) Filed() uint64 { return l.journal.filed.Load() }
+
+// turnIsTooOld reports whether a member's last turn may be archived by tomorrow, when a statement opens with the balances
+// of the cycle that has just settled. That happens only if cycles are long.
+func (l *Ledger) turnIsTooOld(m protocol.Member) bool {
+	turn := max(lastBalanced(l.settled, m), 1)
+	return l.net.Day(turn).AddDays(l.net.TradeDays) < l.net.Day(l.settled)
+}
 
 // lastBalanced returns the last cycle up to this one in which it was the member's turn, or 0.
 func lastBalanced(cycle uint64, m protocol.Member) uint64 {
@@ -239,8 +246,12 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 // Balances returns what a member held after a cycle that is filed, from a ledger's records.
 func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount {
 	var held assetSums
-	base := lastBalanced(cycle, m)
-	balances, _ := machine.Lookup(records, balancesKey(base, m), readAmounts)
+	base := cycle
+	balances, written := machine.Lookup(records, balancesKey(base, m), readAmounts)
+	if !written {
+		base = lastBalanced(cycle, m)
+		balances, _ = machine.Lookup(records, balancesKey(base, m), readAmounts)
+	}
 	held.add(balances)
 	for at := (Place{Cycle: base + 1}); at.Cycle <= cycle; {
 		var entries []Entry

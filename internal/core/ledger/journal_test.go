@@ -1,9 +1,12 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -68,6 +71,34 @@ func TestBalancesCanBeReadAsOfAnyCycleLongAfter(t *testing.T) {
 	}
 	for cycle := range want {
 		story.Want(t, "Bob's cash", ledger.Balances(w.Records[cash], 1, uint64(cycle)), want[cycle])
+	}
+}
+
+// unarchived is a ledger's records while the archive folder is away. The key of each record of a statement has its cycle after the first byte.
+type unarchived struct {
+	machine.Records
+	t      *testing.T
+	net    *protocol.Network
+	cutoff protocol.Date
+}
+
+func (r unarchived) Get(key []byte) ([]byte, bool) {
+	if cycle := binary.BigEndian.Uint64(key[1:]); cycle > 0 && r.net.Day(cycle) < r.cutoff {
+		r.t.Fatalf("a record of cycle %d was read, which is archived", cycle)
+	}
+	return r.Records.Get(key)
+}
+
+func TestTodaysBalancesNeedNoArchivedDayHoweverLongTheCycles(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays = (24 * time.Hour).Milliseconds(), 1 })
+	cash := w.Ledgers[protocol.ReserveLedger]
+	for cycle := uint64(1); cycle <= 70; cycle++ {
+		w.Deposit("ada", "CASH", 1)
+		w.Settle()
+		_, cutoff := cash.Days()
+		records := unarchived{Records: w.Records[cash], t: t, net: w.Net, cutoff: cutoff}
+		story.Want(t, "Ada's cash", ledger.Balances(records, 0, cycle), []ledger.Amount{{Amount: int64(cycle)}})
+		story.Want(t, "Bob's cash", ledger.Balances(records, 1, cycle), []ledger.Amount{})
 	}
 }
 
