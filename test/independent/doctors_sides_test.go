@@ -50,6 +50,11 @@ var doctorsOfSides = []doctor{
 			a.Match, a.Kept = nil, &pb.Refusal{Reason: "UNMATCHED"}
 		}
 	})},
+	{"a side is both kept and refused", readsTrue, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if a.Kept != nil {
+			a.Refusal = &pb.Refusal{Reason: "TOO_LATE", Message: "It is too late."}
+		}
+	})},
 	{"a withdrawn side is matched", withdrawnForGood, alterSides(func(o *pb.Obligation, a *pb.Answer) {
 		if o.Withdraw {
 			a.Refusal = nil

@@ -74,6 +74,9 @@ func (j *judge) submissions() {
 		proofOf := j.answerProofs(x.q, x.r)
 		for i, o := range x.q.Obligations {
 			a, t := x.r.Answers[i], j.trades[identityOf(o)]
+			if a.Refusal != nil {
+				j.hold(readsTrue, "a row that is refused is not also kept, or forgotten", a.Kept == nil && a.Forgotten == "", x.entry, o, a)
+			}
 			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.earned(ed, o) }) {
 				continue
 			}
