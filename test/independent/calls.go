@@ -140,7 +140,7 @@ func (c *caller) call(ctx context.Context, node int, request proto.Message) prot
 	// A node that lags behind the auth token's configuration version may leave single rows unanswered, and a spent quota
 	// or limit is no answer either, nor is a wait for a lock.
 	e := c.exchange(ctx, node, request)
-	for _, reason := range []string{`"NOT_READY"`, `"FUTURE_MANDATE"`, `"QUOTA_SPENT"`, `"VENUE_LIMIT"`, `"WAITING_FOR_LOCK"`} {
+	for _, reason := range []string{`"NOT_READY"`, `"QUOTA_SPENT"`, `"VENUE_LIMIT"`, `"WAITING_FOR_LOCK"`} {
 		if bytes.Contains(e.Response, []byte(reason)) {
 			return nil
 		}
