@@ -34,14 +34,10 @@ type caller struct {
 	clients sync.Map // by address and link key
 	routes  [nodeCount]atomic.Pointer[pb.GetRoutesResponse]
 	streams atomic.Int64
+	// lying marks the nodes that are Byzantine at present. What they say is not heard.
+	lying [nodeCount]atomic.Bool
 	// calls counts the calls that outlive whoever made them, so that late answers are recorded too.
 	calls sync.WaitGroup
-}
-
-func newCaller(n *network, record *recorder) *caller {
-	c := &caller{net: n, record: record}
-	c.current.Store(n)
-	return c
 }
 
 func (c *caller) known() *network { return c.current.Load() }
@@ -127,6 +123,8 @@ func (c *caller) post(ctx context.Context, e *entry, contentType string, body []
 	return response, err
 }
 
+var errLiar = errors.New("the node is Byzantine, so its answer is not heard")
+
 type connectError struct{ Code, Message string }
 
 // methodOf names the call to which a request belongs.
@@ -156,10 +154,14 @@ func (c *caller) exchange(ctx context.Context, node int, request proto.Message) 
 	defer func() { c.record.add(e) }()
 
 	var body []byte
+	lied := c.lying[node].Load()
 	response, err := c.post(ctx, &e, "application/json", e.Request)
 	if err == nil {
 		body, err = io.ReadAll(response.Body)
 		response.Body.Close()
+	}
+	if lied || c.lying[node].Load() {
+		e.Epoch, err = 0, errLiar
 	}
 	if err != nil {
 		e.Text = err.Error()
@@ -223,6 +225,7 @@ func (c *caller) insist(ctx context.Context, nodes []int, atOnce, enough int, re
 func (c *caller) watch(ctx context.Context, node int, request *pb.WatchVerdictsRequest, each func(*pb.WatchVerdictsResponse) bool) {
 	e := entry{Kind: "WatchVerdicts", Node: node, Stream: c.streams.Add(1), Request: toJSON(request), Sent: now()}
 	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(e.Request))), e.Request...)
+	lied := c.lying[node].Load()
 	response, err := c.post(ctx, &e, "application/connect+json", envelope)
 	if err == nil {
 		defer response.Body.Close()
@@ -234,6 +237,10 @@ func (c *caller) watch(ctx context.Context, node int, request *pb.WatchVerdictsR
 		}
 		body := make([]byte, min(binary.BigEndian.Uint32(head[1:]), 1<<20))
 		if _, err = io.ReadFull(response.Body, body); err != nil {
+			break
+		}
+		if lied || c.lying[node].Load() {
+			e.Epoch, err = 0, errLiar
 			break
 		}
 		verdict := new(pb.WatchVerdictsResponse)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,21 +15,28 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
-// clockShift is added to the host's time by the checker and by every node. It is set once, before a run.
-var clockShift time.Duration
+// clockShift is added to the host's time by the checker and by every node. Only a run of days changes it while it runs.
+var clockShift atomic.Int64
 
-func clock() time.Time { return time.Now().Add(clockShift) }
+func shift() time.Duration { return time.Duration(clockShift.Load()) }
+
+func clock() time.Time { return time.Now().Add(shift()) }
+
+// clockOffset is what a node of the market or the clerks adds to the host's time. Two wrong clocks are within the promises.
+func clockOffset(node int) time.Duration {
+	return shift() + map[int]time.Duration{2: 3 * cycle / 2, 5: -cycle / 2}[node]
+}
 
 // until returns how long it is to a time in Unix microseconds.
 func until(at int64) time.Duration { return time.UnixMicro(at).Sub(clock()) }
 
 // endDayIn shifts the clock so that a day ends after a while.
 func endDayIn(d time.Duration) {
-	clockShift = time.Until(time.Now().Truncate(24 * time.Hour).Add(-d))
+	clockShift.Store(int64(time.Until(time.Now().Truncate(day).Add(-d))))
 }
 
 // usesSDK reports whether the SDK and the command can take part. They sign auth tokens by the host's own clock.
-func usesSDK() bool { return clockShift == 0 }
+func usesSDK() bool { return shift() == 0 }
 
 func (r *run) day(offset int) uint32 { return dateOf(r.today.AddDate(0, 0, offset)) }
 

@@ -78,6 +78,29 @@ var (
 	everyNode = slices.Concat(groups[:]...)
 )
 
+// deal chooses the faults of a deck whose names have some text in them.
+func (s *settings) deal(only string) error {
+	ofWorkers := slices.Concat(workerFaults, []fault{{"council processes that start before their workers", (*episode).councilsFirst}})
+	switch s.deck {
+	case "basic":
+		s.faults, ofWorkers = slices.Concat(basicFaults, seatFaults), basicWorkerFaults
+	case "all":
+		s.faults = slices.Concat(allFaults, seamFaults)
+	case "liars":
+		s.faults, ofWorkers = liarFaults, nil
+	case "disks":
+		s.faults, ofWorkers = diskFaults, nil
+	}
+	if s.faults != nil && s.workers != [7]int{} {
+		s.faults = slices.Concat(s.faults, ofWorkers)
+	}
+	s.faults = slices.DeleteFunc(slices.Clone(s.faults), func(f fault) bool { return !strings.Contains(f.name, only) })
+	if len(s.faults) == 0 {
+		return fmt.Errorf("the deck %q has no such faults", s.deck)
+	}
+	return nil
+}
+
 // inflictFaults deals the faults like cards: each once, in a seeded order, and again until the time is up.
 func (r *run) inflictFaults() error {
 	start := time.Now()
@@ -154,7 +177,7 @@ func (e *episode) partition(nodes []int) {
 }
 
 func (e *episode) oneWay(nodes []int) {
-	from, to, action := nodes, slices.DeleteFunc(slices.Clone(everyNode), func(n int) bool { return slices.Contains(nodes, n) }), "mute"
+	from, to, action := nodes, without(everyNode, nodes), "mute"
 	if e.dice.IntN(2) == 0 {
 		from, to, action = to, from, "deafen"
 	}
@@ -221,7 +244,7 @@ func (e *episode) whileIntakeGoesOn(note entry) {
 	defer cancel()
 	sleep(ctx, 2*cycle)
 	// It must also outlast a cut-off, after which the cycle cannot settle.
-	for e.newestSaved.Load() < note.Sent+longestCycle.Microseconds() && sleep(ctx, 20*time.Millisecond) {
+	for e.newestSaved.Load() < note.Sent+longestCycle().Microseconds() && sleep(ctx, 20*time.Millisecond) {
 	}
 	e.record.add(note)
 }
@@ -299,8 +322,10 @@ func faultSummary(entries []*entry) string {
 	}
 	var parts []string
 	for _, action := range []string{"kill", "pause", "wipe", "rollback", "damage", "partition", "mute", "deafen", "replace",
-		"kill one process", "pause one process", "wipe one process", "move shards"} {
-		parts = append(parts, fmt.Sprint(action, " ", counts[action]))
+		"kill one process", "pause one process", "wipe one process", "move shards", "corrupt", "cut the power", "fail syncs", "fill", "take the archive away", "hang the archive"} {
+		if counts[action] > 0 {
+			parts = append(parts, fmt.Sprint(action, " ", counts[action]))
+		}
 	}
 	return fmt.Sprint(episodes, " faults. Nodes hit: ", strings.Join(parts, ", "))
 }

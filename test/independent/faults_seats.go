@@ -142,16 +142,14 @@ func (e *episode) moveShards() {
 	e.forgotPart(onlyShards, began, node)
 }
 
-// replace gives a seat to new keys. The old holder may be dead, and any nodes may die in the middle of the handover.
-// The replicas in out are down until a while after the motion is enacted.
-func (e *episode) replace(node int, out []int) {
-	began, id, twist := now(), protocol.NodeID(node), e.dice.IntN(4)
-	heir, err := e.cluster.Nominate(id)
+// nominate starts a successor to a seat, and returns the change that would give it the seat.
+func (e *episode) nominate(node int) (*localnet.Successor, change) {
+	heir, err := e.cluster.Nominate(protocol.NodeID(node))
 	if err == nil {
 		err = heir.Start()
 	}
 	if e.err = err; err != nil {
-		return
+		return nil, change{}
 	}
 	info := heir.Change.Info
 	c := change{kind: replaceNode, number: uint64(node), consent: make([]byte, 64), heir: genesisNode{
@@ -161,6 +159,17 @@ func (e *episode) replace(node int, out []int) {
 		c.consent = e.sign("", group, e.net.digest("consent", c.successor()))
 	}
 	e.note("replace", []int{node})
+	return heir, c
+}
+
+// replace gives a seat to new keys. The old holder may be dead, and any nodes may die in the middle of the handover.
+// The replicas in out are down until a while after the motion is enacted.
+func (e *episode) replace(node int, out []int) {
+	began, id, twist := now(), protocol.NodeID(node), e.dice.IntN(4)
+	heir, c := e.nominate(node)
+	if e.err != nil {
+		return
+	}
 	if twist == 0 {
 		e.kill([]int{node})
 	}
@@ -180,7 +189,7 @@ func (e *episode) replace(node int, out []int) {
 		e.revive()
 	}
 	e.err = errors.Join(e.err, e.await(fmt.Sprint("the handover of ", nodeName(node)), func(ctx context.Context) {
-		for e.known().holder(node).Address != info.APIAddress && sleep(ctx, 20*time.Millisecond) {
+		for e.known().holder(node).Address != c.heir.Address && sleep(ctx, 20*time.Millisecond) {
 		}
 		e.forgotPart("", began, node)
 		if err := heir.Seat(ctx, e.sdk); ctx.Err() == nil {

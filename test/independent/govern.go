@@ -16,7 +16,7 @@ import (
 )
 
 // longestCycle is the most that a motion makes a cycle last.
-const longestCycle = 13 * cycle / 10
+func longestCycle() time.Duration { return 13 * cycle / 10 }
 
 var (
 	wards    = named("ward", 2) // are suspended, and have their keys replaced
@@ -101,15 +101,22 @@ func (r *run) readMotions(ctx context.Context, nodes []int) {
 	r.insist(ctx, nodes, 1, 1, &pb.GetMotionsRequest{Pass: r.authToken(operatorName(0), council)})
 }
 
-// enact has exactly five operators approve changes, and waits until the run knows the amendment.
-func (r *run) enact(ctx context.Context, dice *rand.Rand, changes ...change) {
-	// One motion at a time, so that no operator's key changes under another.
+// takeFloor allows one motion at a time, so that no operator's key changes under another.
+func (r *run) takeFloor(ctx context.Context) bool {
 	select {
 	case r.floor <- struct{}{}:
-		defer func() { <-r.floor }()
+		return true
 	case <-ctx.Done():
+		return false
+	}
+}
+
+// enact has exactly five operators approve changes, and waits until the run knows the amendment.
+func (r *run) enact(ctx context.Context, dice *rand.Rand, changes ...change) {
+	if !r.takeFloor(ctx) {
 		return
 	}
+	defer func() { <-r.floor }()
 	five := some(dice, groups[council], 5)
 	m := r.motion(five[0], time.Hour, changes...)
 	r.approve(ctx, m, five)
@@ -167,7 +174,7 @@ func (r *run) replaceKeys(dice *rand.Rand) {
 func (r *run) changeRules(dice *rand.Rand) {
 	ms := uint64(cycle.Milliseconds())
 	r.enact(r.ctx, dice, change{kind: setExclusion, name: "member"}, change{kind: setCarry, number: dice.Uint64N(4)},
-		change{kind: setCycle, number: uint64((longestCycle - upTo(dice, 6*cycle/10)).Milliseconds())}, change{kind: setDeadline, number: ms + dice.Uint64N(ms)})
+		change{kind: setCycle, number: uint64((longestCycle() - upTo(dice, 6*cycle/10)).Milliseconds())}, change{kind: setDeadline, number: ms + dice.Uint64N(ms)})
 	sleep(r.ctx, upTo(dice, 2*cycle))
 	r.enact(r.ctx, dice, change{kind: setExclusion, name: "obligation"}, change{kind: setCarry, number: 1 + dice.Uint64N(3)})
 }

@@ -16,7 +16,7 @@ import (
 
 // A judge holds a record against the promises. It knows nothing of the load but what the record says.
 //
-// No node in a run is Byzantine, so every answer of every single node must be true, though it may lag. The judge works out
+// The record has no answer of a Byzantine node, so every answer of every single node must be true, though it may lag. The judge works out
 // what is true from the proofs and the final reads, and then holds all the other answers against that.
 type judge struct {
 	report
@@ -29,6 +29,7 @@ type judge struct {
 	// pauses are the halts, and backlogs what authorities showed to be waiting for earlier cycles.
 	pauses, backlogs []pause
 
+	corrupted       map[string]int64 // when each node was first made Byzantine
 	statements      map[slot]attestation
 	certified       map[hash]pb.Verdict
 	provedAtRest    map[hash]bool
@@ -56,9 +57,19 @@ func judgeRecord(n *network, entries []*entry) *report {
 	}
 	j.history()
 	j.notes()
-	j.configVersionsShown()
-	j.duringHalts()
-	j.calls()
+	j.sightings()
+	scenes := j.notesOf(noteScene)
+	// The other rules take it that cut-offs rise, and that a second lasts a second.
+	if len(scenes) == 0 || scenes[0].Text != days {
+		j.configVersionsShown()
+		j.duringHalts()
+		j.calls()
+		j.leftovers()
+	}
+	if len(scenes) > 0 {
+		j.judgeClerks()
+		return &j.report
+	}
 	j.amendmentPaths()
 	j.mandates()
 	j.openBundles()
@@ -158,6 +169,14 @@ func (j *judge) notes() {
 	for _, e := range j.notesOf(noteQuiet) {
 		j.quiet = e.Got
 	}
+	j.corrupted = map[string]int64{}
+	for _, e := range j.notesOf(noteFault) {
+		for _, node := range e.Nodes {
+			if e.Text == "corrupt" && j.corrupted[nodeName(node)] == 0 {
+				j.corrupted[nodeName(node)] = e.Got
+			}
+		}
+	}
 	for _, e := range j.notesOf(noteStall) {
 		j.hold(locksHold, "with every fault undone, the network goes on", false, "gave up waiting for", e.Text, "at", e.Got)
 		j.quiet = 0
@@ -253,8 +272,16 @@ func (j *judge) calls() {
 		j.hold(cutoffCounts, "no cycle closes before its cut-off", max(x.r.ClosedCycle, x.r.SettledCycle) < j.net.open(x.Got), x.entry, x.r)
 	}
 	for x := range answered[*pb.GetEvidenceRequest, *pb.GetEvidenceResponse](j) {
-		j.hold(evidence, "no node has evidence against an honest one", len(x.r.Evidence) == 0, x.entry, x.r)
+		j.hold(evidence, "no node has evidence against an honest one", !slices.ContainsFunc(x.r.Evidence, func(e *pb.Evidence) bool {
+			return len(e.Liars) == 0 || !j.haveLied(e.Liars, x.Got)
+		}), x.entry, x.r)
+		j.saw(evidence, "evidence against a liar", len(x.r.Evidence) > 0)
 	}
+}
+
+// haveLied reports whether some nodes had all been made Byzantine by a time.
+func (j *judge) haveLied(names []string, by int64) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return j.corrupted[name] == 0 || j.corrupted[name] > by })
 }
 
 // claim holds an attestation against all the others.

@@ -173,7 +173,7 @@ func (j *judge) motions() {
 			case pb.Docket_STATE_VOID:
 				right = right && ed == nil
 			default:
-				right = right && !(j.atRest(x.entry) && (ed != nil || m.lapses*1000 < j.net.cutoff(reachedBy(j.closed, j.quiet))-2*longestCycle.Microseconds()))
+				right = right && !(j.atRest(x.entry) && (ed != nil || m.lapses*1000 < j.net.cutoff(reachedBy(j.closed, j.quiet))-2*1300*j.net.CycleMS))
 			}
 			j.hold(fiveOperators, "a motion status has only approvals that were given, and the motion's true fate", right, x.entry, m.note, motionStatus.Approvers, motionStatus.State, motionStatus.Cycle)
 		}

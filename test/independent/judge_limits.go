@@ -202,7 +202,8 @@ func (j *judge) readiness() {
 		if !ok {
 			continue
 		}
-		j.hold(junkReported, "no honest node is reported for junk", len(info.JunkProposers) == 0, e, info.JunkProposers)
+		j.hold(junkReported, "no honest node is reported for junk", j.haveLied(info.JunkProposers, e.Got), e, info.JunkProposers)
+		j.saw(junkReported, "a liar reported for junk", len(info.JunkProposers) > 0)
 		j.saw(readyIsTrue, "a node that signed and was not ready", info.Signing && !info.Ready)
 		j.saw(readyIsTrue, "a node that was behind", info.Behind)
 		if info.Ready {

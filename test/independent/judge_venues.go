@@ -122,7 +122,7 @@ func (j *judge) mandates() {
 		*entry
 		*grant
 	}
-	var misnumbered, confirmed []refusal
+	var misnumbered, overtaken, confirmed []refusal
 	for x := range sent[*pb.SubmitMandatesRequest, *pb.SubmitMandatesResponse](j) {
 		for i, m := range x.q.Mandates {
 			earns := func(ed *configVersion) string { return j.net.checkMandate(ed, m) }
@@ -144,6 +144,9 @@ func (j *judge) mandates() {
 				confirmed = append(confirmed, refusal{entry: x.entry, grant: g})
 			case reason == "BAD_MANDATE_NUMBER" || reason == "FUTURE_MANDATE":
 				misnumbered = append(misnumbered, refusal{entry: x.entry, grant: g})
+				if reason == "BAD_MANDATE_NUMBER" {
+					overtaken = append(overtaken, refusal{entry: x.entry, grant: g})
+				}
 			default:
 				j.hold(mandatesBind, "a good mandate is refused only for its number or its key", reason == "KEY_REPLACED" && earns(j.newest(x.Got)) == reason, x.entry, m, reason)
 			}
@@ -165,6 +168,12 @@ func (j *judge) mandates() {
 		if j.atRest(c.entry) {
 			j.hold(mandatesBind, "in the end no authority takes an old mandate again", isLast(c.grant), c.entry, c.Mandate)
 		}
+	}
+	for _, c := range overtaken {
+		j.hold(mandatesBind, "a mandate is refused for its number only once another has that number, or a later one",
+			c.Number == 0 || slices.ContainsFunc(j.grants[mandateID{member: c.Member, venue: c.Venue}], func(g *grant) bool {
+				return g != c.grant && g.Number >= c.Number && g.firstSent < c.Got
+			}), c.entry, c.Mandate)
 	}
 	for _, c := range misnumbered {
 		if j.atRest(c.entry) {

@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -15,37 +16,50 @@ import (
 )
 
 func main() {
-	s := settings{faults: allFaults, log: os.Stderr}
+	s := settings{log: os.Stderr}
+	flag.StringVar(&s.scene, "play", market, "who uses the network: market, clerks, days or scale")
+	flag.StringVar(&s.deck, "faults", "all", "what is dealt to the market or the clerks: basic, all, liars, or disks, which needs root")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the load and of the faults")
 	flag.DurationVar(&s.duration, "duration", 5*time.Minute, "how long to inflict faults, at least")
-	flag.IntVar(&s.rate, "rate", 600, "obligations a second, on average")
+	flag.IntVar(&s.rate, "rate", 600, "obligations a second in the market, on average")
+	flag.DurationVar(&cycle, "cycle", cycle, "time between cut-offs; the faults last longer with it")
+	flag.IntVar(&s.days, "days", 2*fewestDays, "how many days pass with -play days")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
-	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that a day ends after so long; there is then no SDK, audit or handover")
-	basic := flag.Bool("basic", false, "deal only the kinds of fault that the short run has")
+	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that the market's day ends after so long; there is then no SDK, audit or handover")
+	cycles := flag.Int("cycles", 288, "cycles with -play scale")
+	obligations := flag.Int("obligations", 40_000, "obligations in each of those")
+	only := flag.String("only", "", "deal only the faults whose names have this in them")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	flag.Parse()
-	if *midnight != 0 {
-		endDayIn(*midnight)
-	}
 	for node := range s.workers {
 		s.workers[node] = *workers
 	}
-	ofWorkers := workerFaults
-	if *basic {
-		s.faults, ofWorkers = slices.Concat(basicFaults, seatFaults), basicWorkerFaults
-	}
-	if *workers > 0 {
-		s.faults = slices.Concat(s.faults, ofWorkers)
-	}
+	err := s.deal(*only)
 	if *midnight != 0 {
+		endDayIn(*midnight)
 		// The new holder of a seat would start with the host's own clock.
 		s.faults = slices.DeleteFunc(s.faults, func(f fault) bool {
 			return slices.ContainsFunc(seatFaults, func(seat fault) bool { return seat.name == f.name })
 		})
+		if s.scene != market {
+			err = errors.New("-midnight is only for the market")
+		}
+	}
+	if err == nil && s.dir == "" && *record == "" {
+		s.dir, err = os.MkdirTemp("", "korvane-independent-")
 	}
 
-	kept, err := check(s, *record)
+	kept := false
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	switch {
+	case err != nil:
+	case s.scene == "scale":
+		kept, err = playScale(ctx, s, *cycles, *obligations)
+	default:
+		kept, err = check(ctx, s, *record)
+	}
+	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "independent:", err)
 		os.Exit(2)
@@ -56,18 +70,10 @@ func main() {
 }
 
 // check makes a record unless it is given one, judges it, and reports whether every promise was kept.
-func check(s settings, record string) (kept bool, err error) {
+func check(ctx context.Context, s settings, record string) (kept bool, err error) {
 	if record == "" {
-		if s.dir == "" {
-			if s.dir, err = os.MkdirTemp("", "korvane-independent-"); err != nil {
-				return false, err
-			}
-		}
 		record = filepath.Join(s.dir, recordName)
-		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-		err = play(ctx, s)
-		stop()
-		if err != nil {
+		if err := play(ctx, s); err != nil {
 			return false, err
 		}
 	}

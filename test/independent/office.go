@@ -67,7 +67,7 @@ func (r *run) cancel(dice *rand.Rand, twist int) {
 
 // settledPast reports whether a node has committed a cycle whose cut-off came after a time.
 func settledPast(info *pb.GetInfoResponse, at int64) bool {
-	return info.DueMs*1000 > at+longestCycle.Microseconds()
+	return info.DueMs*1000 > at+longestCycle().Microseconds()
 }
 
 // turnPage reads the next page of a feed at one authority, and moves the cursor on.

@@ -38,6 +38,11 @@ const (
 	noteExport       = "export"        // Code is the command's exit code, and Text its output.
 	noteAudit        = "audit"         // The same.
 	noteForgery      = "forgery"       // The same, of an audit with one bit changed.
+	noteScene        = "scene"         // Text says who used the network, if it was not the market.
+	noteCommand      = "command"       // Text is a transcript in JSON.
+	noteBelief       = "belief"        // Text is a belief in JSON.
+	notePayment      = "payment"       // Text is a payment in JSON.
+	noteSighting     = "sighting"      // Text is a sighting in JSON.
 )
 
 // These say which of an authority's processes have forgotten, if not all.

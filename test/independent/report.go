@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// A promise is a row of the table in README.md. Its label is that of docs/PROMISES.md, or begins with X.
+// A promise is a row of the table in README.md. Its label is that of docs/PROMISE-LIST.md.
 type promise int
 
 const (
@@ -75,6 +75,24 @@ const (
 	digestBinds
 	readsTrue
 	staysUp
+	// The market exercises none of the rest in its short run.
+	progress
+	ownDisks
+	exitCodes
+	cancelledIsCertain
+	commandsObey
+	writtenWhole
+	sameBytes
+	outlivesDays
+	archiveApart
+	repairHolds
+	datedBounded
+	totalsHold
+	portionsKept
+	otherVersions
+	insideWindow
+	noStall
+	fullScale
 	promiseEnd
 )
 
@@ -148,13 +166,31 @@ var titles = [promiseEnd]string{
 	venueApart:     "A venue has identities of its own, and reads only its own",
 	venuesGoverned: "A venue keeps to the limit that operators have set",
 	mandatesRead:   "Both sides can read a mandate",
+
+	progress:           "Liars within the budget cannot stop the service",
+	ownDisks:           "A whole group restarts from its own disks",
+	exitCodes:          "Exit codes say what may have been saved",
+	cancelledIsCertain: "What the command calls cancelled is certain",
+	commandsObey:       "A command does what it is told, once",
+	writtenWhole:       "A statement is written whole or not at all",
+	sameBytes:          "A period's statement is always the same bytes",
+	outlivesDays:       "Dated trades outlive restarts and retention",
+	archiveApart:       "Today's business needs no archive folder",
+	repairHolds:        "A repair of the schedule loses nothing, and holds up nothing",
+	datedBounded:       "A member has only so many dated obligations open",
+	totalsHold:         "What members can make an authority hold has a total",
+	portionsKept:       "Each member keeps a portion",
+	otherVersions:      "Another format is refused",
+	insideWindow:       "A shortfall is netted again inside the window",
+	noStall:            "Signing and locking do not stall the next cycle",
+	fullScale:          "The brief's load is answered and ended",
 }
 
 func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 P1 P2 P3 P4 P5 P7 H1 H2 H4 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 P1 P2 P3 P4 P5 P7 H1 H2 H4 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3 F1 N2 C1 C2 C5 C6 S1 D4 Z2 G6 D6 L1 L2 N5 K2 K3 K6")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.
@@ -211,12 +247,14 @@ func (r *report) String() string {
 	var b strings.Builder
 	fmt.Fprintln(&b, r.heading)
 	broken := r.broken()
+	var idle []promise
 	for p := oneCertificate; p < promiseEnd; p++ {
 		verdict := "kept"
 		if slices.Contains(broken, p) {
 			verdict = "BROKEN"
 		} else if r.tallies[p] == nil {
-			verdict = "NOT EXERCISED"
+			idle = append(idle, p)
+			continue
 		}
 		fmt.Fprintf(&b, "\n%2s. %s: %s\n", p, titles[p], verdict)
 		for _, rule := range slices.Sorted(maps.Keys(r.tallies[p])) {
@@ -227,6 +265,7 @@ func (r *report) String() string {
 			}
 		}
 	}
+	fmt.Fprintf(&b, "\nNOT EXERCISED: %v\n", idle)
 	if len(broken) > 0 {
 		fmt.Fprintf(&b, "\nBROKEN: %v\n", broken)
 	} else {

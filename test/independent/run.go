@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -21,31 +23,54 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol" // Only to describe a cluster to localnet, and to start the SDK.
+	"korvane.example/korvane/test/clockshift"
 )
 
 const (
 	recordName = "record.jsonl.gz"
-	cycle      = time.Second
 	// timeout is how long a network with no fault left in it may take to do anything, before that is a stall.
 	timeout = 2 * time.Minute
 )
 
+// cycle is how long one lasts in the genesis of the market and the clerks. It is set once, before a run.
+var cycle = time.Second
+
+// These say who uses the network in a run.
+const (
+	market   = "market"
+	clerical = "clerks"
+	days     = "days"
+)
+
+const (
+	shipped = "korvane.example/korvane/cmd/korvane"
+	// shortLog is the shipped node with a log that is pruned within seconds, and clocks that can be moved.
+	shortLog = "korvane.example/korvane/test/faults/shortlog"
+)
+
 type settings struct {
-	seed     uint64
-	duration time.Duration
-	rate     int
-	faults   []fault
-	workers  [7]int // at each authority
-	dir      string
-	log      io.Writer
+	scene, deck string
+	days        int
+	seed        uint64
+	duration    time.Duration
+	rate        int
+	faults      []fault
+	workers     [7]int // at each authority
+	dir         string
+	log         io.Writer
 }
 
 // A run is the cluster and everybody who uses it.
 type run struct {
 	settings
 	*caller
-	cluster *localnet.Cluster
-	binary  string
+	cluster  *localnet.Cluster
+	binary   string            // the shipped program
+	programs map[string]string // by their packages
+	clocks   clockshift.Clocks
+	disks    *disks
+	// excuses has, for a node whose disk is failing, a pattern for the complaint with which it may stop.
+	excuses [nodeCount]atomic.Value
 	sdk     *client.Client
 	secrets sync.Map // private keys, by their public keys
 	today   time.Time
@@ -62,7 +87,7 @@ type run struct {
 	floor     chan struct{}
 	itemsDone atomic.Int64
 	// retirements counts each seat's holders that have stopped because they were replaced.
-	retirements *[nodeCount]atomic.Int64
+	retirements [nodeCount]atomic.Int64
 	// workerShards has the shards of each worker in use, by its number. Only the faults use it.
 	workerShards [nodeCount]map[int][]int
 	sdkCursor    client.Cursor
@@ -84,65 +109,116 @@ type run struct {
 	backups                  map[int]bool
 }
 
+// build compiles a program into a folder, and returns its path.
+func build(ctx context.Context, dir, program string) (string, error) {
+	binary, err := filepath.Abs(filepath.Join(dir, path.Base(program)))
+	if err != nil {
+		return "", err
+	}
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, program).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", program, err, out)
+	}
+	return binary, nil
+}
+
 // play makes a cluster, uses it while it fails, and leaves the record and the logs in the folder.
 func play(ctx context.Context, s settings) (err error) {
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return err
 	}
-	binary, err := filepath.Abs(filepath.Join(s.dir, "korvane"))
-	if err != nil {
-		return err
+	r := &run{settings: s, programs: map[string]string{}}
+	g, perform, nodes, others := genesis(), r.perform, shipped, []string{shipped}
+	switch s.scene {
+	case "", market:
+	case clerical:
+		g, perform = clerksGenesis(), r.playClerks
+	case days:
+		g, perform, nodes = daysGenesis(), r.playDays, shortLog
+		clockShift.Store(int64(firstShift(s.days)))
+		defer clockShift.Store(0)
+	default:
+		return fmt.Errorf("there is nothing to play by the name %q", s.scene)
 	}
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "korvane.example/korvane/cmd/korvane").CombinedOutput(); err != nil {
-		return fmt.Errorf("building korvane: %w\n%s", err, out)
+	if s.deck == "liars" {
+		nodes, others = shortLog, append(others, adversary, trickling)
 	}
-	defer os.Remove(binary)
+	for _, program := range slices.Compact(append([]string{nodes}, others...)) {
+		if r.programs[program], err = build(ctx, s.dir, program); err != nil {
+			return err
+		}
+		defer os.Remove(r.programs[program])
+	}
+	r.binary = r.programs[shipped]
 	record, err := newRecorder(filepath.Join(s.dir, recordName))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
+	r.caller = &caller{record: record}
 
-	var retirements [nodeCount]atomic.Int64
-	workers := map[protocol.NodeID]int{}
+	options := localnet.Options{
+		Binary: r.programs[nodes],
+		Env:    []string{"GOMAXPROCS=2"},
+		// A relay would read what a liar does not.
+		Relays:    s.deck != "liars" && s.scene != days,
+		WorkersAt: map[protocol.NodeID]int{},
+		Nodes:     map[protocol.NodeID]localnet.NodeOptions{},
+		OnExit:    r.noteExit,
+	}
 	for node, count := range s.workers {
-		workers[protocol.NodeID(node)] = count
+		options.WorkersAt[protocol.NodeID(node)] = count
 	}
-	// Two wrong clocks are within the promises.
-	wrongBy := map[int]time.Duration{2: 3 * cycle / 2, 5: -cycle / 2}
-	clocks := map[protocol.NodeID]localnet.NodeOptions{}
-	for node := range nodeCount {
-		clocks[protocol.NodeID(node)] = localnet.NodeOptions{ClockOffset: clockShift + wrongBy[node]}
+	origin := clock
+	if s.scene == days {
+		r.clocks = clockshift.Clocks(filepath.Join(filepath.Dir(r.binary), "clocks"))
+		options.Env = append(options.Env, r.clocks.Env())
+		// No cut-off comes by itself, for the next is always half a cycle away.
+		origin = func() time.Time { return clock().Add(-longCycle / 2) }
+		if err := errors.Join(os.Mkdir(string(r.clocks), 0o700), r.setClocks(0, everyNode)); err != nil {
+			return err
+		}
+	} else {
+		for node := range nodeCount {
+			options.Nodes[protocol.NodeID(node)] = localnet.NodeOptions{ClockOffset: clockOffset(node), MayFail: s.deck == "disks"}
+		}
 	}
-	cluster, err := localnet.Create(filepath.Join(s.dir, "cluster"), genesis(), localnet.Options{
-		Binary:    binary,
-		Env:       []string{"GOMAXPROCS=2"},
-		Relays:    true,
-		WorkersAt: workers,
-		Nodes:     clocks,
-		OnExit: func(exit localnet.Exit) {
-			if exit.Crashed() {
-				record.add(entry{Kind: noteCrash, Node: int(exit.Node), Text: exit.String() + "\n" + exit.Log})
-			} else if exit.Code == localnet.RetiredCode && exit.Worker == 0 {
-				retirements[exit.Node].Add(1)
-			}
-		},
-	})
-	if err != nil {
+	if r.cluster, err = localnet.Create(filepath.Join(s.dir, "cluster"), g, options); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
+	defer func() {
+		err = errors.Join(err, r.cluster.Close())
+		if r.disks != nil {
+			err = errors.Join(err, r.disks.unmount())
+		}
+	}()
+	if s.deck == "disks" {
+		if r.disks, err = mountDisks(r.cluster, filepath.Dir(r.binary)); err != nil {
+			return err
+		}
+	}
 	starting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := cluster.Start(starting, clock()); err != nil {
+	if err := r.cluster.Start(starting, origin()); err != nil {
 		return err
 	}
-	r, err := newRun(s, cluster, record)
-	if err != nil {
+	if err := r.begin(); err != nil {
 		return err
 	}
-	r.binary, r.retirements = binary, &retirements
-	return r.perform(ctx)
+	return perform(ctx)
+}
+
+// noteExit records a node that has ended by itself. That is a crash, unless it lies, asks for a restart, retires, or has a failing disk.
+func (r *run) noteExit(exit localnet.Exit) {
+	complaint, _ := r.excuses[exit.Node].Load().(string)
+	switch {
+	case exit.Code == localnet.RetiredCode && exit.Worker == 0:
+		r.retirements[exit.Node].Add(1)
+	case exit.Code == localnet.RetiredCode || exit.Code == localnet.RestartCode || r.lying[exit.Node].Load():
+	case complaint != "":
+		r.observe(diskFailure, "a node whose disk fails stops with exit code 1, and says why", exit.Code == 1 && regexp.MustCompile(complaint).MatchString(exit.Log), exit, exit.Log)
+	default:
+		r.record.add(entry{Kind: noteCrash, Node: int(exit.Node), Text: exit.String() + "\n" + exit.Log})
+	}
 }
 
 func genesis() protocol.Genesis {
@@ -158,54 +234,59 @@ func genesis() protocol.Genesis {
 	return g
 }
 
-func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, error) {
+// begin reads the genesis and the keys of a cluster that has started.
+func (r *run) begin() error {
+	cluster := r.cluster
 	file, err := os.ReadFile(cluster.GenesisPath())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n, err := parseGenesis(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d, workers %v, and clocks shifted by %s", s.seed, s.duration, s.rate, s.workers, clockShift)})
-	r := &run{
-		settings: s, caller: newCaller(n, record), cluster: cluster, today: clock(),
-		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, shapes: map[identity]uint32{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
-		mandates: map[mandateID][]*pb.Mandate{},
+	r.net, r.today, r.sdk = n, clock(), client.New(cluster.Network())
+	r.current.Store(n)
+	r.inFlight, r.floor = make(chan struct{}, 300), make(chan struct{}, 1)
+	r.backups, r.shapes, r.mandates = map[int]bool{}, map[identity]uint32{}, map[mandateID][]*pb.Mandate{}
+	r.record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-play %s -faults %s -seed %d -duration %s -rate %d -cycle %s, workers %v, and clocks shifted by %s",
+		cmp.Or(r.scene, market), cmp.Or(r.deck, "basic"), r.seed, r.duration, r.rate, cycle, r.workers, shift())})
+	if r.scene == clerical || r.scene == days {
+		r.record.add(entry{Kind: noteScene, Text: r.scene})
 	}
 	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve), cluster.VenueKeyPath(oldVenue)}
-	for _, name := range members {
-		paths = append(paths, cluster.MemberKeyPath(name))
+	for _, member := range n.Members {
+		paths = append(paths, cluster.MemberKeyPath(member.Name))
 	}
-	for node, count := range s.workers {
+	for node, count := range r.workers {
 		paths = append(paths, cluster.OperatorKeyPath(node))
 		hands, err := localnet.Divide(int(n.Shards), count)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		r.workerShards[node] = map[int][]int{}
 		for i, shards := range hands {
 			r.workerShards[node][i+1] = shards
 		}
 	}
-	for _, path := range paths {
-		key, err := readKey(path)
+	for _, file := range paths {
+		key, err := readKey(file)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		r.keep(key)
 	}
-	return r, nil
+	return nil
 }
 
-func readKey(path string) (ed25519.PrivateKey, error) {
-	file, err := os.ReadFile(path)
+func readKey(name string) (ed25519.PrivateKey, error) {
+	file, err := os.ReadFile(name)
 	if err != nil {
 		return nil, err
 	}
 	match := regexp.MustCompile(`seed = "([0-9a-f]{64})"`).FindSubmatch(file)
 	if match == nil {
-		return nil, fmt.Errorf("%s has no seed", path)
+		return nil, fmt.Errorf("%s has no seed", name)
 	}
 	seed, err := hex.DecodeString(string(match[1]))
 	return ed25519.NewKeyFromSeed(seed), err
@@ -284,6 +365,14 @@ func (r *run) perform(outer context.Context) error {
 }
 
 var errStalled = errors.New("stalled")
+
+// ignoreStall drops an error that the record has already.
+func ignoreStall(err error) error {
+	if errors.Is(err, errStalled) {
+		return nil
+	}
+	return err
+}
 
 // await runs something that must come to an end, and records a stall if it does not.
 func (r *run) await(what string, f func(context.Context)) error {

@@ -1,0 +1,65 @@
+//go:build long
+
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// TestClerks has members act through the command line and the SDK alone, while nodes fail and answers are lost.
+func TestClerks(t *testing.T) {
+	t.Parallel()
+	n, entries, r := playAndJudge(t, settings{scene: clerical, seed: 1, faults: basicFaults})
+	wantExercised(t, r, exitCodes, cancelledIsCertain, commandsObey, writtenWhole, sameBytes, previewsTrue, withdrawnForGood, replacedKeys, fiveOperators, auditHolds)
+	tryDoctors(t, n, entries, doctorsOfClerks)
+}
+
+// alterEndings has every authority tell the same lie about each ending of a clerk's purchases.
+func alterEndings(buyer string, f func(*pb.GetOutcomesResponse, *pb.Outcome)) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x pageCall) {
+			for _, o := range x.r.Outcomes {
+				if o.Obligation.Buyer == buyer && isFinal(o.Status) {
+					f(x.r, o)
+				}
+			}
+		})
+	}
+}
+
+var doctorsOfClerks = []doctor{
+	{"a payment is made twice", exitCodes, func(j *judge) {
+		j.entries = slices.DeleteFunc(j.entries, func(e *entry) bool {
+			var p payment
+			return e.Kind == notePayment && json.Unmarshal([]byte(e.Text), &p) == nil && p.From == payer
+		})
+	}},
+	{"a padded quantity is read as another", commandsObey, alterEndings(trader, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Obligation.Quantity-- })},
+	{"a trade settles twice", commandsObey, alterEndings(trader, func(page *pb.GetOutcomesResponse, o *pb.Outcome) { page.Outcomes = append(page.Outcomes, o) })},
+	{"the command names another cycle", sdkReads, alterEndings(trader, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Status.Cycle++ })},
+	{"what was called cancelled settles", cancelledIsCertain, alterEndings(canceller, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { settle(nil, o.Status) })},
+	{"another day's trade is cancelled", cancelledIsCertain, alterEndings(canceller, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Obligation.TradeDate++ })},
+	{"a member that funded is short", previewsTrue, alterEndings(funder, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) {
+		o.Status.State, o.Status.Refusal = pb.Status_STATE_REJECTED, &pb.Refusal{Reason: "SHORTFALL"}
+	})},
+	{"a withdrawn side matches", withdrawnForGood, func(j *judge) {
+		for _, b := range notesAs[belief](j, noteBelief) {
+			if b.Deal.Buyer == matcher && b.Ending == neverSaved {
+				alterAll(j, func(x pageCall) {
+					x.r.Outcomes = append(x.r.Outcomes, &pb.Outcome{Obligation: &pb.Obligation{TradeId: b.Deal.ID}, Status: &pb.Status{State: pb.Status_STATE_CARRIED}})
+				})
+			}
+		}
+	}},
+	{"one authority has lost a clerk's trades", feedsWhole, func(j *judge) {
+		alterAll(j, func(x pageCall) {
+			if x.Node == 3 {
+				x.r.Outcomes = nil
+			}
+		})
+	}},
+}
