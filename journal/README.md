@@ -74,6 +74,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [10 The independent check](runs/10-independent-check.md) | A client written from the documents alone, which judges every answer |
 | [The independent check again](runs/independent-check-bounded-costs.md) | Its runs after every message was given a limit |
 | [The independent check of venues and the back office](runs/independent-check-venues-and-back-office.md) | Its runs after venues, waiting for locks, dates, sides and holds |
+| [The independent check, widened](runs/independent-check-correctness.md) | Its runs with liars, failing disks, clerks and days, and the test for each promise that it cannot judge |
 | [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |

@@ -1,3 +1,21 @@
 # Tests that were changed with the fixes, and what a second reader made of them
 
 This covers the changes since bfd13bc. [13-changed-tests.md](13-changed-tests.md) has the earlier ones, and those to the tests that failed now and then. Each verdict is by somebody who did not make the change.
+
+## The independent check
+
+The check's own keeper wrote none of these, and read them.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The doctor "a bad row spoils its neighbour" passes over calls in which every row was refused | Yes. When a forged bundle was answered first, it changed nothing, and blamed the judge for passing a true record. | Yes. It now always turns a good row into a refusal, and the same promise must break. The forgery and the subtest stay. |
+| The doctor "an obligation with time to spare is too late" passes over one-sided rows | Yes. It could plant a refusal beside `kept`, which the judge did not read. | Yes, but it left two gaps, which the reader closed. The judge now objects to a refusal beside `kept` or `forgotten`, with a doctor for that. And the doctor could still pick a forgotten row, whose planted refusal was hidden in the same way. |
+| `TestShortRun` removes its folder in `t.Cleanup` | Yes. The deferred call ran before the parallel doctors, and lost the record of their failure. | Yes. No assertion changed. |
+| The judge takes `FUTURE_MANDATE` wherever it took `BAD_MANDATE_NUMBER` | The protocol changed. | Yes. The reader added that `BAD_MANDATE_NUMBER` needs another mandate with that number or a later one. |
+| The client insists on another answer than `FUTURE_MANDATE` | No. The load sends a number that is far ahead on purpose, so the run never came to rest. | The reader undid it, and the client is as it was at bfd13bc. |
+| The network's id has the three totals, a motion can set them, and a one-sided row signs its stray fields and `first_cycle` | The signed bytes changed. | Yes. They are still the check's own encoding, held against the vectors. |
+| `SIDE_CHANGED` must have no `differs` | The judge let through what PROTOCOL.md forbids. | Stricter. |
+| Before it asks to cancel a pair, the client sends one side again, to learn the first cycle | The request now names that cycle. | Yes. The retry is judged like any other, and the run fails if P7 is never exercised. The other twists still send no side again, so a lost one is still noticed. |
+
+The reader also went through every other doctor for a race like the first two: each alters either all answers of a kind, an answer at rest, the opening mint, or any answer that the judge
+holds to the named promise whichever it is. No other race was found.

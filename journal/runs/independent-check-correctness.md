@@ -1,0 +1,71 @@
+# The independent check, after the fixes since bfd13bc
+
+[The check](../../test/independent/README.md) passed at bfd13bc, while all the bugs in [journal/bugs/](../bugs) were there. It had no lying node and no failing disk, no days passed in it,
+and it hardly used the SDK or the command line. It was widened by people who wrote none of the service, and is held against [the list of promises](../../docs/PROMISE-LIST.md).
+That list is as it was drawn up at bfd13bc. Its only narrowing is that of [intake-3](../bugs/intake-3.md), in G2, G3, T1 and T2, and six rows were added.
+
+## The runs
+
+Every node and every worker is a process of its own, on one host. The records of the runs that were made while the check was being widened are lost, so none of those is counted.
+
+| commit of the service | run | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| 35e36c8 | days, 18 | the first of nine | | **Z2 broken**, and the run was stopped. With the archive folders away, a funding read was never answered. That is days-2, which was still open. |
+| 35e36c8 | the short run of the market | 9 | 100 a second | **Stalled.** The check was wrong: since a879e7d it insisted on an answer to a mandate whose number is far ahead on purpose, which only ever gets `FUTURE_MANDATE`. |
+
+## Rows that the check judges under another label
+
+| row | is judged as |
+| --- | --- |
+| K1 | 1, 6 and G1: each certificate, acknowledgement and amendment has five good signatures, and four approvals do nothing |
+| K4, N3 | 1, 4 and 5, through partitions that outlast the deadline |
+| K5 | 12 and 13 |
+| T1, T2, T3 | 7, P4, P5, H2 and H4: old rows are sent again all through a run, and at every node in the end |
+| T4 | 12, 19 and V6: the row is sent again, and is in the books once |
+| T5 | G2: what was refused for the time being is sent again after the last amendment |
+| T6 | 6 |
+| T7, T9 | 14 and 15 |
+| T8 | The check's own client is written from PROTOCOL.md. `TestVectors` holds it against the vectors. |
+| T12, Y1, Y2 | 21: half of the calls that a worker can take go straight to it |
+| C3 | B2 |
+| M1, M2, M3, M4 | G1, G2, G4 and 13 |
+| N1 | X3, R3, 18 and N5 |
+| N4 | G1 and F1 |
+| U2 | A3 and R4 |
+
+## Rows that it cannot judge, and the tests that do
+
+The named tests run real processes. A package without a path is under `test/`, and `TestScripts` is in cmd/korvane.
+
+| row | what the check cannot see | test |
+| --- | --- | --- |
+| 8 | clocks that jump under running nodes | faults: `TestFiveClocksJumpAndNoCycleClosesEarly` |
+| 11 | the amount, the root cause, the budget | hostile: `TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed`; netting: `TestAHostileBookSettlesAndCostsHonestMembersNothing` |
+| 13, 14, T4 | limits that its load does not reach | governance: `TestAThiefsReservationsAreLimitedListedAndReleased`; hostile: `TestTwoMembersCannotFillACycleOrTheHistory`, `TestBadRowsAreRefusedAndHurtNobody` |
+| 15 | what a ledger sees of the other's legs | byzantine: `TestByzantineNodesWithinTheBudgetChangeNothing` |
+| 17 | slow links, and what a node signs while it catches up | faults: `TestAWipedNodeIsRebuiltOverAThinLink`; byzantine: `TestANodeRebuildsAmongByzantineNodes` |
+| 18 | without root, all of it | faults: `TestFailedWritesStopANode` |
+| 19, T11 | promptness and shares | hostile: `TestAFloodStarvesNobody`, `TestACallWithNoChanceIsRefusedBeforeItIsRead`; faults: `TestAnOverloadIsWorkedOffFairlyAndInOrder` |
+| 20 | whether every contradiction leaves evidence | byzantine: `TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator` |
+| 22, S3 | what a message costs | byzantine: `TestNoKindOfMessageTakesANodePastItsBounds`, `TestJunkIsNotKeptAndItsProposerIsReported`; hostile: `TestANodeUnderSiegeStillServes` |
+| B3 | whether a funding read asks for too much | office: `TestFundingWhatIsAskedForSettlesEverything` |
+| B4, S2 | the ISO 20022 forms | office: `TestStatementsReachBackAfterEveryNodeHasRestarted` |
+| P4, P6 | lists of sides | office: `TestSidesThatDifferAreCorrectedMatchedAndCancelled`, `TestUnmatchedSidesSurviveRestartsARebuildAndAMove` |
+| H1, H5 | holds of pairs, and urgent marks | faults: `TestHoldsOutliveRestartsRebuildsAndRetention` |
+| V1 to V3, V7 | the exact open amounts | office: `TestBothSidesSeeWhatIsLeftOfAMandate`, `TestLimitsAreCountedAlikeAfterARestartAndARebuild` |
+| V8 | all that a stolen key can try | hostile: `TestWhatAStolenVenueKeyCanDo` |
+| R3, R4 | what retired keys could sign | faults: `TestRetiredKeysSignInVain`, `TestThePastIsProvedAfterThreeSeatsHaveChanged` |
+| R6 | all of it | faults: `TestAKeyThatTheLogStillNeedsMayNotBeDestroyed`, `TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded`, `TestNoDiskIsGivenUpOnTheWordOfAnEmptyFolder` |
+| W1 | how far behind a ready node is | faults: `TestANodeThatFallsBehindIsNoLongerReady` |
+| W2, O1 | all of it | watch: `TestStatusDoesNotCallAJammedIntakeWell`, `TestStatusSaysWhatCyclesWaitFor` |
+| A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; `TestScripts/deploy`, `TestScripts/history` |
+| T10 | all of it | hostile: `TestRowsWaitForALockThatAnOutageKeeps` |
+| C4 | all of it | office: `TestTheGuide`, `TestTheNodeExample` |
+| C6 | an export that fails, and a power cut | faults: `TestAnExportThatFailsLeavesTheLastOneSound`, and with root `TestAStatementIsWholeOrAbsentAfterABlackOut` |
+| O2 | all of it | watch: `TestTheConsoleOfARealNetwork`, `TestOnlyItsOwnOperatorMayWatchAnAuthority` |
+| O3 | all of it | watch: `TestEveryAlertIsRaisedByItsFault` |
+| U1 | all of it | office: `TestAnExportAndItsAuditAreDividedAmongHosts` |
+| Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps |
+
+**These parts have no test on real processes.** The order of waiting rows (T10), the expiry of sides (P4), the safety of CSV text in a spreadsheet (S2), a false report in a divided audit (U1),
+and the memory of a host at the totals (Z1) are tested only within one process. Nothing tests the bound of 1.5 s on a call's wait (T11) against a real clock, or that no metric names a member (O3).
