@@ -8,7 +8,6 @@ import (
 	"math/big"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -138,11 +137,7 @@ func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
 
 // nextTry returns the first cycle that has yet to settle, and in which the obligation is due.
 func (f *forecast) nextTry(o *Outcome) uint64 {
-	cycle := max(o.FirstCycle, f.After+1)
-	if f.net.Day(cycle) >= o.SettlementDate {
-		return cycle
-	}
-	return max(cycle, f.net.Due(o.SettlementDate.Midnight().Add(-time.Millisecond))+1)
+	return f.net.FirstCycleFrom(max(o.FirstCycle, f.After+1), o.SettlementDate)
 }
 
 func (f *forecast) count(o *Outcome) {

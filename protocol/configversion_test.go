@@ -211,3 +211,22 @@ func BenchmarkAmend(b *testing.B) {
 		})
 	}
 }
+
+// Wrong clocks cut cycles for two days, and a repair then sets the schedule back. Later the cycles get shorter.
+func TestTheFirstCycleOfADayIsFoundAcrossChangesOfTheSchedule(t *testing.T) {
+	const hour = 3_600_000
+	n := mustAmend(home, 2, SetCycle{MS: 5 * hour})
+	n = mustAmend(n, 12, RepairSchedule{Cycle: 12, CutoffMS: n.Cutoff(2).UnixMilli()})
+	n = mustAmend(n, 20, SetCycle{MS: hour})
+	for from := uint64(1); from < 30; from++ {
+		for days := -1; days < 6; days++ {
+			day, want := n.Day(1).AddDays(days), from
+			for n.Day(want) < day {
+				want++
+			}
+			if got := n.FirstCycleFrom(from, day); got != want {
+				t.Errorf("from cycle %d, %d begins with cycle %d, and not with %d", from, day, want, got)
+			}
+		}
+	}
+}

@@ -58,6 +58,21 @@ func (n *Network) Due(t time.Time) uint64 {
 	return n.period(func(p period) bool { return p.start <= t.UnixMilli() }).due(t)
 }
 
+// FirstCycleFrom returns the first cycle, from this one on, that closes on a day or later. That is the one which
+// tries an obligation with this settlement date. A later cycle may close on an earlier day, if a repair lies between them.
+func (n *Network) FirstCycleFrom(cycle uint64, day Date) uint64 {
+	for n.Day(cycle) < day {
+		next := n.periodOf(cycle).due(day.Midnight().Add(-time.Millisecond)) + 1
+		for _, p := range n.schedule {
+			if p.after >= cycle {
+				next = min(next, p.after+1)
+			}
+		}
+		cycle = next
+	}
+	return cycle
+}
+
 // FallsDue returns the first time at which [Network.Due] reaches a cycle. That is its cut-off, unless it was cut too early and the schedule has been repaired since.
 func (n *Network) FallsDue(cycle uint64) time.Time {
 	ms := n.Cutoff(cycle).UnixMilli()

@@ -204,9 +204,11 @@ func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 		}
 		lastCycle = filing.First.Cycle
 	}
+	// A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
+	net := f.source.Network()
 	stands := func(row *Row) bool {
 		c, cancelled := intake.CancellationOf(records, row.firstPart())
-		return !cancelled || c.Batch > lastBatch || c.Cycle > max(row.Ref.Cycle, settled+1)
+		return !cancelled || c.Batch > lastBatch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, settled+1), row.Timing.SettlementDate)
 	}
 
 	r := f.newReading(reader, from)

@@ -215,6 +215,17 @@ func TestACancellationThatMayYetLoseStillNeedsFunding(t *testing.T) {
 	story.Want(t, "unsettled", []any{len(page.Outcomes), err}, []any{1, nil})
 }
 
+// Cycle 1 has been cut and waits, as in a halt. It can settle only the purchase whose date has come, so the other cancellation is sure to win.
+func TestATradeThatIsCancelledBeforeItsDateIsNotCountedWhileCyclesWait(t *testing.T) {
+	w := story.New(t)
+	today := w.DatedTrade(protocol.Timing{SettlementDate: w.Today()}, "ada", "bob", "GILT", 1, 1)
+	tomorrow := w.DatedTrade(protocol.Timing{SettlementDate: w.Today().AddDays(1)}, "ada", "bob", "GILT", 1, 1)
+	w.Cut()
+	w.Submit(w.Obligation(today.Cancellation()), w.Obligation(tomorrow.Cancellation()))
+	lines := readAll(t, []*Feed{open(t, w)}, Cursor{}, 0, func(f *Feed, from Cursor) (Page, error) { return f.Unsettled(t.Context(), 0, from, 3) })
+	story.Want(t, "unsettled", lines, []line{{id: today.TradeID, status: w.Status(today)}})
+}
+
 func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
 	w := story.New(t)
 	w.Trade("ada", "bob", "GILT", 1, 1)

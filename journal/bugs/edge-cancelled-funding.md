@@ -1,0 +1,21 @@
+# edge-cancelled-funding: while cycles waited, funding counted a dated trade whose cancellation was sure to win
+
+## How it showed
+
+By reading, in the attempt to break [check-1](check-1.md). In a halt, two members cancel a purchase that is due tomorrow. The funding read went on counting it as coming in, so it asked for nothing to fund a sale of that day.
+
+## Cause
+
+A cancellation counted as sure only if no earlier cycle was waiting. But a waiting cycle that closed before the settlement date cannot settle the trade.
+
+## Fix
+
+The feed holds the cancellation's cycle against the first one that would try the obligation. The SDK's sums use the same function, `Network.FirstCycleFrom`, which also allows for a repair of the schedule.
+
+## Tests
+
+`TestATradeThatIsCancelledBeforeItsDateIsNotCountedWhileCyclesWait` listed both trades before the fix. `TestTheFirstCycleOfADayIsFoundAcrossChangesOfTheSchedule` holds the function against a plain search.
+
+## Cost
+
+None.
