@@ -48,15 +48,24 @@ var ErrOvertaken = errors.New("another mandate has overtaken this one, which is 
 //
 // It signs one mandate, and never a second, which could undo a revocation from another desk. See [ErrOvertaken].
 // After any other [UnansweredError] the mandate may still come into force, until another has taken its number.
-// To learn its fate, give the mandate that was returned to [Handle.SubmitMandates].
+// To learn its fate, give the mandate that was returned to [Handle.GiveMandate]. To call SetMandate again is to give a second one.
 func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
+	m, err := h.NextMandate(ctx, venue, limits)
+	if err == nil {
+		err = h.GiveMandate(ctx, &m)
+	}
+	return m, err
+}
+
+// NextMandate is the first half of [Handle.SetMandate]. It returns the mandate with its number, and signs nothing.
+// A caller who may be stopped notes that number before it goes on to [Handle.GiveMandate].
+func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
 	m := protocol.Mandate{Member: h.name, Venue: venue, Limits: limits}
 	last, err := h.lastMandate(ctx, venue)
-	if err != nil {
-		return m, err
+	if err == nil {
+		m.Number = last.Number + 1
 	}
-	m.Number = last.Number + 1
-	return m, h.giveMandate(ctx, &m)
+	return m, err
 }
 
 // RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
@@ -70,7 +79,7 @@ func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mand
 	for tries := 0; ; tries++ {
 		// Even if none is live, a revocation takes the next number from any mandate that is still on its way.
 		m.Number = last.Number + 1
-		if err := h.giveMandate(ctx, &m); !errors.Is(err, ErrOvertaken) {
+		if err := h.GiveMandate(ctx, &m); !errors.Is(err, ErrOvertaken) {
 			return m, err
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
@@ -96,8 +105,9 @@ func (h *Handle) lastMandate(ctx context.Context, venue string) (protocol.Mandat
 	return last[0].Mandate, nil
 }
 
-// giveMandate signs a mandate and sends it. It returns nil if the mandate is in force.
-func (h *Handle) giveMandate(ctx context.Context, m *protocol.Mandate) error {
+// GiveMandate signs a mandate and sends it. It returns nil if the mandate is in force, and fails as [Handle.SetMandate] does.
+// It is safe to give the same mandate again, since a number comes into force only once.
+func (h *Handle) GiveMandate(ctx context.Context, m *protocol.Mandate) error {
 	if err := h.SignMandate(m); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ func mandateCommand() *cobra.Command {
 	var c caller
 	var cash, face limit
 	var revoke bool
+	var number uint64
 	cmd := &cobra.Command{
 		Use:   "mandate VENUE (--cash AMOUNT --face AMOUNT | --revoke)",
 		Short: "Let a trading venue send your trades, within limits, or stop it",
@@ -70,7 +71,10 @@ func mandateCommand() *cobra.Command {
 last mandate for that venue at once. The limits bound your open obligations from the venue,
 carried ones included. Whoever holds the venue's key can use all of both limits in every cycle.
 
-Trades that the venue has already saved still settle, even if you lower a limit or revoke.`,
+Trades that the venue has already saved still settle, even if you lower a limit or revoke.
+
+Before it gives a mandate, the command names its number. Repeat it only with that --number,
+or it gives a second mandate, which would undo a revocation that has been made meanwhile.`,
 		Example: `  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000
   korvane mandate --member M0001 XAMS --revoke`,
 		Args: cobra.ExactArgs(1),
@@ -78,22 +82,25 @@ Trades that the venue has already saved still settle, even if you lower a limit 
 	cmd.Flags().Var(&cash, "cash", `the most cash, bought or sold, in minor units such as cents; or "unlimited"`)
 	cmd.Flags().Var(&face, "face", `the most face amount that you are to deliver, in minor units; or "unlimited"`)
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the venue's authority")
+	cmd.Flags().Uint64Var(&number, "number", 0, "the mandate's number; repeating it is safe (default the next)")
+	annotate(cmd, aboveZero, "number")
+	cmd.MarkFlagsMutuallyExclusive("number", "revoke")
 	cmd.MarkFlagsRequiredTogether("cash", "face")
 	cmd.MarkFlagsOneRequired("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
-	return c.bind(cmd, func(ctx context.Context, args []string) error {
+	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
 		if !revoke && !cmd.Flags().Changed("cash") {
 			return usageErrorf("give either --cash and --face, or --revoke")
 		}
 		var m protocol.Mandate
-		err := c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
-			if revoke {
+		if revoke {
+			err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
 				m, err = c.RevokeMandate(ctx, args[0])
-			} else {
-				m, err = c.SetMandate(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)})
-			}
-			return err
-		})
+				return err
+			})
+		} else {
+			m, err = c.grant(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)}, number)
+		}
 		if err != nil {
 			return err
 		}
@@ -105,6 +112,32 @@ Trades that the venue has already saved still settle, even if you lower a limit 
 			}
 		})
 	})
+}
+
+// grant gives the mandate with this number. For 0 it gives the next one, and first names its number.
+func (c *caller) grant(ctx context.Context, venue string, limits protocol.Limits, number uint64) (protocol.Mandate, error) {
+	reading, cancel := c.limit(ctx)
+	defer cancel()
+	m, err := c.NextMandate(reading, venue, limits)
+	switch {
+	case err != nil:
+		return m, beforeWriting(err)
+	case number > m.Number:
+		// Whoever saw it could keep it until its turn, which may come after a revocation.
+		return m, exitError{error: fmt.Errorf("the next mandate has the number %d, so nothing was signed", m.Number), code: exitNo}
+	case number > 0:
+		m.Number = number
+		c.repeat = fmt.Sprint("repeat the command with --number ", number)
+	default:
+		if err := c.assume("number", m.Number); err != nil {
+			return m, err
+		}
+	}
+	err = c.send(ctx, protocol.Council, func(ctx context.Context) error { return c.GiveMandate(ctx, &m) })
+	if errors.Is(err, client.ErrOvertaken) {
+		c.repeat = ""
+	}
+	return m, err
 }
 
 // A mandateLine is a client.MandateStatus as it is printed.

@@ -1,0 +1,22 @@
+# edge-repeated-mandate: repeating `korvane mandate` after exit code 5 could undo a revocation
+
+## How it showed
+
+In the attempt to break [known-4](known-4.md). The command gave a mandate, lost its report, and exited with 5, after which the same may always be sent again. A second run signed a second mandate, though another desk might have revoked the first.
+
+## Cause
+
+A mandate's number is its id. The command read it afresh in each run, and neither named it nor could be told it.
+
+## Fix
+
+The command names the number before it signs, and takes it as `--number`. It refuses a number that is ahead of its turn, since such a mandate could come into force after a later revocation.
+The SDK offers the two halves of `SetMandate` as `NextMandate` and `GiveMandate`.
+
+## Tests
+
+`TestScripts/venues` loses the report, revokes, and repeats the command as it says. Before the fix the command named nothing.
+
+## Cost
+
+One more flag, and one more line on standard error.
