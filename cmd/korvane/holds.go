@@ -59,13 +59,24 @@ type modifiedLine struct {
 	Cycle uint64 `json:"cycle,omitzero"`
 	protocol.Conditions
 	Reason protocol.Reason `json:"reason,omitzero"`
-	Before client.Status   `json:"before"`
+	// Provisional says that the refusal can end, and that the change as it was signed may then be saved.
+	Provisional bool          `json:"provisional,omitzero"`
+	Before      client.Status `json:"before"`
+}
+
+func lineOfModified(tradeID string, m client.Modified) modifiedLine {
+	return modifiedLine{
+		TradeID: tradeID, Saved: m.Saved(), Cycle: m.Cycle, Conditions: m.Conditions, Reason: m.Reason, Provisional: m.Provisional(), Before: m.Before,
+	}
 }
 
 func (m modifiedLine) text(w io.Writer) {
 	switch {
 	case m.Saved:
 		fmt.Fprintf(w, "trade %q: from cycle %d you have it %s (version %d)\n", m.TradeID, m.Cycle, describeOwn(m.Conditions), m.Version)
+	case m.Provisional:
+		fmt.Fprintf(w, "trade %q: not changed yet: %s: %s If this refusal ends, whoever has seen the signed change can have it saved, unless another of yours is saved first.\n",
+			m.TradeID, m.Reason, m.Reason.Advice())
 	case m.Reason != protocol.OK:
 		fmt.Fprintf(w, "trade %q: not changed: %s: %s\n", m.TradeID, m.Reason, m.Reason.Advice())
 	default:
@@ -95,9 +106,7 @@ func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.C
 				if err != nil && !result.Answered {
 					continue
 				}
-				line := modifiedLine{
-					TradeID: some[i].TradeID, Saved: result.Saved(), Cycle: result.Cycle, Conditions: result.Conditions, Reason: result.Reason, Before: result.Before,
-				}
+				line := lineOfModified(some[i].TradeID, result)
 				if !line.Saved {
 					refusal = exitError{error: errors.New("a trade was not changed"), code: exitNo}
 				}

@@ -208,7 +208,9 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 		Version uint64          `json:"version,omitzero"`
 		Reason  protocol.Reason `json:"reason,omitzero"`
 		Advice  string          `json:"advice,omitzero"`
-	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice()}, func(w io.Writer) {
+		// Provisional says that the refusal can end, and that this very request may then be carried out.
+		Provisional bool `json:"provisional,omitzero"`
+	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice(), Provisional: r.Provisional()}, func(w io.Writer) {
 		if r.Applied() {
 			fmt.Fprintf(w, "%s (id %s)\n", done, id)
 		}

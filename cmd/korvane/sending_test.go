@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
@@ -44,6 +48,30 @@ func TestAnInterruptedCommandSaysSoByItsExitCode(t *testing.T) {
 	for _, args := range [][]string{{"positions", "--member", "M0001"}, {"amendments"}, {"evidence"}} {
 		if code := run(ctx, append(args, "--genesis", cluster.GenesisPath())); code != exitInterrupted {
 			t.Errorf("korvane %s exits with %d", args[0], code)
+		}
+	}
+}
+
+// A release that is over the member's limit can be saved after the cut-off, by whoever has seen it.
+func TestARefusalThatCanEndIsPrintedAsProvisional(t *testing.T) {
+	for reason, provisional := range map[protocol.Reason]bool{protocol.ModificationLimit: true, protocol.FutureVersion: true, protocol.NotHoldable: false} {
+		line := lineOfModified("T1", client.Modified{Answer: client.Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}})
+		var text strings.Builder
+		line.text(&text)
+		encoded, _ := json.Marshal(line)
+		if strings.Contains(text.String(), "can have it saved") != provisional || strings.Contains(string(encoded), `"provisional":true`) != provisional {
+			t.Errorf("%s is printed as %q, and as %s", reason, &text, encoded)
+		}
+	}
+	for reason, provisional := range map[protocol.Reason]bool{protocol.UnknownMember: true, protocol.Shortfall: false} {
+		var out strings.Builder
+		c := caller{cmd: &cobra.Command{}, timeout: time.Minute, json: true}
+		c.cmd.SetOut(&out)
+		_ = c.place(t.Context(), protocol.ReserveLedger, "id", "", func(context.Context) ([]client.Result, error) {
+			return []client.Result{{Answered: true, Reason: reason}}, nil
+		})
+		if strings.Contains(out.String(), `"provisional":true`) != provisional {
+			t.Errorf("%s is printed as %s", reason, &out)
 		}
 	}
 }
