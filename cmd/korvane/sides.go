@@ -31,11 +31,15 @@ func (c *caller) ownSides(f *tradefile.File, err error) (*tradefile.File, error)
 	c.requireParty(f)
 	for i := range f.Rows {
 		row := &f.Rows[i]
-		if row.Fault == nil && row.Side.Modify {
+		own := row.PartyOf(c.member)
+		switch {
+		case row.Fault != nil:
+		case row.Side.Modify:
 			row.Fault = f.Errorf(row, tradefile.Reference, "this is a modification, and no side: use 'korvane hold' or 'korvane urgent'")
+		case row.Side.From != 0 && row.Side.From != own:
+			row.Fault = f.Errorf(row, tradefile.Reference, "%s is the %s, and the row names another sender", c.member, own)
 		}
-		row.Side.From = row.PartyOf(c.member)
-		row.Side.Withdraw = false
+		row.Side.From = own
 	}
 	return f, nil
 }
@@ -83,6 +87,11 @@ under the same trade date.` + sideFileHelp,
 		f, err := c.ownSides(side.readToAct(&c, args))
 		if err != nil {
 			return err
+		}
+		for i := range f.Rows {
+			if row := &f.Rows[i]; row.Fault == nil && row.Side.Withdraw {
+				row.Fault = f.Errorf(row, tradefile.Reference, "this is a withdrawal, and no side: use 'korvane withdraw'")
+			}
 		}
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			answers, err := c.SendSides(ctx, rows...)

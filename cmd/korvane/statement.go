@@ -55,12 +55,14 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 	cmd.MarkFlagsMutuallyExclusive("cycle", "day")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		if slices.Contains(formats, "all") {
-			formats = statement.Formats
+			formats = append(slices.DeleteFunc(formats, func(f string) bool { return f == "all" }), statement.Formats...)
 		}
 		formats = slices.Compact(slices.Sorted(slices.Values(formats)))
 		switch {
 		case slices.ContainsFunc(formats, func(f string) bool { return !slices.Contains(statement.Formats, f) }):
 			return exitError{error: fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), code: exitUsage}
+		case exceptions && !slices.Contains(formats, "csv") && !slices.Contains(formats, "sese.025"):
+			return refuseFlags(cmd, "but on the formats csv and sese.025", "exceptions")
 		case cycle == 0 && !protocol.Date(day).Valid():
 			return exitError{error: errors.New("give a cycle from 1, or a real day such as 20270104"), code: exitUsage}
 		}
