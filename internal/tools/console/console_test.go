@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -206,6 +207,24 @@ func TestAUsersFileThatOthersCanWriteIsRefused(t *testing.T) {
 		if _, err := ReadUsers(path); (err == nil) != safe {
 			t.Errorf("with the mode %v: %v", mode, err)
 		}
+	}
+}
+
+// Whoever can write in its folder can put a file of their own in its place, with any mode.
+func TestAUsersFileOfAnotherUserIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users")
+	check(t, os.WriteFile(path, append([]byte("olive:"), olive(t)["olive"]...), 0o644))
+	if os.Geteuid() == 0 {
+		check(t, os.Chown(path, 4711, 4711))
+		if _, err := ReadUsers(path); err == nil {
+			t.Error("root's console lets in whom another user has named")
+		}
+	}
+	info, err := os.Stat(path)
+	check(t, err)
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	if !onlyWritableBy(owner, info) || onlyWritableBy(owner+1, info) {
+		t.Errorf("a file of user %d is not trusted by that user alone", owner)
 	}
 }
 

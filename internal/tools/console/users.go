@@ -3,12 +3,14 @@ package console
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/crypto/bcrypt"
 
@@ -27,16 +29,21 @@ var userName = regexp.MustCompile(`^[\w.@-]{1,64}$`)
 type Users map[string][]byte
 
 // ReadUsers reads a line of NAME:HASH for each, as [SetUser] and htpasswd -B write them.
-// It refuses a file that others can write, since they could then let themselves in.
+// It refuses a file that others own or can write, since they could then let themselves in.
 func ReadUsers(path string) (Users, error) {
-	info, err := os.Stat(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o022 != 0 {
-		return nil, fmt.Errorf("others can write the console's users: check them, and run chmod 600 %s", path)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
 	}
-	text, err := os.ReadFile(path)
+	if !onlyWritableBy(os.Geteuid(), info) {
+		return nil, fmt.Errorf("others can write the console's users: check them, make the file your own, and run chmod 600 %s", path)
+	}
+	text, err := io.ReadAll(file)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +60,12 @@ func ReadUsers(path string) (Users, error) {
 		users[name] = []byte(hash)
 	}
 	return users, nil
+}
+
+// onlyWritableBy reports whether nobody but this user and root can change a file.
+func onlyWritableBy(user int, info fs.FileInfo) bool {
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	return info.Mode().Perm()&0o022 == 0 && (owner == user || owner == 0)
 }
 
 // Set adds a user, or changes one's password.
