@@ -6,11 +6,12 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { connect } from 'node:tls';
 import { encode, hex, Network, privateKey, publicKey, reasonOf } from './korvane.mjs';
 
-if (process.argv.length !== 12 || !/^\d{8}$/.test(process.argv[7])) {
+if (process.argv.length !== 12 || !/^\d{8}$/.test(process.argv[7]) || !process.argv.slice(10).every((amount) => /^\d+$/.test(amount))) {
   console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE YYYYMMDD TRADE_ID ISIN QUANTITY CASH');
   process.exit(2);
 }
-const [genesis, buyer, buyerFile, seller, sellerFile, date, tradeId, isin, quantity, cash] = process.argv.slice(2);
+const [genesis, buyer, buyerFile, seller, sellerFile, date, tradeId, isin] = process.argv.slice(2);
+const [quantity, cash] = process.argv.slice(10).map((amount) => String(BigInt(amount))); // The API takes no zeros in front.
 const network = new Network(JSON.parse(readFileSync(genesis)));
 const keyOf = (file) => privateKey(hex(readFileSync(file, 'utf8').match(/^seed = "(\w{64})"/m)[1]));
 const key = keyOf(buyerFile);

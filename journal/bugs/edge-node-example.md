@@ -19,3 +19,8 @@ The date is an argument. The id covers venues. A row that gets one of those limi
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader ran `TestTheNodeExample`, which does drive `settle.mjs` against real nodes and so against their strict JSON, and then tried other amounts. The example signed `0x10` as 16 and an empty text as 0,
+and for `010` it kept sending what the API calls malformed. It now takes decimal digits alone, and drops zeros in front. `TestTheNodeExampleSignsOnlyDecimalAmounts` failed before that.

@@ -96,6 +96,18 @@ func TestTheGuide(t *testing.T) {
 	followPage(t, "../../docs/GUIDE.md", patient, "")
 }
 
+// JavaScript reads 0x10 as a number, and an empty text as 0.
+func TestTheNodeExampleSignsOnlyDecimalAmounts(t *testing.T) {
+	need(t, "node")
+	for _, amounts := range [][]string{{"0x10", "900"}, {"10", "0o17"}, {"10", ""}} {
+		args := append([]string{"../../examples/node/settle.mjs", "genesis", "M0001", "key", "M0002", "key", "20270104", "T1", "XS0000000009"}, amounts...)
+		cmd := exec.Command("node", args...)
+		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 {
+			t.Errorf("%q is no wrong usage: %s", amounts, out)
+		}
+	}
+}
+
 func TestTheNodeExample(t *testing.T) {
 	need(t, "node")
 	examples, _ := filepath.Abs("../../examples")
