@@ -52,7 +52,7 @@ type Need struct {
 	Asset string `json:"asset"`
 	// Holds is what the account has, less its reservations.
 	Holds uint64 `json:"holds"`
-	// Out is what the member is to pay or deliver, and In what it is to receive.
+	// Out is what the member is to pay or deliver, and In what it is to receive. In leaves out what a suspension or a delisting is to reject.
 	Out *big.Int `json:"out"`
 	In  *big.Int `json:"in"`
 	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
@@ -128,11 +128,29 @@ type forecast struct {
 	// days has the rest, under its settlement date.
 	days   map[protocol.Date]flows
 	counts map[protocol.Date]int
+	// bars has the last cycle from which each suspension or delisting has applied.
+	bars   map[protocol.Change]uint64
 	amount big.Int // scratch
 }
 
 func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
-	return &forecast{Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{}}
+	bars := map[protocol.Change]uint64{}
+	for _, a := range net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			switch change.(type) {
+			case protocol.Suspend, protocol.SuspendVenue, protocol.Delist:
+				bars[change] = a.Cycle
+			}
+		}
+	}
+	return &forecast{Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{}, bars: bars}
+}
+
+// barred reports whether a party or the venue has been suspended, or the security delisted, since the obligation was saved.
+// It will then be rejected even if the bar is lifted, unless an attempt that had already begun settles it.
+func (f *forecast) barred(o *Outcome) bool {
+	return len(f.bars) > 0 && o.FirstCycle < max(f.bars[protocol.Suspend{Member: o.Buyer}], f.bars[protocol.Suspend{Member: o.Seller}],
+		f.bars[protocol.SuspendVenue{Venue: o.Venue}], f.bars[protocol.Delist{ISIN: o.ISIN}])
 }
 
 // nextTry returns the first cycle that has yet to settle, and in which the obligation is due.
@@ -162,7 +180,7 @@ func (f *forecast) count(o *Outcome) {
 		cash = sums.of(protocol.CashName).In
 		units = sums.of(o.ISIN).Out
 	}
-	free := o.OnHoldBy == 0 && unchanged
+	free := o.OnHoldBy == 0 && unchanged && !f.barred(o)
 	if free || o.Buyer == f.member {
 		cash.Add(cash, f.amount.SetUint64(o.Cash))
 	}

@@ -94,3 +94,18 @@ func TestFundingDoesNotNetAWaitingCycleAgainstALaterOne(t *testing.T) {
 	m.depositWhatIsAskedFor(m.bob)
 	m.resumeAndExpectSettled(m.bob, sale, last)
 }
+
+// A suspension rejects all that is unsettled, in the cycles that wait as well. So nothing will come in from a suspended member.
+func TestFundingCountsOnNothingFromAMemberWhoWasSuspendedInAHalt(t *testing.T) {
+	m := open(t, 0)
+	m.transact(protocol.Mint, "one unit", nil, "cyd", scarce, 1)
+	m.transact(protocol.Mint, "some cash", nil, "bob", cash, 100)
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	m.submit(m.bob, m.oneScarceUnit("purchase", m.bob, m.cyd))
+	sale := m.oneScarceUnit("sale", m.ada, m.bob)
+	last := m.submit(m.bob, sale)
+	m.must(m.Enact(m.ctx, m.client, protocol.Suspend{Member: "cyd"}))
+
+	m.depositWhatIsAskedFor(m.bob)
+	m.resumeAndExpectSettled(m.bob, sale, last)
+}
