@@ -20,11 +20,16 @@ var ErrLocked = errors.New("in use by another process")
 // WriteFile has returned it is new. Writers of one path must take turns.
 func WriteFile(path string, data []byte) error {
 	// A fixed name means that crashes leave at most one stray file.
-	temporary := path + ".tmp"
-	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
+	return replaceWith(f, path, data)
+}
+
+// replaceWith writes data to an empty file, and gives that file the path as its name. If it cannot, it removes the file.
+func replaceWith(f *os.File, path string, data []byte) (err error) {
+	temporary := f.Name()
 	if _, err = f.Write(data); err == nil {
 		err = f.Sync()
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// syncsAtOnce lets a file system put many files' syncs into one commit of its journal.
 	syncsAtOnce = 128
+	// stagingPrefix begins the name of a file or a folder that is not whole yet.
+	stagingPrefix = ".partial-"
 	// replacingFolder holds whole files that have yet to be moved into the folder around it.
 	replacingFolder = ".replacing"
 )
@@ -26,7 +28,7 @@ var syncPath = SyncDir
 // WriteOutput is WriteFile for a path that may be anything. It writes through a symbolic link, and refuses what is no regular file.
 func WriteOutput(path string, data []byte) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return WriteFile(path, data)
+		return writeBeside(path, data)
 	}
 	info, err := os.Stat(path)
 	if err != nil {
@@ -39,7 +41,16 @@ func WriteOutput(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(target, data)
+	return writeBeside(target, data)
+}
+
+// writeBeside is WriteFile by way of a new file. In a user's folder a fixed name may be that of another file, or of somebody's link.
+func writeBeside(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), stagingPrefix)
+	if err != nil {
+		return err
+	}
+	return replaceWith(f, path, data)
 }
 
 // WriteFolder makes a new folder, whole or not at all, of what fill writes in a staging folder.
@@ -112,7 +123,7 @@ func requireAbsent(path string) error {
 
 // stage has fill write in a new folder within parent, syncs all that, and then has publish give it its names there.
 func stage(parent string, fill, publish func(staging string) error) (err error) {
-	staging, err := os.MkdirTemp(parent, ".partial-")
+	staging, err := os.MkdirTemp(parent, stagingPrefix)
 	if err != nil {
 		return err
 	}

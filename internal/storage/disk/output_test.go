@@ -128,3 +128,15 @@ func TestOutputReplacesNeitherALinkNorASpecialFile(t *testing.T) {
 		t.Errorf("a named pipe has become %v (%v)", info.Mode(), err)
 	}
 }
+
+// The folder is the user's, and others may be able to write in it.
+func TestOutputUsesNoFileThatIsBesideIt(t *testing.T) {
+	dir := t.TempDir()
+	err := errors.Join(filling("old", "mine.tmp", "key")(dir), os.Symlink("key", filepath.Join(dir, "proof.tmp")))
+	for _, name := range []string{"mine", "proof"} {
+		err = errors.Join(err, WriteOutput(filepath.Join(dir, name), []byte("new")))
+	}
+	if got := textsOf(dir, "mine", "proof", "mine.tmp", "key"); err != nil || got != "new;new;old;old;" {
+		t.Errorf("the two outputs and the two other files have %s (%v)", got, err)
+	}
+}
