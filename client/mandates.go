@@ -79,7 +79,11 @@ func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mand
 	for tries := 0; ; tries++ {
 		// Even if none is live, a revocation takes the next number from any mandate that is still on its way.
 		m.Number = last.Number + 1
-		if err := h.GiveMandate(ctx, &m); !errors.Is(err, ErrOvertaken) {
+		err = h.GiveMandate(ctx, &m)
+		if tries > 0 {
+			err = AfterSending(protocol.Council, err)
+		}
+		if !errors.Is(err, ErrOvertaken) {
 			return m, err
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.

@@ -20,3 +20,7 @@ The SDK took `BAD_MANDATE_NUMBER` to mean that its mandate had never been in for
 ## Cost
 
 If two desks give a mandate at the same moment, one is now told so, where both used to succeed in turn.
+
+## The attempt to break it
+
+A second reader found that the command line still led to a second grant: see [edge-repeated-mandate](edge-repeated-mandate.md). `TestAnOvertakenRevocationGoesOnAndNeverSaysThatNothingWasSaved` shows that a revocation does go on when it is overtaken. It also showed that a failure of the second try was reported as if nothing had been saved, which is mended: from then on every error goes through `AfterSending`.

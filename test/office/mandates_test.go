@@ -27,6 +27,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 	"korvane.example/korvane/test/harness"
 )
 
@@ -122,6 +123,55 @@ func TestARetriedMandateDoesNotUndoALaterRevocation(t *testing.T) {
 	if last := m.adasMandate(); last.Live {
 		t.Errorf("Ada gave one mandate, and then revoked it with number %d. Now number %d is live, with the old limits", revocation.Number, last.Number)
 	}
+}
+
+// An interceptingSigner lets a test act, or fail, just before a digest is signed.
+type interceptingSigner struct {
+	edsig.Signer
+	before func(digest protocol.Hash) error
+}
+
+func (s interceptingSigner) Sign(digest [32]byte) (edsig.Signature, error) {
+	if err := s.before(digest); err != nil {
+		return edsig.Signature{}, err
+	}
+	return s.Signer.Sign(digest)
+}
+
+// Twice, Ada's revocation comes into force, and another desk gives a mandate before she hears of that. The first time, her key's device then fails.
+func TestAnOvertakenRevocationGoesOnAndNeverSaysThatNothingWasSaved(t *testing.T) {
+	m := openForMandates(t)
+	keys, err := m.MemberKeys()
+	m.must(err)
+	revocation := func(number uint64) *protocol.Mandate {
+		return &protocol.Mandate{Member: "ada", Venue: exchange, Number: number, Revoke: true}
+	}
+	revokeOvertaken := func(number uint64, failure error) error {
+		_, err := m.client.As("ada", interceptingSigner{Signer: keys[0], before: func(digest protocol.Hash) error {
+			switch digest {
+			case m.Network().MandateDigest(revocation(number)):
+				m.must(m.ada.GiveMandate(m.ctx, revocation(number)))
+				m.must(m.ada.GiveMandate(m.ctx, &protocol.Mandate{Member: "ada", Venue: exchange, Number: number + 1, Limits: protocol.Limits{Cash: 1}}))
+				for m.adasMandate().Number <= number {
+					time.Sleep(20 * time.Millisecond)
+				}
+			case m.Network().MandateDigest(revocation(number + 2)):
+				return failure
+			}
+			return nil
+		}}).RevokeMandate(m.ctx, exchange)
+		return err
+	}
+
+	err = revokeOvertaken(1, errors.New("the device is unplugged"))
+	if e, ok := errors.AsType[*client.UnansweredError](err); !ok || !e.MaybeSaved {
+		t.Errorf("the revocation has been in force, and the error says that the call changed nothing: %v", err)
+	}
+	m.must(revokeOvertaken(3, nil))
+	for m.adasMandate().Number < 5 {
+		time.Sleep(20 * time.Millisecond)
+	}
+	m.want("the mandate is live after its revocation", m.adasMandate().Live, "false")
 }
 
 // Two honest authorities are cut off from their peers, and one Byzantine authority orders a mandate and says that it has refused it.
