@@ -22,3 +22,7 @@ A dated trade's first try is the first cycle of its settlement date, so a hold t
 ## Cost
 
 The record of a modification and a page of unsettled obligations have one more field. While cycles wait, a read may ask for more than turns out to be needed for a trade whose holds have just changed. No signed byte changed.
+
+## The attempt to break it
+
+By reading, a second reader tried holds and releases by either party on both sides of a waiting cut, and each errs towards asking for more. A dated trade that is cancelled in a halt was still counted, which a test showed: see [edge-cancelled-funding](edge-cancelled-funding.md).

@@ -20,3 +20,7 @@ It sums by the first cycle that will try each obligation, and `short` is the mos
 ## Cost
 
 While cycles wait, a read asks for what lets each obligation settle at its first try, though one that is carried might have settled later with less.
+
+## The attempt to break it
+
+A second reader asked what else a waiting cycle does that the sums do not foresee. A test showed that it rejects the trades of a member who is suspended during the halt: see [edge-barred-funding](edge-barred-funding.md). By reading, the first cycle of a settlement date was also wrong while cycles wait that were cut before a repair of the schedule, which [edge-cancelled-funding](edge-cancelled-funding.md) mends.

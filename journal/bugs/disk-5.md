@@ -19,3 +19,7 @@ Nothing was synced before or after the folder was renamed.
 ## Cost
 
 A sync for each file of a statement.
+
+## The attempt to break it
+
+By reading, a second reader checked the order of the syncs and the renaming, and that `statement` and `unmatched --out` report only afterwards. The test that mounts was not run again. Nothing was found.

@@ -23,3 +23,7 @@ full device, and printed `want exit code 5, got signal: broken pipe`. `TestNoFai
 ## Cost
 
 One more line on standard error.
+
+## The attempt to break it
+
+By reading, a second reader followed every command that saves something to `caller.send`, and asked what repeating it does. `mandate` named nothing by which to repeat it, and a test showed that: see [edge-repeated-mandate](edge-repeated-mandate.md). `hold`, `release-hold` and `urgent` name no version, so a second run sets the conditions again, also if another desk has changed them meanwhile. That was left, since it is what the command is told to do, and makes no second trade or payment.

@@ -19,3 +19,7 @@ A venue asks the council (`Client.LastCommitted`). Its rows also name both parti
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader tried liars who name a cycle that is too high or too low. The number lies between two honest ones, and it only bounds a feed on which three authorities agree. Nothing was found.

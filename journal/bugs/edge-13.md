@@ -20,3 +20,7 @@ were read too: they are of names that no message can carry, or refresh already.
 ## Cost
 
 A watch with a bad auth token now ends only once five authorities have answered.
+
+## The attempt to break it
+
+By reading, a second reader looked for other refusals that the SDK makes by itself, in positions, proofs, mandates, reservations and statuses. Each refreshes first, or is of a name that no amendment could make valid. Nothing was found.

@@ -19,3 +19,7 @@ From the second round on, every error goes through `AfterSending`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader read every SDK call that writes in several rounds or parts. `Modify`, `Cancel`, `SubmitMandates`, `Reserve` and `SubmitTransactions` hold. `RevokeMandate` had the same mistake, which a test showed: see [known-4](known-4.md).

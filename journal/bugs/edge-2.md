@@ -24,3 +24,7 @@ A search of all other flags found more that were dropped, and those are now refu
 ## Cost
 
 `obligation`, `hold` and the like no longer take a trade by flags and a file at once. `cancel` makes one read before it sends, for at most an eighth of `--timeout`.
+
+## The attempt to break it
+
+A second reader held every command's flags against what it does with them, by reading, and tried the suspects on a running network. `--venue` beside a file holds. `match` still overwrote two fields of a JSON row, and `statement` dropped two flags: see [edge-dropped-input](edge-dropped-input.md).

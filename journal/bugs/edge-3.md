@@ -20,3 +20,7 @@ changed: a second value, an empty text (`--id "$UNSET"` made a new random id), a
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader went through every number that does not pass through a flag: the columns of a file, JSON rows, a motion's arguments, a mandate's limits, cursors, lists of shards, face values and a cycle's number. By reading, all are decimal, and refuse or saturate into a refusal what is too large. Only the Node.js example read hexadecimal, which [edge-node-example](edge-node-example.md) describes.

@@ -19,3 +19,7 @@ Only a row that bears no party's signature gets the venue (`claimForVenue`). No 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader tried a row with one signature, a JSON signature of the wrong length, a signed row beside `--venue` or `--trade-date`, and the reads and holds that share `claimForVenue`. Each row counts as signed and keeps its identity, or is refused. Nothing was found.

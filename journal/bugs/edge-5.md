@@ -20,3 +20,7 @@ warns that no such side was saved. `sign --cancel` by flags needs `--trade-date`
 ## Cost
 
 `withdraw` reads before it sends.
+
+## The attempt to break it
+
+By reading, a second reader tried each mixture of given and default flags, files without a date, a withdrawal that is repeated, and one that overtakes its side. Those hold. `withdraw` took a JSON row of the other party's for the member's own side, which [edge-dropped-input](edge-dropped-input.md) mends.

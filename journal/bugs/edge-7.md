@@ -21,3 +21,7 @@ The number is read before the statuses, and is the least of all the processes th
 ## Cost
 
 The response has one more field. No signed byte changed.
+
+## The attempt to break it
+
+By reading, a second reader tried statuses that are newer than their number, workers that lag behind each other, shaped trades, and two liars who claim to be current. An honest authority must agree on both the status and the cycle, and it reads the cycle first. Nothing was found.

@@ -21,3 +21,7 @@ in place of measuring the heap.
 ## Cost
 
 One round of signatures for each 16 MiB. An audit log that takes longer than the timeout is fetched from two replicas or three authorities at once, which takes up to that many times the traffic.
+
+## The attempt to break it
+
+By reading, a second reader tried forged records below and above the 16 MiB, a true record with false blobs, bytes after the last record, and two downloads that write at once. A blob is checked against its hash before it is held, and each download writes only vouched bytes from the start of the file. Nothing was found.

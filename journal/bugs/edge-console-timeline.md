@@ -19,3 +19,7 @@ The window goes no further than the last cycle of the authority whose timelines 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader tried a report with a false cycle, and one in which the source is missing. The window then moves no further than the source's own cycle, or not at all. Nothing was found.

@@ -19,3 +19,7 @@ After an interruption, 4 and 5 become 130, and `evidence` fails.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed an interruption through `outcomes --follow`, `obligation --wait`, `motion approve --wait`, `export`, `status` and `may-destroy`. Each ends with 130. Nothing was found.

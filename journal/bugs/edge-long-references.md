@@ -19,3 +19,7 @@ The supplement has the member's own `Reference`. STATEMENTS.md also lacked the c
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader tried the seller's messages, the parts of a shaped trade, and the advice of an unmatched side. Each has the member's own reference in its supplement, and none has the other party's. Nothing was found.

@@ -19,3 +19,7 @@ The proof was renamed over whatever had that name.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader tried the temporary file's name in place of the output's. A test showed that a link there was followed: see [edge-output-temporary](edge-output-temporary.md).

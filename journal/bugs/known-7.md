@@ -23,3 +23,7 @@ test/hostile now expects the new reason for a mandate with the highest possible 
 ## Cost
 
 The protocol has one more reason. `SubmitMandates` with a number that is really too high waits until its context ends, and then says "may be saved", which is true. No signed byte changed.
+
+## The attempt to break it
+
+By reading, a second reader held each refusal of a mandate, a ledger transaction, a request and a ballot against what the state machines record. Each is recorded, is final, or is marked provisional by the SDK. Some commands dropped that mark: see [edge-provisional-unprinted](edge-provisional-unprinted.md).

@@ -19,3 +19,7 @@ A file that its group or others can write is refused.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader tried a file with a safe mode that belongs to another user. A test showed that it was believed: see [edge-users-owner](edge-users-owner.md).

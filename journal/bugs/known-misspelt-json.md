@@ -19,3 +19,7 @@ The API refuses such a request as `MALFORMED`. Unknown fields in binary requests
 ## Cost
 
 A JSON client may send only the fields that the node's schema has.
+
+## The attempt to break it
+
+A second reader sent a misspelt name to a running node as `application/json`, with and without a charset, and by GET. Each was refused. The Node.js example still settles its trade. Nothing was found.

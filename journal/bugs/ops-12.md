@@ -20,3 +20,7 @@ and for comparing the ledgers with an export. Another operator proposes to repla
 ## Cost
 
 A node's unit can write in the data folders of the host's other nodes, which already run as the same user.
+
+## The attempt to break it
+
+By reading, a second reader tried `--balances` with cycle 0, with the last cycle, and with ledgers whose exports end in different cycles. Balances are printed only for a cycle that both have reached. Nothing was found, but neither the runbook's steps nor the units were tried.

@@ -23,3 +23,7 @@ The same mistake was in `generate` and in the record of `replay`, which wrote in
 ## Cost
 
 Replacing an export takes room for two. A party must give each export a new folder, and the SDK's `Export` fails if a file is there already. A process that is killed leaves a folder named `.partial-*`.
+
+## The attempt to break it
+
+By reading, a second reader tried a failure at each step of a whole export and of a part, a part that is run again, and a stop between two renamings. The earlier files stay, or the next reader finishes the replacement. Nothing was found.

@@ -19,3 +19,7 @@ Only a motion checked the name.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed the other ways to a listed name: a motion, `up`, `init --workload` and a genesis that is written by hand. The first checks the name, the second makes valid ones, and for the others a statement writes `OthrId`. Nothing was found.

@@ -19,3 +19,7 @@ The command first requires the `owner` file of that node, genesis and format (`r
 ## Cost
 
 There is no yes for a disk whose label is damaged until the node has been started on it once more.
+
+## The attempt to break it
+
+By reading, a second reader tried a folder that is absent, empty, locked, of another node, or has a damaged `vouched-after-cycle`. None gets a yes, and the command writes nothing in the folder. Nothing was found.
