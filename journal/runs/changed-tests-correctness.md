@@ -19,3 +19,14 @@ The check's own keeper wrote none of these, and read them.
 
 The reader also went through every other doctor for a race like the first two: each alters either all answers of a kind, an answer at rest, the opening mint, or any answer that the judge
 holds to the named promise whichever it is. No other race was found.
+## The command line and the SDK
+
+These were checked by reading. No test of this area was deleted.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The scripts `history`, `members`, `retired`, `shaping` and `venues` give `--trade-date` | Yes. They leaned on today's date, which a cancellation and a file no longer get, and which changes at midnight. | Yes. Every assertion is as it was. |
+| `history` also makes a reservation, and runs exports that fail | No. It gained steps. | Yes. The audit's figures are still exact, and the audit now follows those failures. |
+| `TestWhenACancellationIsDecided` and `TestTheCancellationOfAShapedTradeIsDecidedPartByPart` pass `false` to `decide` | No. The function has one more argument. | Yes. `false` is the old rule, and the cases are the same. |
+| `badMandates` in test/hostile expects `FUTURE_MANDATE` for the highest number | Yes. It pinned a refusal that a lagging authority could give wrongly. | Yes. It still asks for one exact reason. |
+| `TestOneSlowReplicaCannotHoldUpAnExport` has a timeout of 4 s, where the first case had 1 s | No evidence of a failure was kept. | Yes, in timeouts. The liar's pause and the limit of 30 are multiples of it, and the liar alone would need 500. |
