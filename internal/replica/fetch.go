@@ -45,6 +45,8 @@ type Fetcher struct {
 	Blobs *blob.Store
 	// lasting has the blobs that are as old as archived days, and that a rebuild needs all the same.
 	lasting *blob.Store
+	// Unordered has the batches that are not among the blobs until a state machine needs them.
+	Unordered Unordered
 
 	siblings    Siblings
 	coldStorage *coldStorage
@@ -70,7 +72,7 @@ func openFetcher(self *Self, siblings Siblings) (*Fetcher, error) {
 	}
 	self.Go(f.watchColdStorage)
 	self.Links.Serve(TopicBlobs, self.ForPeers(f.ServeBlobs))
-	return f, nil
+	return f, f.Unordered.Open(filepath.Join(c.DataDir, "blobs", "unordered"))
 }
 
 // AskAround calls the nodes of a group in random order until accept likes a reply, and then cancels the
@@ -241,6 +243,9 @@ func (f *Fetcher) hasAtHand(hash protocol.Hash) bool {
 // fetchBlobs stores what one peer can give, or else another process of this node,
 // and returns the hashes still missing.
 func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, timeout time.Duration) ([]protocol.Hash, error) {
+	if here, others := f.Unordered.divide(hashes); len(here) > 0 {
+		return others, put(here...)
+	}
 	var got [][]byte
 	missing, request := hashes, appendHashes(nil, hashes)
 	accept := func(reply []byte) bool {
@@ -326,6 +331,9 @@ func (f *Fetcher) ServeBlobs(request []byte) ([]byte, error) {
 	total := 0
 	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
 		data, ok := f.atHand(hash)
+		if !ok {
+			data, ok = f.Unordered.Get(hash)
+		}
 		if !ok {
 			data, _ = f.coldStorage.get(glance, hash)
 		}

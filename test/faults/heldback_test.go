@@ -20,7 +20,7 @@ import (
 )
 
 // A worker vouches for a batch that is then not ordered, here for want of a quorum. If its
-// authority is to go on without that worker, the council process must have the batch.
+// authority is to go on without that worker, the council process must have the batch, until it lapses.
 func TestABatchThatIsHeldBackOutlivesTheWorkerThatStoredIt(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 4), func(g *protocol.Genesis, o *localnet.Options) {
@@ -47,22 +47,25 @@ func TestABatchThatIsHeldBackOutlivesTheWorkerThatStoredIt(t *testing.T) {
 		s.kill(absent...)
 		request := &pb.SubmitRequest{Pass: s.authToken(row.Buyer, s.Local.MemberKeyPath(row.Buyer)), Obligations: []*pb.Obligation{api.FromObligation(&row)}}
 		clearing := rpc.NewClearingServiceClient(s.listed(origin))
+		hasCopy := func() bool {
+			copies, err := filepath.Glob(filepath.Join(councilProcess.DataDir(), "blobs", "unordered", "*[0-9a-f]"))
+			s.must(err)
+			return slices.ContainsFunc(copies, func(path string) bool {
+				stored, _ := os.ReadFile(path) // It may have been deleted since.
+				return bytes.Contains(stored, row.BuyerSignature[:])
+			})
+		}
 		s.await("the council process to have a copy", func() bool {
 			ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
 			defer cancel()
 			_, _ = clearing.Submit(ctx, request) // It can get no answer.
-			segments, err := filepath.Glob(filepath.Join(councilProcess.DataDir(), "blobs", "segments", "*"))
-			s.must(err)
-			return slices.ContainsFunc(segments, func(path string) bool {
-				stored, err := os.ReadFile(path)
-				s.must(err)
-				return bytes.Contains(stored, row.BuyerSignature[:])
-			})
+			return hasCopy()
 		})
 		s.must(worker.Kill())
 		s.start(absent...)
 		s.awaitHolders(mover, 0)
 		s.settles()
 		s.must(worker.Start())
+		s.await("the copy to be deleted", func() bool { return !hasCopy() })
 	})
 }

@@ -21,7 +21,7 @@ func longestChanges() []protocol.Change {
 }
 
 // One operator's key proposes motions that nobody else approves, that name no member, and that lapse at the next cut.
-// PROMISES.md lets a Byzantine authority add 1.5 GB a day to each node's history, and the runbook's network has eight shards.
+// It must add less to each node's history than the 1.5 GB of a day's storage quota, and the runbook's network has eight shards.
 func TestOneOperatorCannotLitterHistoryWithMotionsThatLapse(t *testing.T) {
 	const cycles, allowedEachDay = 3, 1_500_000_000
 	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 8 })

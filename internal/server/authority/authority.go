@@ -53,6 +53,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	}
 	a.scheduler = newScheduler(n, a.shards, router)
 	a.serveWorkers()
+	a.shards.DiscardLapsed(func() uint64 { return a.scheduler.staffing().StoredCycle })
 	if err := a.convene(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/logtail"
 	"korvane.example/korvane/internal/server/shards"
@@ -30,7 +31,11 @@ func (a *authority) serveWorkers() {
 }
 
 func (a *authority) keepBlob(batch []byte) ([]byte, error) {
-	_, err := a.node.Fetcher.Blobs.Put(batch)
+	header, err := intake.ParseHeader(a.node.Net(), batch)
+	if err != nil {
+		return nil, err
+	}
+	err = a.node.Fetcher.Unordered.Put(header.Shard, header.Cycle, batch)
 	if err != nil {
 		a.node.Fatal(fmt.Errorf("storing a worker's batch: %w", err))
 	}

@@ -153,6 +153,15 @@ func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch, skip f
 		intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Bundles, checkBundles)) == protocol.OK
 }
 
+// store returns once a batch is synced. Nothing is ever deleted from the blobs, so a wasteful origin's batches are kept apart until they are ordered.
+func (w *batchVerifier) store(h intake.Header, data []byte) error {
+	if w.storageQuota.wasteful() {
+		return w.node.Fetcher.Unordered.Put(h.Shard, h.Cycle, data)
+	}
+	_, err := w.node.Fetcher.Blobs.Put(data)
+	return err
+}
+
 // vouch tells the origin that every row of a batch is good, and on this disk.
 func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	n := w.node
@@ -193,7 +202,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
-	store := func() { _, err = n.Fetcher.Blobs.Put(a.data) }
+	store := func() { err = w.store(batch.Header, a.data) }
 	checkFirst := w.sentBadRow.Load()
 	if !checkFirst {
 		storing.Go(store)

@@ -15,8 +15,8 @@ const (
 	minStorageQuota = 16 << 20
 	// batchOverhead is what a batch costs beyond its length.
 	batchOverhead = 1 << 10
-	// forgiveAfter frees the storage quota of batches that an honest origin dropped in a crash. A
-	// Byzantine node can therefore waste 1.5 GB a day, which is less than a day's obligations.
+	// forgiveAfter frees the storage quota of batches that an honest origin dropped in a crash. A Byzantine
+	// node can therefore have 1.5 GB stored in a day, but nearly all of that is kept apart, and deleted when it lapses.
 	forgiveAfter = time.Hour
 )
 
@@ -27,6 +27,7 @@ type storageQuota struct {
 
 	mu             sync.Mutex
 	owed           int
+	wasted         int // what has been forgiven, and was never ordered
 	storageCharges map[protocol.Hash]storageCharge
 }
 
@@ -68,15 +69,25 @@ func (c *storageQuota) review(now time.Time) {
 		looks = 64
 	}
 	for batch, d := range c.storageCharges {
-		if now.Sub(d.since) > forgiveAfter || c.ordered(d.shard, batch) {
+		if ordered := c.ordered(d.shard, batch); ordered || now.Sub(d.since) > forgiveAfter {
 			delete(c.storageCharges, batch)
 			c.owed -= d.bytes
+			if !ordered {
+				c.wasted += d.bytes
+			}
 		}
 		looks--
 		if looks == 0 {
 			return
 		}
 	}
+}
+
+// wasteful reports whether the origin has been forgiven half a quota, which is more than an honest one has under way when it crashes.
+func (c *storageQuota) wasteful() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wasted > c.limit/2
 }
 
 // uncopied returns the batches that were stored before some time, are not ordered, and have not been marked as copied.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
 )
@@ -33,7 +34,9 @@ func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
 	for idle.Beat(ctx, idle.RestPeriod) == nil {
 		for _, batch := range w.storageQuota.uncopied(time.Now().Add(-heldBackAfter)) {
 			data, err := n.Fetcher.Blobs.Get(batch)
-			if err != nil {
+			if apart, ok := n.Fetcher.Unordered.Get(batch); ok {
+				data = apart
+			} else if err != nil {
 				w.storageQuota.markCopied(batch) // It had a bad row, and was never stored.
 				continue
 			}
@@ -47,4 +50,34 @@ func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// discardPeriod is how often a process looks for batches that have lapsed.
+const discardPeriod = 5 * time.Second
+
+// DiscardLapsed has the process delete the batches that it keeps apart, once they can no longer be ordered. Its argument returns
+// a cycle that every shard has cut in some process of this authority, or 0. It must be called before the node runs.
+func (set *Set) DiscardLapsed(storedCycle func() uint64) {
+	set.node.Go(func(ctx context.Context) error {
+		for idle.Beat(ctx, discardPeriod) == nil {
+			if err := set.discardLapsed(storedCycle()); err != nil {
+				set.node.Log.Error("cannot delete a batch that has lapsed", "err", err)
+			}
+		}
+		return nil
+	})
+}
+
+// discardLapsed goes by this authority's own shards, and not by the clock or the council. A shard that has
+// cut the cycle with which a batch lapses has either put that batch among its blobs, or will never take it.
+func (set *Set) discardLapsed(storedCycle uint64) error {
+	councilClosed, _ := set.Cycles()
+	storedCycle = min(storedCycle, councilClosed) // This process may not know the lengths of later cycles.
+	return set.node.Fetcher.Unordered.Discard(func(shard int, cycle uint64) bool {
+		closed := storedCycle
+		if shard < len(set.batchers) && set.batchers[shard] != nil {
+			closed = max(closed, set.batchers[shard].closed.Load())
+		}
+		return intake.Lapsed(set.node.Net(), cycle, closed)
+	})
 }

@@ -55,6 +55,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	}
 	n.Go(w.Tail.Run)
 	n.Go(w.report)
+	w.shards.DiscardLapsed(func() uint64 { return 0 }) // A worker knows only of its own shards.
 	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(n.Fetcher.ServeBlobs))
 	n.Links.Serve(replica.TopicTerms, n.ForOwn(w.shards.ServeChunk))
 	if err := w.serveAPI(); err != nil {
