@@ -90,6 +90,9 @@ func (a *answered) takeCancellation(r client.Cancellation, withProof bool) {
 		a.Answer = "too late"
 		a.Cycle = r.Status.Cycle
 		a.Advice = "it was " + describeStatus(r.Status)
+	case r.Status.State == client.Forgotten:
+		a.Answer = "forgotten"
+		a.Advice = protocol.Forgotten.Advice()
 	case r.Saved():
 		a.Advice = fmt.Sprintf("it is saved, and wins unless cycle %d or an earlier one decides the obligation", r.Cycle-1)
 	default:

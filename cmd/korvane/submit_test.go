@@ -36,3 +36,18 @@ func TestAFailurePartWayThroughAFileMeansMaybeSaved(t *testing.T) {
 		}
 	}
 }
+
+// The date is forgotten between the cancellation's acknowledgement and the read that is to decide it.
+func TestACancellationThatCannotBeDecidedAnyMoreIsNoSuccess(t *testing.T) {
+	c := caller{cmd: &cobra.Command{}, timeout: time.Minute}
+	c.cmd.SetOut(io.Discard)
+	file := &tradefile.File{Rows: make([]tradefile.Row, 1)}
+	err := c.submitRows(t.Context(), file, "refused", func(_ context.Context, _ []protocol.Obligation, into []*answered) error {
+		saved := client.Answer{Answer: protocol.Answer{Cycle: 5}, Answered: true}
+		into[0].takeCancellation(client.Cancellation{Answer: saved, Status: client.Status{State: client.Forgotten}}, false)
+		return nil
+	})
+	if e, _ := errors.AsType[exitError](err); e.code != exitForgotten {
+		t.Errorf("the exit code is %d: %v", e.code, err)
+	}
+}

@@ -24,4 +24,5 @@ The response has one more field. No signed byte changed.
 
 ## The attempt to break it
 
-By reading, a second reader tried statuses that are newer than their number, workers that lag behind each other, shaped trades, and two liars who claim to be current. An honest authority must agree on both the status and the cycle, and it reads the cycle first. Nothing was found.
+By reading, a second reader tried statuses that are newer than their number, workers that lag behind each other, shaped trades, and two liars who claim to be current. An honest authority must agree on both the status and the cycle, and it reads the cycle first. But if the trade date was forgotten between the acknowledgement and the read, `cancel` printed `unanswered` and exited with 0.
+It now says `forgotten` and exits with 6. `TestACancellationThatCannotBeDecidedAnyMoreIsNoSuccess` failed before that.
