@@ -26,9 +26,10 @@ func withSides(t *testing.T) *story.World {
 	submit(withdrawn, w.Withdrawal(withdrawn), w.Side(farDearer, seller, "B0", 0), w.Side(dearer, seller, "B1", 0), withdrawn, w.Side(trade, buyer, "A1", 1))
 	failing, lone := w.NewTrade("cyd", "dee", "OAT", 100, 1000), w.Trade("cyd", "dee", "OAT", 100, 1000)
 	failing.Shape = 2
-	submit(w.Side(failing, buyer, "C", 0), w.Side(failing, seller, "D", 0), w.OneSided(failing.CancellationRequest(buyer, 1)), w.OneSided(lone.CancellationRequest(seller, 1)))
+	first := w.Council.Closed() + 1
+	submit(w.Side(failing, buyer, "C", 0), w.Side(failing, seller, "D", 0), w.OneSided(failing.CancellationRequest(buyer, first)), w.OneSided(lone.CancellationRequest(seller, first)))
 	w.Settle()
-	submit(w.OneSided(failing.CancellationRequest(seller, 1)), w.OneSided(failing.CancellationRequest(buyer, 1)), w.Side(failing, buyer, "C2", 0))
+	submit(w.OneSided(failing.CancellationRequest(seller, first)), w.OneSided(failing.CancellationRequest(buyer, first)), w.Side(failing, buyer, "C2", 0))
 	w.Settle()
 	return w
 }
