@@ -117,8 +117,8 @@ func TestVerifyAnswer(t *testing.T) {
 }
 
 var (
-	bondsPart = Part{Legs: []Leg{{AccountOf(0, 1), 100}, {AccountOf(1, 1), -100}}, Cover: []Leg{{AccountOf(1, 1), 150}}}
-	cashPart  = Part{Legs: []Leg{{AccountOf(0, Cash), -995_000}, {AccountOf(1, Cash), 995_000}}}
+	bondsPart = Part{Salt: Salt{5}, Legs: []Leg{{AccountOf(0, 1), 100}, {AccountOf(1, 1), -100}}, Cover: []Leg{{AccountOf(1, 1), 150}}}
+	cashPart  = Part{Salt: Salt{6}, Legs: []Leg{{AccountOf(0, Cash), -995_000}, {AccountOf(1, Cash), 995_000}}}
 	proposal  = Proposal{
 		Cycle: 300, Attempt: 2, Previous: Hash{1}, Intake: Hash{2}, Outcomes: TreeHead{Size: 1, Root: Hash{3}}, Legs: 4, Bonds: bondsPart.Root(), Cash: cashPart.Root(),
 	}

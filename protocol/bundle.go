@@ -14,6 +14,7 @@ const MaxBundle = 4096
 
 // A Salt takes the place of the parties' signatures in a venue's trade. A member who is shown
 // the hash of somebody else's trade in a Merkle path cannot guess the trade without its salt.
+// A ledger's [Part] of a proposal and an [Inquiry] have one for the same reason.
 type Salt [16]byte
 
 // A Bundle is a venue's one signature on many trades. It does not hold the trades, which travel beside it.
@@ -60,6 +61,11 @@ func (b *Bundle) Leaf(o *Obligation) Hash {
 		item = append(item, cancelMark)
 	}
 	return sha256.Sum256(o.appendSigned(item))
+}
+
+func readSalt(r *wire.Reader) (salt Salt) {
+	copy(salt[:], r.Take(len(salt)))
+	return salt
 }
 
 // SaltOf returns the salt of the trade that has this leaf in its bundle.

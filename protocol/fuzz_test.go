@@ -130,7 +130,7 @@ func FuzzLegs(f *testing.F) {
 func stepSamples() []Step {
 	return []Step{
 		Lock{proposal, bondsPart}, Lock{proposal, cashPart}, Reserve{requestSamples()[0].value}, certificateSamples()[0].value.certificate,
-		Inquiry{Changed: 256, Accounts: []Account{AccountOf(0, 1), AccountOf(2, 1)}, FirstMember: 1, EndMember: 3},
+		Inquiry{Changed: 256, Accounts: []Account{AccountOf(0, 1), AccountOf(2, 1)}, FirstMember: 1, EndMember: 3, Salt: Salt{5}},
 	}
 }
 

@@ -172,7 +172,7 @@ func ReadObligation(r *wire.Reader) Obligation {
 		return o
 	}
 	if o.FromVenue() {
-		copy(o.Salt[:], r.Take(len(o.Salt)))
+		o.Salt = readSalt(r)
 		return o
 	}
 	o.BuyerSignature = r.Signature()

@@ -48,6 +48,7 @@ const (
 	labelMotion        = "korvane/1/motion"
 	labelMandate       = "korvane/1/mandate"
 	labelBundle        = "korvane/1/bundle"
+	labelSalt          = "korvane/1/salt"
 	labelConsent       = "korvane/1/consent"
 )
 

@@ -26,12 +26,14 @@ type Inquiry struct {
 	// Every account with a balance of the members from FirstMember, up to but not
 	// including EndMember, is listed too. This is how all balances are reconciled in turn.
 	FirstMember, EndMember Member
+	// Salt is that of the lock beside it, if any. A certificate's proof may show the inquiry's leaf, and Accounts are those that were short.
+	Salt Salt
 }
 
 // Append implements Step.
 func (q Inquiry) Append(b []byte) []byte {
 	b = AppendAccounts(wire.AppendUint(append(b, tagInquiry), q.Changed), q.Accounts)
-	return wire.AppendUint(wire.AppendUint(b, q.FirstMember), q.EndMember)
+	return append(wire.AppendUint(wire.AppendUint(b, q.FirstMember), q.EndMember), q.Salt[:]...)
 }
 
 func readInquiry(r *wire.Reader) Inquiry {
@@ -40,6 +42,7 @@ func readInquiry(r *wire.Reader) Inquiry {
 		Accounts:    ReadAccounts(r),
 		FirstMember: Member(r.Uint32()),
 		EndMember:   Member(r.Uint32()),
+		Salt:        readSalt(r),
 	}
 }
 

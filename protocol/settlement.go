@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -57,21 +58,35 @@ func (n *Network) ProposalDigest(p *Proposal) Hash { return n.digest(labelPropos
 
 // A Part is what concerns one ledger in a proposal. Both lists are sorted by account.
 type Part struct {
+	// Salt keeps members and the other ledger, who all see the root, from confirming a guess at the legs.
+	Salt Salt
 	Legs []Leg
 	// Cover asks the ledger to lock up to these amounts, as far as there is any,
 	// whether or not the legs fit. The next attempt then cannot fail.
 	Cover []Leg
 }
 
+// SecretOf returns the hash of the signatures on a cut. The council's log agrees on those, and only authorities ever see them.
+func SecretOf(cut Attestation) Hash {
+	return sha256.Sum256(wire.AppendList(nil, cut.Shares, SignatureShare.Append))
+}
+
+// PartSalt returns the salt of one ledger's part of a cycle, given the secret of the latest cut.
+func (n *Network) PartSalt(secret Hash, cycle uint64, ledger Group) Salt {
+	return SaltOf(n.digest(labelSalt, append(wire.AppendUint(secret[:], cycle), byte(ledger))))
+}
+
 // Append appends the part's encoding.
-func (p Part) Append(b []byte) []byte { return AppendLegs(AppendLegs(b, p.Legs), p.Cover) }
+func (p Part) Append(b []byte) []byte {
+	return AppendLegs(AppendLegs(append(b, p.Salt[:]...), p.Legs), p.Cover)
+}
 
 // Root returns the hash that stands for the part in its proposal.
 func (p Part) Root() Hash { return p.Encode().Root() }
 
 // Encode returns the part's encoding.
 func (p Part) Encode() EncodedPart {
-	return parallel.Concat(append(piecesOf(p.Legs), piecesOf(p.Cover)...))
+	return parallel.Concat(slices.Concat([][]byte{p.Salt[:]}, piecesOf(p.Legs), piecesOf(p.Cover)))
 }
 
 // piecesOf returns what AppendLegs would append, in pieces that are encoded side by side.
@@ -211,6 +226,7 @@ func ReadStep(r *wire.Reader) Step {
 		return Lock{
 			Proposal: ReadProposal(r),
 			Part: Part{
+				Salt:  readSalt(r),
 				Legs:  ReadLegs(r),
 				Cover: ReadLegs(r),
 			},

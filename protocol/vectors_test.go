@@ -183,7 +183,7 @@ func vectors() object {
 			"epoch": proposal.Epoch, "cycle": proposal.Cycle, "attempt": proposal.Attempt, "legs": proposal.Legs,
 			"previous": hexHash(proposal.Previous), "intake": hexHash(proposal.Intake), "outcomes": hexOf(proposal.Outcomes.Append(nil)),
 			"parts": each([]Part{bondsPart, cashPart}, func(p Part) object {
-				return object{"legs": legObjects(p.Legs), "cover": legObjects(p.Cover), "encoding": hexOf(p.Append(nil)), "root": hexHash(p.Root())}
+				return object{"salt": hexOf(p.Salt[:]), "legs": legObjects(p.Legs), "cover": legObjects(p.Cover), "encoding": hexOf(p.Append(nil)), "root": hexHash(p.Root())}
 			}),
 			"encoding": hexOf(proposal.Append(nil)), "digest": hexHash(home.ProposalDigest(&proposal)),
 		},

@@ -187,6 +187,7 @@ func (j *judge) verdicts() bool {
 
 // netting nets what each cycle is said to have settled, and compares that with the proposal that was certified.
 func (j *judge) netting() {
+	salts := j.salts()
 	due := make([][]*trade, len(j.cycles))
 	for _, t := range j.obligations() {
 		for number := t.first; number <= t.final.Cycle; number++ {
@@ -270,8 +271,9 @@ func (j *judge) netting() {
 		empty := c.proposal.outcomes == treeHead{1, emptyPage.leaf()}
 		j.hold(digestBinds, "a commit says whether anything was left out, or settled late", empty != exceptional || !empty && perhapsExceptional, "cycle", number)
 		for _, ledger := range ledgers {
-			bare := j.net.legs(c.net, ledger).uint(0).leaf()
-			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.cover, ledger)).leaf()
+			legs := enc{}.raw(salts[c.proposal.parts[ledger]]).raw(j.net.legs(c.net, ledger))
+			bare := slices.Clone(legs).uint(0).leaf()
+			covered := legs.raw(j.net.legs(c.cover, ledger)).leaf()
 			part := c.proposal.parts[ledger]
 			j.hold(digestBinds, "a commit's hash of legs is that of what it settled, with no cover or gross cover",
 				part == bare || part == covered, "cycle", number, "attempt", c.proposal.attempt, "ledger", ledger)

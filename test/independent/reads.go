@@ -270,6 +270,9 @@ func (r *run) audit(quiet uint64) error {
 	}); err != nil {
 		return err
 	}
+	if err := r.readSalts(last); err != nil {
+		return err
+	}
 
 	requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetAmendmentsRequest{}, &pb.GetMotionsRequest{Pass: r.authToken(operatorName(0), council)}}
 	// The oldest acknowledgements must be given again, under the present roster.

@@ -35,6 +35,7 @@ const (
 	noteRetired      = "retired"       // A process that had lost its seat stopped, unless Text says otherwise.
 	noteFreshSDK     = "fresh SDK"     // Text is the state that a new client got for a new member's acknowledged obligation.
 	noteOutcomeProof = "testimony"     // Bytes is what the SDK got for the trade id in Text.
+	noteSalts        = "salts"         // Bytes has the hash of each of a ledger's parts of proposals, followed by its salt.
 	noteExport       = "export"        // Code is the command's exit code, and Text its output.
 	noteAudit        = "audit"         // The same.
 	noteForgery      = "forgery"       // The same, of an audit with one bit changed.
@@ -108,6 +109,7 @@ var methods = map[string]struct {
 	"GetMotions":       {"GovernanceService", &pb.GetMotionsRequest{}, &pb.GetMotionsResponse{}},
 	"GetAmendments":    {"GovernanceService", &pb.GetAmendmentsRequest{}, &pb.GetAmendmentsResponse{}},
 	"SignTape":         {"HistoryService", &pb.SignTapeRequest{}, &pb.SignTapeResponse{}},
+	"ReadTape":         {"HistoryService", &pb.ReadTapeRequest{}, &pb.ReadTapeResponse{}},
 	"GetOutcomeProof":  {"ProofService", &pb.GetOutcomeProofRequest{}, &pb.GetOutcomeProofResponse{}},
 	"GetHandovers":     {"RosterService", &pb.GetHandoversRequest{}, &pb.GetHandoversResponse{}},
 	"GetRoutes":        {"RouteService", &pb.GetRoutesRequest{}, &pb.GetRoutesResponse{}},

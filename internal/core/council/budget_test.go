@@ -59,7 +59,7 @@ func TestApplyLeavesNettingToItsCaller(t *testing.T) {
 	if err := c.Restore(w.Council.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	cut := machine.Entry{Attestation: protocol.Attestation{Claim: w.Council.Governance().ClockVote(protocol.Cut, 1)}}
+	cut := machine.Entry{Attestation: w.Attest(w.Council.Governance().ClockVote(protocol.Cut, 1))}
 	w.Cut()
 
 	story.Want(t, "the instructions before netting", len(c.Apply(100, []machine.Entry{cut})), 0)

@@ -57,6 +57,7 @@ type state struct {
 
 	balanceChecked  uint64        // the last cycle at whose balance check the ledgers were asked for their changes
 	closed          uint64        // the last cycle cut
+	secret          protocol.Hash // of that cut, for the salts of proposals
 	retentionCutoff protocol.Date // the oldest trade date that the shards remember
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest

@@ -118,7 +118,7 @@ func (c *Council) propose() {
 			return
 		}
 		ledger := protocol.Ledgers[i]
-		parts[ledger] = protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}.Encode()
+		parts[ledger] = protocol.Part{Salt: c.salt(ledger), Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}.Encode()
 		roots[ledger] = parts[ledger].Root()
 	})
 	p := protocol.Proposal{
@@ -134,6 +134,11 @@ func (c *Council) propose() {
 		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
 	}
 	s.cycleOutcomes = nil
+}
+
+// salt returns that of a ledger's part of the next attempt.
+func (c *Council) salt(ledger protocol.Group) protocol.Salt {
+	return c.net.PartSalt(c.secret, c.settled+1, ledger)
 }
 
 // fit chooses what the next attempt takes.

@@ -83,6 +83,7 @@ func (c *Council) inquireWithLock(ledger protocol.Group, accounts int) {
 	s := &c.streams[ledger]
 	c.startPaging(ledger)
 	s.lockAccounts = accounts
+	s.inquiry.Salt = c.salt(ledger)
 	for _, leg := range legsOf(ledger, c.settling.wanting) {
 		s.inquiry.Accounts = append(s.inquiry.Accounts, leg.Account)
 	}

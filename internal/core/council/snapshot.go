@@ -24,6 +24,7 @@ func (c *Council) Snapshot() []byte {
 	b := wire.AppendList(c.governance.Append(nil), c.seals, protocol.Attestation.Append)
 	b = wire.AppendUint(wire.AppendUint(b, c.balanceChecked), c.settled)
 	b = wire.AppendUint(append(b, c.previous[:]...), c.retentionCutoff)
+	b = append(b, c.secret[:]...)
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
 		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
@@ -63,6 +64,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.settled = r.Uint()
 	s.previous = r.Hash()
 	s.retentionCutoff = protocol.Date(r.Uint32())
+	s.secret = r.Hash()
 	for range r.Count(8) {
 		s.carried.refs = append(s.carried.refs, protocol.ReadPosition(r))
 		s.carried.terms = append(s.carried.terms, intake.ReadTerms(r))

@@ -1,0 +1,104 @@
+package main
+
+// A proposal's hash of a ledger's legs has a salt, which no member is told. This file reads the salts from each ledger's
+// audit log, as its issuer. They need no trust, since no other salt gives the certified hash.
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// readSalts notes the salt of every lock up to a cycle whose commit all replicas have applied.
+func (r *run) readSalts(last uint64) error {
+	return r.await("the ledgers' audit logs", func(ctx context.Context) {
+		dice := r.dice("salts")
+		for _, ledger := range ledgers {
+			var auditLog []byte
+			for auditLog == nil && sleep(ctx, 100*time.Millisecond) {
+				auditLog = r.readAuditLog(ctx, pick(dice, groups[ledger]))
+			}
+			r.record.add(entry{Kind: noteSalts, Bytes: saltsIn(auditLog, ledger, last)})
+		}
+	})
+}
+
+// readAuditLog returns all of a replica's audit log, or nil.
+func (r *run) readAuditLog(ctx context.Context, node int) (auditLog []byte) {
+	issuer := r.authToken("", groupOf(node))
+	signed, ok := r.call(ctx, node, &pb.SignTapeRequest{Pass: issuer}).(*pb.SignTapeResponse)
+	if !ok {
+		return nil
+	}
+	head := dec{rest: signed.Attestation}
+	request := toJSON(&pb.ReadTapeRequest{Pass: issuer, Frames: head.attestation().number})
+	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
+	response, err := r.post(ctx, &entry{Kind: "ReadTape", Node: node}, "application/connect+json", envelope)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	stream, err := io.ReadAll(response.Body)
+	for d := (dec{rest: stream}); err == nil && len(d.rest) > 0; {
+		flags := d.byte()
+		body := d.raw(min(int(binary.BigEndian.Uint32(d.raw(4))), len(stream)))
+		if flags != 0 {
+			var end struct{ Error *connectError }
+			if json.Unmarshal(body, &end) != nil || end.Error != nil {
+				return nil
+			}
+			return auditLog
+		}
+		var part pb.ReadTapeResponse
+		err = protojson.Unmarshal(body, &part)
+		auditLog = append(auditLog, part.Data...)
+	}
+	return nil
+}
+
+// saltsIn returns the hash of each lock's part, followed by its salt. PROTOCOL.md leaves the form of an entry to
+// the code, so it takes for a lock any bytes that read as one, and whose part has the hash that their proposal names.
+func saltsIn(auditLog []byte, ledger int, last uint64) (salts []byte) {
+	const lockTag = 1
+	for i, b := range auditLog {
+		if b != lockTag || len(auditLog)-i < 5*len(hash{}) {
+			continue
+		}
+		d := dec{rest: auditLog[i+1:]}
+		p := d.proposal()
+		if d.bad || p.cycle > last {
+			continue
+		}
+		part := d.span(func() {
+			d.raw(saltSize)
+			for range 2 { // the legs and the cover
+				for left := d.uint(); left > 0 && !d.bad; left-- {
+					d.uint()
+					d.uint()
+				}
+			}
+		})
+		if !d.bad && enc(part).leaf() == p.parts[ledger] {
+			salts = append(append(salts, p.parts[ledger][:]...), part[:saltSize]...)
+		}
+	}
+	return salts
+}
+
+// salts returns the salt of each part, by the part's hash.
+func (j *judge) salts() map[hash][]byte {
+	salts := map[hash][]byte{}
+	for _, e := range j.notesOf(noteSalts) {
+		for pair := range slices.Chunk(e.Bytes, len(hash{})+saltSize) {
+			salts[hash(pair)] = pair[len(hash{}):]
+		}
+	}
+	return salts
+}
