@@ -17,7 +17,7 @@ So each reservation's record can name at once the instruction that will carry it
 
 ## Tests
 
-council: `TestTheReleasesOfOneCutAreSpreadOverInstructions` has 8,400 real reservations, and checks every record against its instruction. Without the limit it printed `instruction 2/10 has 8404 steps`.
+council: `TestTheReleasesOfOneCutAreSpreadOverInstructions` has 8,400 real reservations, and checks every record against its instruction. Without the limit it printed `instruction 2/10 has 8403 steps`.
 The first case, with 1.47 million, was run again once and passed. It takes too long to keep.
 
 ## Cost
