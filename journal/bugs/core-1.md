@@ -25,3 +25,8 @@ The simulator has the same check, as the promise `auditable`. Neither found anot
 ## Cost
 
 Each further 256 blocked reservations wait for one round trip to the ledger. No format changed.
+
+## The attempt to break it
+
+A second reader went through all that the council does at the end of a block, for work that a block with no effective entry could start, and through the queue of blocked reservations, for one that is never asked again. Neither was found.
+With the limit of 256 set to one, 299 fresh seeds of the simulator with releases by motion passed, as did the check `auditable` in every other run.

@@ -21,3 +21,8 @@ audit: `TestADatedObligationThatTheBudgetLeftOutIsLaterToldItsShortfall` is the 
 ## Cost
 
 One more byte for each open dated obligation in the council's snapshots and lots.
+
+## The attempt to break it
+
+A second reader looked at every other use of a short account, in the council, the audit, the shards' answers and the SDK. None takes account zero for nobody.
+The new field is in the snapshot, and an obligation that waits for its date is never short. Nothing was found.

@@ -19,3 +19,8 @@ council: `TestABlockedReservationHeedsAnAmendmentInTheBlockOfTheCommit` is the f
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader tried, by reading, the other orders within one block: a new reservation, a draw or a release before and after the cut, an abort that travels with a lock, and a block that waits for its job.
+In each, a step that the ledger takes after an amendment was checked after it. Nothing was found.

@@ -20,3 +20,8 @@ That seed passed with the new check, before any change to the council. A planted
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader compared the two checks by reading. The old one also ended a run at the first moment without a lock, so the new one accepts no history that the old one would have refused had it looked after every block.
+In 16,565 runs of fresh seeds the alarm did not come again.

@@ -33,3 +33,8 @@ so the other ledger is not locked in vain. No format changed, but a log gives ot
 ## Cures that failed
 
 Making the attempt in the next block, whatever it holds, was not built. That block may have no entry with an effect, which is the mistake of [core-1](core-1.md).
+
+## The attempt to break it
+
+A second reader traced, by reading, each block that can hold a verdict: with a cut, a halt or its end, a deadline, further receipts, and after a restored snapshot. A commit never waits for a job, an abort travels with a lock only when that attempt is made in its block,
+and nothing in an instruction depends on more than the log. The one flaw was that the overview did not name the ledger whose receipt of a commit was awaited, which had been mended by then. The simulator passed 16,565 runs of fresh seeds, over all its variants.

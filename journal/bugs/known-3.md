@@ -29,3 +29,9 @@ A book that spent the other half on putting back could still cut the rounds shor
 
 Nothing for a book that finishes on the shared steps. One that does not may take up to three times as long over its exchanges. The budget rises from 2^22 + (512 + 16 log2 n) n to 5 × 2^20 + (896 + 20 log2 n) n:
 256 for the further rounds, and the rest for the round that passes that limit and for the last look. No format changed.
+
+## The attempt to break it
+
+A second reader drew random books, each an honest market beside 3,000 to 20,000 rows of two to four strangers, with varying parts of both carried. Of those, 5,238 were fitted as small books and 404 as large ones in all three ways.
+Each was also fitted without the search, and with urgent marks. The budget bound in 261 of the small ones, and in a quarter of the fits of large ones.
+Without marks no honest member was named, and none missed an exchange where that was tried. No fit passed its budget, or had to be mended.

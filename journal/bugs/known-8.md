@@ -33,3 +33,8 @@ An attempt that leaves something out writes and syncs one small file before its 
 ## Cures that failed
 
 Falling back to the rule for whole members was not built. It leaves out obligations that fit, and tells their parties of a shortfall that is not theirs.
+
+## The attempt to break it
+
+A second reader planted panics at many points of the search's first run alone, and the choices still had their pinned hash, so a host that has to try again does not diverge. With both runs panicking in every book, the audit's tests passed,
+and netting's and the council's failed only where they ask for the value that the search wins. By reading, no check of safety lies inside what is recovered, and the file `searches` is synced before the signature and at each start. Nothing was found.

@@ -19,3 +19,7 @@ None is new. `TestWhatWaitsCannotTakeTheCoverOfTheThirdAttempt` and `TestAHaltLe
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader held the new sentence against each place in `council/cycle.go` that sets the round, by reading, and found it true.

@@ -19,3 +19,7 @@ The totals of [known-2](known-2.md) bound the book. SIZING.md now gives the memo
 ## Cost
 
 None in the code. The larger sizes need larger hosts than the page said.
+
+## The attempt to break it
+
+A second reader worked out each figure in SIZING.md's table again from its formula, and held the formula against the code that admits dated obligations. They agree. The larger sizes were not run.

@@ -19,3 +19,8 @@ The default limits of [known-2](known-2.md) let two members have 170,000 obligat
 ## Cost
 
 That of known-2.
+
+## The attempt to break it
+
+A second reader looked, by reading, for a way in which two members could have more due: by trading in both directions, with dated trades that fail, with holds, or in an outage.
+Each counts against both members' limits or is not tried. Only the one trade that each shard always allows comes on top.

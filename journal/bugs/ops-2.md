@@ -20,3 +20,7 @@ The first cases on real processes are `TestFundingAndFeedsAreAnsweredInTheCycleT
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader went through the uses of `Cutoff` and `Opened` again, and worked both waits through a repair whose new cut-off is far off, and through two repairs. No other wait rests on an early cycle's cut-off without a bound.

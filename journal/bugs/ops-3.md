@@ -20,3 +20,7 @@ So a backlog of early cycles is late at once, and not only from the new cut-off.
 ## Cost
 
 After a repair, `status` says LATE until the early cycles have settled, where it said SETTLING. `due_ms` has that meaning too.
+
+## The attempt to break it
+
+A second reader held `FallsDue` against `Due`, by reading, for schedules with a change of the cycle's length before or after a repair, and with two repairs. They agree, and nothing else measures lateness from a cut-off that may lie ahead.

@@ -23,3 +23,8 @@ The first case, with 1.47 million, was run again once and passed. It takes too l
 ## Cost
 
 Each further 4,096 releases take one round trip to the ledger, and a cycle that is cut meanwhile does not count on them. The council's snapshot has the queue.
+
+## The attempt to break it
+
+A second reader checked, by reading, that every instruction takes its full part of the queue, so that each record names the right one, also across a job, a snapshot and a second motion. With the limit set to one,
+299 fresh seeds of the simulator with releases by motion passed, and so did the audit's tests, but for one that then needs more round trips than a story allows.

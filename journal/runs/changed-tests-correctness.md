@@ -30,3 +30,18 @@ These were checked by reading. No test of this area was deleted.
 | `TestWhenACancellationIsDecided` and `TestTheCancellationOfAShapedTradeIsDecidedPartByPart` pass `false` to `decide` | No. The function has one more argument. | Yes. `false` is the old rule, and the cases are the same. |
 | `badMandates` in test/hostile expects `FUTURE_MANDATE` for the highest number | Yes. It pinned a refusal that a lagging authority could give wrongly. | Yes. It still asks for one exact reason. |
 | `TestOneSlowReplicaCannotHoldUpAnExport` has a timeout of 4 s, where the first case had 1 s | No evidence of a failure was kept. | Yes, in timeouts. The liar's pause and the limit of 30 are multiples of it, and the liar alone would need 500. |
+
+## The council, netting and governance
+
+| test | the change | verdict |
+| --- | --- | --- |
+| council: `TestALateCycleKeepsItsOwnRules` | One more round trip after each commit. | The old one pinned known-1. The assertions are the same. |
+| `story.Run`, and so `TestWeeksOfDates...` | The round trip of each commit no longer counts among the 100. | A commit used to travel with the next lock. The limit is the same for the same history, but for one trip after a last commit, and a loop that commits nothing still fails. |
+| the stories' understudy | It skips blocks with no effective entry. | Stricter: such a block must now say and change nothing. |
+| the simulator's check that locks resolve | Beside a corrupt ledger it looks after every block. | The old one could miss the moment that it wanted. It is the same condition, and unchanged without a corrupt ledger. |
+| the simulator's model of motions | It voids leftovers, and a governed run must meet one. | It follows the new rule, by code of its own. Stricter. |
+| `cast.New`, and council's `newCalendar` | They raise the limits. | They ask for the former defaults, or as before for the largest, so the workloads are the same. |
+| search: `TestChoicesArePinned` | It hashes the fields that a fit had before. | The hash is the same, and a recovered panic fails it. As strict. |
+| search: `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` | One of the two may be named alone. | The old one knew only one cause for being named. Nobody else may be, and an obligation that fits still needs both. |
+| netting: `TestHostileBooksSpendOnlyTheirOwnShare` | It also tries the exchanges. | Stricter. |
+| status: `TestJudge`; test/watch: `TestStatusSaysWhatCyclesWaitFor` | The sentence covers a commit too, and the second takes either sentence. | Since known-1 a cut link may find a commit unanswered. The exit code and the ledger's name are still demanded. |
