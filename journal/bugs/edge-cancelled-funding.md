@@ -16,6 +16,9 @@ The feed holds the cancellation's cycle against the first one that would try the
 
 `TestATradeThatIsCancelledBeforeItsDateIsNotCountedWhileCyclesWait` listed both trades before the fix. `TestTheFirstCycleOfADayIsFoundAcrossChangesOfTheSchedule` holds the function against a plain search.
 
+The judge of test/independent had the old rule, and so broke B3 in a run that cancelled such a trade. It now demands that a trade is left out exactly if it waits for its date in every cycle before the cancellation's.
+The same record then passed.
+
 ## Cost
 
 None.

@@ -148,7 +148,10 @@ func (j *judge) previews(trades map[feed][]*trade) {
 		right, wrong := len(listed) == len(x.r.Outcomes), any("a repeat")
 		for _, t := range trades[feed{x.q.Pass.GetMember(), uint64(x.q.Shard)}] {
 			// The batches are those of the first answers that came back, so the true ones may be earlier.
-			doomed := t.cancelled.cycle != 0 && t.cancelled.cycle <= max(t.first, after+1)
+			doomed := t.cancelled.cycle != 0
+			for cycle := max(t.first, after+1); doomed && cycle < t.cancelled.cycle; cycle++ {
+				doomed = j.waits(t, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
+			}
 			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
 			o, good := listed[id], false
 			if delete(listed, id); o != nil {
