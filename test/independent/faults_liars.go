@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -102,11 +104,22 @@ func lie(atCouncil, atLedgers string) func(*episode) {
 		e.besideLiars(liars)
 		for _, node := range liars {
 			log, err := os.ReadFile(e.cluster.LogPath(protocol.NodeID(node)))
-			breach := regexp.MustCompile(`msg=breach.*`).Find(log)
-			e.observe(ownBusiness, "a liar gets nothing from an honest node that it should not", breach == nil && err == nil, nodeName(node), string(breach), err)
+			breaches := slices.DeleteFunc(regexp.MustCompile(`msg=breach.*`).FindAllString(string(log), -1), e.usesOwnToken)
+			e.observe(ownBusiness, "a liar gets nothing from an honest node that it should not", len(breaches) == 0 && err == nil, nodeName(node), breaches[:min(1, len(breaches))], err)
 		}
 		reform()
 	}
+}
+
+// usesOwnToken reports whether a liar has only passed on an auth token in a name for which the checker's own client has signed one.
+// Those are for a whole group, so any node must take them. The SDK's are for one node.
+func (r *run) usesOwnToken(breach string) bool {
+	_, what, _ := strings.Cut(breach, " what=")
+	what, _ = strconv.Unquote(what)
+	quoted, passedOn := strings.CutPrefix(what, "another node took the auth token of ")
+	name, err := strconv.Unquote(quoted)
+	_, own := r.tokenHolders.Load(name)
+	return passedOn && err == nil && own
 }
 
 // trickle keeps a replica down until its honest peers have pruned what it missed. The liar then stops voting, and offers it one old block at a time.

@@ -76,6 +76,7 @@ func (r *run) sign(name string, group int, digest hash) []byte {
 }
 
 func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires time.Time) *pb.Pass {
+	r.tokenHolders.Store(name, true)
 	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
 	digest := r.net.authTokenDigest(p, group)
 	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])

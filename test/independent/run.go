@@ -80,7 +80,9 @@ type run struct {
 	writers    sync.WaitGroup
 	inFlight   chan struct{}
 	authTokens sync.Map
-	ids        atomic.Int64
+	// tokenHolders has the names in which the checker's own client has signed auth tokens.
+	tokenHolders sync.Map
+	ids          atomic.Int64
 	// newestSaved is when the newest obligation to be acknowledged was first sent.
 	newestSaved atomic.Int64
 	// floor is held by whoever has a motion under way, and itemsDone counts the items of the agenda.
