@@ -50,8 +50,10 @@ func TestAFullArchiveFolderCanStillBeRead(t *testing.T) {
 	must(0, cold.put(history))
 
 	makeRoom := fillDisk(t)
-	if cold.put(next) == nil || cold.put(next) == nil {
-		t.Fatal("the folder was not full")
+	for range 2 { // The first fails in its write, and the second as it opens the folder again.
+		if cold.put(next) == nil {
+			t.Fatal("the folder was not full")
+		}
 	}
 	restarted := newTestColdStorage(t, cold.dir)
 	must(0, restarted.look())

@@ -1,0 +1,26 @@
+# days-3: one question about an unreachable day blocked today's statuses
+
+## How it showed
+
+With the archive folders away, one member asked once for an old page of its feed. After that no member could read the status of a trade that had just settled.
+
+## Cause
+
+`Records.Get` cannot fail, so the read waited for ever, and it held the process's one turn for fetching outcomes. Reads of feeds, proofs and statements likewise held cores that all members share.
+
+## Fix
+
+Whoever reads for a member or a peer now uses `replica.AtHand` or `replica.Recall`. Both cut the whole read short rather than return a record as missing. Outcomes, the indexing of feeds, proofs of rows and statements are first tried at hand, in their usual turn. If they need an archived day they give that up, and take a turn that only such reads wait for. Each wait for the archive ends after 5 s (10 s for a statement, a minute for an export), and the member gets `NOT_READY` with a sentence that says why. A state machine's own reads wait as before, and do not queue behind readers.
+
+## Tests
+
+- shards: `TestAQuestionAboutAnArchivedCycleHoldsUpNoOther`. replica: `TestARecordThatIsOutOfReachIsNeverCalledMissing`.
+- The first case, `TestTodaysStatusesNeedNoArchiveFolder` in test/faults, printed `after another member's question about the past, the status of a trade that has just settled cannot be read`. It now passes, and also checks the error.
+
+## Cost
+
+A read of an archived day may now fail under load where it would have waited, and must be repeated. Archived batches and statements each get one core of a process. A worker's query to its council process has one more field.
+
+## The attempt to break it
+
+A second reader followed, by reading, the callers of `History` and `Records` in the servers, and the cores and turns that a read which is cut short must give back. None was left held. A statement of today still needed the archive folder where cycles are long, which a test showed: [days-long-cycles](days-long-cycles.md).
