@@ -22,3 +22,8 @@ The two peers of `TestARetiredNodeDoesNotStopOnOnePeersWord` now have their seat
 ## Cost
 
 One signature for each enquiry, within its turn at the port. The enquiry and its answer changed on the wire. Nothing that is stored or that members verify changed.
+
+## The attempt to break it
+
+The independent check found a bug that the fix had brought. `Enquire` dropped a whole notice if its connection then ended in a reset, as one through a relay does, so a retired node never stopped.
+The signature alone now says whether the body is whole, and `TestANoticeCannotBeChangedOrReplayedOnItsWay` covers both cases.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -92,12 +93,10 @@ func Enquire(ctx context.Context, address string) (Notice, error) {
 	if err := binary.Read(raw, binary.BigEndian, &s); err != nil {
 		return Notice{}, err
 	}
+	// A relay may end the connection with a reset. It is the signature that says whether the body is whole.
 	body, err := io.ReadAll(io.LimitReader(raw, maxNotice))
-	if err != nil {
-		return Notice{}, err
-	}
 	if !ed25519.Verify(s.Key[:], s.signed(c, sha256.Sum256(body)), s.Signature[:]) {
-		return Notice{}, errForgedNotice
+		return Notice{}, cmp.Or(err, errForgedNotice)
 	}
 	return Notice{Key: s.Key, Genesis: s.Genesis, Body: body}, nil
 }

@@ -30,6 +30,7 @@ func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer between.Close()
+	reset := false
 	relay := func(change func(answer []byte) []byte) error {
 		ended := make(chan error, 1)
 		go func() {
@@ -49,6 +50,9 @@ func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
 		_, _ = io.CopyN(far, near, int64(1+len(challenge{})))
 		answer, _ := io.ReadAll(far)
 		_, _ = near.Write(change(answer))
+		if reset {
+			_ = near.(*net.TCPConn).SetLinger(0)
+		}
 		near.Close()
 		return <-ended
 	}
@@ -63,6 +67,13 @@ func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
 		if err := relay(func(answer []byte) []byte { answer[at]++; return answer }); err != errForgedNotice {
 			t.Errorf("an answer with byte %d changed gave %v", at, err)
 		}
+	}
+	reset = true
+	if err := relay(func(answer []byte) []byte { return answer }); err != nil {
+		t.Errorf("a whole answer, followed by a reset, gave %v", err)
+	}
+	if err := relay(func(answer []byte) []byte { return answer[:len(answer)-1] }); err == nil {
+		t.Error("an answer that a reset has cut short is taken")
 	}
 }
 
