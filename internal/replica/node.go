@@ -81,6 +81,8 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Vet:        n.screen,
 		Fatal:      n.Fatal,
 		Log:        n.Log,
+
+		WasteAllowance: o.WasteAllowance,
 	})
 	if err != nil {
 		return nil, err

@@ -33,6 +33,8 @@ type Options struct {
 	// CheckpointBlocks, unless zero, replaces the number of blocks between checkpoints,
 	// so that a test can prune a log in seconds. A whole group must have the same.
 	CheckpointBlocks uint64
+	// WasteAllowance, unless zero, replaces the number of bytes that a proposer may waste, so that a test can have days of junk ordered in seconds.
+	WasteAllowance int64
 }
 
 // Self is what every part of a node knows: who the node is, its links and its clock, and whether it may sign.

@@ -23,6 +23,7 @@ A Byzantine node can still have the group decide empty blocks, of about 1 KB, as
 
 `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s. It now passes: a cycle settled 18 s after the replica came back.
 consensus/waste_test.go covers the rule and the exception, and `TestStaleEntriesAndJunkCountAsWaste` the count.
+With the rule, `TestJunkIsNotKeptAndItsProposerIsReported` had only a twentieth of its 200 MB ordered, and no longer tried the bound on the log. Its honest nodes now run without the rule.
 
 ## Cost
 

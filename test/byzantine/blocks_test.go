@@ -62,7 +62,8 @@ func wantAtMost(t *testing.T, what string, size, limit int64) {
 	}
 }
 
-// Each Byzantine node proposes 200 MB. The audit at the end of the run fails if any of it is in an audit log.
+// Each Byzantine node has 200 MB ordered, which would take hours if the others held it to its allowance of waste.
+// The audit at the end of the run fails if any of it is in an audit log.
 func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 	t.Parallel()
 	const historyLimit, logLimit, memoryLimit = 10 << 20, 120 << 20, 300 << 20
@@ -86,7 +87,8 @@ func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 				})
 			}
 			roles := []role{{nodes: []protocol.NodeID{byzantine}, attacks: "litter", told: "litter-ordered littered"}}
-			run := plot{roles: roles, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
+			lenient := harness.Build(t, "korvane.example/korvane/test/byzantine/lenient")
+			run := plot{roles: roles, honestProgram: lenient, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
 			wantAtMost(t, "the export", bytesUnder(filepath.Join(run.Dir, "..", "history")), historyLimit)
 			wantAtMost(t, "the memory", peakOf(t, run, victim), memoryLimit)
 			if reports := len(junkReports.FindAllString(logOf(run.Dir, victim), -1)); reports == 0 || reports > 30 {

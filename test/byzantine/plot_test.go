@@ -50,7 +50,9 @@ type plot struct {
 	venues float64
 	// program takes the place of every node's, if it is set.
 	program string
-	during  func(context.Context, *replay.Stage) error
+	// honestProgram takes the place of the honest nodes', if it is set.
+	honestProgram string
+	during        func(context.Context, *replay.Stage) error
 	// outsideBudget says that the Byzantine nodes may cause aborts.
 	outsideBudget bool
 	// corruptLedger, if it is a ledger, is all Byzantine nodes, who can have a false receipt taken.
@@ -84,6 +86,9 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 		g.DeadlineMS = time.Hour.Milliseconds()
 		if p.program != "" {
 			local.Binary, byzantine = p.program, p.program
+		}
+		if p.honestProgram != "" {
+			local.Binary = p.honestProgram
 		}
 		for _, id := range localnet.All() {
 			if attacks := p.attacks(id); attacks != "" {

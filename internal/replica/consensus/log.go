@@ -108,6 +108,8 @@ type Config struct {
 	Retired func(node int, key ed25519.PublicKey) bool
 	// MaxBacklog, unless zero, replaces the number of bytes that may wait for readers. See [Log.Applied].
 	MaxBacklog int64
+	// WasteAllowance, unless zero, replaces the number of bytes that a maker may waste. See [Log.Blame].
+	WasteAllowance int64
 	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
 	// It is called once at most, and should end the process, not call Close.
 	Fatal func(error)

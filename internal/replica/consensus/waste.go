@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
@@ -68,5 +69,5 @@ func (l *Log) wasteful(height int64, txs [][]byte) bool {
 		total += float64(len(entry))
 	}
 	slices.Sort(all)
-	return total > wasteAllowance+2*all[len(all)-1-l.chain.faults]
+	return total > float64(cmp.Or(l.cfg.WasteAllowance, wasteAllowance))+2*all[len(all)-1-l.chain.faults]
 }
