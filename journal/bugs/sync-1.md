@@ -21,7 +21,10 @@ A Byzantine node can still have the group decide empty blocks, of about 1 KB, as
 
 ## Tests
 
-`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s. It now passes: a cycle settled 18 s after the replica came back.
+`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` (test/byzantine) is the first case, at 20 Mbit/s.
+With the rule turned off it printed `no new cycle has settled`, after 142 MB and 8 skips ahead. With it, a cycle settles 18 s after the replica comes back.
+At first the replica stayed away until the junk had the log pruned. That now takes too long to wait for: in nine minutes the log grew by 16 MB. So it comes back after 30 s,
+and in a second case the honest nodes take checkpoints more often, and it comes back once the log is pruned (16 s, with one state sync).
 consensus/waste_test.go covers the rule and the exception, and `TestStaleEntriesAndJunkCountAsWaste` the count.
 With the rule, `TestJunkIsNotKeptAndItsProposerIsReported` had only a twentieth of its 200 MB ordered, and no longer tried the bound on the log. Its honest nodes now run without the rule.
 
