@@ -25,3 +25,8 @@ A standby shard that is being rebuilt counts too, so its council process pauses 
 ## Cures that failed
 
 On paper: pruning by the peers' bases. If most honest nodes are stuck, liars and one honest node could have them all discard the blocks that they need to go on.
+
+## The attempt to break it
+
+By reading only. A second reader looked for a state machine that needs more blocks in order to move on, which the pause would then hold for good. A state sync, a blob and a roster
+all come from the peers beside the log, and earlier blocks are still fetched, so none was found. A standby that rests is not waited for.

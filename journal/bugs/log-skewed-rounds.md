@@ -18,7 +18,7 @@ Every other wait grows as before.
 ## Tests
 
 `TestNodesWithLongAndShortWaitsStillDecide` builds that state. It printed `never saw a decision`, with the nodes in the same steps as in the first case, and now decides in 0.5 s.
-The first case depends on timing. It did not show again in 96 schedules without the fix, or in 96 with it.
+The first case depends on timing. It did not show again in 96 schedules without the fix, or in 224 with it.
 
 ## Cost
 

@@ -45,3 +45,9 @@ These were checked by reading. No test of this area was deleted.
 | search: `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` | One of the two may be named alone. | The old one knew only one cause for being named. Nobody else may be, and an obligation that fits still needs both. |
 | netting: `TestHostileBooksSpendOnlyTheirOwnShare` | It also tries the exchanges. | Stricter. |
 | status: `TestJudge`; test/watch: `TestStatusSaysWhatCyclesWaitFor` | The sentence covers a commit too, and the second takes either sentence. | Since known-1 a cut link may find a commit unanswered. The exit code and the ledger's name are still demanded. |
+
+## Catching up
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` brings the replica back after 30 s if the log is not pruned by then, and drops the three cases that always passed | Yes. It waited for junk to have the log pruned, which the fix prevents: the reader waited nine minutes in vain. | Against the bug, yes: the link and the limit are the same, and it fails with the rule turned off. But it no longer had a state sync amid junk, so the reader added that as a second case. |
