@@ -34,19 +34,22 @@ type haul struct {
 	mu      sync.Mutex
 	open    [][]*pace.Download // by chunk
 	cancels map[*pace.Download]context.CancelFunc
+	began   time.Time // when the latest download did
 	have    []bool
 	missing int
 	viable  int // callers that have not missed maxMisses times in a row
 }
 
-// next picks a chunk that nobody is fetching, or else one that other peers are slow with. It returns
+// next picks a chunk that nobody is fetching, if the line has room for it, or else one that other peers are slow with. It returns
 // no download if there is neither. Cancel is called when another peer has given the chunk.
 func (h *haul) next(peer int, cancel context.CancelFunc) (int, *pace.Download) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// What a cycle waits for is asked of all at once, unless the line is known to be thin.
+	room := h.timeout < bulkTimeout && h.meter.Patience() == 0 || h.meter.HasRoom(len(h.cancels), time.Since(h.began))
 	best := -1
 	for i, open := range h.open {
-		better := !h.have[i] && (best < 0 || len(open) < len(h.open[best]))
+		better := !h.have[i] && (room || len(open) > 0) && (best < 0 || len(open) < len(h.open[best]))
 		if better && !slices.ContainsFunc(open, func(d *pace.Download) bool { return d.Peer == peer }) && h.meter.AllSlow(h.timeout, open...) {
 			best = i
 		}
@@ -54,9 +57,10 @@ func (h *haul) next(peer int, cancel context.CancelFunc) (int, *pace.Download) {
 	if best < 0 {
 		return 0, nil
 	}
-	download := h.meter.Begin(peer)
+	download := h.meter.Begin(peer, paceGroup(protocol.NodeID(peer).Group()))
 	h.open[best] = append(h.open[best], download)
 	h.cancels[download] = cancel
+	h.began = time.Now()
 	return best, download
 }
 
@@ -110,6 +114,11 @@ func (f *Fetcher) pull(ctx context.Context, peers []protocol.NodeID, chunks int,
 	return h.missing == 0
 }
 
+// longestSilence is longer for history and on a thin line, where a call that is given up leaves its bytes in the way of the next.
+func (h *haul) longestSilence() time.Duration {
+	return max(chunkSilence, silentTimeouts*h.timeout, h.meter.Patience())
+}
+
 // call asks one peer for chunk after chunk, until the haul is over.
 func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) {
 	for misses := 0; !h.over(0) && ctx.Err() == nil; {
@@ -117,13 +126,13 @@ func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) 
 		i, download := h.next(int(peer), cancel)
 		if download == nil {
 			cancel()
-			idle.For(ctx, chunkTimeout/10)
+			idle.For(ctx, h.timeout/10)
 			continue
 		}
-		silence := time.AfterFunc(chunkSilence, cancel)
+		silence := time.AfterFunc(h.longestSilence(), cancel)
 		got := get(transport.WithProgress(call, func() {
 			download.Progress()
-			silence.Reset(chunkSilence)
+			silence.Reset(h.longestSilence())
 		}), peer, i)
 		silence.Stop()
 		cancel()

@@ -79,11 +79,12 @@ func openFetcher(self *Self, siblings Siblings) (*Fetcher, error) {
 // other calls. It asks a further peer only when the replies under way are too slow, as package pace
 // judges by the timeout. If nobody could help, it pauses before it returns, so callers may simply loop.
 func (f *Fetcher) AskAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool) {
-	f.askAround(ctx, g, topic, request, timeout, accept, func() {})
+	f.askAround(ctx, g, topic, request, timeout, accept, func(int) {})
 }
 
 // askAround calls exhausted, perhaps many times, when it has no peer left to ask and is not happy with any.
-func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func()) {
+// It passes how many calls are still open.
+func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func(open int)) {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -102,7 +103,7 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 		switch {
 		case !f.pace.AllSlow(timeout, open...):
 		case len(unasked) > 0:
-			download := f.pace.Begin(unasked[0])
+			download := f.pace.Begin(unasked[0], paceGroup(g))
 			unasked = unasked[1:]
 			open = append(open, download)
 			go func() {
@@ -116,7 +117,7 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 			})
 			askAgainAt = time.Now().Add(silentTimeouts * timeout)
 		default:
-			exhausted()
+			exhausted(len(open))
 		}
 		if ctx.Err() != nil {
 			return // No further reply may be accepted.
@@ -134,9 +135,11 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 			return
 		}
 	}
-	exhausted()
+	exhausted(0)
 	idle.For(ctx, RetryInterval/4)
 }
+
+func paceGroup(g protocol.Group) pace.Group { return pace.Group{ID: int(g), Faults: g.Faults()} }
 
 // inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately wasted most time.
 func (f *Fetcher) inOrderOfAsking(g protocol.Group) (live []int) {
@@ -280,8 +283,10 @@ func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, has
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	var askSiblingsAt time.Time
-	f.askAround(asking, f.Group, TopicBlobs, request, timeout, accept, func() {
-		release()
+	f.askAround(asking, f.Group, TopicBlobs, request, timeout, accept, func(open int) {
+		if open <= f.Group.Faults() { // With more, an honest peer is slow too, and a further fetch would only crowd the line.
+			release()
+		}
 		if time.Now().Before(askSiblingsAt) {
 			return
 		}

@@ -105,9 +105,8 @@ func (l blobLink) Call(ctx context.Context, to int, topic transport.Topic, reque
 	return wire.AppendChunks(nil, [][]byte{blob}), err
 }
 
-// On the thinnest link a reply outlasts the longest wait for one peer, so all six are asked for it.
 func TestHistoryIsFetchedOverAnyLinkWithLittleWaste(t *testing.T) {
-	for _, c := range []struct{ mbit, most float64 }{{mbit: 1000, most: 2}, {mbit: 30, most: 1.1}, {mbit: 3, most: 1.2}, {mbit: 1.5, most: 1.2}, {mbit: 0.5, most: 6.1}} {
+	for _, c := range []struct{ mbit, most float64 }{{mbit: 1000, most: 2}, {mbit: 30, most: 1.1}, {mbit: 3, most: 1.2}, {mbit: 1.5, most: 1.2}, {mbit: 0.5, most: 1.3}} {
 		synctest.Test(t, func(t *testing.T) {
 			const blobs = 40
 			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: c.mbit}

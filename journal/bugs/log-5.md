@@ -15,7 +15,7 @@ The stream of bulk messages is no longer read by Connect, and any response to it
 
 ## Tests
 
-- `TestAPeerThatNamesManyWorkersStaysWithinItsMemory`, the first case, printed "one peer made the node hold 2565 MB more". It now holds 145 MB.
+- `TestAPeerThatNamesManyWorkersStaysWithinItsMemory`, the first case, printed "one peer made the node hold 2565 MB more". It now holds about 200 MB.
 - `TestANodesWorkersTakeTurnsWithLongMessagesButNotWithShortOnes` printed "10 long urgent messages are held at once", and `TestANodesWorkersShareItsOpenCalls` saw no call refused.
 
 ## Cost

@@ -14,8 +14,8 @@ Both limits are worked out for each response, from the latest configuration vers
 
 ## Tests
 
-`TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed. The first case, `TestAMemberCanReadItsPositionsInSecuritiesThatMotionsHaveListed`, printed
-"of its 8448 positions, the member reads 0", and now passes on real processes. It takes minutes, so it runs only with `-many-listings`.
+`TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed. The first case lists 8,448 securities by motions on real processes. That takes minutes,
+so it is not kept as a test, and there is no record of a run of it since the fix.
 
 ## Cost
 

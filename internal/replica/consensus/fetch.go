@@ -108,7 +108,12 @@ func (d *driver) claimants(height uint64) (count int) {
 }
 
 func (d *driver) reachable(i int) bool {
-	return time.Since(d.known[i].heardAt) < statusLife && d.cfg.Net.Alive(i)
+	return time.Since(d.known[i].heardAt) < statusLife && d.alive(i)
+}
+
+// alive does not go by the heartbeats on a thin line, where they are late whenever it is busy.
+func (d *driver) alive(peer int) bool {
+	return d.cfg.Net.Alive(peer) || d.meter.Patience() > statusLife
 }
 
 // prunedUpTo returns the highest base that more members report than could be Byzantine. An honest one has
@@ -130,7 +135,7 @@ func (d *driver) prunedUpTo() uint64 {
 // downloads returns those of the fetches whose peers are alive.
 func (d *driver) downloads(open []*fetch) (downloads []*pace.Download) {
 	for _, f := range open {
-		if d.cfg.Net.Alive(f.Peer) {
+		if d.alive(f.Peer) {
 			downloads = append(downloads, f.Download)
 		}
 	}
@@ -186,7 +191,11 @@ func asking(open []*fetch, peer int) bool {
 // call asks a peer for blocks. The answer comes to the driver, unless the fetch is cancelled.
 func (d *driver) call(peer int, kind byte, from uint64) *fetch {
 	ctx, cancel := context.WithCancel(d.ctx)
-	f := &fetch{Download: d.meter.Begin(peer), kind: kind, from: from, cancel: cancel}
+	group := pace.Group{Faults: d.chain.faults}
+	if peer >= d.chain.size {
+		group = pace.Group{ID: 1, Faults: 1} // A retired key is nobody's witness.
+	}
+	f := &fetch{Download: d.meter.Begin(peer, group), kind: kind, from: from, cancel: cancel}
 	d.calls.Go(func() {
 		defer cancel()
 		a := answer{fetch: f}

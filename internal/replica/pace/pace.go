@@ -3,7 +3,8 @@
 // a Byzantine peer hold up a node by sending a little now and then.
 //
 // A download is judged by its chunks, which all have one size, and against what the other peers have
-// lately achieved. A link that is slow for everybody therefore makes nobody look slow.
+// lately achieved. A link that is slow for everybody therefore makes nobody look slow. On one that is known
+// to be thin, every timeout is longer too, or the copies of one reply would make the next seem slow, without end.
 package pace
 
 import (
@@ -33,8 +34,8 @@ const (
 	// A Byzantine peer can therefore hold up a node for only that small a part of the time.
 	demotionFactor = 200
 	maxDemotion    = 2 * time.Hour
-	// Each long download needs chunksLately of what the link has lately carried, which is 2 Mbit/s. While no long
-	// reply is arriving, the peers are only far away or silent, and another download may begin after each stagger.
+	// Each long download needs chunksLately of what the link has lately carried, which is 2 Mbit/s. While no
+	// reply is arriving, the peers are only far away or silent, and another download may begin after a stagger for each that is open.
 	chunksLately = 32
 	lately       = 4 * time.Second
 	stagger      = 500 * time.Millisecond
@@ -42,13 +43,15 @@ const (
 
 // A Meter remembers how fast each peer has been. Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
-	mu       sync.Mutex
-	chunks   int                         // Of all downloads.
-	arrivals [8 * chunksLately]time.Time // Of the latest chunks, by their number.
-	flowed   time.Time                   // When a chunk last came that was not the first of its reply.
-	latency  map[int]sample              // To the first chunk.
-	perChunk map[int]sample
-	demoted  map[int]time.Time // Until when each peer is asked last.
+	mu         sync.Mutex
+	chunks     int                         // Of all downloads.
+	fullChunks int                         // Those that were followed by another.
+	arrivals   [8 * chunksLately]time.Time // Of the latest chunks, by their number.
+	flowed     time.Time                   // When a chunk last came.
+	latency    map[int]sample              // To the first chunk.
+	perChunk   map[int]sample
+	crossings  map[int]crossing
+	demoted    map[int]time.Time // Until when each peer is asked last.
 }
 
 type sample struct {
@@ -61,22 +64,24 @@ type Download struct {
 	Peer int
 
 	meter              *Meter
+	group              Group
 	began, first, last time.Time
 	chunks             int
-	before             int // The meter's chunks when it began.
+	before, fullBefore int // The meter's chunks and full chunks when it began.
 }
 
 // Begin notes that a peer has just been asked.
-func (m *Meter) Begin(peer int) *Download {
+func (m *Meter) Begin(peer int, of Group) *Download {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.latency == nil {
 		m.latency = map[int]sample{}
 		m.perChunk = map[int]sample{}
+		m.crossings = map[int]crossing{}
 		m.demoted = map[int]time.Time{}
 	}
 	now := time.Now()
-	return &Download{Peer: peer, meter: m, began: now, last: now, before: m.chunks}
+	return &Download{Peer: peer, meter: m, group: of, began: now, last: now, before: m.chunks, fullBefore: m.fullChunks}
 }
 
 // Progress notes that a chunk has arrived.
@@ -90,9 +95,11 @@ func (d *Download) Progress() {
 	d.chunks++
 	d.meter.chunks++
 	d.meter.arrivals[d.meter.chunks%len(d.meter.arrivals)] = d.last
+	d.meter.flowed = d.last
 	if d.chunks > 1 {
-		d.meter.flowed = d.last
+		d.meter.fullChunks++
 	}
+	d.noteCrossing()
 }
 
 // HasRoom reports whether the link has lately carried enough to bear another long download beside so many. On a thin link they
@@ -104,7 +111,7 @@ func (m *Meter) HasRoom(downloads int, newest time.Duration) bool {
 	if needed == 0 || m.chunks >= needed && time.Since(m.arrivals[(m.chunks+1-needed)%len(m.arrivals)]) < lately {
 		return true
 	}
-	return time.Since(m.flowed) >= lately && newest >= stagger
+	return time.Since(m.flowed) >= lately && newest >= max(time.Duration(downloads)*stagger, m.patience())
 }
 
 // Silence returns how long it is since the last chunk, or else since the request.
@@ -123,6 +130,7 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	timeout = max(timeout, m.patience())
 	usual := typical(m.perChunk)
 	perChunk := max(timeout/chunksPerTimeout, leniency*usual)
 	perCarried := max(timeout/quickChunksPerTimeout, leniency*usual)
