@@ -91,7 +91,7 @@ var planted = []bug{
 // These show only in a governed run.
 var plantedInGovernance = []bug{
 	{"four approvals", fiveApprove, []edit{
-		{"../../core/governance/governance.go", "len(d.Approvals) < protocol.Council.Quorum()", "len(d.Approvals) < 4"},
+		{"../../core/governance/governance.go", "d.State != Open || len(d.Approvals) < protocol.Council.Quorum()", "d.State != Open || len(d.Approvals) < 4"},
 		{"../../../protocol/configversion.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
 	}},
 	{"a cut by the old schedule", fiveApprove, []edit{
