@@ -20,3 +20,7 @@ netting: `TestAnObligationLeftOutForNoReasonIsPutBack` gives that stage a fit su
 ## Cost
 
 One pass over what is left out. The work of putting back is not counted against the budget, and does not repeat the exchanges by age.
+
+## The attempt to break it
+
+By reading only. A second reader followed the new spenders of [known-3](known-3.md) through the last stage. A bug could still give the reason to an obligation between two members who are named for their exchanges alone. No other way was found.

@@ -51,3 +51,11 @@ These were checked by reading. No test of this area was deleted.
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` brings the replica back after 30 s if the log is not pruned by then, and drops the three cases that always passed | Yes. It waited for junk to have the log pruned, which the fix prevents: the reader waited nine minutes in vain. | Against the bug, yes: the link and the limit are the same, and it fails with the rule turned off. But it no longer had a state sync amid junk, so the reader added that as a second case. |
+
+## Netting's fairness and fallback
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` lets the seller alone be named | Yes. A member can now be named for its exchanges, with no obligation left out. | Yes. No third member may be named, and an obligation that fits may be left out only if both are. |
+| `TestHostileBooksSpendOnlyTheirOwnShare` also tries the exchanges | It did not look at age. | Stricter. |
+| `TestJudge` has the new sentence, and `TestStatusSaysWhatCyclesWaitFor` takes it or the one about the lock | Yes. A commit now goes alone, so the cut may find either unanswered. | Yes. Either sentence must name the ledger, and the timing is the same. |
