@@ -12,6 +12,11 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// MayBeArchived reports whether a day is old enough, by this node's clock, for any rules to have had it archived.
+func (s *Self) MayBeArchived(day protocol.Date) bool {
+	return day.AddDays(2) < protocol.DateOf(s.Now())
+}
+
 // watchColdStorage opens the archive folder whenever it comes.
 func (f *Fetcher) watchColdStorage(ctx context.Context) error {
 	for ctx.Err() == nil {

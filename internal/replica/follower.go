@@ -35,6 +35,9 @@ const (
 // is often due at a commit, and the cores should first go to signing the receipt and telling members.
 const snapshotDelay = 250 * time.Millisecond
 
+// skipAfter is how long a block of a day that may be archived can take before the follower looks for a later checkpoint.
+const skipAfter = 2 * ArchivePatience
+
 // A stretch measures the log since a checkpoint.
 type stretch struct {
 	blocks  uint64
@@ -169,7 +172,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		if pruned, ok := errors.AsType[consensus.PrunedError](err); ok {
 			err = f.stateSync(ctx, pruned.Base-1)
 		} else if err == nil {
-			err = f.apply(ctx, block)
+			err = f.applyOrSkip(ctx, block)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.name, err)
@@ -262,6 +265,33 @@ func (f *Follower[M, Out]) noteStalled(height uint64) {
 		f.node.Log.Warn("cannot catch up yet: the next block is pruned, and too few peers give the same checkpoint",
 			"state_machine", f.name, "applied", f.applied.Load(), "checkpoint_from", height, "peers_needed", f.node.Group.Faults()+1)
 	}
+}
+
+// applyOrSkip applies a block. A quiet log keeps its blocks for longer than the data folders keep what those name, and the archive folders may
+// all be away. So if a block of such a day takes long, and the peers agree on a later checkpoint, it restores that instead.
+func (f *Follower[M, Out]) applyOrSkip(ctx context.Context, block consensus.Block) error {
+	if today := f.days().today; today == 0 || !f.node.MayBeArchived(today) {
+		return f.apply(ctx, block)
+	}
+	replaying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() {
+		for idle.For(replaying, skipAfter) == nil {
+			if o, holders := f.agreed(ctx); len(holders) > 0 && o.height > block.Height {
+				giveUp()
+			}
+		}
+	}()
+	if err := f.apply(replaying, block); !errors.Is(err, context.Canceled) || replaying.Err() == nil {
+		return err
+	}
+	// The state machine may have taken a part of the block, so only a checkpoint can follow.
+	for ctx.Err() == nil && f.applied.Load() <= block.Height {
+		if err := f.stateSync(ctx, block.Height+1); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) error {

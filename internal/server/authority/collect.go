@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/shards"
@@ -107,7 +108,7 @@ func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited ti
 		q.Wait = true
 		contribution, ready := c.shards.Contribution(ctx, q)
 		if ready {
-			p, found = contribution.Chunk(c.shards.Follower(c.shard).History(), q.From, q.Count)
+			c.shards.ReadForCouncil(q, func(records machine.Records) { p, found = contribution.Chunk(records, q.From, q.Count) })
 		}
 		if ready && !found {
 			c.pause(ctx, chunkRetry)

@@ -96,11 +96,11 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 			data = p.Encode()
 		}
 	}
-	history := set.batchers[q.Shard].shard.History()
 	if q.Wait {
-		encode(history)
+		set.ReadForCouncil(q, encode)
 		return data
 	}
+	history := set.batchers[q.Shard].shard.History()
 	set.encodeForPeer(q.Cycle, contribution.Old(), func(archived bool) {
 		if archived {
 			_ = replica.Recall(context.Background(), replica.ArchivePatience, history, encode) // With no reply, the peer asks again.
@@ -109,6 +109,17 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 		}
 	})
 	return data
+}
+
+// ReadForCouncil gives this authority's own council the records of a request's shard. It cuts the work short rather than wait long
+// for an archived day. The council then asks again, unless it has meanwhile skipped that cycle.
+func (set *Set) ReadForCouncil(q ChunkRequest, work func(machine.Records)) {
+	history := set.batchers[q.Shard].shard.History()
+	if set.node.MayBeArchived(set.node.Net().Day(q.Cycle)) {
+		_ = replica.Recall(context.Background(), replica.ArchivePatience, history, work)
+	} else {
+		work(history)
+	}
 }
 
 // encodeForPeer runs encode on the cores that peers may keep busy. An archived cycle is slow to read, so

@@ -90,9 +90,6 @@ func (set *Set) Holds(shard int) bool {
 	return d != nil && d.lease.Load() != nil
 }
 
-// Follower returns a shard that this process is set up to run.
-func (set *Set) Follower(shard int) *Follower { return set.batchers[shard].shard }
-
 // Ordered reports whether the log is known to have taken a batch.
 func (set *Set) Ordered(shard int, batch protocol.Hash) bool {
 	if shard >= len(set.batchers) {
