@@ -38,9 +38,10 @@ func openForMandates(t *testing.T) *market {
 	g.CycleMS, g.Securities = 2000, []string{plentiful}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}
 	g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 1000}}
+	cluster := harness.Cluster(t, g, localnet.Options{Relays: true}) // It may wait long for its turn.
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	m := &market{T: t, Cluster: harness.Cluster(t, g, localnet.Options{Relays: true}), ctx: ctx}
+	m := &market{T: t, Cluster: cluster, ctx: ctx}
 	m.must(m.Start(ctx, time.Now()))
 	m.client = client.New(m.Network())
 	t.Cleanup(m.client.Close)
