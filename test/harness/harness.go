@@ -86,6 +86,8 @@ type Options struct {
 	OutsideFaults bool
 	// CorruptLedger, if it is a ledger, is Byzantine as a whole. The audit may find a false receipt of that one, but nothing else.
 	CorruptLedger protocol.Group
+	// Unrecorded says that others trade with the workload's members, and pay them. The record lacks that, so only the audit can judge the run.
+	Unrecorded bool
 }
 
 // A Run is a replay that kept every promise.
@@ -119,7 +121,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	}
 	result, err := replay.Run(t.Context(), w, o.Options)
 	if result != nil {
-		if report := check.Record(w, result.Record, checks); err == nil && !report.Passed {
+		if report := check.Record(w, result.Record, checks); err == nil && !report.Passed && !o.Unrecorded {
 			err = errors.New(report.String())
 		}
 		if err == nil {

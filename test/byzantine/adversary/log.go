@@ -25,10 +25,13 @@ import (
 
 // The kinds of the log's messages, as package consensus numbers them.
 const (
+	kindStatus   = 1
 	kindEntries  = 2
 	kindProposal = 3
 	kindVotes    = 4
 	kindRequest  = 5
+	kindBlocks   = 6
+	kindPeriod   = 7
 )
 
 func frame(kind byte, fields ...[]byte) []byte {
