@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -156,7 +159,7 @@ func TestDamageFoundWhileRunningCostsOneBlock(t *testing.T) {
 }
 
 func TestAShortLogIsWholeOnceItHasItsLastBlockAgain(t *testing.T) {
-	s, err := openStore(t.TempDir(), slog.New(slog.DiscardHandler))
+	s, err := openStore(t.TempDir(), provesAll, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -169,3 +172,63 @@ func TestAShortLogIsWholeOnceItHasItsLastBlockAgain(t *testing.T) {
 		t.Fatalf("the log is still short (%v)", err)
 	}
 }
+
+// No peer is running, so whatever the start discards stays lost.
+func TestDamageFoundAtAStartCostsOnlyTheDamagedBlocks(t *testing.T) {
+	c := withSeveralSegments(t)
+	n := c.nodes[3]
+	n.order(1, segmentSize) // This ends a file, so the next blocks share the last one.
+	n.order(4, 100)
+	c.converge()
+	s := n.log.Load().store
+	c.stopAll()
+	top, first, second, last := s.highest(), s.segments[0], s.segments[1], s.last()
+	lost := map[uint64]*segment{2: first, 4: first, second.first: second, top - 2: last}
+	for height, seg := range lost {
+		c.flip(s.path(seg.first), seg.offsets[height-seg.first]+6) // in the record's length
+	}
+	for range 2 {
+		l := n.open()
+		for height := uint64(1); height <= top; height++ {
+			if lost[height] == nil {
+				c.wantStored(l, height, height)
+			}
+		}
+		n.stop()
+	}
+	c.startAll().converge()
+	c.eventually("every block back", func() bool { return n.log.Load().Status().Base == 1 })
+	n.order(1, 100)
+	c.converge()
+}
+
+// A member chooses the bytes of an entry, and may give them the shape of a record.
+func TestNothingBehindDamageIsTakenWithoutAQuorumsSignatures(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).startAll()
+	n := c.nodes[0]
+	n.order(5, 100)
+	c.converge()
+	s := n.log.Load().store
+	c.stopAll()
+	unsigned, err := s.load(3)
+	c.check(err)
+	b, err := c.chain.decodeDecided(unsigned.record)
+	c.check(err)
+	for _, sig := range b.commit.Signatures {
+		unsigned.record = bytes.ReplaceAll(unsigned.record, sig.Signature, make([]byte, len(sig.Signature)))
+	}
+	misplaced, err := s.load(5)
+	c.check(err)
+
+	torn := slices.Concat(must(os.ReadFile(s.path(1)))[:s.last().offsets[1]], make([]byte, 2*sealSize))
+	torn = seal(torn, binary.BigEndian.AppendUint64(nil, 3), unsigned.record)
+	torn = seal(torn, binary.BigEndian.AppendUint64(nil, 4), misplaced.record)
+	c.check(os.WriteFile(s.path(1), torn, 0o600))
+	if got := n.open().Status(); got.Base != 1 || got.Height != 1 {
+		t.Errorf("only the first block is true, and the log has blocks %d to %d", got.Base, got.Height)
+	}
+}
+
+// provesAll suits a store whose records are not real blocks.
+func provesAll([]byte, uint64) bool { return true }

@@ -96,8 +96,7 @@ func (s *store) prepend(blocks fetched) error {
 	return nil
 }
 
-// excise forgets a damaged block. The sound ones that follow it in its file get files of their own,
-// since the next start will read that file only as far as the damage.
+// excise forgets a damaged block. The sound ones that follow it in its file get files of their own.
 func (s *store) excise(height uint64) error {
 	s.removing.Lock()
 	defer s.removing.Unlock()

@@ -195,16 +195,9 @@ func Open(cfg Config) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("consensus: opening the signer's state: %w", err)
 	}
-	store, err := openStore(blocks, cfg.Log)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("consensus: opening the block store: %w", err), signer.close())
-	}
-	if err := errors.Join(disk.SyncDir(cfg.Dir), disk.SyncDir(filepath.Dir(cfg.Dir))); err != nil {
-		return nil, errors.Join(fmt.Errorf("consensus: %w", err), signer.close(), store.close())
-	}
 	n := chain.size + 1 // With the outgoing validator.
 	l := &Log{
-		cfg: cfg, chain: chain, store: store, signer: signer,
+		cfg: cfg, chain: chain, signer: signer,
 		pool:     newPool(cfg.Self, n),
 		peers:    make([]link, n),
 		timeouts: newTimeouts(chain.size, chain.faults),
@@ -220,14 +213,34 @@ func Open(cfg Config) (*Log, error) {
 	l.close = sync.OnceValue(func() error {
 		l.stop(ErrClosed)
 		<-l.stopped
-		return errors.Join(store.close(), signer.close())
+		return errors.Join(l.store.close(), signer.close())
 	})
-	if err := l.loadPeriods(); err != nil {
+	if err := l.load(blocks); err != nil {
 		l.stop(ErrClosed)
-		return nil, errors.Join(fmt.Errorf("consensus: loading the periods: %w", err), signer.close(), store.close())
+		return nil, errors.Join(fmt.Errorf("consensus: %w", err), signer.close())
 	}
 	go newDriver(l).run()
 	return l, nil
+}
+
+// load opens the block store, and takes the periods. Those that have files come first, since they prove the blocks behind
+// any damage. The blocks then give the others.
+func (l *Log) load(blocks string) (err error) {
+	if err := errors.Join(disk.SyncDir(l.cfg.Dir), disk.SyncDir(filepath.Dir(l.cfg.Dir))); err != nil {
+		return err
+	}
+	l.store = &store{}
+	if err := l.loadPeriods(); err != nil {
+		return fmt.Errorf("loading the periods: %w", err)
+	}
+	l.store, err = openStore(blocks, l.proves, l.cfg.Log)
+	if err != nil {
+		return fmt.Errorf("opening the block store: %w", err)
+	}
+	if err := l.loadPeriods(); err != nil {
+		return errors.Join(fmt.Errorf("loading the periods: %w", err), l.store.close())
+	}
+	return nil
 }
 
 // Receive takes a message from a peer, and owns msg afterwards. It drops whatever

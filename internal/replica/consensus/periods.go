@@ -117,7 +117,7 @@ func (l *Log) loadPeriods() error {
 	if err := disk.SyncDir(filepath.Dir(l.periodPath(0))); err != nil {
 		return err
 	}
-	for epoch := uint32(1); l.chain.latest().epoch+1 == epoch; epoch++ {
+	for epoch := l.chain.latest().epoch + 1; l.chain.latest().epoch+1 == epoch; epoch++ {
 		record, err := disk.ReadOrSalvage(l.periodPath(epoch), l.cfg.Log)
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
@@ -228,14 +228,14 @@ func (l *Log) retired(t *period, node int) bool {
 
 // doubtful reports whether retired keys and today's Byzantine nodes could have forged a block between
 // them. It is then believed only from more peers than could be Byzantine.
-func (d *driver) doubtful(b *decided) bool {
-	t, serving := d.chain.at(b.block.Height), 0
+func (l *Log) doubtful(b *decided) bool {
+	t, serving := l.chain.at(b.block.Height), 0
 	for i, sig := range b.commit.Signatures {
-		if sig.BlockIDFlag == types.BlockIDFlagCommit && !d.retired(t, t.nodes[i]) {
+		if sig.BlockIDFlag == types.BlockIDFlagCommit && !l.retired(t, t.nodes[i]) {
 			serving++
 		}
 	}
-	return serving <= d.chain.faults
+	return serving <= l.chain.faults
 }
 
 // corroborate returns as many of a peer's blocks as can be believed. If that is none,

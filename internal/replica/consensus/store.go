@@ -74,29 +74,30 @@ type store struct {
 	changed      chan struct{}
 }
 
-// openStore keeps the blocks of each file up to the first that is damaged.
-func openStore(dir string, log *slog.Logger) (*store, error) {
+// openStore keeps the blocks of each file up to the first that is damaged, and those behind it that are proved.
+func openStore(dir string, proves proof, log *slog.Logger) (*store, error) {
 	s := &store{dir: dir, log: log, spare: make(chan error, 1), changed: make(chan struct{})}
-	files, err := os.ReadDir(dir)
+	firsts, err := listSegments(dir)
 	if err != nil {
 		return nil, err
 	}
 	var all []*segment
 	var lastBlocks []byte
-	for _, file := range files {
-		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
-		first, err := strconv.ParseUint(name, 10, 63)
-		if !isSegment || err != nil {
-			continue
-		}
+	for len(firsts) > 0 {
+		first, later := firsts[0], firsts[1:]
 		s.floor = cmp.Or(s.floor, first)
-		seg, blocks, err := s.scan(first)
+		seg, data, err := s.scan(first)
 		if err != nil {
 			return nil, err
 		}
+		rescued, err := s.rescue(seg, data, later, proves)
+		if err != nil {
+			return nil, err
+		}
+		firsts = slices.Concat(rescued, later)
 		if seg.next() > first {
 			all = append(all, seg)
-			lastBlocks = blocks
+			lastBlocks = data[:seg.end()]
 			continue
 		}
 		log.Warn("dropping a file of blocks that is damaged", "from", first)
@@ -118,13 +119,25 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 	return s, nil
 }
 
+// listSegments returns the first height of each file of blocks, in order.
+func listSegments(dir string) (firsts []uint64, _ error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
+		if first, err := strconv.ParseUint(name, 10, 63); isSegment && err == nil {
+			firsts = append(firsts, first)
+		}
+	}
+	return firsts, err
+}
+
 func (s *store) path(first uint64) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%020d%s", first, segmentSuffix))
 }
 
 func (s *store) last() *segment { return s.segments[len(s.segments)-1] }
 
-// scan reads a segment up to its first damaged block, and returns the bytes before that as well.
+// scan reads a segment up to its first damaged block, and returns the whole file as well.
 func (s *store) scan(first uint64) (*segment, []byte, error) {
 	data, err := disk.ReadOrSalvage(s.path(first), s.log)
 	if err != nil {
@@ -134,7 +147,7 @@ func (s *store) scan(first uint64) (*segment, []byte, error) {
 	for {
 		record, ok := unsealBlock(data[seg.end():], seg.next())
 		if !ok {
-			return seg, data[:seg.end()], nil
+			return seg, data, nil
 		}
 		seg.offsets = append(seg.offsets, seg.end()+sealSize+8+int64(len(record)))
 	}
