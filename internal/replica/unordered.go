@@ -79,7 +79,7 @@ func (u *Unordered) Get(hash protocol.Hash) ([]byte, bool) {
 	if !found {
 		return nil, false
 	}
-	data, err := os.ReadFile(u.path(hash, b))
+	data, err := disk.ReadOrKeep(u.path(hash, b), u.dir)
 	if err != nil || sha256.Sum256(data) != hash {
 		return nil, false
 	}

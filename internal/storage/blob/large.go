@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -48,7 +47,7 @@ func (l *largeFiles) read(hash [32]byte) ([]byte, bool) {
 		return nil, false
 	}
 	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
+	_, err = disk.Insist(func() (int, error) { return file.ReadAt(data, 0) })
 	if disk.IsUnreadable(err) {
 		_, _ = disk.SetAside(file.Name(), filepath.Dir(l.dir)) // The blob is missing whether or not the file can be kept.
 	}

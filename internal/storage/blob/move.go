@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // Divide has the next small blob begin a segment, so that those before it can be moved sooner.
@@ -60,9 +62,12 @@ func (c *catalogue) finished() int {
 	return c.index.Count()
 }
 
-// blobs returns what is intact in a segment. It fails rather than take a passing error for damage.
+// blobs returns what is intact in a segment. It fails rather than take a passing error for damage, or let an unreadable file be deleted.
 func (s segment) blobs(dir string) (map[[32]byte][]byte, error) {
-	contents, err := s.contents(dir)
+	contents, unreadable, err := s.contents(dir)
+	if unreadable && err == nil {
+		_, err = disk.SetAside(filepath.Join(dir, s.name()), dir)
+	}
 	found := make(locations)
 	s.scan(contents, found)
 	blobs := make(map[[32]byte][]byte, len(found))
@@ -73,7 +78,7 @@ func (s segment) blobs(dir string) (map[[32]byte][]byte, error) {
 }
 
 func (l *largeFiles) blobs(hash [32]byte) (map[[32]byte][]byte, error) {
-	data, err := os.ReadFile(l.path(hash))
+	data, err := disk.ReadOrKeep(l.path(hash), filepath.Dir(l.dir))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && sha256.Sum256(data) != hash {
 		return nil, nil
 	}

@@ -81,7 +81,7 @@ func (s segment) scan(contents []byte, found locations) {
 
 // recover adds the segment's intact records to found.
 func (s segment) recover(dir string, found locations) error {
-	contents, err := s.contents(dir)
+	contents, _, err := s.contents(dir)
 	s.scan(contents, found)
 	return err
 }
@@ -90,7 +90,7 @@ func (s segment) recover(dir string, found locations) error {
 // may have ended before its last sync, or that sync may have failed. Linux then keeps the pages and marks them clean,
 // so that another sync writes nothing. Every byte is written over itself, so a power cut meanwhile harms none.
 func (s segment) rewriteLastRound(dir string) error {
-	contents, err := s.contents(dir)
+	contents, _, err := s.contents(dir)
 	found := make(locations)
 	s.scan(contents, found)
 	if err != nil || len(found) == 0 {
@@ -118,30 +118,43 @@ func (s segment) rewriteLastRound(dir string) error {
 	return os.Chtimes(file.Name(), time.Time{}, before.ModTime()) // Move goes by this.
 }
 
-func (s segment) contents(dir string) ([]byte, error) {
-	file, err := os.Open(filepath.Join(dir, s.name()))
-	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+type segmentFile interface {
+	io.ReaderAt
+	io.Closer
+	Stat() (fs.FileInfo, error)
+}
+
+// openSegment is replaced only by the test that simulates a failing disk.
+var openSegment = func(path string) (segmentFile, error) { return os.Open(path) }
+
+// contents returns the segment's bytes. Pages that the disk keeps failing to read are zero, which loses only the blobs in them.
+// It then reports that the file is unreadable, so that whoever removes it can set it aside.
+func (s segment) contents(dir string) (contents []byte, unreadable bool, _ error) {
+	path := filepath.Join(dir, s.name())
+	file, err := disk.Insist(func() (segmentFile, error) { return openSegment(path) })
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, false, nil
+	case disk.IsUnreadable(err):
+		return nil, true, nil
+	case err != nil:
+		return nil, false, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	// An unreadable stretch stays zero, and loses only the blobs in it.
-	const stretch = 256 << 10
-	contents := make([]byte, min(info.Size(), 2*segmentSize))
-	for at := 0; at < len(contents); at += stretch {
-		_, err := file.ReadAt(contents[at:min(at+stretch, len(contents))], int64(at))
-		if disk.IsUnreadable(err) {
-			_, _ = disk.SetAside(file.Name(), dir) // Move may remove the segment. The other blobs matter more than keeping it.
-		} else if err != nil && err != io.EOF {
-			return nil, err
-		}
+	contents = make([]byte, min(info.Size(), 2*segmentSize))
+	_, err = disk.Insist(func() (int, error) { return file.ReadAt(contents, 0) })
+	switch {
+	case disk.IsUnreadable(err):
+		contents, err = disk.Salvage(file, int64(len(contents)))
+		return contents, true, err
+	case err != nil && err != io.EOF:
+		return nil, false, err
 	}
-	return contents, nil
+	return contents, false, nil
 }
 
 // location says where a blob's bytes are.

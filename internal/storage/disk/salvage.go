@@ -29,15 +29,32 @@ func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
+// Insist repeats a read for as long as the disk fails it, but only a few times.
+func Insist[T any](read func() (T, error)) (T, error) {
+	result, err := read()
+	for attempt := 1; attempt < readAttempts && IsUnreadable(err); attempt++ {
+		time.Sleep(retryPause)
+		result, err = read()
+	}
+	return result, err
+}
+
+// ReadOrKeep is os.ReadFile for a file that is wanted whole or not at all. If the disk keeps failing the
+// read, it sets the file aside in a folder, and returns no data and no error. The file may then be replaced or removed.
+func ReadOrKeep(path, dir string) ([]byte, error) {
+	data, err := Insist(func() ([]byte, error) { return os.ReadFile(path) })
+	if IsUnreadable(err) {
+		_, err := SetAside(path, dir)
+		return nil, err
+	}
+	return data, err
+}
+
 // ReadOrSalvage is os.ReadFile for a file that has checksums, and that nobody else is writing. If the disk keeps
 // failing the read, it sets the file aside, and replaces it by a copy with zeros for the pages that cannot be read. The
 // caller then gets a garbled file, now and after any crash, and never a missing one.
 func ReadOrSalvage(path string, log *slog.Logger) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	for attempt := 1; attempt < readAttempts && IsUnreadable(err); attempt++ {
-		time.Sleep(retryPause)
-		data, err = os.ReadFile(path)
-	}
+	data, err := Insist(func() ([]byte, error) { return os.ReadFile(path) })
 	if !IsUnreadable(err) {
 		return data, err
 	}
@@ -63,11 +80,11 @@ func salvageFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return salvage(f, info.Size())
+	return Salvage(f, info.Size())
 }
 
-// salvage reads a page at a time, and leaves zeros for those that the disk cannot read.
-func salvage(file io.ReaderAt, size int64) ([]byte, error) {
+// Salvage reads a page at a time, and leaves zeros for those that the disk cannot read.
+func Salvage(file io.ReaderAt, size int64) ([]byte, error) {
 	data := make([]byte, size)
 	for at := int64(0); at < size; at += pageSize {
 		page := data[at:min(at+pageSize, size)]

@@ -26,11 +26,11 @@ func (b badPage) ReadAt(p []byte, at int64) (int, error) {
 
 func TestOnlyUnreadablePagesAreGivenUp(t *testing.T) {
 	data := bytes.Repeat([]byte{7}, 2*pageSize+100)
-	got, err := salvage(badPage{data: data, err: syscall.EIO}, int64(len(data)))
+	got, err := Salvage(badPage{data: data, err: syscall.EIO}, int64(len(data)))
 	if want := slices.Concat(data[:pageSize], make([]byte, pageSize), data[:100]); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("the pages beside an unreadable one were not kept (error: %v)", err)
 	}
-	if _, err := salvage(badPage{data: data, err: syscall.ENOMEM}, int64(len(data))); !errors.Is(err, syscall.ENOMEM) {
+	if _, err := Salvage(badPage{data: data, err: syscall.ENOMEM}, int64(len(data))); !errors.Is(err, syscall.ENOMEM) {
 		t.Errorf("an error that is not damage gave %v", err)
 	}
 }

@@ -226,6 +226,21 @@ func TestTruncationUnderTheMappedFilter(t *testing.T) {
 	must(t, check(t, x, 20))
 }
 
+// A page of the filters that the disk cannot read raises the same fault as one that has been cut off.
+func TestARunWhoseFiltersCannotBeReadIsSetAside(t *testing.T) {
+	dir := t.TempDir()
+	x := open(t, filepath.Join(dir, "index"))
+	must(t, x.Add(0, 1, batch(0, 10, 1)))
+	must(t, os.Truncate(x.runs[0].file.Name(), 0))
+	if err := check(t, x, 10); !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+	must(t, x.Reset())
+	if aside, _ := filepath.Glob(filepath.Join(dir, "*.unreadable-1")); len(aside) != 1 {
+		t.Errorf("%d files were set aside", len(aside))
+	}
+}
+
 func TestMergeReportsDamageInsteadOfCopyingIt(t *testing.T) {
 	dir, failed := t.TempDir(), make(chan error, 1)
 	x, err := Open(dir, func(err error) { failed <- err })

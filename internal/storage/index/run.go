@@ -151,6 +151,11 @@ func (r *run) damaged(why any) error {
 	return fmt.Errorf("%w: %s: %v", ErrDamaged, r.file.Name(), why)
 }
 
+// setAside keeps an unreadable run beside the index's folder. That is about to be emptied, which must happen whether or not the file can be kept.
+func (r *run) setAside() {
+	_, _ = disk.SetAside(r.file.Name(), filepath.Dir(filepath.Dir(r.file.Name())))
+}
+
 // read returns the verified data at e, in buffer if there is room.
 func (r *run) read(buffer []byte, e extent) ([]byte, error) {
 	if e.Offset < 0 || e.Size < 0 || e.Offset > r.size || e.Size > r.size-e.Offset {
@@ -158,10 +163,9 @@ func (r *run) read(buffer []byte, e extent) ([]byte, error) {
 	}
 	size := int(e.Size) + crc32.Size
 	buffer = slices.Grow(buffer[:0], size)[:size]
-	if _, err := r.file.ReadAt(buffer, e.Offset); err != nil {
+	if _, err := disk.Insist(func() (int, error) { return r.file.ReadAt(buffer, e.Offset) }); err != nil {
 		if disk.IsUnreadable(err) {
-			// The index's own folder is about to be emptied, which must happen whether or not the file can be kept.
-			_, _ = disk.SetAside(r.file.Name(), filepath.Dir(filepath.Dir(r.file.Name())))
+			r.setAside()
 		}
 		return nil, r.damaged(err)
 	}
@@ -231,6 +235,7 @@ func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
 // read raises a fault, which becomes an error like any other damage.
 func (r *run) catchFault(err *error) {
 	if fault := recover(); fault != nil {
+		r.setAside()
 		*err = r.damaged(fault)
 	}
 }
