@@ -154,14 +154,17 @@ func (c *checkpoints) offered() []offer {
 }
 
 // newest returns the latest checkpoint on this disk, or that of the genesis.
-func (c *checkpoints) newest() checkpoint {
+func (c *checkpoints) newest() (checkpoint, error) {
 	for _, o := range slices.Backward(c.offered()) {
-		data, _ := readSealed(c.path(o.height), c.self.Log)
+		data, err := readSealed(c.path(o.height), c.self.Log)
+		if err != nil {
+			return checkpoint{}, err
+		}
 		if saved, err := wire.Parse(data, readCheckpoint); err == nil {
-			return saved
+			return saved, nil
 		}
 	}
-	return checkpoint{}
+	return checkpoint{}, nil
 }
 
 // take seals the records so far, and saves the checkpoint in the background.

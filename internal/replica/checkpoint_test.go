@@ -54,8 +54,8 @@ func TestABadCheckpointIsNeitherUsedNorOffered(t *testing.T) {
 			if got := c.offered(); len(kept) != keptCheckpoints || !slices.Equal(got, kept[:len(kept)-1]) {
 				t.Errorf("it offered %v, and now offers %v", kept, got)
 			}
-			if got := c.newest(); got.height != 4 || string(got.snapshot) != "state" {
-				t.Errorf("the newest is %+v", got)
+			if got, err := c.newest(); err != nil || got.height != 4 || string(got.snapshot) != "state" {
+				t.Errorf("the newest is %+v (error: %v)", got, err)
 			}
 			if files, _ := os.ReadDir(c.dir); len(files) != keptCheckpoints-1 {
 				t.Errorf("the folder holds %v", files)

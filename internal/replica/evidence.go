@@ -23,16 +23,19 @@ type EvidenceFile struct {
 	against [protocol.Nodes][]protocol.Slot
 }
 
-func openEvidence(self *Self) *EvidenceFile {
+func openEvidence(self *Self) (*EvidenceFile, error) {
 	f := &EvidenceFile{Self: self, path: filepath.Join(self.Config.DataDir, "evidence")}
-	data, _ := readSealed(f.path, self.Log) // there is usually none, and peers have seen the same lies
+	data, err := readSealed(f.path, self.Log) // There is usually none. If it is damaged, peers have seen the same lies.
+	if err != nil {
+		return nil, err
+	}
 	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
 		if !f.add(e, self.Net().Equivocators(e)) {
 			f.kept = append(f.kept, e) // It is against a node that has since been replaced.
 		}
 	}
-	return f
+	return f, nil
 }
 
 // recount counts only the evidence against a seat's present holder. Every start acts on all handovers

@@ -11,11 +11,11 @@ import (
 )
 
 func evidenceIn(t *testing.T, dir string, net *protocol.Network) *EvidenceFile {
-	return openEvidence(&Self{Options: Options{
+	return must(openEvidence(&Self{Options: Options{
 		Config: &config.Node{Network: net, DataDir: dir},
 		Log:    slog.New(slog.DiscardHandler),
 		Fatal:  func(err error) { t.Error(err) },
-	}})
+	}}))
 }
 
 // twoInstructions returns one authority's signatures, in the present epoch, of two instructions with one number.

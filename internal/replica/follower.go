@@ -162,7 +162,11 @@ func (f *Follower[M, Out]) AwaitCaughtUp(ctx context.Context) error {
 }
 
 func (f *Follower[M, Out]) run(ctx context.Context) error {
-	if err := f.restore(ctx, f.newest()); err != nil {
+	saved, err := f.newest()
+	if err != nil {
+		return err
+	}
+	if err := f.restore(ctx, saved); err != nil {
 		return err
 	}
 	for {

@@ -117,7 +117,10 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Evidence = openEvidence(self)
+	n.Evidence, err = openEvidence(self)
+	if err != nil {
+		return nil, err
+	}
 	n.Proposers = &ProposerRecords{Self: self}
 	n.forwarders = &forwarders{Self: self}
 	n.Orderer = &Orderer{logger: self.Log}

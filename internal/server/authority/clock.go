@@ -197,7 +197,10 @@ func (c *clock) run(ctx context.Context) error {
 // paceRetentionCutoff keeps allowedRetentionCutoff up to date. It writes to the disk, so it is kept apart from the votes for cuts.
 func (c *clock) paceRetentionCutoff(ctx context.Context) error {
 	n := c.node
-	date := openRunningDate(filepath.Join(n.Config.DataDir, "running-date"), n.Now(), n.Clock.Running(), n.Log)
+	date, err := openRunningDate(filepath.Join(n.Config.DataDir, "running-date"), n.Now(), n.Clock.Running(), n.Log)
+	if err != nil {
+		return fmt.Errorf("reading the running date: %w", err)
+	}
 	for {
 		c.mu.Lock()
 		ordered := c.retentionCutoff

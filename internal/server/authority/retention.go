@@ -2,7 +2,9 @@ package authority
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -26,13 +28,17 @@ type runningDate struct {
 }
 
 // openRunningDate goes on from the time in a file. A node with a new or damaged disk has only its clock to go by.
-func openRunningDate(path string, now time.Time, running time.Duration, log *slog.Logger) *runningDate {
+func openRunningDate(path string, now time.Time, running time.Duration, log *slog.Logger) (*runningDate, error) {
 	d := &runningDate{path: path, at: now, running: running}
-	if data, _ := disk.ReadOrSalvage(path, log); len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
+	data, err := disk.ReadOrSalvage(path, log)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
 		d.at = time.UnixMilli(int64(binary.BigEndian.Uint64(data)))
 		d.saved = d.at
 	}
-	return d
+	return d, nil
 }
 
 // advance adds the running time since the last call, and returns the furthest retention cut-off that may be voted for.

@@ -18,7 +18,10 @@ func TestDatesAreForgottenNoFasterThanRunningTimePasses(t *testing.T) {
 	// run starts an authority with its clock so far ahead, lets it run, and returns the retention cut-off that it may then vote for.
 	run := func(ahead, running time.Duration, ordered protocol.Date) protocol.Date {
 		t.Helper()
-		date := openRunningDate(path, start.Add(ahead), 0, slog.Default())
+		date, err := openRunningDate(path, start.Add(ahead), 0, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
 		allowed := date.advance(net, ordered, start.Add(ahead+running), running)
 		if err := date.save(); err != nil {
 			t.Fatal(err)
@@ -43,4 +46,15 @@ func TestDatesAreForgottenNoFasterThanRunningTimePasses(t *testing.T) {
 		t.Fatal(err)
 	}
 	want("with a damaged file", run(9*day, 0, first.AddDays(8)), 9)
+}
+
+// The clock may be days ahead, and only this file keeps the authority from voting to forget those days.
+func TestAnErrorThatIsNotDamageCostsNoRunningDate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "running-date")
+	if err := os.Symlink(path, path); err != nil { // Opening it fails with ELOOP.
+		t.Fatal(err)
+	}
+	if _, err := openRunningDate(path, time.Now(), 0, slog.Default()); err == nil {
+		t.Error("the authority goes by its clock, though the file may be sound")
+	}
 }

@@ -94,8 +94,10 @@ func (p Process) Run(ctx context.Context) error {
 		}
 		os.Exit(1)
 	}}
-	if err := replica.AwaitSeat(ctx, c, log); err != nil {
+	if err := replica.AwaitSeat(ctx, c, log); ctx.Err() != nil {
 		return nil // It was told to stop.
+	} else if err != nil {
+		return err
 	}
 	router, err := shardrouter.Connect(c, log)
 	if err != nil {
