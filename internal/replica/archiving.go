@@ -83,7 +83,7 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 			return err
 		}
 		return f.putLasting(stay...)
-	})
+	}, all.doubtArchivedDays)
 	if moved > 0 {
 		all.Log.Info("moved history to the archive folder", "bytes", moved)
 	}

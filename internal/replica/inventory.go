@@ -165,3 +165,13 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 	}
 	return missing
 }
+
+// doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it.
+func (all *Followers) doubtArchivedDays() {
+	for _, c := range all.byName {
+		for _, day := range archivedDays(c.loaded()) {
+			c.inventory.set(day.Date, false)
+		}
+		c.scrubArchivedSoon()
+	}
+}

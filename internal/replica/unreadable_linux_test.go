@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
@@ -71,5 +73,24 @@ func TestAnUnreadableBatchThatIsKeptApartIsSetAside(t *testing.T) {
 	err := errors.Join(u.Discard(func(int, uint64) bool { return true }), u.Open(u.dir))
 	if _, lost := os.Readlink(path + ".unreadable-1"); found || err != nil || lost != nil || len(u.batches) > 0 {
 		t.Errorf("the file was not set aside: %v", errors.Join(err, lost))
+	}
+}
+
+// A quorum that lacks no archived day lets may-destroy give up another node's disk, which may have the last copy of this blob.
+func TestANodeThatGivesUpAnUnreadableBlobNoLongerClaimsAllHistory(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	must(0, cold.look())
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	move := func() { must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour))) }
+	p.inventory.set(1, true)
+	if move(); p.MissingDays() != 0 {
+		t.Fatal("a sound move has cost a day")
+	}
+
+	large := filepath.Join(p.self.Config.DataDir, "blobs", "large", strings.Repeat("0", 2*sha256.Size))
+	must(0, os.Symlink("/proc/self/mem", large))
+	if move(); p.MissingDays() == 0 || len(p.scrubSoon) == 0 {
+		t.Error("a blob was given up, and the node still says that it has every archived day, or does not look")
 	}
 }

@@ -19,14 +19,14 @@ func (s *Store) Divide() { s.segments.divide.Store(true) }
 
 // Move hands over the blobs of every file that was last written before a time, and removes
 // the file once put has returned. It leaves a file in which any blob stays. Damaged blobs are dropped: they were already absent.
-// It returns how many bytes it moved. Only one Move may run at a time.
-func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error) (moved int, _ error) {
+// It calls givesUp before it removes a file that it could not wholly read. It returns how many bytes it moved. Only one Move may run at a time.
+func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error, givesUp func()) (moved int, _ error) {
 	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
-	move := func(path string, read func() (map[[32]byte][]byte, error)) error {
+	move := func(path string, read func() (map[[32]byte][]byte, bool, error)) error {
 		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
 			return nil
 		}
-		blobs, err := read()
+		blobs, damaged, err := read()
 		if err != nil || slices.ContainsFunc(slices.Collect(maps.Keys(blobs)), stays) {
 			return err
 		}
@@ -36,6 +36,9 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 		for _, blob := range blobs {
 			moved += len(blob)
 		}
+		if damaged {
+			givesUp()
+		}
 		return os.Remove(path)
 	}
 
@@ -44,13 +47,13 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 	for _, segment := range all {
 		// One that is not yet in the catalogue may still be written to.
 		if err == nil && int(segment.number) < s.segments.catalogue.finished() {
-			err = move(filepath.Join(dir, segment.name()), func() (map[[32]byte][]byte, error) { return segment.blobs(dir) })
+			err = move(filepath.Join(dir, segment.name()), func() (map[[32]byte][]byte, bool, error) { return segment.blobs(dir) })
 		}
 	}
 	large, unlisted := os.ReadDir(s.large.dir)
 	for _, file := range large {
 		if name, _ := hex.DecodeString(file.Name()); err == nil && len(name) == sha256.Size {
-			err = move(s.large.path([32]byte(name)), func() (map[[32]byte][]byte, error) { return s.large.blobs([32]byte(name)) })
+			err = move(s.large.path([32]byte(name)), func() (map[[32]byte][]byte, bool, error) { return s.large.blobs([32]byte(name)) })
 		}
 	}
 	return moved, errors.Join(err, unlisted)
@@ -63,7 +66,7 @@ func (c *catalogue) finished() int {
 }
 
 // blobs returns what is intact in a segment. It fails rather than take a passing error for damage, or let an unreadable file be deleted.
-func (s segment) blobs(dir string) (map[[32]byte][]byte, error) {
+func (s segment) blobs(dir string) (_ map[[32]byte][]byte, unreadable bool, _ error) {
 	contents, unreadable, err := s.contents(dir)
 	if unreadable && err == nil {
 		_, err = disk.SetAside(filepath.Join(dir, s.name()), dir)
@@ -74,13 +77,13 @@ func (s segment) blobs(dir string) (map[[32]byte][]byte, error) {
 	for hash, l := range found {
 		blobs[hash] = contents[l.offset : l.offset+l.size]
 	}
-	return blobs, err
+	return blobs, unreadable, err
 }
 
-func (l *largeFiles) blobs(hash [32]byte) (map[[32]byte][]byte, error) {
+func (l *largeFiles) blobs(hash [32]byte) (_ map[[32]byte][]byte, damaged bool, _ error) {
 	data, err := disk.ReadOrKeep(l.path(hash), filepath.Dir(l.dir))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && sha256.Sum256(data) != hash {
-		return nil, nil
+		return nil, true, nil
 	}
-	return map[[32]byte][]byte{hash: data}, err
+	return map[[32]byte][]byte{hash: data}, false, err
 }

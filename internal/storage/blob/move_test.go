@@ -39,11 +39,11 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 
 	yesterday, full := time.Now().Add(-24*time.Hour), errors.New("full")
 	none := func([32]byte) bool { return false }
-	if _, err := s.Move(yesterday, none, func(map[[32]byte][]byte) error { return full }); !errors.Is(err, full) {
+	if _, err := s.Move(yesterday, none, func(map[[32]byte][]byte) error { return full }, t.Fail); !errors.Is(err, full) {
 		t.Errorf("a failed move gave %v", err)
 	}
 	needed := func(hash [32]byte) bool { return hash != sha256.Sum256(old[0]) }
-	if _, err := s.Move(yesterday, needed, func(map[[32]byte][]byte) error { return full }); err != nil {
+	if _, err := s.Move(yesterday, needed, func(map[[32]byte][]byte) error { return full }, t.Fail); err != nil {
 		t.Errorf("a file with a blob that stays was moved: %v", err)
 	}
 	elsewhere := map[[32]byte][]byte{}
@@ -52,7 +52,7 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 			elsewhere[sha256.Sum256(blob)] = bytes.Clone(blob)
 		}
 		return nil
-	})
+	}, t.Fail)
 	check(err)
 	for i, blob := range append(old, young...) {
 		hash := sha256.Sum256(blob)

@@ -96,10 +96,10 @@ func TestAMoveGivesUpOnlyWhatStaysUnreadableAndKeepsItsFile(t *testing.T) {
 				file, err := sound(path)
 				return faultyFile{segmentFile: file, failures: &c.failedReads}, err
 			}
-			moved := moveAll(t, s)
+			moved, givenUp := moveAll(t, s)
 			aside, _ := filepath.Glob(filepath.Join(dir, "segments", "*.unreadable-1"))
-			if moved != c.wantMoved || len(aside) != c.wantAside {
-				t.Errorf("%d blobs were moved, and %d files set aside", moved, len(aside))
+			if moved != c.wantMoved || len(aside) != c.wantAside || givenUp != c.wantAside {
+				t.Errorf("%d blobs were moved, %d files given up, and %d set aside", moved, givenUp, len(aside))
 			}
 		})
 	}
@@ -112,18 +112,18 @@ func TestAnUnreadableLargeBlobHoldsUpNoMove(t *testing.T) {
 	put(t, s, sample(1, smallSize+1))
 	// This name comes first, and every read of that page fails with EIO.
 	must(t, os.Symlink("/proc/self/mem", s.large.path([32]byte{})))
-	moved := moveAll(t, s)
-	if aside, _ := filepath.Glob(filepath.Join(dir, "*.unreadable-1")); moved != 1 || len(aside) != 1 {
-		t.Errorf("%d blobs were moved, and %d files set aside", moved, len(aside))
+	moved, givenUp := moveAll(t, s)
+	if aside, _ := filepath.Glob(filepath.Join(dir, "*.unreadable-1")); moved != 1 || len(aside) != 1 || givenUp != 1 {
+		t.Errorf("%d blobs were moved, %d files given up, and %d set aside", moved, givenUp, len(aside))
 	}
 }
 
-// moveAll returns how many blobs it was handed.
-func moveAll(t *testing.T, s *Store) (count int) {
+// moveAll returns how many blobs it was handed, and how many files were not wholly read.
+func moveAll(t *testing.T, s *Store) (count, givenUp int) {
 	_, err := s.Move(time.Now().Add(time.Hour), func([32]byte) bool { return false }, func(blobs map[[32]byte][]byte) error {
 		count += len(blobs)
 		return nil
-	})
+	}, func() { givenUp++ })
 	must(t, err)
-	return count
+	return count, givenUp
 }
