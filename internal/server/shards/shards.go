@@ -52,7 +52,8 @@ type Set struct {
 
 // Open adds to a node the shards that its configuration lists. It calls no method of the process before the node runs.
 func Open(n *replica.Node, process Process) (*Set, error) {
-	vouched, err := openVouchedMark(n.Config.DataDir, n.Ready, n.Log)
+	verdicts := newVerdicts(process)
+	vouched, err := openVouchedMark(n.Config.DataDir, n.Ready, verdicts.closedCycle.Load, n.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		node:        n,
 		process:     process,
 		batchers:    make([]*batcher, n.Net().Shards),
-		verdicts:    newVerdicts(process),
+		verdicts:    verdicts,
 		relays:      apiserver.NewLimiter(n, 16<<10).Share(256),
 		checkers:    apiserver.NewCores(0.75),
 		chunkCores:  apiserver.NewCores(0.25),

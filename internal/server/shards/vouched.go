@@ -50,9 +50,10 @@ type vouchedMark struct {
 	// A damaged file is left as it is until the process is ready. Before that, its shards may be behind what the file said.
 	damaged bool
 	ready   func() bool
+	lastCut func() uint64 // by the council
 }
 
-func openVouchedMark(dataDir string, ready func() bool, log *slog.Logger) (*vouchedMark, error) {
+func openVouchedMark(dataDir string, ready func() bool, lastCut func() uint64, log *slog.Logger) (*vouchedMark, error) {
 	// An unreadable file becomes a damaged one. A missing one would say that the disk has no batch to keep.
 	if _, err := disk.ReadOrSalvage(filepath.Join(dataDir, vouchedFile), log); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -62,7 +63,7 @@ func openVouchedMark(dataDir string, ready func() bool, log *slog.Logger) (*vouc
 	if err != nil && !damaged {
 		return nil, err
 	}
-	return &vouchedMark{dataDir: dataDir, closed: closed, damaged: damaged, ready: ready}, nil
+	return &vouchedMark{dataDir: dataDir, closed: closed, damaged: damaged, ready: ready, lastCut: lastCut}, nil
 }
 
 // raise must return before the process vouches for a batch that it found timely with this cycle closed.
@@ -71,6 +72,9 @@ func (m *vouchedMark) raise(closed uint64) error {
 	defer m.mu.Unlock()
 	if m.damaged && !m.ready() || !m.damaged && closed <= m.closed {
 		return nil
+	}
+	if m.damaged {
+		closed = max(closed, m.lastCut()) // A standby shard that has just been woken is behind, though the process is ready.
 	}
 	if err := disk.WriteFile(filepath.Join(m.dataDir, vouchedFile), encodeVouched(closed)); err != nil {
 		return err

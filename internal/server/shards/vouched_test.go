@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+func noCut() uint64 { return 0 }
+
 func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 	dataDir := t.TempDir()
 	// Each step is a run of the process, whose shards may be at different cycles, or behind where they were.
@@ -20,7 +22,7 @@ func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 		{[]uint64{7}, 2000},
 		{[]uint64{2001}, 2001},
 	} {
-		mark, err := openVouchedMark(dataDir, func() bool { return true }, slog.Default())
+		mark, err := openVouchedMark(dataDir, func() bool { return true }, noCut, slog.Default())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -42,7 +44,7 @@ func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *te
 		t.Fatal(err)
 	}
 	ready := false
-	mark, err := openVouchedMark(dataDir, func() bool { return ready }, slog.Default())
+	mark, err := openVouchedMark(dataDir, func() bool { return ready }, noCut, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,6 +58,21 @@ func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *te
 	}
 }
 
+// A standby shard that is woken holds its post while it is far behind, in a process that is ready. A Byzantine origin can send it a batch of that time.
+func TestAShardThatIsBehindCannotMendTheMarkToAnOldCycle(t *testing.T) {
+	dataDir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dataDir, vouchedFile), encodeVouched(2000)[1:], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	mark, err := openVouchedMark(dataDir, func() bool { return true }, func() uint64 { return 2001 }, slog.Default())
+	if err == nil {
+		err = mark.raise(7)
+	}
+	if got, unread := LastVouchedAfter(dataDir); err != nil || unread != nil || got < 2000 {
+		t.Errorf("the disk has batches from after cycle 2000, and says %d (errors: %v, %v)", got, err, unread)
+	}
+}
+
 func TestAnUnreadableMarkCountsAsDamagedAndNotAsMissing(t *testing.T) {
 	const unreadable = "/proc/self/mem" // Every read of its first page fails with EIO.
 	if _, err := os.Stat(unreadable); err != nil {
@@ -66,7 +83,7 @@ func TestAnUnreadableMarkCountsAsDamagedAndNotAsMissing(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if _, err := openVouchedMark(dataDir, func() bool { return false }, slog.New(slog.DiscardHandler)); err != nil {
+		if _, err := openVouchedMark(dataDir, func() bool { return false }, noCut, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 		if got, err := LastVouchedAfter(dataDir); !errors.Is(err, errVouchedDamaged) {
