@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +63,20 @@ func TestABadCheckpointIsNeitherUsedNorOffered(t *testing.T) {
 				t.Errorf("the folder holds %v", files)
 			}
 		})
+	}
+}
+
+func TestADataFolderOfAnOlderFormatIsRefusedAndLeftUntouched(t *testing.T) {
+	c := &config.Node{DataDir: t.TempDir(), Network: new(protocol.Network)}
+	label := strings.Replace(ownerLabel(c), fmt.Sprint("format ", diskFormat), fmt.Sprint("format ", diskFormat-1), 1)
+	path := filepath.Join(c.DataDir, "owner")
+	must(0, writeSealed(path, []byte(label)))
+	_, err := Open(Options{Config: c, Log: slog.Default()}, noRole{}, Alone{})
+	if err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
+		t.Errorf("opening it gave %v", err)
+	}
+	if files, found := must(os.ReadDir(c.DataDir)), must(readSealed(path, slog.Default())); len(files) != 1 || string(found) != label {
+		t.Errorf("the folder now holds %v, and its label says %q", files, found)
 	}
 }
 
