@@ -22,3 +22,8 @@ The same mistake was looked for in every other file that a node writes. See [dis
 ## Cost
 
 A start writes one whole file of blocks, about 1 MiB, where it wrote only that file's empty end. It needs that much free space. No format changed.
+
+## The attempt to break it
+
+By reading: a failed sync or a power cut at each step of the rewriting, a second start, a last file with no sound block, and a block whose damage moves the end of the log to another file. The new file has its name only once it is synced, so none of these loses a block.
+By test: the rewriting dropped the sound blocks behind any damage in the last file. That is [disk-sound-blocks-dropped](disk-sound-blocks-dropped.md).

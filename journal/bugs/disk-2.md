@@ -21,3 +21,8 @@ The file gets its name only after its contents are synced, and a start syncs the
 ## Cost
 
 A start bisects the stored blocks, which is about a dozen reads, and syncs one more folder. No format changed.
+
+## The attempt to break it
+
+By reading: a failed sync of the new file or of its folder, a second start, an empty store, and a block that is stored before its period. None loses a period.
+A lost period is made again only from the blocks after the last gap. One whose block lies before a gap comes from a peer, as it did before.

@@ -20,3 +20,7 @@ The first failure is logged. When the file is needed, it is made again, and only
 ## Cost
 
 After such a failure, one block waits for a write of 1 MiB.
+
+## The attempt to break it
+
+By reading: a spare that is short or whose sync failed, and a second failure. The spare is emptied and written afresh before it is renamed, and a failure of that stops the node with a present error. Nothing was found.

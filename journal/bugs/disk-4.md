@@ -20,3 +20,8 @@ Before `Open` indexes the last segment, it writes each intact record of the last
 ## Cost
 
 A start reads and hashes the last segment twice (32 MiB at most), and writes about 4 MiB of it at most. No format changed.
+
+## The attempt to break it
+
+By reading: a failed sync during the rewriting, a second start, the largest round, a blob that is twice in a segment, and a lost index. The segment is indexed only after the rewriting has succeeded, so the next start does it again.
+The same reader of segments gave up sound blobs after one failed read, which a test showed: see [disk-unreadable-elsewhere](disk-unreadable-elsewhere.md).

@@ -28,3 +28,8 @@ test/faults: `TestAStartMakesDurableWhatItFinds`, with `-mains 1s`. Before: `the
 ## Cost
 
 A start makes one more sync for each state machine, and a replica writes 256 KiB.
+
+## The attempt to break it
+
+By reading, the table was held against every call that writes a file in a node. It lacks `searches` and `blobs/unordered/`, which came later. Both are synced and then renamed; the first is in the data folder, which a start syncs, and a batch is written again whenever it is vouched for.
+Nothing was found. A new test shows that a folder of an older format is refused and left untouched: `TestADataFolderOfAnOlderFormatIsRefusedAndLeftUntouched`.

@@ -17,8 +17,6 @@ The same mistake was in two more places: a damaged block, and a missing file of 
 - The store keeps the blocks on both sides of a gap, and the same backfill closes it. If no honest peer is known to have the missing block, it counts as pruned, and the state machine takes a checkpoint.
 - `Log.Height` never falls, and a node is not ready while it has lost its last blocks.
 
-A start still reads each file of about 1 MiB only as far as its first damage. Past that point nothing says where a record begins, and the bytes may be a member's.
-
 ## Tests
 
 `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` (test/faults) is the first case. Before the fix it printed
@@ -28,3 +26,8 @@ The tests in consensus/backfill_test.go and `TestANodeIsNotReadyWhileItsLogIsSho
 ## Cost
 
 One more request between nodes (`kindEarlier`). No format on disk changes, but files of blocks may now have gaps between them.
+
+## The attempt to break it
+
+By reading: files that overlap after passing damage, pruning beside a backfill, a crash in the middle of cutting a block out, gaps at different heights at every node, and a peer that gives true blocks from elsewhere. None loses a block or leaves a gap that a peer could close.
+By test: a start still discarded up to a file of sound blocks behind a damaged one, in order to fetch them again. That is fixed in [disk-sound-blocks-dropped](disk-sound-blocks-dropped.md).

@@ -20,3 +20,7 @@ The backfill of [log-1](log-1.md) is safe while the node votes, and a worker ask
 ## Cost
 
 One more message from a worker to its council process.
+
+## The attempt to break it
+
+By reading: a request that is never renewed, one for a height that was really pruned, and a peer that answers with one block at a time. A request lapses after 5 s, and every answer is proved by the block after it, so the most that a peer can add is true history, which is pruned again. Nothing was found.

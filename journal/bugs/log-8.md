@@ -26,3 +26,8 @@ The error in these tests comes from a link to `/proc/self/mem`, and not from a r
 ## Cost
 
 A replica keeps its ring of readings in memory as well (256 KiB). A file system without hard links cannot set a file aside, and the node then stops as before.
+
+## The attempt to break it
+
+By reading: a crash between setting a file aside and replacing it, a second start, and either of the signer's slots unreadable. Those hold.
+By test: seven kinds of file or reader did not follow the rule, and two of them could bring an early yes from `may-destroy disk`. See [disk-unreadable-elsewhere](disk-unreadable-elsewhere.md).

@@ -20,3 +20,8 @@ A newcomer asks at every seat's address, its own included. A running node also a
 ## Cost
 
 A ledger replica that is cut off from its group also asks the other ledger's four replicas. No format changed.
+
+## The attempt to break it
+
+By test: with the second half of the fix taken out, `TestANodeThatWasAwayFollowsHandoversFromAnyAddressThatItKnows` still passed. It did not wait for the replaced nodes to exit, and until then they tell of the handovers at their old addresses.
+Both tests now wait for that. Without the fix that one then prints `gave up waiting for [titlenet/0] to be ready`, and with it both pass.

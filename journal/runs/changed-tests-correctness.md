@@ -59,3 +59,14 @@ These were checked by reading. No test of this area was deleted.
 | `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` lets the seller alone be named | Yes. A member can now be named for its exchanges, with no obligation left out. | Yes. No third member may be named, and an obligation that fits may be left out only if both are. |
 | `TestHostileBooksSpendOnlyTheirOwnShare` also tries the exchanges | It did not look at age. | Stricter. |
 | `TestJudge` has the new sentence, and `TestStatusSaysWhatCyclesWaitFor` takes it or the one about the lock | Yes. A commit now goes alone, so the cut may find either unanswered. | Yes. Either sentence must name the ledger, and the timing is the same. |
+## Restarts and the disk
+
+These were checked by reading, unless a row says otherwise.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestRefetch` is deleted | Yes. It asked that a sound log be emptied on two peers' word. | Stricter. `TestLostFirstBlocksArePutBackWhileTheNodeVotes` has its first half, and `TestNoBlockIsDiscardedOnThePeersWord` has three peers where it had one. |
+| `openSigner`, `lockDataFolder` and `openCheckpoints` get a logger in their tests, and `Load` a second way to fetch | No. The functions have more arguments. | Yes. No assertion changed. |
+| The test of power cuts looks its disk up through an interface | No. A second kind of fake disk shares the hook. | Yes. |
+| `TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere` says which blobs stay | No. It gained a case. | Stricter. |
+| `TestARetiredNodeDoesNotStopOnOnePeersWord` posts notices under the seats' own keys | Yes. It pinned that a stranger's notice is believed. | Yes. One peer's word must still not be enough. |
