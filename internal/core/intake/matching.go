@@ -73,6 +73,7 @@ func readMatching(r *wire.Reader, net *protocol.Network) matching {
 		m.noteWritten(sender, r.Int())
 	}
 	m.unmatched = readUnmatchedSides(r, net)
+	m.unmatched.expireBefore(m.clockMS, 0)
 	return m
 }
 

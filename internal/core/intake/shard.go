@@ -122,9 +122,7 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 		if governance.Reads(e.Claim.Slot) {
 			s.governance.Apply(height, e)
 			s.net = s.governance.Network()
-			for s.closed < s.governance.Closed() {
-				s.cut()
-			}
+			s.cutUpTo(s.governance.Closed())
 			if cutoffMS := s.net.Cutoff(s.Open()).UnixMilli(); cutoffMS < s.matching.clockMS {
 				s.matching.turnBack(cutoffMS)
 			}
@@ -150,6 +148,17 @@ func (s *Shard) Answered(batch protocol.Hash) bool { return Ordered(s.records, b
 func Ordered(records machine.Records, batch protocol.Hash) bool {
 	_, ok := records.Get(batchKey(batch))
 	return ok
+}
+
+// cutUpTo closes the cycles up to one. After an outage those may be thousands, so it looks for expired sides only once.
+func (s *Shard) cutUpTo(cycle uint64) {
+	if s.closed >= cycle {
+		return
+	}
+	for s.closed < cycle {
+		s.cut()
+	}
+	s.matching.unmatched.expireBefore(s.matching.clockMS, 0)
 }
 
 func (s *Shard) cut() {

@@ -195,6 +195,41 @@ func TestUnmatchedSidesHaveATotal(t *testing.T) {
 	story.Want(t, "under a lower total, a match with a side that waited, and a new side", reasonsOf(order(side(0, 19, seller), side(0, 20, buyer))), "[ SIDE_LIMIT]")
 }
 
+// Sides leave memory some time after they expire, the oldest first. A league's must not keep a member's own there, and so take its portion.
+func TestSidesThatHaveExpiredTakeNobodysRoom(t *testing.T) {
+	w := story.New(t, cast.WithSize(40, 1), func(g *protocol.Genesis) { g.SideTotal = 3200 })
+	const member, limit, portion = 38, 200, 40 // It takes eight limits to use up the common half.
+	number := 0
+	send := func(sender, count int, lastCycle uint64) (kept int) {
+		var rows []protocol.Obligation
+		for range count {
+			number++
+			o := protocol.Obligation{
+				Identity: protocol.Identity{TradeDate: cast.Today, Buyer: w.Net.Members[sender].Name, Seller: w.Net.Members[39].Name, TradeID: fmt.Sprint(number)},
+				Terms:    protocol.Terms{ISIN: w.Net.Securities[0], Quantity: 1, Cash: 1, Timing: protocol.Timing{AcceptByMS: uint64(w.Net.Cutoff(lastCycle).UnixMilli())}},
+			}
+			rows = append(rows, o.AsSide(buyer, "R"))
+		}
+		w.Block(protocol.Council, w.BatchOf(0, rows...))
+		return countOf(w.Answered[len(w.Answered)-1].Answers, protocol.Unmatched)
+	}
+	for sender := range member {
+		send(sender, limit, 1)
+	}
+	story.Want(t, "the member's sides", send(member, portion+1, 1), portion)
+	full := w.Shards[0].UnmatchedSides()
+
+	w.Cut()
+	story.Want(t, "its sides, once all have expired", send(member, portion, 2), portion)
+	restart(t, w)
+	story.Want(t, "its further sides, up to its limit", send(member, limit, 2), limit-portion)
+	for sender := 7; sender > 0; sender-- {
+		story.Want(t, "the league's new sides", send(sender, limit+1, 2), limit)
+		story.Want(t, "that memory has not grown", w.Shards[0].UnmatchedSides() <= full, true)
+	}
+	story.Want(t, "the sides of one who finds the common half used up", send(0, limit, 2), portion)
+}
+
 // A shard and the council each hold a whole cycle's contribution in memory, and the council sorts its cancellations between the
 // cut and the lock. So two members must not be able to make one as large as they like, by cancelling trades that ended long ago.
 func TestTwoMembersCannotSwellACycleWithCancellationsOfOldTrades(t *testing.T) {

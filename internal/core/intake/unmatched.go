@@ -28,7 +28,9 @@ type unmatchedSide struct {
 	expiresMS int64
 	// counterpartWithdrawn says that an opposite side with its trade id has been withdrawn while it waited.
 	counterpartWithdrawn bool
-	heapIndex            int
+	// expired says that its time is over, so that it counts against no quota while it waits to be dropped.
+	expired   bool
+	heapIndex int
 }
 
 // A sideQueue has sides in order of age.
@@ -135,8 +137,10 @@ type unmatchedSides struct {
 	bands  map[band][]amountQueue  // the others
 	// sent is by sender and then by counterparty, and alleged has the same queues the other way round.
 	sent, alleged sideDirectory
-	count         map[protocol.Member]int // by sender
 	expiry        expiryHeap
+	// These count the sides that have not expired, by sender and in all.
+	count      map[protocol.Member]int
+	countInAll int
 }
 
 func newUnmatchedSides() unmatchedSides {
@@ -150,6 +154,7 @@ func newUnmatchedSides() unmatchedSides {
 func (b *unmatchedSides) add(u *unmatchedSide) {
 	b.byKey[u.key] = u
 	b.count[u.sender()]++
+	b.countInAll++
 	b.list(u, append(b.sent[u.sender()][u.counterparty()], u))
 	heap.Push(&b.expiry, u)
 	if u.TradeID != "" {
@@ -170,9 +175,27 @@ func (b *unmatchedSides) list(u *unmatchedSide, sides sideQueue) {
 	b.alleged.set(u.counterparty(), u.sender(), sides)
 }
 
+func (b *unmatchedSides) expire(u *unmatchedSide) {
+	if !u.expired {
+		u.expired = true
+		b.count[u.sender()]--
+		b.countInAll--
+	}
+}
+
+// expireBefore frees the room of the sides whose time ends before a cut-off, from a place in the heap down. They stay in
+// memory, which still does not grow: while any is left, each batch drops more of them than it has rows.
+func (b *unmatchedSides) expireBefore(cutoffMS int64, place int) {
+	if place < len(b.expiry) && b.expiry[place].expiresMS < cutoffMS {
+		b.expire(b.expiry[place])
+		b.expireBefore(cutoffMS, 2*place+1)
+		b.expireBefore(cutoffMS, 2*place+2)
+	}
+}
+
 func (b *unmatchedSides) remove(u *unmatchedSide) {
 	delete(b.byKey, u.key)
-	b.count[u.sender()]--
+	b.expire(u)
 	b.list(u, b.sent[u.sender()][u.counterparty()].without(u))
 	heap.Remove(&b.expiry, u.heapIndex)
 	if u.TradeID != "" {
@@ -211,7 +234,7 @@ func (b *unmatchedSides) oldestOpposite(row *Row) (oldest *unmatchedSide) {
 // room returns how many more sides like this one its sender may surely have under a quota.
 func (b *unmatchedSides) room(row *Row, q quota) int64 {
 	own := int64(b.count[row.sender()])
-	room := min(q.limit-own, q.total.Room(int64(len(b.byKey)), own))
+	room := min(q.limit-own, q.total.Room(int64(b.countInAll), own))
 	if row.TradeID != "" {
 		return room
 	}
