@@ -145,6 +145,9 @@ func (s *Shard) judgeSignedCancellation(ref Ref, row *Row, signedIn uint32) (_ p
 // judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.
 func (s *Shard) judgeCancellation(ref Ref, row *Row, signedIn uint32) (_ protocol.Answer, isNew bool) {
 	if first, again := CancellationOf(s.records, ref); again {
+		if s.bothKeysReplacedBy(first.Cycle, row, signedIn) {
+			return protocol.Answer{Reason: protocol.KeyReplaced}, false
+		}
 		return protocol.Answer{Cycle: first.Cycle}, false
 	}
 	if s.keyReplaced(row, signedIn) {

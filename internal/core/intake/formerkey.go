@@ -22,6 +22,16 @@ func (s *Shard) signerIn(cycle uint64, row *Row, signedIn uint32) bool {
 	return s.net.SameKey(row.sender(), signedIn, s.net.ConfigVersionOf(cycle))
 }
 
+// bothKeysReplacedBy reports whether neither key of a row that both parties have signed was good any longer in a cycle.
+// One thief may have had both, so such a row is a probe of whatever was saved for that cycle. It never had another answer.
+func (s *Shard) bothKeysReplacedBy(cycle uint64, row *Row, signedIn uint32) bool {
+	if signedIn == s.net.ConfigVersion || row.OneSided() || row.bundledBy() != 0 {
+		return false
+	}
+	then := s.net.ConfigVersionOf(cycle)
+	return signedIn < then && !s.net.SameKey(row.Buyer, signedIn, then) && !s.net.SameKey(row.Seller, signedIn, then)
+}
+
 // answerFormerVenueKey answers a row of a bundle that a replaced key has signed.
 func (s *Shard) answerFormerVenueKey(row *Row, earlier *search, signedIn uint32) protocol.Answer {
 	if first := &earlier.trade; earlier.found && first.Terms(s.net) == row.Terms(s.net) && s.signerIn(first.cycle, row, signedIn) {

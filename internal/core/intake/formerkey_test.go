@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,36 @@ func TestAReplacedVenueKeyLearnsNothingOfTheVenuesLaterTrades(t *testing.T) {
 	guess.Cash++
 	refused := protocol.Answer{Reason: protocol.KeyReplaced}
 	story.Want(t, "a wrong guess, a right one, and a retry", w.SubmitBundle(guess, trade, old), []protocol.Answer{refused, refused, {Cycle: 1}})
+}
+
+// One thief may have had the keys of two members. Once both are replaced, they must tell it nothing of what those two do next.
+func TestTwoReplacedKeysLearnNothingOfTheirOwnersLaterTrades(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() })
+	withNewKeys := func(o protocol.Obligation) protocol.Obligation {
+		o = signedWithNewKey(w, o)
+		o.SellerSignature = w.SignAs("bob's second", w.Net.ObligationDigest(&o))
+		return o
+	}
+	early, between, late := bargain("EARLY", 100), bargain("BETWEEN", 100), bargain("LATE", 100)
+	late.SettlementDate = cast.Today.AddDays(20)
+	retries := []protocol.Obligation{w.Obligation(early), w.Obligation(bargain("EARLY", 99))}
+	answers := w.Submit(retries...)
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("ada's second")})
+	retries = append(retries, w.Obligation(between), w.Obligation(bargain("BETWEEN", 99)))
+	w.Submit(signedWithNewKey(w, between))
+	answers = append(answers, w.Submit(retries[2:]...)...)
+	story.Want(t, "the answers while bob has his first key", reasonsOf(answers), "[ CONFLICT  CONFLICT]")
+
+	w.Enact(protocol.ReplaceKey{Member: "bob", Key: cast.Key("bob's second")})
+	story.Want(t, "what they do with their new keys", reasonsOf(w.Submit(withNewKeys(late), withNewKeys(early.Cancellation()))), "[ ]")
+	story.Want(t, "the retries", w.Submit(retries...), answers)
+
+	story.Want(t, "a probe of whether an earlier trade is cancelled", reasonsOf(w.Submit(w.Obligation(early.Cancellation()))), "[KEY_REPLACED]")
+	probes := []protocol.Obligation{w.Obligation(bargain("NONE", 1)), w.Obligation(bargain("LATE", 99)), w.Obligation(late), w.Obligation(late.Cancellation())}
+	all := func(reason protocol.Reason) []protocol.Answer {
+		return slices.Repeat([]protocol.Answer{{Reason: reason}}, len(probes))
+	}
+	story.Want(t, "the probes of a later trade", w.Submit(probes...), all(protocol.KeyReplaced))
+	w.SettleUntil(cast.Today.AddDays(w.Net.TradeDays + 4))
+	story.Want(t, "the probes, once their date is forgotten", w.Submit(probes...), all(protocol.Forgotten))
 }

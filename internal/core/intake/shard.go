@@ -192,6 +192,9 @@ func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, late
 		return protocol.Answer{Reason: protocol.Forgotten}, false
 	}
 	if first := &earlier.trade; earlier.found {
+		if s.bothKeysReplacedBy(first.cycle, row, signedIn) {
+			return s.refuseFormerKey(row), false
+		}
 		if saved, terms := first.Terms(s.net), row.Terms(s.net); saved != terms {
 			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms)}, false
 		}

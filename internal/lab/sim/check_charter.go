@@ -137,12 +137,22 @@ func (c *checker) bars(l *law, one, other, asset string) protocol.Reason {
 	return protocol.OK
 }
 
+// outlived reports whether both keys that signed a row had been replaced when a cycle was open.
+func (c *checker) outlived(o protocol.Obligation, cycle uint64) bool {
+	since := c.lawOf(cycle).since
+	return !slices.ContainsFunc(c.laws, func(l law) bool {
+		return l.since >= since && (l.key(o.Buyer) == c.parties[o][0] || l.key(o.Seller) == c.parties[o][1])
+	})
+}
+
 // forbids says why intake may now save nothing for this row, if it would otherwise.
 func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 	l, first := c.law(), c.identities[o.Identity]
 	switch {
 	case o.FromVenue():
 		return c.forbidsVenue(o)
+	case first != nil && c.outlived(o, first.first), first != nil && o.Cancel && c.answerTo(o).Cycle != 0 && c.outlived(o, first.cancelled):
+		return protocol.KeyReplaced
 	case first != nil && (!o.Cancel || c.answerTo(o) != protocol.Answer{}):
 		if c.parties[o] != [2]string{l.key(o.Buyer), l.key(o.Seller)} || c.bars(l, o.Buyer, o.Seller, o.ISIN) != protocol.OK {
 			c.note("retry that would now be refused", o.Identity)
