@@ -2,9 +2,14 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io/fs"
+	"math"
 	"os"
+	"path"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -31,4 +36,32 @@ func spareMemory() {
 			}
 		}
 	}()
+}
+
+// keepWithinHost has garbage collected sooner as a node nears the memory that it may use. What the rules let
+// members make an authority hold fits its host, but not with as much garbage again. No answer depends on this.
+func keepWithinHost() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryOfHost(os.DirFS("/")) / 100 * 85)
+	}
+}
+
+// memoryOfHost returns the least of the host's memory and the limits of the process's control groups. What cannot be read is no limit.
+func memoryOfHost(root fs.FS) int64 {
+	least := int64(math.MaxInt64)
+	heed := func(file, format string, unit int64) {
+		var count int64
+		text, _ := fs.ReadFile(root, file)
+		if _, err := fmt.Sscanf(string(text), format, &count); err == nil && count > 0 {
+			least = min(least, count*unit)
+		}
+	}
+	heed("proc/meminfo", "MemTotal: %d kB", 1<<10)
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	if group, unified := strings.CutPrefix(strings.TrimSpace(string(groups)), "0::"); unified {
+		for dir := path.Join("sys/fs/cgroup", group); strings.HasPrefix(dir, "sys/fs/cgroup"); dir = path.Dir(dir) {
+			heed(path.Join(dir, "memory.max"), "%d", 1)
+		}
+	}
+	return least
 }

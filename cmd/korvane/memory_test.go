@@ -1,0 +1,28 @@
+package main
+
+import (
+	"math"
+	"testing"
+	"testing/fstest"
+)
+
+func TestANodeFindsHowMuchMemoryItMayUse(t *testing.T) {
+	root := fstest.MapFS{}
+	for _, step := range []struct {
+		file, text string
+		want       int64
+	}{
+		{"proc/meminfo", "nonsense", math.MaxInt64},
+		{"proc/meminfo", "MemTotal:        4194304 kB\nMemFree:         1024 kB\n", 4 << 30},
+		{"proc/self/cgroup", "0::/system.slice/node.service\n", 4 << 30},
+		{"sys/fs/cgroup/system.slice/node.service/memory.max", "max\n", 4 << 30},
+		{"sys/fs/cgroup/system.slice/memory.max", "3221225472\n", 3 << 30},
+		{"sys/fs/cgroup/system.slice/node.service/memory.max", "2147483648\n", 2 << 30},
+		{"sys/fs/cgroup/memory.max", "1073741824\n", 1 << 30},
+	} {
+		root[step.file] = &fstest.MapFile{Data: []byte(step.text)}
+		if got := memoryOfHost(root); got != step.want {
+			t.Errorf("once %s says %q, the memory is %d, and should be %d", step.file, step.text, got, step.want)
+		}
+	}
+}
