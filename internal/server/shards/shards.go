@@ -52,7 +52,7 @@ type Set struct {
 
 // Open adds to a node the shards that its configuration lists. It calls no method of the process before the node runs.
 func Open(n *replica.Node, process Process) (*Set, error) {
-	verdicts := newVerdicts(process)
+	verdicts := newVerdicts(process, n.Net)
 	vouched, err := openVouchedMark(n.Config.DataDir, n.Ready, verdicts.closedCycle.Load, n.Log)
 	if err != nil {
 		return nil, err

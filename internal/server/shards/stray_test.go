@@ -22,7 +22,7 @@ func setOnDisk(t *testing.T) *Set {
 	t.Cleanup(func() { story.Want(t, "the error of closing them", blobs.Close(), nil) })
 	node := &replica.Node{Self: &replica.Self{Options: replica.Options{Config: &config.Node{Network: cast.New().Net}}}, Fetcher: &replica.Fetcher{Blobs: blobs}}
 	story.Want(t, "the error of opening the unordered batches", node.Fetcher.Unordered.Open(t.TempDir()), nil)
-	return &Set{node: node, batchers: []*batcher{{}, nil}, verdicts: newVerdicts(nil)}
+	return &Set{node: node, batchers: []*batcher{{}, nil}, verdicts: newVerdicts(nil, node.Net)}
 }
 
 // For a day, an origin has all that its quota allows stored, and has none of it ordered.

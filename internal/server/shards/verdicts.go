@@ -12,12 +12,15 @@ import (
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
 )
 
 const (
-	// keptOutcomes bounds what is cached, at 72 bytes each. A list counts for listOverhead more. A cycle of
+	// keptOutcomes bounds what is cached, at 80 bytes each. A list counts for listOverhead more. A cycle of
 	// 30 million has nearly 2 million, and each call that spans more than fit has them fetched again.
 	keptOutcomes, listOverhead = 1 << 23, 16
+	// leastKeptOutcomes is the bound under the smallest rules. It has room for a few whole stretches.
+	leastKeptOutcomes = 1 << 20
 	// recentCycles is how many of the last settled cycles have their exceptions cached for statuses. A question about an
 	// older one reads only the pages that it needs, so it is cheap and pushes nothing out of the cache.
 	recentCycles = 4
@@ -27,6 +30,7 @@ const (
 // A settled cycle's outcomes never change, so each stretch of them is fetched once.
 type verdicts struct {
 	process                   Process
+	net                       func() *protocol.Network
 	closedCycle, settledCycle atomic.Uint64
 	// fetching lets one list be fetched at a time, however members ask.
 	fetching chan struct{}
@@ -46,8 +50,8 @@ type listKey struct {
 	standing bool
 }
 
-func newVerdicts(process Process) *verdicts {
-	return &verdicts{process: process, fetching: make(chan struct{}, 1), recalling: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
+func newVerdicts(process Process, net func() *protocol.Network) *verdicts {
+	return &verdicts{process: process, net: net, fetching: make(chan struct{}, 1), recalling: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
 }
 
 // learn reports whether a cycle has settled. It has one caller at a time. A council
@@ -253,6 +257,13 @@ func (v *verdicts) stretch(ctx context.Context, key listKey) (council.Outcomes, 
 	})
 }
 
+// capacity returns how many exceptions are cached. That is about as many as members can give one cycle, so that the rules decide how large a host must be.
+func (v *verdicts) capacity() int {
+	net := v.net()
+	book := min(int64(net.CarryCycles)+1, keptOutcomes)*net.ObligationTotal + net.DatedTotal
+	return int(min(max(book, leastKeptOutcomes), keptOutcomes))
+}
+
 // keep caches a list, unless it is there already, and returns the one that is cached.
 func (v *verdicts) keep(key listKey, list council.Outcomes) council.Outcomes {
 	v.mu.Lock()
@@ -261,7 +272,7 @@ func (v *verdicts) keep(key listKey, list council.Outcomes) council.Outcomes {
 		return kept
 	}
 	v.size += len(list) + listOverhead
-	for v.size > keptOutcomes && len(v.oldest) > 0 {
+	for capacity := v.capacity(); v.size > capacity && len(v.oldest) > 0; {
 		v.size -= len(v.lists[v.oldest[0]]) + listOverhead
 		delete(v.lists, v.oldest[0])
 		v.oldest = v.oldest[1:]

@@ -7,13 +7,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 	"weak"
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
+
+func largeMarket() *protocol.Network { return cast.New().Net }
 
 // An obligation's index says how it fares: it is carried index/2 times, and then settles, or is rejected if the index is odd.
 func TestAStatusCallHoldsOneCyclesOutcomesAtATime(t *testing.T) {
@@ -92,7 +96,7 @@ func (c *crowdedCouncil) Outcomes(q council.OutcomeQuery, _ bool) (list council.
 
 func TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached(t *testing.T) {
 	process := new(crowdedCouncil)
-	v := newVerdicts(process)
+	v := newVerdicts(process, largeMarket)
 	v.learn(100, 100)
 	ask := func(cycle uint64, step uint32) (decoded, cached int) {
 		var refs []intake.Ref
@@ -149,7 +153,7 @@ func TestAQuestionAboutAnArchivedCycleHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		process := forgetfulCouncil{back: make(chan struct{})}
 		defer close(process.back)
-		v := newVerdicts(process)
+		v := newVerdicts(process, largeMarket)
 		v.learn(100, 100)
 		go v.outcomes(t.Context(), 1, intake.Ref{Cycle: 1})
 		synctest.Wait()
@@ -164,4 +168,25 @@ func TestAQuestionAboutAnArchivedCycleHoldsUpNoOther(t *testing.T) {
 			t.Errorf("the status in the archived cycle is %v: %v", statuses, err)
 		}
 	})
+}
+
+// A league can give every cycle as many exceptions as the rules allow, and then ask for them. The cache must leave the default host room for its council.
+func TestTheCacheOfOutcomesIsNoLargerThanTheRulesNeed(t *testing.T) {
+	const mostBytes = 128 << 20
+	net := cast.New(cast.DefaultLimits).Net
+	v := newVerdicts(nil, func() *protocol.Network { return net })
+	list := make(council.Outcomes, council.StretchRows)
+	fill := func(from uint64) (bytes int) {
+		for cycle := from; cycle < from+40; cycle++ {
+			v.keep(listKey{cycle: cycle}, list)
+		}
+		return len(v.lists) * len(list) * int(unsafe.Sizeof(list[0]))
+	}
+	if bytes := fill(0); bytes > mostBytes {
+		t.Errorf("under the default rules the cache holds %d MiB", bytes>>20)
+	}
+	net = largeMarket()
+	if bytes := fill(40); bytes < 4*mostBytes {
+		t.Errorf("under the rules of a large market the cache holds only %d MiB", bytes>>20)
+	}
 }
