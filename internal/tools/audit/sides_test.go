@@ -29,7 +29,8 @@ func withSides(t *testing.T) *story.World {
 	first := w.Council.Closed() + 1
 	submit(w.Side(failing, buyer, "C", 0), w.Side(failing, seller, "D", 0), w.OneSided(failing.CancellationRequest(buyer, first)), w.OneSided(lone.CancellationRequest(seller, first)))
 	w.Settle()
-	submit(w.OneSided(failing.CancellationRequest(seller, first)), w.OneSided(failing.CancellationRequest(buyer, first)), w.Side(failing, buyer, "C2", 0))
+	story.Want(t, "the answer to the second request", w.Submit(w.OneSided(failing.CancellationRequest(seller, first))), []protocol.Answer{{Cycle: first + 1}})
+	submit(w.OneSided(failing.CancellationRequest(buyer, first)), w.Side(failing, buyer, "C2", 0))
 	w.Settle()
 	return w
 }
