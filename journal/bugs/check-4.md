@@ -19,3 +19,7 @@ The code gives way in both. `SIDE_CHANGED` names no term, and `GetSides` has the
 ## Cost
 
 The signed answer to a changed side has another byte for `differs`.
+
+## The attempt to break it
+
+A second reader held each row of PROTOCOL.md's table of answers to sides and requests against the order of the checks in the shard, by reading. Nothing was found.

@@ -19,3 +19,7 @@ The suspension refuses any new trade that names the venue. A run of a contributi
 ## Cost
 
 A run in a chunk has one more byte. A cancellation that a suspension refuses must be sent again after the reinstatement, as for a suspended member.
+
+## The attempt to break it
+
+A second reader tried, by reading, to have a dated obligation saved by a cancellation, and so counted against no limit, and yet not cancelled: through a replaced key, the limit of cancellations, or a restart. None of those can refuse the cancellation once the trade is saved. Nothing was found.

@@ -19,3 +19,7 @@ The byte after the tolerance is a set of flags, and the encoding has every field
 ## Cost
 
 Signed bytes change only for rows that are refused in any case. The vectors have one such row more.
+
+## The attempt to break it
+
+A second reader went through every field of a row, by reading, for one that can be cleared without changing the digest: `cancel` beside `modify` or `withdraw`, the venue, the shape, the timing, the first cycle, and a side's fields without a sender. Each is in the signed bytes or picks the label. Nothing was found.

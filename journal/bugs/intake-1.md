@@ -26,3 +26,7 @@ With that, `FuzzRead` in governance ended with `nil pointer dereference` before 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader went through `ParseOrdered`, `bundlesFit` and the checks of rows for another use of a failed or unnamed value, and for a row that parses but that a shard cannot apply: one without signatures that is in no bundle, a bundled cancellation, a side that names a venue. `FuzzApplySignedBatch` also ran for 90 s, 1.2 million inputs. Nothing was found.

@@ -19,3 +19,7 @@ Each saved modification has a second record, under the trade, the party and the 
 ## Cost
 
 One more record of about 30 bytes for each modification, for good.
+
+## The attempt to break it
+
+A second reader looked, by reading, for another row whose replay costs more than a few lookups: modifications by a former key, sides that are refused after the longest search, requests, and new versions that the two parties make in turn. They also checked that the new records are never archived, so that `GetStatus` does not wait for that folder. Nothing was found.

@@ -19,3 +19,7 @@ A row with one signer, whose key is replaced, is now judged apart, in formerkey.
 ## Cost
 
 **A promise is narrower.** A former key's retry of an old conflict, or of any other row that it alone signed and that saved nothing, cannot be told from a probe. It now gets `KEY_REPLACED`, and not its old answer. G2, G3, T1 and T2 say so. The request that completes a cancellation now leaves a record too, of about 45 bytes.
+
+## The attempt to break it
+
+A second reader looked for an answer to a former key that depends on later business: each kind of retry, lasting sides, forgotten dates and the screening of rows, by reading. Those held. A test showed that the former keys of both parties together could still probe, which is fixed as [intake-two-former-keys](intake-two-former-keys.md).

@@ -22,3 +22,7 @@ Modifications have a total of the same size.
 ## Cost
 
 A cancellation that is put off is not acknowledged, and its trade may settle meanwhile. A shard's snapshot has the new counts.
+
+## The attempt to break it
+
+A second reader looked, by reading, for a cancellation that escapes the count (by requests, of a venue's trade, in its trade's own cycle, after a restart), for a way to spend another member's portion, and for a refusal that the screening of rows would judge otherwise than the shard. Nothing was found.

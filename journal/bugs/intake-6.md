@@ -19,3 +19,7 @@ A request signs its trade's first cycle, which a party learns only once the trad
 ## Cost
 
 The signed bytes of a request change, and `Obligation` has the new field `first_cycle`. The SDK makes one read of statuses before it asks.
+
+## The attempt to break it
+
+A second reader tried, by reading, to have the SDK sign a request for a trade that is not saved, through a Byzantine authority that lies about its status. Three authorities must agree on the first cycle, so that fails. A refused modification can also be replayed later, but the SDK signs none for an unsaved trade, its sender can end it, and PROTOCOL.md says how. Nothing was found.

@@ -19,3 +19,7 @@ Each side that is acknowledged with such a trade gets a lasting copy, with its a
 ## Cost
 
 About 100 bytes in the lasting index for each such side, and one lookup when a dated side is acknowledged. A side's two records each gain the number of a cycle.
+
+## The attempt to break it
+
+A second reader looked, by reading, for an acknowledged side that gets no lasting copy (the earlier of a pair without a trade id, one that a signed trade overtakes, one that comes late), and for a copy that outlives its trade or answers a former key's probe. Nothing was found.

@@ -19,3 +19,7 @@ Only live sides take those places. Expired ones still count against the length o
 ## Cost
 
 A page that begins among one counterparty's sides counts the earlier ones, in memory.
+
+## The attempt to break it
+
+A second reader followed pages that begin among expired sides through the shard and the SDK, by reading, and the lists held. The same cause was at work elsewhere, though: expired sides also took up room in the limits. A test showed it, and it is fixed as [intake-expired-sides](intake-expired-sides.md).

@@ -19,3 +19,7 @@ The weight is gone. `backlog_ms` is only shown to operators. PROMISES.md also sa
 ## Cost
 
 After an outage the largest member no longer gets ahead, so its backlog may take up to twice as long to drain as the outage lasted. [Entry 43](../43-flow-control.md) had not shown the weight to be better. The figures for power cuts in PERFORMANCE.md were measured with it.
+
+## The attempt to break it
+
+A second reader looked, by reading, for any other word of the caller's that reaches the fair queue. `backlog_ms` and `backlog_rows` go only to the meter, `only_if_prompt` can only get a call refused, and a venue's weight comes from the rules. Nothing was found.

@@ -31,3 +31,7 @@ A suspension still expands all that it rejects at once. That now fits, since it 
 - By default a member gets 30,000 new obligations into a cycle and has 50,000 dated ones open, and one venue 120,000 and 300,000. A larger market must raise the rules.
 - Eight to twelve members in league can hold the others to their portions, until they are suspended: trades between two members who each have 200 in the cycle then wait, and dated ones between two who each have 500 open are rejected.
 - Tests that have two members stand for a market now ask for the former limits, with `Genesis.RaiseLimits`.
+
+## The attempt to break it
+
+A second reader held the totals against each sentence of their prescription, by reading: whether a league can raise another member's count, pass a total through portions or first trades, close intake in a halt, or have an open obligation rejected by a lower limit, and whether the audit's arithmetic can fail an honest cycle. Those held. The claim that the default rules fit their host did not, since it left out the cache of outcomes and let garbage double everything. A test showed the cache, and both are fixed as [intake-caches-outgrow-the-host](intake-caches-outgrow-the-host.md).

@@ -22,3 +22,7 @@ now counts against its caller alone, since it used to enter the limiter a second
 ## Cost
 
 In a full limiter, one call of each caller may now wait for up to 1.5 s before it is told to retry. A waiting call holds its request, within the bound for its member. No format changed.
+
+## The attempt to break it
+
+A second reader tried, by reading, to block the line: with waiters that give up and keep their places, with the reserve's small calls, with unread responses, and with streams, which never leave. Each member of a league gets ahead at most once, and streams have no line. Nothing was found.

@@ -19,3 +19,7 @@ The last 16,384 rows are divided equally, for new rows that find no other place 
 ## Cost
 
 While the budget is that low, a light caller has up to 8,192 fewer places than before.
+
+## The attempt to break it
+
+A second reader tried, by reading, to spend the last places twice, by having the lost ones cleared while the budget is just above their sum, and to lose an honest caller's places by ordering copies of its rows first. They are cleared only while the budget can bear them all, and a row that is overtaken counts as saved. Nothing was found.

@@ -29,3 +29,7 @@ No such test lasts the hour that makes an origin wasteful, so `TestShardsMoveUnd
 A batch that is kept apart takes two syncs of its own, one batch at a time, and is written again if it is ordered. An honest origin pays that only after it has lost 32 MB in crashes (as little as 8 MB at a worker), until the peer's next start.
 
 What is stored before an origin is found wasteful still stays: one and a half quotas for each start of the process. A worker that gives up a shard keeps that shard's files until it runs the shard again.
+
+## The attempt to break it
+
+A second reader tried, by reading, to have a batch deleted that is or can still be ordered: in the block of the cut with which it lapses, after a change of the cycle's length or a repair of the schedule, in a shard that rests, restarts or skips ahead to a peer's checkpoint, and in a council process whose workers are ahead of it or away. A shard copies a batch to its blobs before it applies the block, and the deletion goes by the same `Lapsed` as the shard does, on a cycle that it has already cut. No amendment changes the lengths of those cycles. Nothing was found.

@@ -19,3 +19,7 @@ A batch names the configuration version of its keys, and the verifier waited onl
 ## Cost
 
 A Byzantine authority can have such a batch parsed each time that it sends it, with no warning, as it could one for a cycle far ahead. Nothing is stored, and no signature is checked.
+
+## The attempt to break it
+
+A second reader looked, by reading, for another check of a batch whose result depends on how far the verifier has come, and that it would remember or blame the origin for. Names are only added, keys are those of the batch's own version, and the checks of terms use no rule that a motion changes. Nothing was found.

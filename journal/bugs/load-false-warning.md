@@ -19,3 +19,7 @@ Until then the verifier puts a batch off without a word, as it does one for a sh
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader checked, by reading, that a batch which is put off before the shard is restored is forgotten, and so looked at when it comes again, and that the budgets are stored before the shard is marked as restored. Nothing was found.

@@ -21,3 +21,7 @@ They use 164. `TestUnmatchedSidesHaveATotal` covers the portions, restarts and a
 
 By default a sender has 12,500 unmatched sides, and not 32,768 in each shard. Eight members in league can hold the others to their portions of 166, until their sides expire or their keys are replaced, or a motion raises the total.
 P6 said that a side keeps out no row of anybody else's. No total can keep that for other sides beyond their senders' portions, and P6 now says so.
+
+## The attempt to break it
+
+A second reader tried to take another member's portion, and a test showed that sides which had expired did so. That is fixed as [intake-expired-sides](intake-expired-sides.md). By reading, the total holds through restarts, lowered rules, repairs of the schedule and replaced keys.

@@ -70,3 +70,16 @@ These were checked by reading, unless a row says otherwise.
 | The test of power cuts looks its disk up through an interface | No. A second kind of fake disk shares the hook. | Yes. |
 | `TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere` says which blobs stay | No. It gained a case. | Stricter. |
 | `TestARetiredNodeDoesNotStopOnOnePeersWord` posts notices under the seats' own keys | Yes. It pinned that a stranger's notice is believed. | Yes. One peer's word must still not be enough. |
+## Intake
+
+These were checked by reading, but for the last.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestAFalseBacklogWinsNoLargerShare` replaces `TestAReportedWaitCountsOnlyJustAfterAnOutage` | Yes. It demanded that an unchecked word wins a larger share. | Yes. It has the same three moments, the same minute of counting and the same outage of 10 s, and asks in all three for the 0.9 to 1.1 that the old one asked for once. It goes through the queue's own entry, where `backlog_ms` arrives. |
+| `cast.New` and the clusters of test/faults, governance, hostile, netting, office and watch call `RaiseLimits(1_000_000)` | No. The defaults were lowered under them. | Yes. That gives the former limits exactly: 1,000,000 new, 4,000,000 dated, and 32,768 sides. The totals are beyond their workloads, and `limits_test.go` still sets its own limit afterwards. |
+| Three tests and benchmarks call `RaiseLimits(MaxObligationLimit)` | No. | Yes. Each had raised one limit to that figure, and the totals would now have cut its workload short. |
+| `badMandates` expects `FUTURE_MANDATE` for the highest number | Yes. A lagging authority cannot know that it is bad. | Yes. The row before it still demands `BAD_MANDATE_NUMBER` for an old one. |
+| `FuzzParseBatch` and `FuzzRestore` moved to fuzz_test.go | No. | Yes. `FuzzParseBatch` keeps its seed and its assertions, and has more seeds. |
+| Requests to cancel name a first cycle, in intake's tests, the simulator and the audit's random histories | The row gained the field. | Yes. Intake's tests assert the answers, the simulator must still meet "cancelled by two requests", and the histories take the cycle from the saved trade. |
+| The same, in the audit's `withSides` | The row gained the field. | It is now. Its figures do not say why the pair is rejected, so it could lose its cancellation unnoticed. The reader made it assert the acknowledgement of the second request, which passes. |
