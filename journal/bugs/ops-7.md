@@ -15,7 +15,8 @@ Both limits are worked out for each response, from the latest configuration vers
 ## Tests
 
 `TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed. The first case lists 8,448 securities by motions on real processes. That takes minutes,
-so it is not kept as a test, and there is no record of a run of it since the fix.
+so it is not kept as a test. Its one recorded run since the fix failed: a call to the authorities passed its deadline, and the test's process then
+died of "found pointer to free object". The cause of neither has been found.
 
 ## Cost
 
