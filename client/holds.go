@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
+	"slices"
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/protocol"
@@ -18,6 +20,8 @@ type Modified struct {
 	Conditions protocol.Conditions
 	// Before is the trade's status before the change. Nothing is sent unless that shows the trade to be saved and open.
 	Before Status
+	// Overtaken says that [Handle.ModifyUpTo] has left the trade alone, since the conditions in Before are of a later version.
+	Overtaken bool
 }
 
 // Hold keeps some trades from settling until the member releases them. Each must have been matched from sides, or have
@@ -39,8 +43,19 @@ func (h *Handle) SetUrgent(ctx context.Context, urgent bool, identities ...proto
 
 // Modify reads the member's conditions of each trade, edits them, and sends them as the next version. If that version is taken
 // meanwhile, it begins again. To replace one version and no other, sign and submit a [protocol.Identity.Modification].
+//
+// To call Modify again is to ask for a second change, which could undo one from another desk. See [Handle.ModifyUpTo].
 func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), identities ...protocol.Identity) ([]Modified, error) {
+	return h.ModifyUpTo(ctx, edit, slices.Repeat([]uint64{math.MaxUint64}, len(identities)), identities...)
+}
+
+// ModifyUpTo is Modify, but alters no conditions whose version is later than the one that is given for their trade.
+// With the versions that [Handle.Status] showed before the first try, it can be repeated safely after any error.
+func (h *Handle) ModifyUpTo(ctx context.Context, edit func(*protocol.Conditions), versions []uint64, identities ...protocol.Identity) ([]Modified, error) {
 	results := make([]Modified, len(identities))
+	if len(versions) != len(identities) {
+		return results, fmt.Errorf("there are %d versions for %d trades", len(versions), len(identities))
+	}
 	var open []int
 	for i, id := range identities {
 		if id.PartyOf(h.name) == 0 {
@@ -53,7 +68,7 @@ func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), id
 			_ = idle.For(ctx, backoff(tries)) // Status says so, if the context has ended.
 		}
 		var err error
-		open, err = h.modifyOnce(ctx, edit, identities, open, results)
+		open, err = h.modifyOnce(ctx, edit, versions, identities, open, results)
 		if err != nil && tries > 0 {
 			return results, AfterSending(protocol.Council, err)
 		} else if err != nil {
@@ -64,7 +79,7 @@ func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), id
 }
 
 // modifyOnce fills in the results of some trades, and returns those for which it named an old version.
-func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions), identities []protocol.Identity, open []int, results []Modified) (stale []int, _ error) {
+func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions), versions []uint64, identities []protocol.Identity, open []int, results []Modified) (stale []int, _ error) {
 	statuses, err := h.Status(ctx, pick(identities, open)...)
 	if err != nil {
 		return nil, err
@@ -78,6 +93,11 @@ func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions)
 		}
 		id, wanted := &identities[row], statuses[i].Own
 		edit(&wanted)
+		// If the edit alters nothing, the later version may be its own first try. It is sent, since only an answer proves that the status is current.
+		if own := statuses[i].Own; own.Version > versions[row] && wanted != own {
+			results[row].Overtaken = true
+			continue
+		}
 		// A status may lag. Without a new reference the row could then equal an old one, and be acknowledged as its retry.
 		rows = append(rows, id.Modification(id.PartyOf(h.name), rand.Text(), wanted))
 		sent = append(sent, row)

@@ -35,8 +35,8 @@ func exitCodesTopic() *cobra.Command {
        is overloaded; or a key or a disk may not be destroyed yet.
     4  No answer, and nothing was saved.
     5  Something may have been saved. Send the same again: that is always safe,
-       if you add the --id, --number or --trade-date that the command has named. Once anything has been sent, every
-       failure ends so, such as output that cannot be written, or the refusal of a whole call with BAD_PASS.
+       if you add the --id, --number, --replaces or --trade-date that the command has named. Once anything has been sent,
+       every failure ends so, such as output that cannot be written, or the refusal of a whole call with BAD_PASS.
     6  A trade date is forgotten, which is no refusal. Look the trade up in korvane outcomes.
     7  Cycles are settling, but korvane status has a warning.
    75  A node has found damage that a restart repairs. Start it again.

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,13 +63,16 @@ type modifiedLine struct {
 	protocol.Conditions
 	Reason protocol.Reason `json:"reason,omitzero"`
 	// Provisional says that the refusal can end, and that the change as it was signed may then be saved.
-	Provisional bool          `json:"provisional,omitzero"`
-	Before      client.Status `json:"before"`
+	Provisional bool `json:"provisional,omitzero"`
+	// Overtaken says that the trade was left alone, since its conditions are of a later version than --replaces names.
+	Overtaken bool          `json:"overtaken,omitzero"`
+	Before    client.Status `json:"before"`
 }
 
 func lineOfModified(tradeID string, m client.Modified) modifiedLine {
 	return modifiedLine{
-		TradeID: tradeID, Saved: m.Saved(), Cycle: m.Cycle, Conditions: m.Conditions, Reason: m.Reason, Provisional: m.Provisional(), Before: m.Before,
+		TradeID: tradeID, Saved: m.Saved(), Cycle: m.Cycle, Conditions: m.Conditions, Reason: m.Reason, Provisional: m.Provisional(),
+		Overtaken: m.Overtaken, Before: m.Before,
 	}
 }
 
@@ -74,6 +80,8 @@ func (m modifiedLine) text(w io.Writer) {
 	switch {
 	case m.Saved:
 		fmt.Fprintf(w, "trade %q: from cycle %d you have it %s (version %d)\n", m.TradeID, m.Cycle, describeOwn(m.Conditions), m.Version)
+	case m.Overtaken:
+		fmt.Fprintf(w, "trade %q: not changed, since you have changed it after that version: you have it %s (version %d)\n", m.TradeID, describeOwn(m.Before.Own), m.Before.Own.Version)
 	case m.Provisional:
 		fmt.Fprintf(w, "trade %q: not changed yet: %s: %s If this refusal ends, whoever has seen the signed change can have it saved, unless another of yours is saved first.\n",
 			m.TradeID, m.Reason, m.Reason.Advice())
@@ -87,19 +95,31 @@ func (m modifiedLine) text(w io.Writer) {
 func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.Command {
 	var c caller
 	var named rowFlags
+	var replaces string
+	cmd.Long += `
+
+Before it sends anything, the command names the versions of your conditions that it has read. Repeat it
+only with that --replaces, or it could undo a change that another desk has made meanwhile.`
 	cmd.Args = cobra.MaximumNArgs(1)
 	named.nameTrade(cmd)
+	cmd.Flags().StringVar(&replaces, "replaces", "", "alter no conditions later than these `versions`, one for each row; 0:40,2 is forty of 0 and then a 2")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		identities, err := c.namedTrades(named.readToAct(&c, args))
 		if err != nil {
 			return err
 		}
+		versions, err := c.versionsToReplace(ctx, replaces, identities)
+		if err != nil {
+			return err
+		}
 		var refusal error
 		out := c.table(nil)
-		for some := range slices.Chunk(identities, rowsPerStep) {
+		for first := 0; first < len(identities); first += rowsPerStep {
+			end := min(first+rowsPerStep, len(identities))
+			some := identities[first:end]
 			var results []client.Modified
 			err := c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
-				results, err = c.Modify(ctx, edit, some...)
+				results, err = c.ModifyUpTo(ctx, edit, versions[first:end], some...)
 				return err
 			})
 			for i, result := range results {
@@ -118,6 +138,65 @@ func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.C
 		}
 		return cmp.Or(out.flush(), refusal)
 	})
+}
+
+// versionsToReplace returns the latest version of each trade's conditions that the command may alter.
+// Without --replaces that is any, since a status may lag. It then names the present ones, for a repetition.
+func (c *caller) versionsToReplace(ctx context.Context, given string, identities []protocol.Identity) ([]uint64, error) {
+	if given != "" {
+		c.repeat = cmp.Or(c.repeat, "repeat the command with") + " --replaces " + given
+		return parseVersions(given, len(identities))
+	}
+	statuses, err := c.statuses(ctx, identities, false)
+	if err != nil || len(statuses) == 0 {
+		return nil, beforeWriting(err)
+	}
+	present := make([]uint64, len(statuses))
+	for i, status := range statuses {
+		present[i] = status.Own.Version
+	}
+	return slices.Repeat([]uint64{math.MaxUint64}, len(present)), c.assume("replaces", formatVersions(present))
+}
+
+// formatVersions lists versions with commas, and writes a run of equal ones as VERSION:LENGTH.
+func formatVersions(versions []uint64) string {
+	var runs []string
+	for len(versions) > 0 {
+		length := 1
+		for length < len(versions) && versions[length] == versions[0] {
+			length++
+		}
+		run := fmt.Sprint(versions[0])
+		if length > 1 {
+			run += fmt.Sprint(":", length)
+		}
+		runs = append(runs, run)
+		versions = versions[length:]
+	}
+	return strings.Join(runs, ",")
+}
+
+// parseVersions undoes formatVersions, for a list that must be of this length.
+func parseVersions(text string, trades int) (versions []uint64, _ error) {
+	for run := range strings.SplitSeq(text, ",") {
+		digits, lengthDigits, isRun := strings.Cut(run, ":")
+		if !isRun {
+			lengthDigits = "1"
+		}
+		version, versionErr := strconv.ParseUint(digits, 10, 64)
+		length, lengthErr := strconv.ParseUint(lengthDigits, 10, 31)
+		if versionErr != nil || lengthErr != nil {
+			return nil, usageErrorf("--replaces: %q is neither VERSION nor VERSION:LENGTH", run)
+		}
+		if int(length) > trades-len(versions) {
+			return nil, usageErrorf("--replaces has more versions than there are trades")
+		}
+		versions = append(versions, slices.Repeat([]uint64{version}, int(length))...)
+	}
+	if len(versions) < trades {
+		return nil, usageErrorf("--replaces has fewer versions than there are trades")
+	}
+	return versions, nil
 }
 
 func describeOwn(c protocol.Conditions) string {

@@ -34,7 +34,7 @@ type rowFlags struct {
 var fillingFlags = []string{"shape", "settlement-date", "last-day", "accept-by", "may-hold"}
 
 // commonFlags say nothing of a row. Every other flag is refused beside a file, unless read applies it.
-var commonFlags = []string{"member", "genesis", "key", "timeout", "json", "csv", "wait", "cancel", "clear"}
+var commonFlags = []string{"member", "genesis", "key", "timeout", "json", "csv", "wait", "cancel", "clear", "replaces"}
 
 func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
 	flags := cmd.Flags()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,10 @@ func (c *caller) repeatBy(how, afterwards string) error {
 	return err
 }
 
-// assume is repeatBy for a flag that was not given, and whose value the command has made up.
+// assume is repeatBy for a flag that was not given, and whose value the command has made up. There may be several.
 func (c *caller) assume(flag string, value any) error {
 	given := fmt.Sprintf("--%s %v", flag, value)
-	return c.repeatBy("add "+given, "repeat the command with "+given)
+	return c.repeatBy("add "+given, cmp.Or(c.repeat, "repeat the command with")+" "+given)
 }
 
 // send makes one call that may save something, within --timeout. Every such call goes through here, so that from then

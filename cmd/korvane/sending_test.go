@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,20 @@ func TestARefusalThatCanEndIsPrintedAsProvisional(t *testing.T) {
 		})
 		if strings.Contains(out.String(), `"provisional":true`) != provisional {
 			t.Errorf("%s is printed as %s", reason, &out)
+		}
+	}
+}
+
+func TestTheVersionsThatACommandNamesAreReadBackAsTheyWere(t *testing.T) {
+	for want, versions := range map[string][]uint64{"7": {7}, "0:3": {0, 0, 0}, "1,0:2,1": {1, 0, 0, 1}} {
+		text := formatVersions(versions)
+		if read, err := parseVersions(text, len(versions)); text != want || err != nil || !slices.Equal(read, versions) {
+			t.Errorf("%v is written as %q, which is read as %v: %v", versions, text, read, err)
+		}
+	}
+	for _, text := range []string{"1", "1:3", "1,2,3", "1,", "1:", "0x1,1", "-1:2", "1:2000000000"} {
+		if read, err := parseVersions(text, 2); err == nil {
+			t.Errorf("%q is taken for two trades' versions, %v", text, read)
 		}
 	}
 }

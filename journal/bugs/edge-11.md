@@ -26,4 +26,4 @@ One more line on standard error.
 
 ## The attempt to break it
 
-By reading, a second reader followed every command that saves something to `caller.send`, and asked what repeating it does. `mandate` named nothing by which to repeat it, and a test showed that: see [edge-repeated-mandate](edge-repeated-mandate.md). `hold`, `release-hold` and `urgent` name no version, so a second run sets the conditions again, also if another desk has changed them meanwhile. That was left, since it is what the command is told to do, and makes no second trade or payment.
+By reading, a second reader followed every command that saves something to `caller.send`, and asked what repeating it does. `mandate` named nothing by which to repeat it, and a test showed that: see [edge-repeated-mandate](edge-repeated-mandate.md). `hold`, `release-hold` and `urgent` name no version, so a second run sets the conditions again, also if another desk has changed them meanwhile. That was left at first, and then fixed: see [edge-repeated-release](edge-repeated-release.md).
