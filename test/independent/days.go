@@ -88,7 +88,7 @@ func (r *run) playDays(outer context.Context) error {
 	c.pass(0, everyNode)
 	c.within("the opening balances", r.endowClerks)
 	var deck []int
-	for shift() < 0 && c.err == nil {
+	for shift() <= -longCycle && c.err == nil {
 		c.within("a day's business", c.business)
 		c.within("the answers to old trades", c.sendAgain)
 		// The last days are calm too, so that no fault takes the clocks past the present.
@@ -110,7 +110,8 @@ func (r *run) playDays(outer context.Context) error {
 		}
 		c.pass(1, everyNode)
 	}
-	if c.err == nil {
+	// What is left of a cycle may have no cut-off, so it has no business.
+	if c.pass(1, everyNode); c.err == nil {
 		c.err = r.closeBooks(r.known().open(now()) - 1)
 	}
 	return errors.Join(ignoreStall(c.err), outer.Err())
