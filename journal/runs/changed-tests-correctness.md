@@ -16,6 +16,8 @@ The check's own keeper wrote none of these, and read them.
 | The network's id has the three totals, a motion can set them, and a one-sided row signs its stray fields and `first_cycle` | The signed bytes changed. | Yes. They are still the check's own encoding, held against the vectors. |
 | `SIDE_CHANGED` must have no `differs` | The judge let through what PROTOCOL.md forbids. | Stricter. |
 | Before it asks to cancel a pair, the client sends one side again, to learn the first cycle | The request now names that cycle. | Yes. The retry is judged like any other, and the run fails if P7 is never exercised. The other twists still send no side again, so a lost one is still noticed. |
+| A list of what is unsettled must leave out a cancelled trade that waits for its date in every earlier cycle | Yes. The schema leaves out each one "whose cancellation is sure to win", and the judge knew only of those with no earlier cycle. | Yes. The rule still holds both ways, and is the old one for a trade with no date. |
+| The hash of a ledger's legs is made with a salt from that ledger's audit log | The signed bytes changed. | Yes. The legs are still the check's own netting, and must give the certified hash. |
 
 The reader also went through every other doctor for a race like the first two: each alters either all answers of a kind, an answer at rest, the opening mint, or any answer that the judge
 holds to the named promise whichever it is. No other race was found.

@@ -7,11 +7,34 @@ That list is as it was drawn up at bfd13bc. Its only narrowing is that of [intak
 ## The runs
 
 Every node and every worker is a process of its own, on one host. The records of the runs that were made while the check was being widened are lost, so none of those is counted.
+All runs below had four cores of a busy host, often two at once. The seed is 1 unless another is named.
 
 | commit of the service | run | faults | load | verdict |
 | --- | --- | --- | --- | --- |
 | 35e36c8 | days, 18 | the first of nine | | **Z2 broken**, and the run was stopped. With the archive folders away, a funding read was never answered. That is days-2, which was still open. |
 | 35e36c8 | the short run of the market | 9 | 100 a second | **Stalled.** The check was wrong: since a879e7d it insisted on an answer to a mandate whose number is far ahead on purpose, which only ever gets `FUTURE_MANDATE`. |
+| 35e36c8 | `TestClerks` | 5 | | Passed. |
+| 01dde0a | `TestClerks` | 5 | | Passed. |
+| 01dde0a | the short run of the market | 7 of 9 | 100 a second | **R3 broken**, and the run was stopped. A replaced node ran on for the two minutes that a run waits. Since 7c5bc45 a notice was dropped if its connection ended in a reset, as it does behind a relay. Fixed in c0904f5. |
+| 3a5bbd1 | the market, only a replica replaced | 1 | 50 a second | **The same**, and stopped. It was made to find that cause. |
+| c1e7771 | days, 18 | 9 | 112 trades | **17 broken.** With its peers' archive folders away, a wiped authority replayed the log from its first block, and waited for an archived batch. Fixed in 1cbf5d8. |
+| c1e7771 | the market, liars | 7, with 22 nodes corrupted | 11,193 obligations | **15 and B3 reported.** The check was wrong in both. It blamed a node for taking an auth token that the check had signed for the whole group. And it did not know that a cancellation is sure if its trade's date has not come, as the feed does since 6e2c875. |
+| 54fd02d | the market, disks, with workers | 6, with 45 power cuts | 7,271 obligations | **B3 reported**, wrongly, in the same way. Nothing else was broken. |
+| 6de5b03 | scale, 8 cycles | two authorities down | 320,000 obligations | Passed. The median from cut-off to finality was 141 ms, and the worst 221 ms. |
+| 27b8021 | `TestShortRun` | 9 | 9,334 obligations | Passed, and every doctored record was caught. |
+| 27b8021 | `TestClerks` | 5 | 196 commands | Passed, and every doctored record was caught. |
+| 83c63cd | `TestDays`, twice | 9 each | about 100 trades each | Passed. The second run ended with a part of a cycle that had no cut-off. |
+
+## On bfd13bc
+
+The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
+
+| run | faults | load | broken | by which bugs |
+| --- | --- | --- | --- | --- |
+| clerks, everything killed | 5 | 122 commands | 2, 16, G1, G3, B3, P5, V1, C1, C2, C5 | A trade settled twice (edge-4), amounts were read as octal (edge-3), what was called cancelled or withdrawn was not (edge-2, edge-5), a funded member was short (check-1, check-2), a revoked mandate came back (known-4), a leftover motion was enacted (ops-4), and a replaced key learnt of a later trade (intake-3). |
+| the market, liars who send what might crash | 1 | 149 obligations | 4, X3, F1, P4 | All five honest authorities crashed (intake-1). `SIDE_CHANGED` named a term (check-4, check-5). |
+| the market, a storm of margins | 1 | 2,182 obligations | P4, V1 | The same answer to a side, and a mandate that could still come into force was refused (known-7). **The audit passed, so this one storm did not show core-1.** |
+| the market, a ledger's syncs fail | 1 | 2,099 obligations | P4, V1 | The same two. **This one failure did not show disk-1.** |
 
 ## Rows that the check judges under another label
 
