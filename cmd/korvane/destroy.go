@@ -45,7 +45,11 @@ It exits with 0 for yes, and with 3 for not yet.`,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: []string{"key", "disk"},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			node, err := config.Load(configFile)
+			load := config.Load
+			if args[0] == "disk" {
+				load = config.LoadWithoutKeys // A retired key is destroyed before its disk.
+			}
+			node, err := load(configFile)
 			if err != nil {
 				return err
 			}

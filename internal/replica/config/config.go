@@ -108,7 +108,12 @@ func Linked(a, b protocol.NodeID) bool {
 }
 
 // Load reads node.toml and the files that it names, and checks that they agree.
-func Load(path string) (*Node, error) {
+func Load(path string) (*Node, error) { return load(path, true) }
+
+// LoadWithoutKeys is [Load] for a node whose keys may have been destroyed. It leaves Keys empty.
+func LoadWithoutKeys(path string) (*Node, error) { return load(path, false) }
+
+func load(path string, withKeys bool) (*Node, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -121,7 +126,7 @@ func Load(path string) (*Node, error) {
 	if err := decode(text, &f); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	n, err := f.load(dir)
+	n, err := f.load(dir, withKeys)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -141,7 +146,7 @@ func ReadGenesis(path string) (*protocol.Network, error) {
 	return network, nil
 }
 
-func (f File) load(dir string) (*Node, error) {
+func (f File) load(dir string, withKeys bool) (*Node, error) {
 	if err := f.check(); err != nil {
 		return nil, err
 	}
@@ -169,12 +174,10 @@ func (f File) load(dir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Keys, err = ReadNodeKeys(resolve(f.KeyFile))
-	if err != nil {
-		return nil, err
-	}
-	if _, listed := n.HoldsSeat(); !listed && !f.Newcomer {
-		return nil, fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis, or set newcomer", f.KeyFile, n.ID)
+	if withKeys {
+		if err := f.loadKeys(n, resolve(f.KeyFile)); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.loadShards(n); err != nil {
 		return nil, err
@@ -188,6 +191,17 @@ func (f File) load(dir string) (*Node, error) {
 		n.overridden[id] = f.Peers[id.String()] != ""
 	}
 	return n, nil
+}
+
+func (f File) loadKeys(n *Node, path string) (err error) {
+	n.Keys, err = ReadNodeKeys(path)
+	if err != nil {
+		return err
+	}
+	if _, listed := n.HoldsSeat(); !listed && !f.Newcomer {
+		return fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis, or set newcomer", f.KeyFile, n.ID)
+	}
+	return nil
 }
 
 func (f File) check() error {
