@@ -126,8 +126,8 @@ some with --shards, and writes their reports in the folder --reports. Gather tho
 one host, and audit the rest there with --reports alone. Reports are believed, so take
 them only from your own hosts, and compare the hashes that both steps print.
 
-With --balances it prints, as CSV, what each member held at the end of that cycle, and puts
-its report on standard error.
+With --balances it prints, as CSV, what each member held just after that cycle settled, as
+its statement closes, and puts its report on standard error.
 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history

@@ -16,14 +16,14 @@ type Balance struct {
 	Pledged int64 `json:"pledged,string"`
 }
 
-// ListBalances has the report of a sound history list the balances at the last moment before the cycle after this one
-// settled, or where a ledger's audit log ends. Two ledgers' logs may end in different cycles, and only within one cycle do
-// their balances belong together. So nothing is listed unless the report's figures reach that cycle.
+// ListBalances has the report of a sound history list the balances just after a cycle settled, as its statements close.
+// Two ledgers' logs may end in different cycles, and only within one cycle do their balances belong together.
+// So nothing is listed unless the report's figures reach that cycle.
 func (a *Audit) ListBalances(cycle uint64) { a.balancesOf = &cycle }
 
-// noteBalances keeps the balances as they are now, if the ledger is in the cycle for which they are wanted.
+// noteBalances keeps the balances as they are now, if the cycle that has just settled is the one for which they are wanted.
 func (l *ledgerAudit) noteBalances() {
-	if wanted := l.audit.balancesOf; wanted == nil || *wanted != l.cycle-1 {
+	if wanted := l.audit.balancesOf; wanted == nil || *wanted != l.cycle {
 		return
 	}
 	net := l.Network()

@@ -56,7 +56,6 @@ func (l *ledgerAudit) run(ctx context.Context) {
 	l.replayedLog.run(ctx, l)
 	if l.finding == nil {
 		l.fail(l.balance())
-		l.noteBalances()
 	}
 }
 
@@ -210,9 +209,6 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 	case held.cycle != 0 && held.cycle != l.cycle:
 		return fmt.Errorf("cycle %d is committed out of turn", held.cycle)
 	}
-	if held.cycle != 0 {
-		l.noteBalances()
-	}
 	byAsset := tally{}
 	for _, leg := range held.legs {
 		byAsset.add(protocol.AccountOf(0, leg.Account.Asset()), leg.Amount)
@@ -222,6 +218,7 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 		return fmt.Errorf("the commit of %x changes the supply of %s", c.Digest, l.Network().AssetName(a.Asset()))
 	}
 	if held.cycle != 0 {
+		l.noteBalances()
 		l.cycle++
 	}
 	return nil
