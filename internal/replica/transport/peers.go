@@ -64,6 +64,7 @@ func (m *Transport) newPeer(at int, to Peer) *peer {
 		Peer:      to,
 		transport: m,
 		index:     nodeOf(at),
+		worker:    workerOf(at),
 		tls:       tlspin.MutualClient(m.config.Key, to.Key),
 		log:       m.log.With("peer", nodeOf(at)),
 		calling:   make(chan struct{}, maxCalls),

@@ -17,6 +17,7 @@ const (
 	// maxServed is how many of a node's calls may be open here. Further ones are refused.
 	maxServed = 256
 	// workerWindows is what the HTTP/2 windows of a node's workers add up to, but that each has minWindow.
+	// The connections that we dial have as much again, for replies.
 	workerWindows = 64 << 20
 	minWindow     = 128 << 10
 
@@ -27,11 +28,13 @@ const (
 
 // A room is what one node, with all its workers and connections, has of this process's memory and log.
 type room struct {
-	links   atomic.Int64         // how many of its processes are linked
-	long    [lanes]chan struct{} // holds a token for each long message
-	served  atomic.Int64
-	windows atomic.Int64
-	queued  [lanes]atomic.Int64 // the backlogs of our connections to it
+	links  atomic.Int64         // how many of its processes are linked
+	long   [lanes]chan struct{} // holds a token for each long message
+	served atomic.Int64
+	queued [lanes]atomic.Int64 // the backlogs of our connections to it
+
+	windows      atomic.Int64 // of the connections that its workers have dialled
+	replyWindows atomic.Int64 // of ours to them
 
 	complaints throttle
 	breaks     *rate.Limiter
@@ -57,18 +60,17 @@ func (p *peer) queueLimit(lane Lane) int {
 	return 0
 }
 
-// takeWindow returns how much a bulk connection may send that has not been read. The window cannot shrink
-// later, so it leaves most of what is free for workers that are yet to be named.
-func (in *inbound) takeWindow() (window int, release func()) {
-	p := in.peer
-	if p.own() || in.Worker == 0 {
+// takeWindow returns how much the peer may send on a bulk connection that has not been read, and adds that to windows. It
+// cannot shrink later, so it leaves most of what is free for workers that are yet to be named.
+func (p *peer) takeWindow(windows *atomic.Int64) (window int, release func()) {
+	if p.own() || p.worker == 0 {
 		return connectionWindow, func() {}
 	}
 	for {
-		taken := p.room.windows.Load()
+		taken := windows.Load()
 		part := max(min(workerWindows/(2*max(p.room.links.Load(), 1)), (workerWindows-taken)/4), minWindow)
-		if p.room.windows.CompareAndSwap(taken, taken+part) {
-			return int(part), func() { p.room.windows.Add(-part) }
+		if windows.CompareAndSwap(taken, taken+part) {
+			return int(part), func() { windows.Add(-part) }
 		}
 	}
 }

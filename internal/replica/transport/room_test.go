@@ -121,7 +121,10 @@ func TestANodesWorkersShareItsQueues(t *testing.T) {
 	for worker := 1; worker <= count; worker++ {
 		b.Link(At(0, worker), Peer{})
 	}
-	eventually(t, "the room is free", func() bool { return b.rooms[0].queued[Bulk].Load() == 0 && b.rooms[0].windows.Load() == 0 })
+	eventually(t, "the room is free", func() bool {
+		room := b.rooms[0]
+		return room.queued[Bulk].Load() == 0 && room.windows.Load() == 0 && room.replyWindows.Load() == 0
+	})
 }
 
 // A node says where its workers are, and can say otherwise ten times a second.

@@ -161,8 +161,10 @@ func (d dialledStreams) roundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (o *outbound) newStreams() *connect.Client {
+	window, release := o.peer.takeWindow(&o.peer.room.replyWindows)
+	context.AfterFunc(o.ctx, release)
 	transport := &http.Transport{
-		Protocols: onlyHTTP2(), HTTP2: http2Config(connectionWindow), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		Protocols: onlyHTTP2(), HTTP2: http2Config(window), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
 			return &bulkConn{Conn: o.secure, socket: o.socket, peer: o.peer, dialled: true, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
@@ -246,7 +248,7 @@ func (in *inbound) serveStreams() error {
 			_ = in.guarded(func() error { return in.readStream(r.Body) }) // The peer dials again.
 		}
 	})
-	window, release := in.takeWindow()
+	window, release := in.peer.takeWindow(&in.peer.room.windows)
 	defer release()
 	server := &http.Server{
 		Handler: mux, Protocols: onlyHTTP2(), HTTP2: http2Config(window), MaxHeaderBytes: maxHeaderBytes,

@@ -165,6 +165,7 @@ type peer struct {
 	Peer
 	transport *Transport
 	index     int // Of its node.
+	worker    int
 	ctx       context.Context
 	drop      context.CancelFunc
 	tls       *tls.Config
