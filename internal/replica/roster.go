@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -25,9 +24,6 @@ import (
 // outgoingValidator is the transport's name for a retired node that must still help to decide its
 // group's last blocks of an epoch. Only the log hears it.
 const outgoingValidator = protocol.Nodes
-
-// enquiryTimeout ends a question about handovers. Others are asked meanwhile.
-const enquiryTimeout = 2 * time.Second
 
 // ErrRetired is wrapped by the fatal error of a node whose seat has gone to other keys.
 var ErrRetired = errors.New("this node has been replaced")
@@ -58,27 +54,6 @@ func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
 	}
 }
 
-func enquire(ctx context.Context, read func(context.Context, string) (transport.Notice, error), c *config.Node, id protocol.NodeID) notice {
-	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
-	defer cancel()
-	address := cmp.Or(c.Dials(id), c.Network.Node(id).PeerAddress) // It may ask a node to which it never links.
-	signed, _ := read(ctx, address)                                // Nothing does not parse.
-	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
-		return notice{
-			deciding:  r.Uint32(),
-			handovers: readHandovers(r),
-		}
-	})
-	if err != nil {
-		return notice{}
-	}
-	learnFrom(c.Network, posted.handovers)
-	if signed.Key != c.Network.Node(id).LinkKey || signed.Genesis != c.Network.ID {
-		return notice{} // Handovers prove themselves, but only the seat's holder may speak of its log.
-	}
-	return posted
-}
-
 func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "rosters") }
 
 // AwaitSeat reads the handovers on this disk. If no roster so far lists this node's keys,
@@ -94,6 +69,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	notices := &enquirer{config: c, read: transport.Enquire}
 	for turn := 0; ; turn++ {
 		if _, listed := c.HoldsSeat(); listed {
 			return nil
@@ -102,7 +78,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 			log.Info("waiting for the authorities to give the seat to this node's keys", "epoch", c.Network.Epoch())
 		}
 		// A handover proves itself, so any seat's address will do, this node's own included.
-		asking.Go(func() { enquire(ctx, transport.Enquire, c, protocol.NodeID(turn%protocol.Nodes)) })
+		asking.Go(func() { notices.ask(ctx, protocol.NodeID(turn%protocol.Nodes)) })
 		if idle.For(ctx, RetryInterval/2) != nil {
 			return ctx.Err()
 		}
@@ -117,6 +93,7 @@ type Registrar struct {
 	attester  *Attester
 	evidence  *EvidenceFile
 	proposers *ProposerRecords
+	notices   enquirer
 
 	consensusLog *consensus.Log // nil at a node with a mirror
 	news         chan struct{}
@@ -131,6 +108,7 @@ type Registrar struct {
 // newRegistrar must come before the log is opened.
 func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers *ProposerRecords) *Registrar {
 	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1)}
+	r.notices = enquirer{config: n.Config, read: n.Enquire}
 	r.roster, _ = n.Net().RosterOf(0)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
 	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
@@ -321,7 +299,7 @@ func (r *Registrar) ask(ctx context.Context, id protocol.NodeID) {
 			return
 		}
 	}
-	posted := enquire(ctx, r.Enquire, r.Config, id)
+	posted := r.notices.ask(ctx, id)
 	r.wake()
 	// That peer needs no more votes from this node, and can give the others the blocks. It takes more than
 	// could be Byzantine: a Byzantine node who then fell silent would leave too few to let the newcomer in.
@@ -338,16 +316,26 @@ func (r *Registrar) farewell() error {
 }
 
 // past reports whether a quorum of a group has caught up, and is decided by the validators of an epoch or a later one.
+// An answer that comes too late for one try counts in the next.
 func (r *Registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bool {
-	ctx, cancel := context.WithCancel(ctx)
+	try, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan uint32, g.Size())
+	ask := func(id protocol.NodeID) {
+		posted, timedOut := r.notices.askBriefly(try, id)
+		if !timedOut {
+			heard <- posted.deciding
+			return
+		}
+		heard <- r.notices.lately(id)
+		r.notices.askPatiently(ctx, id)
+	}
 	for i := range g.Size() {
 		if id := g.Node(i); id == r.ID {
 			_, deciding := r.consensusLog.Epochs()
 			heard <- deciding
 		} else {
-			go func() { heard <- enquire(ctx, r.Enquire, r.Config, id).deciding }()
+			go ask(id)
 		}
 	}
 	count := 0

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// enquiryTimeout ends a question about handovers. Others are asked meanwhile.
+const enquiryTimeout = 2 * time.Second
+
+// An enquirer reads the notices of seats. An enquiry takes three round trips, so a distant seat never answers within
+// enquiryTimeout. One that has failed to is asked again with more patience, but only once at a time, since it may be dead.
+type enquirer struct {
+	config *config.Node
+	read   func(context.Context, string) (transport.Notice, error)
+	bySeat [protocol.Nodes]struct {
+		waiting atomic.Bool                // a patient enquiry is open
+		late    atomic.Pointer[lateAnswer] // what the last one brought
+	}
+}
+
+type lateAnswer struct {
+	holder   protocol.Key // the seat's link key when it was asked
+	deciding uint32
+	at       time.Time
+}
+
+// ask returns a seat's notice, or nothing.
+func (e *enquirer) ask(ctx context.Context, id protocol.NodeID) notice {
+	posted, timedOut := e.askBriefly(ctx, id)
+	if timedOut {
+		return e.askPatiently(ctx, id)
+	}
+	return posted
+}
+
+func (e *enquirer) askBriefly(ctx context.Context, id protocol.NodeID) (posted notice, timedOut bool) {
+	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
+	defer cancel()
+	posted = enquire(ctx, e.read, e.config, id)
+	return posted, posted.deciding == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded)
+}
+
+func (e *enquirer) askPatiently(ctx context.Context, id protocol.NodeID) notice {
+	seat := &e.bySeat[id]
+	if seat.waiting.Swap(true) {
+		return notice{}
+	}
+	defer seat.waiting.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	holder := e.config.Network.Node(id).LinkKey
+	posted := enquire(ctx, e.read, e.config, id)
+	seat.late.Store(&lateAnswer{holder: holder, deciding: posted.deciding, at: time.Now()})
+	return posted
+}
+
+// lately returns the epoch that a seat's present holder has named to a patient enquiry a moment ago, or 0.
+func (e *enquirer) lately(id protocol.NodeID) uint32 {
+	late := e.bySeat[id].late.Load()
+	if late == nil || time.Since(late.at) > CallTimeout || late.holder != e.config.Network.Node(id).LinkKey {
+		return 0
+	}
+	return late.deciding
+}
+
+func enquire(ctx context.Context, read func(context.Context, string) (transport.Notice, error), c *config.Node, id protocol.NodeID) notice {
+	address := cmp.Or(c.Dials(id), c.Network.Node(id).PeerAddress) // It may ask a node to which it never links.
+	signed, _ := read(ctx, address)                                // Nothing does not parse.
+	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
+		return notice{
+			deciding:  r.Uint32(),
+			handovers: readHandovers(r),
+		}
+	})
+	if err != nil {
+		return notice{}
+	}
+	learnFrom(c.Network, posted.handovers)
+	if signed.Key != c.Network.Node(id).LinkKey || signed.Genesis != c.Network.ID {
+		return notice{} // Handovers prove themselves, but only the seat's holder may speak of its log.
+	}
+	return posted
+}
