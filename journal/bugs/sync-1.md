@@ -17,7 +17,7 @@ Since the limit is relative, a node never turns down more than f makers, however
 prevoted for is accepted when it is proposed again, and a decided one is always taken.
 
 A node that has restored a checkpoint still fetches from its peers' oldest block. That is at most two checkpoints' worth more, and the log no longer outruns it.
-A Byzantine node can still have the group decide empty blocks, of about 1 KB, as fast as it can vote.
+Empty blocks are paced apart from this: see [peers-empty-blocks](peers-empty-blocks.md).
 
 ## Tests
 

@@ -61,9 +61,11 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
-// IsBatch reports whether an encoded entry orders a batch of obligations.
-func IsBatch(data []byte) bool {
-	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.BatchStored
+// CanWait reports whether an encoded entry need not begin a block at once while blocks follow each other closely. Batches
+// come all the time. Of the others, one Byzantine node can forward any number that have no effect.
+func CanWait(data []byte) bool {
+	kinds := []protocol.Kind{protocol.BatchStored, protocol.Moved, protocol.Mandates, protocol.ClockReadings}
+	return len(data) > 1 && data[0] == attested && slices.Contains(kinds, protocol.Kind(data[1]))
 }
 
 // SlotOnward returns an encoded entry from the slot of its claim on, or nothing if it has none.

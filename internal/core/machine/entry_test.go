@@ -105,6 +105,19 @@ func TestOtherSignersDoNotMakeAnotherEntry(t *testing.T) {
 	}
 }
 
+func TestNoEntryThatOneNodeCanMakeBeginsBlocksAtFullSpeed(t *testing.T) {
+	for kind, want := range map[protocol.Kind]bool{
+		protocol.Moved: true, protocol.Mandates: true, protocol.ClockReadings: true, protocol.BatchStored: true,
+		protocol.Cut: false, protocol.Instruction: false, protocol.Receipt: false, 0: false,
+	} {
+		var e machine.Entry
+		e.Claim.Kind = kind
+		if got := machine.CanWait(e.Encode()); got != want {
+			t.Errorf("an entry of kind %v can wait: %v", kind, got)
+		}
+	}
+}
+
 func FuzzParseEntry(f *testing.F) {
 	c := cast.New(cast.WithVenues)
 	readings := machine.Readings{Replica: protocol.TitleNet.Node(1), UnixMS: []int64{1, 2}}

@@ -242,9 +242,10 @@ func (e *engine) TxsAvailable() <-chan struct{} {
 		// have them all before it reaches this step.
 		e.timer.schedule(timeout{Height: cs.Height, Round: cs.Round, Step: cstypes.RoundStepPrevoteWait})
 	case cs.Step == cstypes.RoundStepNewRound && cs.Round == 0:
-		if cs.Proposal != nil || !cs.Votes.Prevotes(0).BitArray().IsEmpty() || !cs.Votes.Precommits(0).BitArray().IsEmpty() {
+		if cs.Proposal != nil {
 			return now
 		}
+		e.log.pool.summon(!cs.Votes.Prevotes(0).BitArray().IsEmpty() || !cs.Votes.Precommits(0).BitArray().IsEmpty())
 		return e.log.pool.ready()
 	}
 	return nil

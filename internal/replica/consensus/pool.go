@@ -53,6 +53,8 @@ type pool struct {
 	recent    [2]map[[32]byte]*pending // Lately ordered keys, with the entry if it was waiting here.
 	rotatedAt time.Time
 	held      bool
+	// summoned says that a peer has voted for the next block. One Byzantine node can do that at every height, so it counts as an entry that can wait.
+	summoned bool
 	// From urgentFrom on, unless that is zero, other entries wait and begin no block.
 	urgentFrom time.Time
 	pressing   int // So many of the entries are.
@@ -101,14 +103,15 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	return true, false
 }
 
-// due reports whether the entries call for a block now. If they will do so later, it sets the alarm. It needs the lock.
+// due reports whether the entries or a peer call for a block now. If they will do so later, it sets the alarm. It needs the lock.
 func (p *pool) due() bool {
-	if p.held || len(p.byKey) == 0 || p.urgentOnly() && p.queues[0].Len() == 0 {
+	waiting := !p.held && len(p.byKey) > 0 && (!p.urgentOnly() || p.queues[0].Len() > 0)
+	if !waiting && !p.summoned {
 		return false
 	}
 	wait := time.Until(p.nextBlockAt)
 	switch {
-	case p.pressing > 0 || wait <= 0:
+	case waiting && p.pressing > 0 || wait <= 0:
 		return true
 	case p.alarm == nil:
 		p.alarm = time.AfterFunc(wait, func() {
@@ -133,6 +136,7 @@ func (p *pool) wake() {
 func (p *pool) began(t time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.summoned = false
 	credit := min(max(t.Sub(p.nextBlockAt), 0), promptBlocks*blockPeriod)
 	p.nextBlockAt = t.Add(blockPeriod - credit)
 }
@@ -234,6 +238,13 @@ func (p *pool) setUrgentFrom(t time.Time) {
 	defer p.mu.Unlock()
 	p.urgentFrom = t
 	p.wake()
+}
+
+// summon says whether a peer has voted for the next block.
+func (p *pool) summon(voted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.summoned = voted
 }
 
 // ready returns a channel that yields once a block is due.
