@@ -31,3 +31,8 @@ On a fast link, long fetches start one after another and not all at once. A line
 ## Cures that failed
 
 The first two parts alone passed a model of the line that had no buffers. On real processes the node had then received 46 MB and stored 3 MB after four minutes.
+
+## The attempt to break it
+
+By reading only. A second reader tried to make a fast line seem thin. Liars alone cannot. But with them, one honest reply that happens to stall for 4 s is enough, until the next reply of three chunks comes quickly or five minutes have passed.
+A liar that is asked first in that time can hold a fetch for the longer timeouts. That delays, and prevents nothing, so it was left.

@@ -27,3 +27,5 @@ One signature for each enquiry, within its turn at the port. The enquiry and its
 
 The independent check found a bug that the fix had brought. `Enquire` dropped a whole notice if its connection then ended in a reset, as one through a relay does, so a retired node never stopped.
 The signature alone now says whether the body is whole, and `TestANoticeCannotBeChangedOrReplayedOnItsWay` covers both cases.
+
+By reading, a second reader tried a replayed answer, one that is relayed from another seat, and one by a retired key, and none counts. By test, the reader found that no notice was heard from a distant seat, before this fix as after it: [peers-distant-notices](peers-distant-notices.md).

@@ -20,9 +20,11 @@ A state machine that has waited 30 s for a checkpoint or for a blob now says so 
 
 ## Cost
 
-None. No call of any kind outlasts 20 s of silence, so that is now the longest round trip.
+None. By reading, the longest round trip is now about 2 s: a link must be made within fixed times, and takes no calls after 2.2 s of silence.
 
 ## The attempt to break it
 
 By reading only. A second reader tried a peer that repeats one offer (it counts once), one that never answers (it has one call open, and costs the first try 1 s),
 and an offer that is withdrawn while it is remembered (the download fails, and the next try asks again). Nothing was found.
+
+Another reader looked for the same mistake elsewhere, and showed it by test in the enquiries about handovers: [peers-distant-notices](peers-distant-notices.md).

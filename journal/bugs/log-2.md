@@ -22,3 +22,8 @@ A retired key has no say in that, and a liar can move it only within the range o
 ## Cost
 
 A node may do a state sync though some honest peer still had its next block.
+
+## The attempt to break it
+
+By reading only. A second reader tried a liar together with an honest peer whose base is high for a moment because of a damaged block. The node then skips further than it need, but it gets the blocks in between from behind, and nodes that are past the gap do not follow it.
+A liar can still set the pace through blocks that are in doubt after two handovers and that only one honest peer has kept, but those are finitely many. Nothing that stops a node was found.

@@ -19,3 +19,7 @@ A call that was opened when at most f members claimed the block holds up no othe
 ## Cost
 
 A block may come twice, if an honest peer claims it 20 ms before the others do.
+
+## The attempt to break it
+
+By reading only. A second reader checked that a liar cannot have a call for a block that does not exist counted as awaited (that takes an honest claimant), and that such calls stay at one for each peer. Nothing was found.

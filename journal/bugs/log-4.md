@@ -19,3 +19,7 @@ The two tests in replica/drip_test.go are the first cases. Each printed `it took
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading only. A second reader looked for a late reply that overwrites what a sibling has given, and for a dripping peer that keeps a turn among the long fetches. Neither can happen.

@@ -27,3 +27,8 @@ on that lane wait until those are given up, which takes 10 to 20 s. No format ch
 
 Turns for long messages alone left 768 MB. Connect takes a pooled buffer before it waits for the next message, so each waiting connection kept 8 MB.
 Calls that wait can still keep such buffers, but a peer can no longer make large ones.
+
+## The attempt to break it
+
+A second reader looked for memory that is still counted by connection, and showed by test that the windows of the connections that a node dials were. That is [peers-reply-windows](peers-reply-windows.md).
+By reading, a long message gives its turn back however its connection ends, and no lane's turns wait for the other's.

@@ -20,3 +20,8 @@ A process that *starts* as the holder still votes only once the shard has caught
 ## Cost
 
 While a shard is behind, its terms cross the link once more.
+
+## The attempt to break it
+
+By reading only. A second reader tried all authorities rebuilding at once, and peers that are too distant to agree in time. The collector then goes back to its own shard as soon as that has closed the cycle, so it is never worse off than before.
+A chunk from the peers still needs three equal hashes. Nothing was found.

@@ -32,3 +32,5 @@ A fixed wait of 30 ms. See below.
 
 A second reader found that a wait which does not grow at all lets a Byzantine node stall a height. In each round it has one honest node lock at the last moment, and the others leave the round
 before they hear of it, so the next proposer proposes another block. `TestALateLockIsHeardOfBeforeAFailedRoundEnds` plays one such round, and failed until the wait grew with the round.
+
+Another reader, by reading only, looked for a way to run up the round's number, and with it this wait, at no cost in time. Only rounds with an absent proposer skip the wait, so each turn of the group pays it. Nothing was found.

@@ -21,3 +21,7 @@ died of "found pointer to free object". The cause of neither has been found.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading only. Connect's own limit on a response is now 2 GB, so a second reader looked for a buffer that it sizes by a length that the node declares. It has none for such a response, and the body is cut off beneath it. Nothing was found.

@@ -24,3 +24,9 @@ If net/http is still at work 10 s after the caller has gone (30 s in the SDK), t
 ## Cost
 
 One more goroutine for each call, and one more copy of each response. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader followed each way out of `wary.Sender.Do`, and found no wait that outlasts its context. By test, the reader blocked the writes of 129 links with the caller's own messages, where the first case uses pings.
+The stuck replies then took a gigabyte between them, which is [peers-reply-windows](peers-reply-windows.md). That test matters beside the first case, whose pings no longer filled the socket in a run with 129 links, probably because the new code reads in larger pieces.
+The SDK holds up to 4 MiB of each such response for 30 s, and PROMISES.md now says so.

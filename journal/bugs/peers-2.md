@@ -21,3 +21,8 @@ The first case, `TestACommitOfEmptySignaturesTakesNoNodePastItsMemory`, now pass
 ## Cost
 
 One pass over the lengths in each block. No format changed.
+
+## The attempt to break it
+
+By reading only. A second reader looked for bytes that the walk and the decoder read differently: field numbers beyond 32 bits, groups, long forms of a length, and fields that come twice. The walk refuses or counts each.
+A reply of many blocks ends at the first bad one, and an honest block of seven signers has room to spare in 4 KiB. Nothing was found.

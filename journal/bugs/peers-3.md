@@ -22,3 +22,8 @@ The request says which calls are streams, since a server could lie about it.
 ## Cost
 
 An honest error of over 2 KiB would lose its text. No format changed.
+
+## The attempt to break it
+
+By reading only. A second reader tried a compressed error (neither client accepts compression), an error in the headers (4 KiB between nodes, and 16 KiB in the SDK), a false content type, and a stream's last message split across reads.
+Nothing was found.

@@ -23,3 +23,7 @@ The SDK leaves a program's standard log alone, so there a liar can still cause o
 ## Cost
 
 A later version of the nodes cannot send older clients a new type of frame. No format changed.
+
+## The attempt to break it
+
+By reading only. A second reader checked that the meter sees every byte before net/http does, in the transport and in the SDK, and that no node's server sends a frame that counts as stray. Nothing was found.

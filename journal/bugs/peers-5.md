@@ -21,3 +21,8 @@ and `TestPlainTextIsNotChargedBelowTLS` that honest traffic pays nothing more.
 ## Cost
 
 A client that pads its TLS records is charged up to 25 µs for each. No format changed.
+
+## The attempt to break it
+
+By reading only. A second reader tried several key updates in one record, which would be charged as one, but crypto/tls refuses that. Plain text in the same read does not hide an update, since the sum is exact, and empty records are charged.
+Nothing was found.

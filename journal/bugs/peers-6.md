@@ -19,3 +19,7 @@ One walk by the descriptor now counts every list at any depth, packed numbers to
 ## Cost
 
 The walk now enters every nested message. No format changed.
+
+## The attempt to break it
+
+By reading only. A second reader went through every list in the API for an honest response that the new limits on depth and items would refuse, and for a list that they miss. No response has a map or a choice of messages. Nothing was found.

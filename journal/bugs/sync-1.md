@@ -37,3 +37,6 @@ A maker that is over its allowance loses its turns, each of which costs a round.
 A second reader looked for bytes that no state machine counts, and found some: no ledger reads handovers, so junk in that form was free. It counts now, and the last case of
 `TestStaleEntriesAndJunkCountAsWaste` failed before. By reading, a node that is locked still prevotes for its block, a block that is proposed again brings its quorum with it,
 and figures only fall while nothing is decided, so the rule cannot stop a group for good.
+
+Another reader went through every kind of entry for padding that counts as effective, and found none. By test, that reader showed that empty blocks alone outgrow a thin link, which is [peers-empty-blocks](peers-empty-blocks.md).
+By reading, a liar that forwards entries with no effect to one honest node can bring that node to its allowance, and so cost it turns. Its entries still reach the other proposers, and no more than f makers are ever turned down.

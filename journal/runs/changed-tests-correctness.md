@@ -85,3 +85,15 @@ These were checked by reading, but for the last.
 | `FuzzParseBatch` and `FuzzRestore` moved to fuzz_test.go | No. | Yes. `FuzzParseBatch` keeps its seed and its assertions, and has more seeds. |
 | Requests to cancel name a first cycle, in intake's tests, the simulator and the audit's random histories | The row gained the field. | Yes. Intake's tests assert the answers, the simulator must still meet "cancelled by two requests", and the histories take the cycle from the saved trade. |
 | The same, in the audit's `withSides` | The row gained the field. | It is now. Its figures do not say why the pair is rejected, so it could lose its cancellation unnoticed. The reader made it assert the acknowledgement of the second request, which passes. |
+
+## Peers and links
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp`, once more | Yes. It waited for what the fix prevents. | Yes, now that it has its second case. The link and the minute are the same. The three cases that went had a faster link or no junk. |
+| `TestJunkIsNotKeptAndItsProposerIsReported` runs its honest nodes with no limit on waste | With the limit, most of the junk was never ordered, and the bounds were not tried. | Yes. The 200 MB and all the bounds are the same, and `lenient` changes that one number. The limit has tests of its own. |
+| `TestAWipedNodeIsRebuiltOverAVeryThinLink` is the report's test, renamed, with the limits of the genesis raised | No. The default totals have been lowered since. | Yes. The history, the link and the three times what it needs are the same. `TestAWipedNodeIsRebuiltOverAThinLink` is unchanged. |
+| `TestAnUnauthenticatedClientReadsTheNotice` also checks the key | No. A notice has more parts. | Stricter. |
+| `TestAPeerPaysForItsPings` names the address, and `serveCheckpoint` is told its caller | No. The functions have more arguments. | Yes. No assertion changed. |
