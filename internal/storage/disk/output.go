@@ -44,13 +44,18 @@ func WriteOutput(path string, data []byte) error {
 	return writeBeside(target, data)
 }
 
-// writeBeside is WriteFile by way of a new file. In a user's folder a fixed name may be that of another file, or of somebody's link.
+// writeBeside is WriteFile by way of a new file.
 func writeBeside(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), stagingPrefix)
+	f, err := CreateBeside(path)
 	if err != nil {
 		return err
 	}
 	return replaceWith(f, path, data)
+}
+
+// CreateBeside makes a new file that can be renamed to the path. In a user's folder a fixed name may be that of another file, or of somebody's link.
+func CreateBeside(path string) (*os.File, error) {
+	return os.CreateTemp(filepath.Dir(path), stagingPrefix)
 }
 
 // WriteFolder makes a new folder, whole or not at all, of what fill writes in a staging folder.
@@ -98,8 +103,13 @@ func ReplaceFiles(dir string, fill func(staging string) error) error {
 // FinishReplacing completes a ReplaceFiles that was stopped while it moved its files. Otherwise it writes nothing.
 func FinishReplacing(dir string) error {
 	pending := filepath.Join(dir, replacingFolder)
-	if _, err := os.Lstat(pending); err != nil {
+	info, err := os.Lstat(pending)
+	if err != nil {
 		return nil // If the folder itself is amiss, its reader will say so.
+	}
+	// The folder may come from somebody else, whose link could name any of the reader's own.
+	if !info.IsDir() {
+		return fmt.Errorf("%s is not a folder, so no command has left it: remove it", pending)
 	}
 	// The process that was stopped may not have synced the name on which all the moves depend.
 	if err := syncPath(dir); err != nil {

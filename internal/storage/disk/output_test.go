@@ -140,3 +140,15 @@ func TestOutputUsesNoFileThatIsBesideIt(t *testing.T) {
 		t.Errorf("the two outputs and the two other files have %s (%v)", got, err)
 	}
 }
+
+// An export may come from anybody, and whoever audits it finishes its replacement first.
+func TestFinishingAReplacementTakesNoFileFromAnotherFolder(t *testing.T) {
+	export, keys := t.TempDir(), t.TempDir()
+	if err := errors.Join(filling("secret", "key")(keys), os.Symlink(keys, filepath.Join(export, replacingFolder))); err != nil {
+		t.Fatal(err)
+	}
+	err := FinishReplacing(export)
+	if got := textsOf(keys, "key") + textsOf(export, "key"); err == nil || got != "secret;;" {
+		t.Errorf("the reader's folder and the export have %s (%v)", got, err)
+	}
+}

@@ -105,3 +105,14 @@ func TestAShardsSignedHeadIsHeldToTheLatestRosterOfAnyPart(t *testing.T) {
 	e.put(auditlog.Shard(0), old)
 	e.fails(auditlog.Shard(0), "retired keys could have forged it")
 }
+
+// The reports may be written into an export, which may come from anybody.
+func TestAReportIsWrittenThroughNoLinkThatIsBesideIt(t *testing.T) {
+	e, reports, key := exportOf(t, small(t)), t.TempDir(), filepath.Join(t.TempDir(), "key")
+	must(t, os.WriteFile(key, []byte("secret"), 0o600))
+	must(t, os.Symlink(key, filepath.Join(reports, audit.ShardReportFile(0)+".tmp")))
+	e.reportOnShards(reports)
+	if text, err := os.ReadFile(key); string(text) != "secret" {
+		t.Errorf("the file that the link names now begins with %.22q (%v)", text, err)
+	}
+}

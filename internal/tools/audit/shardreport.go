@@ -57,7 +57,7 @@ type shardReportWriter struct {
 
 // createShardReport writes beside the path, so that only a whole report has its name.
 func createShardReport(path string) (*shardReportWriter, error) {
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := disk.CreateBeside(path)
 	if err != nil {
 		return nil, err
 	}
