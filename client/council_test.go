@@ -139,7 +139,7 @@ func TestReservation(t *testing.T) {
 		if w.must(err); r.State != Drawn || r.Request.Amount != 7 || r.Certificate == nil {
 			t.Fatalf("%+v", r)
 		}
-		w.must(w.Network().VerifyCertificate(protocol.Certificate{Digest: w.Network().RequestDigest(&r.Request), Verdict: protocol.Commit}, r.Certificate))
+		w.must(w.Network().VerifyCertificate(protocol.Certificate{Digest: w.Network().ReservationDigest(&r.Request), Verdict: protocol.Commit}, r.Certificate))
 	})
 }
 

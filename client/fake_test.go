@@ -311,7 +311,7 @@ func (f *fake) GetReservation(ctx context.Context, r *pb.GetReservationRequest) 
 	q := protocol.Request{Action: protocol.Margin, ID: r.Id, Member: r.Member, Beneficiary: "bob", Asset: bond, Amount: 7}
 	return respond(ctx, f, r.Pass, &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_STATE_DRAWN, Request: api.FromRequest(q),
-		Verdict: pb.Verdict_VERDICT_COMMIT, Certificate: f.certify(f.network.RequestDigest(&q), protocol.Commit),
+		Verdict: pb.Verdict_VERDICT_COMMIT, Certificate: f.certify(f.network.ReservationDigest(&q), protocol.Commit),
 	})
 }
 

@@ -77,7 +77,7 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 				return nil, err
 			}
 			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request)}
-			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().RequestDigest(&r.Request), m.Verdict, m.Certificate)
+			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().ReservationDigest(&r.Request), m.Verdict, m.Certificate)
 			if err != nil {
 				return nil, falsify(err)
 			}

@@ -42,6 +42,7 @@ const (
 	labelModification  = "korvane/1/modification"
 	labelTransaction   = "korvane/1/order"
 	labelRequest       = "korvane/1/reservation"
+	labelReservation   = "korvane/1/signed-reservation"
 	labelAuthToken     = "korvane/1/pass"
 	labelClaim         = "korvane/1/statement"
 	labelProposal      = "korvane/1/proposal"

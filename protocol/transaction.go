@@ -223,10 +223,15 @@ func ReadRequest(r *wire.Reader) Request {
 	}
 }
 
-// RequestDigest returns what the request's Signer signs. For a reservation it
-// is also the digest that its certificate names.
+// RequestDigest returns what the request's Signer signs.
 func (n *Network) RequestDigest(q *Request) Hash {
 	return n.digest(labelRequest, q.appendTerms(make([]byte, 0, 128)))
+}
+
+// ReservationDigest returns the digest that the certificate of a reservation names, given the request that made it.
+// It covers the signature, so that a member who is shown the certificate's leaf in a path cannot confirm a guess at the terms.
+func (n *Network) ReservationDigest(made *Request) Hash {
+	return n.digest(labelReservation, made.Append(make([]byte, 0, 192)))
 }
 
 // CheckRequests says what is wrong with each request in itself.

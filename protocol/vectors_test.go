@@ -144,7 +144,7 @@ func vectors() object {
 			return object{
 				"name": s.name, "reason": s.want, "action": q.Action, "id": q.ID, "member": q.Member, "beneficiary": q.Beneficiary,
 				"asset": q.Asset, "amount": decimal(q.Amount), "reservation": q.Reservation,
-				"digest": hexHash(home.RequestDigest(q)), "encoding": hexOf(q.Append(nil)),
+				"digest": hexHash(home.RequestDigest(q)), "encoding": hexOf(q.Append(nil)), "certified_digest": hexHash(home.ReservationDigest(q)),
 			}
 		}),
 		"passes": each(authTokenSamples(), func(s sample[AuthToken]) object {

@@ -123,7 +123,7 @@ certificate is verified here, and --json prints it.`,
 		}
 		q := r.Request
 		kind := reservationKind(r.Request)
-		digest := c.network.RequestDigest(&r.Request)
+		digest := c.network.ReservationDigest(&r.Request)
 		return c.print(struct {
 			ID          string          `json:"id"`
 			Kind        string          `json:"kind"`

@@ -161,6 +161,16 @@ func (j *judge) isCopy(q *pb.ReservationRequest, o *outcome) bool {
 	return q != nil && j.net.requestDigest(q) == j.net.requestDigest(o.request) && slices.ContainsFunc(o.signatures, func(s []byte) bool { return bytes.Equal(s, q.Signature) })
 }
 
+// verdictsOn returns those that are certified for a reservation, under any signature with which it was sent.
+func (j *judge) verdictsOn(made *outcome) (verdicts []pb.Verdict) {
+	for _, signature := range made.signatures {
+		if verdict, ok := j.certified[j.net.reservationDigest(made.request, signature)]; ok {
+			verdicts = append(verdicts, verdict)
+		}
+	}
+	return verdicts
+}
+
 func (j *judge) reservationReads() {
 	for x := range answered[*pb.GetReservationRequest, *pb.GetReservationResponse](j) {
 		h, caller := j.holds[usedID{council, x.q.Member, x.q.Id}], x.q.Pass.Member
@@ -188,13 +198,16 @@ func (j *judge) reservationReads() {
 		}
 		j.hold(endedOnce, "its state and verdict are those that its requests were told", slices.Contains(life, x.r.State) && x.r.Verdict == verdict &&
 			(x.r.State == pb.GetReservationResponse_STATE_UNKNOWN || j.isCopy(x.r.Request, h.made)), x.entry, x.q.Id, x.r.State, x.r.Verdict, "not in", life)
-		digest := j.net.requestDigest(h.made.request)
+		digest := j.net.reservationDigest(h.made.request, x.r.Request.GetSignature())
 		j.certificate(x.entry, x.r.Certificate, digest[:], x.r.Verdict)
 	}
 	for id, h := range j.holds {
 		if h.ended != nil {
-			verdict := j.certified[j.net.requestDigest(h.made.request)]
-			j.hold(endedOnce, "a draw has a commit certificate, and a release an abort", h.drawn() && verdict == commit || !h.drawn() && verdict == abort, id, verdict)
+			verdicts, want := j.verdictsOn(h.made), abort
+			if h.drawn() {
+				want = commit
+			}
+			j.hold(endedOnce, "a draw has a commit certificate, and a release an abort", slices.Equal(verdicts, []pb.Verdict{want}), id, verdicts)
 		}
 	}
 }

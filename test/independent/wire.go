@@ -319,8 +319,16 @@ func (n *network) transactionDigest(o *pb.Order, ledger int) hash {
 }
 
 func (n *network) requestDigest(q *pb.ReservationRequest) hash {
-	return n.digest("reservation", enc{}.byte(int(q.Action)).text(q.Id).text(q.Member).text(q.Beneficiary).
-		text(q.Asset).uint(q.Amount).text(q.Reservation))
+	return n.digest("reservation", requestTerms(q))
+}
+
+// reservationDigest is what the certificate names of a reservation that was made with this signature.
+func (n *network) reservationDigest(q *pb.ReservationRequest, signature []byte) hash {
+	return n.digest("signed-reservation", requestTerms(q).raw(signature))
+}
+
+func requestTerms(q *pb.ReservationRequest) enc {
+	return enc{}.byte(int(q.Action)).text(q.Id).text(q.Member).text(q.Beneficiary).text(q.Asset).uint(q.Amount).text(q.Reservation)
 }
 
 func (n *network) authTokenDigest(p *pb.Pass, group int) hash {

@@ -2527,7 +2527,7 @@ type GetReservationResponse struct {
 	State   GetReservationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.GetReservationResponse_State" json:"state,omitempty"`
 	Request *ReservationRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Verdict Verdict                      `protobuf:"varint,3,opt,name=verdict,proto3,enum=korvane.v1.Verdict" json:"verdict,omitempty"`
-	// Proves the verdict on the request's digest. It is absent while this node lacks five signatures.
+	// Proves the verdict on the digest of the request with its signature. It is absent while this node lacks five signatures.
 	Certificate   *Proof `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,7 @@ func TestRestoreRefusesWhatItCouldNotHaveWritten(t *testing.T) {
 	w := story.New(t)
 	a, b := w.Reserve("ada", "eve", cash, 1), w.Reserve("ada", "eve", cash, 2)
 	open := func(q protocol.Request) []byte {
-		digest := w.Net.RequestDigest(&q)
+		digest := w.Net.ReservationDigest(&q)
 		return append(q.Append(nil), digest[:]...)
 	}
 	snapshot := w.Council.Snapshot()

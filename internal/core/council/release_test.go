@@ -49,7 +49,7 @@ func TestTheReleasesOfOneCutAreSpreadOverInstructions(t *testing.T) {
 	}
 	for _, q := range made {
 		r := w.Council.Reservation(q.Member, q.ID)
-		certificate := protocol.Certificate{Digest: w.Net.RequestDigest(&q), Verdict: protocol.Abort}.Append(nil)
+		certificate := protocol.Certificate{Digest: w.Net.ReservationDigest(&q), Verdict: protocol.Abort}.Append(nil)
 		carries := slices.ContainsFunc(w.Instructions[reserve][r.Instruction.Number-1].Items, func(step []byte) bool { return bytes.Equal(step, certificate) })
 		if r.Stage != council.Released || !carries {
 			t.Fatalf("reservation %s of %s is at stage %d, and its certificate is in %v: %v", q.ID, q.Member, r.Stage, r.Instruction, carries)

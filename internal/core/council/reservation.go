@@ -7,7 +7,7 @@ import (
 )
 
 // A reservation is a small proposal in a ledger's stream, with no deadline. Its
-// digest is that of the member's request. A commit certificate draws it, and an
+// digest is that of the member's signed request. A commit certificate draws it, and an
 // abort certificate releases it. Only its beneficiary can ask for either, but a
 // motion of five operators can also have it released.
 
@@ -100,13 +100,13 @@ func (c *Council) request(q *protocol.Request) {
 		s := &c.streams[c.ledgerOf(q)]
 		s.forReservations = append(s.forReservations, protocol.Reserve{Request: *q}.Append(nil))
 		s.expectMove(c.accountOf(q), -int64(q.Amount))
-		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q), configVersion: c.net.ConfigVersion, behind: s.lastVerdict})
+		c.await(&openRequest{request: *q, digest: c.net.ReservationDigest(q), configVersion: c.net.ConfigVersion, behind: s.lastVerdict})
 	default:
 		made, verdict := c.Reservation(q.Member, q.Reservation).Request, protocol.Abort
 		if q.Action == protocol.Draw {
 			verdict = protocol.Commit
 		}
-		digest := c.net.RequestDigest(&made)
+		digest := c.net.ReservationDigest(&made)
 		c.certify(digest, verdict)
 		c.await(&openRequest{request: *q, digest: digest})
 	}
@@ -285,7 +285,7 @@ func (c *Council) Reservation(member, id string) Reservation {
 	switch {
 	case !ended:
 		r.Stage = Held
-	case c.held.all[c.net.RequestDigest(&a.request)] != nil:
+	case c.held.all[c.net.ReservationDigest(&a.request)] != nil:
 		r.Stage = Ending
 	case r.Verdict == protocol.Commit:
 		r.Stage = Drawn

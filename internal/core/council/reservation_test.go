@@ -48,7 +48,7 @@ func TestAReservationEndsOnlyByItsCertificate(t *testing.T) {
 			// Cycles pass, and it has no deadline.
 			w.Settle()
 			w.Settle()
-			wantIgnored(t, w, w.Entry(cast.Deadline(w.Net.RequestDigest(&made))))
+			wantIgnored(t, w, w.Entry(cast.Deadline(w.Net.ReservationDigest(&made))))
 			story.Want(t, "withdrawing it", w.Withdraw("ada", cash, 41), protocol.Shortfall)
 
 			end := w.End(c.action, made)
@@ -56,7 +56,7 @@ func TestAReservationEndsOnlyByItsCertificate(t *testing.T) {
 			w.Holds("ada", cash, 40, 60)
 			w.Run()
 			issued := certificates(w, reserve)
-			story.Want(t, "certificate", issued[len(issued)-1], protocol.Certificate{Digest: w.Net.RequestDigest(&made), Verdict: c.verdict})
+			story.Want(t, "certificate", issued[len(issued)-1], protocol.Certificate{Digest: w.Net.ReservationDigest(&made), Verdict: c.verdict})
 			wantAnswer(t, w, end, protocol.OK)
 			wantStage(t, w, made, c.stage)
 			w.Holds("ada", cash, c.ada, 0)
@@ -142,7 +142,7 @@ func TestOneLedgerCannotAnswerForTheOther(t *testing.T) {
 	w := story.New(t)
 	bonds := w.Reserve("ada", "eve", "GILT", 1)
 	w.Reserve("ada", "eve", cash, 1)
-	falsehood := protocol.Report{Results: []protocol.Result{{Digest: w.Net.RequestDigest(&bonds), Outcome: protocol.Locked}}}
+	falsehood := protocol.Report{Results: []protocol.Result{{Digest: w.Net.ReservationDigest(&bonds), Outcome: protocol.Locked}}}
 	w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, 1, falsehood)))
 	wantStage(t, w, bonds, council.Locking)
 }

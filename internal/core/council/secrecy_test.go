@@ -7,6 +7,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // lastStep returns the last step of some kind that a ledger was sent.
@@ -63,5 +64,31 @@ func TestTheAccountsThatAreShortCannotBeGuessed(t *testing.T) {
 	guess := protocol.Inquiry{Changed: protocol.PageAccounts, Accounts: []protocol.Account{w.Account("ada", cash)}}
 	if protocol.Leaf(guess.Append(nil)) == protocol.Leaf(inquiry.Append(nil)) {
 		t.Error("the inquiry's leaf confirms the guess that Ada is short")
+	}
+}
+
+// The proof of a certificate has the leaf of the step beside it, which may end other members' reservation.
+func TestAReservationCannotBeGuessedFromTheProofOfAnother(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", cash, 100)
+	w.Deposit("cyd", cash, 100)
+	theirs, ours := w.Reserve("ada", "eve", cash, 60), w.Reserve("cyd", "dee", cash, 1)
+	w.Run()
+	draw := func(q protocol.Request) protocol.Request {
+		q.Action = protocol.Draw
+		q.Reservation = q.ID
+		return w.Request(q)
+	}
+	w.Block(protocol.Council, cast.FromMembers(draw(theirs), draw(ours)))
+	steps := last(w.Instructions[reserve]).Items
+	story.Want(t, "the steps", len(steps), 3)
+	path := protocol.NewTree([]protocol.Hash{protocol.Leaf(steps[0]), protocol.Leaf(steps[1]), protocol.Leaf(steps[2])}).Path(1)
+
+	guess := theirs
+	guess.Signature = edsig.Signature{}
+	for _, digest := range []protocol.Hash{w.Net.RequestDigest(&guess), w.Net.ReservationDigest(&guess)} {
+		if path[0] == protocol.Leaf(protocol.Certificate{Digest: digest, Verdict: protocol.Commit}.Append(nil)) {
+			t.Errorf("Dee's proof confirms the guess that %s has drawn %d from %s", guess.Beneficiary, guess.Amount, guess.Member)
+		}
 	}
 }

@@ -274,7 +274,7 @@ func (member *portfolio) toHold(legs, cover []protocol.Leg) []protocol.Leg {
 }
 
 func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
-	result := protocol.Result{Digest: l.net.RequestDigest(q), Outcome: protocol.Refused}
+	result := protocol.Result{Digest: l.net.ReservationDigest(q), Outcome: protocol.Refused}
 	if _, again := l.reservations[result.Digest]; again || !q.Action.Reserves() || l.net.CheckRequestTerms(q) != protocol.OK {
 		return result
 	}

@@ -275,7 +275,7 @@ func (c *checker) ending() (states []byte) {
 	for _, q := range c.requests {
 		g := c.Account(q.Member, q.Asset).Asset().Ledger()
 		if r := c.council.Reservation(q.Member, q.ID); r.Request == q && !c.isRogue(g) {
-			want := c.books[g].stages[c.Net.RequestDigest(&q)]
+			want := c.books[g].stages[c.Net.ReservationDigest(&q)]
 			if reason, _, _ := c.council.Answer(&q); want == 0 && (reason == protocol.MemberSuspended || reason == protocol.SecurityDelisted) {
 				c.note("reservation barred", q.ID)
 				want = council.Refused

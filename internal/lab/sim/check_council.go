@@ -397,7 +397,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 func (c *checker) requested(certificate protocol.Certificate) bool {
 	action := map[protocol.Verdict]protocol.Action{protocol.Commit: protocol.Draw, protocol.Abort: protocol.Release}[certificate.Verdict]
 	return slices.ContainsFunc(c.requests, func(made protocol.Request) bool {
-		return c.Net.RequestDigest(&made) == certificate.Digest && slices.ContainsFunc(c.requests, func(q protocol.Request) bool {
+		return c.Net.ReservationDigest(&made) == certificate.Digest && slices.ContainsFunc(c.requests, func(q protocol.Request) bool {
 			return q.Action == action && q.Reservation == made.ID && q.Member == made.Member && q.Beneficiary == made.Beneficiary
 		})
 	})
@@ -406,7 +406,7 @@ func (c *checker) requested(certificate protocol.Certificate) bool {
 // releasedByMotion reports whether an enacted motion calls for this certificate. No motion can call for a draw.
 func (c *checker) releasedByMotion(certificate protocol.Certificate) bool {
 	for _, made := range c.requests {
-		if c.Net.RequestDigest(&made) != certificate.Digest || certificate.Verdict != protocol.Abort {
+		if c.Net.ReservationDigest(&made) != certificate.Digest || certificate.Verdict != protocol.Abort {
 			continue
 		}
 		for _, release := range c.releases {

@@ -182,7 +182,7 @@ func (b *books) instruction(steps []protocol.Step) {
 		case protocol.Lock:
 			b.hold(step)
 		case protocol.Reserve:
-			q, digest := step.Request, b.Net.RequestDigest(&step.Request)
+			q, digest := step.Request, b.Net.ReservationDigest(&step.Request)
 			b.stages[digest] = council.Refused
 			if account := b.at(b.Account(q.Member, q.Asset)); account.available() >= int64(q.Amount) {
 				account.reserved += int64(q.Amount)

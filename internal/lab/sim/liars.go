@@ -211,7 +211,7 @@ func (r *rogue) receipt(number uint64, steps []protocol.Step) machine.Bulletin {
 		case protocol.Lock:
 			result.Digest = r.Net.ProposalDigest(&step.Proposal)
 		case protocol.Reserve:
-			result.Digest = r.Net.RequestDigest(&step.Request)
+			result.Digest = r.Net.ReservationDigest(&step.Request)
 		case protocol.Certificate:
 			result.Digest = step.Digest
 		}

@@ -145,7 +145,7 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	if caller := request.Pass.Member; caller != r.Request.Member && caller != r.Request.Beneficiary {
 		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}, nil
 	}
-	certificate := protocol.Certificate{Digest: s.node.Net().RequestDigest(&r.Request), Verdict: r.Verdict}
+	certificate := protocol.Certificate{Digest: s.node.Net().ReservationDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
 		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, request.Pass.Member, r.Instruction, certificate),

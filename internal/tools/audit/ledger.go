@@ -157,11 +157,11 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 			offer(net.ProposalDigest(&step.Proposal), lock{legs: step.Part.Legs, cycle: step.Proposal.Cycle})
 		case protocol.Reserve:
 			q := &step.Request
-			offer(net.RequestDigest(q), lock{legs: []protocol.Leg{
+			offer(net.ReservationDigest(q), lock{legs: []protocol.Leg{
 				{Account: l.account(q.Member, q.Asset), Amount: -int64(q.Amount)},
 				{Account: l.account(q.Beneficiary, q.Asset), Amount: int64(q.Amount)},
 			}})
-			if !results[protocol.Result{Digest: net.RequestDigest(q), Outcome: protocol.Blocked}] {
+			if !results[protocol.Result{Digest: net.ReservationDigest(q), Outcome: protocol.Blocked}] {
 				l.reservations++
 			}
 		case protocol.Certificate:
