@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"time"
@@ -164,7 +163,7 @@ func (c Admit) apply(n *Network) error {
 		return fmt.Errorf("%+q is a member already", c.Member)
 	}
 	key, err := n.takeKey(c.Key)
-	n.admitted = with(n.admitted, c.Member, Member(len(n.Members)))
+	n.admitted.set(n.ConfigVersion, c.Member, Member(len(n.Members)))
 	n.Members = append(n.Members, MemberInfo{Name: c.Member, Key: c.Key})
 	n.memberKeys = append(n.memberKeys, key)
 	return err
@@ -188,7 +187,7 @@ func (c Suspend) apply(n *Network) error {
 	if !ok || n.Suspended(m) {
 		return fmt.Errorf("%+q is no member, or is suspended already", c.Member)
 	}
-	n.suspended = with(n.suspended, m, true)
+	n.suspended.set(n.ConfigVersion, m, true)
 	return nil
 }
 
@@ -210,7 +209,7 @@ func (c Reinstate) apply(n *Network) error {
 	if !ok || !n.Suspended(m) {
 		return fmt.Errorf("%+q is not a suspended member", c.Member)
 	}
-	n.suspended = without(n.suspended, m)
+	n.suspended.remove(n.ConfigVersion, m)
 	return nil
 }
 
@@ -237,7 +236,7 @@ func (c ReplaceKey) apply(n *Network) (err error) {
 	if !ok {
 		return fmt.Errorf("%+q is no member", c.Member)
 	}
-	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{key: n.memberKeys[m], until: n.ConfigVersion - 1}))
+	n.formerKeys.set(n.ConfigVersion, m, append(slices.Clip(n.formerKeys.entries[m]), formerKey{key: n.memberKeys[m], until: n.ConfigVersion - 1}))
 	n.Members = slices.Clone(n.Members)
 	n.memberKeys = slices.Clone(n.memberKeys)
 	n.Members[m].Key = c.Key
@@ -275,15 +274,15 @@ func (c List) apply(n *Network) error {
 	case known && n.Delisted(a) && n.FaceValue(c.ISIN) != c.FaceValue:
 		return fmt.Errorf("%+q was first listed with a face value of %d, which can never change", c.ISIN, n.FaceValue(c.ISIN))
 	case known && n.Delisted(a):
-		n.delisted = without(n.delisted, a)
+		n.delisted.remove(n.ConfigVersion, a)
 	case known:
 		return fmt.Errorf("%+q is listed already", c.ISIN)
 	case unlisted(c.ISIN) == BadISIN:
 		return fmt.Errorf("%+q is not an ISIN: check its check digit", c.ISIN)
 	default:
 		n.Securities = append(n.Securities, c.ISIN)
-		n.listed = with(n.listed, c.ISIN, Asset(len(n.Securities)))
-		n.listedFaceValues = with(n.listedFaceValues, c.ISIN, c.FaceValue)
+		n.listed.set(n.ConfigVersion, c.ISIN, Asset(len(n.Securities)))
+		n.listedFaceValues.set(n.ConfigVersion, c.ISIN, c.FaceValue)
 	}
 	return nil
 }
@@ -306,7 +305,7 @@ func (c Delist) apply(n *Network) error {
 	if !ok || a == Cash || n.Delisted(a) {
 		return fmt.Errorf("%+q is not a listed security", c.ISIN)
 	}
-	n.delisted = with(n.delisted, a, true)
+	n.delisted.set(n.ConfigVersion, a, true)
 	return nil
 }
 
@@ -592,18 +591,4 @@ func (c ReplaceNode) apply(n *Network) error {
 		}
 	}
 	return nil
-}
-
-// with and without return an edited copy of a map, which older configuration versions still read.
-func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
-	edited := make(map[K]V, len(m)+1)
-	maps.Copy(edited, m)
-	edited[key] = value
-	return edited
-}
-
-func without[K comparable, V any](m map[K]V, key K) map[K]V {
-	m = maps.Clone(m)
-	delete(m, key)
-	return m
 }

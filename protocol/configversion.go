@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -19,14 +20,40 @@ type amended struct {
 	amendmentHashes [][]Hash // what their accumulator stores for each
 	motions         []Hash   // the digest of each amendment's motion
 
-	admitted   map[string]Member
-	listed     map[string]Asset
-	suspended  map[Member]bool
-	delisted   map[Asset]bool
-	newKeys    map[Key]bool
-	formerKeys map[Member][]formerKey // oldest first
+	admitted   versionedMap[string, Member]
+	listed     versionedMap[string, Asset]
+	suspended  versionedMap[Member, bool]
+	delisted   versionedMap[Asset, bool]
+	newKeys    versionedMap[Key, bool]
+	formerKeys versionedMap[Member, []formerKey] // oldest first
 
-	listedFaceValues map[string]uint64 // by ISIN, of the securities that amendments have added
+	listedFaceValues versionedMap[string, uint64] // by ISIN, of the securities that amendments have added
+}
+
+// A versionedMap is shared with later configuration versions until one of them changes it. That one takes a copy,
+// once for all the changes of its amendment. The zero value is empty.
+type versionedMap[K comparable, V any] struct {
+	entries map[K]V
+	owner   uint32 // the configuration version that made entries, and alone may change them
+}
+
+func (m *versionedMap[K, V]) set(configVersion uint32, key K, value V) {
+	m.own(configVersion)
+	m.entries[key] = value
+}
+
+func (m *versionedMap[K, V]) remove(configVersion uint32, key K) {
+	m.own(configVersion)
+	delete(m.entries, key)
+}
+
+func (m *versionedMap[K, V]) own(configVersion uint32) {
+	if m.entries == nil {
+		m.entries = map[K]V{}
+	} else if m.owner != configVersion {
+		m.entries = maps.Clone(m.entries)
+	}
+	m.owner = configVersion
 }
 
 // A formerKey was a member's up to a configuration version, inclusive.
@@ -95,10 +122,10 @@ func (n *Network) takeKey(k Key) (*edsig.PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the key %x: %w", k, err)
 	}
-	if n.genesisKeys[k] || n.newKeys[k] {
+	if n.genesisKeys[k] || n.newKeys.entries[k] {
 		return nil, fmt.Errorf("the key %x has been used before", k)
 	}
-	n.newKeys = with(n.newKeys, k, true)
+	n.newKeys.set(n.ConfigVersion, k, true)
 	return key, nil
 }
 
@@ -172,17 +199,17 @@ func (n *Network) ReadConfigVersion(r *wire.Reader) *Network {
 }
 
 // Suspended reports whether a member is suspended.
-func (n *Network) Suspended(m Member) bool { return n.suspended[m] }
+func (n *Network) Suspended(m Member) bool { return n.suspended.entries[m] }
 
 // Delisted reports whether a security has been delisted. It keeps its number, and its holders their units.
-func (n *Network) Delisted(a Asset) bool { return n.delisted[a] }
+func (n *Network) Delisted(a Asset) bool { return n.delisted.entries[a] }
 
 // Bars says why there may be no business between two members in an asset.
 func (n *Network) Bars(one, other Member, a Asset) Reason {
 	switch {
-	case n.suspended[one] || n.suspended[other]:
+	case n.suspended.entries[one] || n.suspended.entries[other]:
 		return MemberSuspended
-	case n.delisted[a]:
+	case n.delisted.entries[a]:
 		return SecurityDelisted
 	}
 	return OK
@@ -190,7 +217,7 @@ func (n *Network) Bars(one, other Member, a Asset) Reason {
 
 // KeyReplaced reports whether the key that a member had in an earlier configuration version is its key no longer.
 func (n *Network) KeyReplaced(m Member, configVersion uint32) bool {
-	former := n.formerKeys[m]
+	former := n.formerKeys.entries[m]
 	return len(former) > 0 && former[len(former)-1].until >= configVersion
 }
 
@@ -206,7 +233,7 @@ func (n *Network) SameKey(m Member, one, other uint32) bool {
 
 // MemberKeyAt returns the key that a member had in a configuration version.
 func (n *Network) MemberKeyAt(m Member, configVersion uint32) *edsig.PublicKey {
-	for _, former := range n.formerKeys[m] {
+	for _, former := range n.formerKeys.entries[m] {
 		if former.until >= configVersion {
 			return former.key
 		}
@@ -218,7 +245,7 @@ func (n *Network) MemberKeyAt(m Member, configVersion uint32) *edsig.PublicKey {
 func (n *Network) keyChanges(names ...string) (configVersions []uint32) {
 	for _, name := range names {
 		if m, ok := n.Member(name); ok {
-			for _, former := range n.formerKeys[m] {
+			for _, former := range n.formerKeys.entries[m] {
 				configVersions = append(configVersions, former.until)
 			}
 		}
@@ -254,11 +281,11 @@ func (n *Network) ExamineObligations(obligations []Obligation) []Finding {
 // blameKeys turns each BadSignature that a former key of the signer has made into KeyReplaced.
 func (n *Network) blameKeys(reasons []Reason, signed func(i int) (signer string, digest Hash, signature edsig.Signature)) []Reason {
 	for i, reason := range reasons {
-		if reason != BadSignature || len(n.formerKeys) == 0 {
+		if reason != BadSignature || len(n.formerKeys.entries) == 0 {
 			continue
 		}
 		signer, digest, signature := signed(i)
-		if m, ok := n.Member(signer); ok && slices.ContainsFunc(n.formerKeys[m], func(former formerKey) bool {
+		if m, ok := n.Member(signer); ok && slices.ContainsFunc(n.formerKeys.entries[m], func(former formerKey) bool {
 			return n.verifiedRows.all([]edsig.SignedDigest{{Key: former.key, Digest: digest, Signature: signature}})
 		}) {
 			reasons[i] = KeyReplaced

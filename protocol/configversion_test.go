@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,6 +137,30 @@ func TestConfigVersionsShareNothingThatChanges(t *testing.T) {
 	}
 	if relisted, _ := mustAmend(elder, 4, List{ISIN: bond, FaceValue: 100}).Asset(bond); relisted != 1 {
 		t.Errorf("a security came back as asset %d", relisted)
+	}
+}
+
+// Every node applies each amendment while its log waits, and a new client applies them all before it can answer.
+func TestAMotionDoesNotCopyTheListOfSecuritiesForEachChange(t *testing.T) {
+	var listings []Change
+	for i := 0; len(listings) < 9*MaxChanges; i++ {
+		if isin := fmt.Sprintf("GB%010d", i); unlisted(isin) != BadISIN {
+			listings = append(listings, List{ISIN: isin, FaceValue: 100})
+		}
+	}
+	grown := home
+	for some := range slices.Chunk(listings[MaxChanges:], MaxChanges) {
+		grown = mustAmend(grown, 2, some...)
+	}
+	allocations := func(n *Network) float64 {
+		return testing.AllocsPerRun(1, func() {
+			if err := n.Allows(Motion{Lapses: 1, Changes: listings[:MaxChanges]}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if more := allocations(grown) - allocations(home); more >= MaxChanges {
+		t.Errorf("%d listings take %.0f more allocations once %d securities are listed", MaxChanges, more, len(grown.Securities))
 	}
 }
 

@@ -157,7 +157,7 @@ type Network struct {
 	operatorKeys   [Authorities]*edsig.PublicKey
 	genesisKeys    map[Key]bool
 	schedule       []period // those that amendments have begun
-	venues         map[string]Venue
+	venues         versionedMap[string, Venue]
 	venueStandings []venueStanding // in the order of Venues
 	amended
 
@@ -325,7 +325,7 @@ func (g *Genesis) hash() Hash {
 func (n *Network) Member(name string) (Member, bool) {
 	m, ok := n.members[name]
 	if !ok {
-		m, ok = n.admitted[name]
+		m, ok = n.admitted.entries[name]
 	}
 	return m, ok
 }
@@ -337,7 +337,7 @@ func (n *Network) MemberName(m Member) string { return n.Members[m].Name }
 func (n *Network) Asset(name string) (Asset, bool) {
 	a, ok := n.assets[name]
 	if !ok {
-		a, ok = n.listed[name]
+		a, ok = n.listed.entries[name]
 	}
 	return a, ok
 }
@@ -353,7 +353,7 @@ func (n *Network) AssetName(a Asset) string {
 // FaceValue returns the face value of one unit of a listed or delisted security, in the currency's
 // minor units. It is fixed when the security is first listed.
 func (n *Network) FaceValue(isin string) uint64 {
-	return cmp.Or(n.listedFaceValues[isin], n.FaceValues[isin], n.DefaultFaceValue)
+	return cmp.Or(n.listedFaceValues.entries[isin], n.FaceValues[isin], n.DefaultFaceValue)
 }
 
 // Holds reports whether the ledger has such an account.

@@ -37,7 +37,7 @@ type venueStanding struct {
 
 // Venue looks up a venue by name.
 func (n *Network) Venue(name string) (Venue, bool) {
-	v, ok := n.venues[name]
+	v, ok := n.venues.entries[name]
 	return v, ok
 }
 
@@ -179,7 +179,7 @@ func (c AdmitVenue) apply(n *Network) error {
 	key, err := n.takeKey(c.Key)
 	n.Venues = append(slices.Clip(n.Venues), VenueInfo{Name: c.Venue, Key: c.Key, Limit: c.Limit})
 	n.venueStandings = append(slices.Clip(n.venueStandings), venueStanding{key: key})
-	n.venues = with(n.venues, c.Venue, Venue(len(n.Venues)))
+	n.venues.set(n.ConfigVersion, c.Venue, Venue(len(n.Venues)))
 	return err
 }
 
