@@ -13,10 +13,8 @@
 package main
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -31,8 +29,8 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
-	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/adjusted"
 )
 
 // The kinds of the log's messages, as package consensus numbers them.
@@ -43,16 +41,9 @@ const (
 )
 
 func main() {
-	process := node.Process{Adjust: func(o *replica.Options) {
+	adjusted.Main(func(o *replica.Options) {
 		o.Links = &dropping{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "drop")}
-	}}
-	flags := flag.NewFlagSet("node", flag.ExitOnError)
-	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
-	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
-	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
-	if err := process.Run(context.Background()); err != nil {
-		log.Fatal(err)
-	}
+	})
 }
 
 type dropping struct {

@@ -3,26 +3,14 @@
 package main
 
 import (
-	"context"
-	"flag"
-	"log"
-	"os"
-
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/server/node"
+	"korvane.example/korvane/test/adjusted"
 	"korvane.example/korvane/test/clockshift"
 )
 
 func main() {
-	process := node.Process{Adjust: func(o *replica.Options) {
+	adjusted.Main(func(o *replica.Options) {
 		o.CheckpointBlocks = 32
 		clockshift.Inject(o)
-	}}
-	flags := flag.NewFlagSet("node", flag.ExitOnError)
-	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
-	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
-	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
-	if err := process.Run(context.Background()); err != nil {
-		log.Fatal(err)
-	}
+	})
 }

@@ -1,0 +1,24 @@
+// Package adjusted is the main function of the programs that tests run in place of korvane node.
+package adjusted
+
+import (
+	"context"
+	"flag"
+	"log"
+	"os"
+
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/node"
+)
+
+// Main runs the node that the command line names, with its options adjusted.
+func Main(adjust func(*replica.Options)) {
+	process := node.Process{Adjust: adjust}
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
+	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
+	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
+	if err := process.Run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
