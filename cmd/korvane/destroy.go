@@ -36,7 +36,8 @@ vote the group can be stopped for good.
 
 A disk, with its archive folder, may be destroyed or wiped once its process has stopped, and
 a quorum of the other nodes is ready and has all archived history. An authority's disk must
-also wait, for about three cycles, until every batch that it stored is ordered or has expired.
+also wait until every batch that it stored is ordered or has expired. That takes about three
+cycles, or about two minutes if they are short.
 The answer is for one disk: ask again after each.
 
 It exits with 0 for yes, and with 3 for not yet.`,
