@@ -62,9 +62,14 @@ The commit is the one that brought the choice in.
 | [53 Matching](53-matching.md) | A side is a row with one signature, and the later side saves the obligation; unmatched sides are in memory, in bands by cash | A state machine of its own; a segment tree (both reasoned); signatures only on disk | A plain obligation costs as before. A pair of sides costs 1.7 times the processor time, and 5 times the disk |
 | [54 Holds and urgent marks](54-holds.md) | A modification is a one-sided row with a version; held obligations are struck; urgent ones are exchanged on the finished fit | Moving urgent obligations to the front of the book; rewriting lots (both reasoned) | Nothing is added to netting unless an urgent obligation is left out |
 
+## Bugs
+
+[bugs/](bugs) has one file for each bug that was taken up since commit bfd13bc. It says how the bug showed, its cause, its fix and its tests, what the fix cost, and what a second reader's attempt to break it found.
+Any bug that is still open is in the README's [known issues](../README.md#known-issues).
+
 ## Runs and reviews
 
-These are in [runs/](runs). They record what was tried against the system and what it found, and choose nothing new.
+These are in [runs/](runs). They record what was tried against the system and what it found, and choose nothing new. Much of what the reviews left open has since been fixed, and is in [bugs/](bugs).
 
 | entry | what it records |
 | --- | --- |
@@ -77,6 +82,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [The independent check, widened](runs/independent-check-correctness.md) | Its runs with liars, failing disks, clerks and days, and the test for each promise that it cannot judge |
 | [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
+| [Tests that were changed with the fixes](runs/changed-tests-correctness.md) | The same for the changes since bfd13bc |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
 | [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
 | [Review: Byzantine nodes](runs/review-byzantine-nodes.md) | An attempt to exhaust honest nodes from the position of their peers |
@@ -86,4 +92,5 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Review: intake](runs/review-intake.md) | An attempt on batches, bundles, sides, the fair queue, the SDK and feeds, by members, a venue and two authorities |
 | [Review: from the cut to finality](runs/review-settlement-path.md) | An attempt to make netting, dates, mandates and what waits for a lock panic, disagree or grow without bound |
 | [A newcomer reads](runs/reading-by-a-newcomer.md) | Whether the README and ARCHITECTURE alone explain a shortfall and a lost disk |
+| [The guide and the runbook, after the fixes](runs/guide-and-runbook-after-the-fixes.md) | Their steps carried out on real processes, and a search of the documents and the code for what the fixes left untrue or dead |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |

@@ -36,7 +36,5 @@ A second reader drew random books, each an honest market beside 3,000 to 20,000 
 Each was also fitted without the search, and with urgent marks. The budget bound in 261 of the small ones, and in a quarter of the fits of large ones.
 Without marks no honest member was named, and none missed an exchange where that was tried. No fit passed its budget, or had to be mended.
 
-## The attempt to break it
-
 A second reader turned the further rounds and the last look off, and saw the three new tests fail. With no shared steps at all, 24 generated markets needed at most 7 rounds and named nobody.
 `FuzzBudget` ran 8,118 books, and found nothing. By reading, the reader looked for a way to spend another account's steps, and found only the one that is admitted above, for which no book is known.

@@ -39,7 +39,5 @@ Falling back to the rule for whole members was not built. It leaves out obligati
 A second reader planted panics at many points of the search's first run alone, and the choices still had their pinned hash, so a host that has to try again does not diverge. With both runs panicking in every book, the audit's tests passed,
 and netting's and the council's failed only where they ask for the value that the search wins. By reading, no check of safety lies inside what is recovered, and the file `searches` is synced before the signature and at each start. Nothing was found.
 
-## The attempt to break it
-
 A second reader ran the first case again, and read the fallback for a check of safety inside the recovery, a draft that a failed search leaves changed, and a restart that could sign two proposals. There was none.
 The tests found two faults in the fix: it asked the runtime for a stack, which no state machine may do, and it changed the hash in `TestChoicesArePinned`. Both were mended.

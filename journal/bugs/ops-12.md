@@ -23,4 +23,8 @@ A node's unit can write in the data folders of the host's other nodes, which alr
 
 ## The attempt to break it
 
-By reading, a second reader tried `--balances` with cycle 0, with the last cycle, and with ledgers whose exports end in different cycles. Balances are printed only for a cycle that both have reached. Nothing was found, but neither the runbook's steps nor the units were tried.
+By reading, a second reader tried `--balances` with cycle 0, with the last cycle, and with ledgers whose exports end in different cycles. Balances are printed only for a cycle that both have reached. Nothing was found in that way.
+
+Another reader then [carried out the runbook](../runs/guide-and-runbook-after-the-fixes.md) on real processes, as far as minting the balances on a second network. The balances of the last cycle before a theft had the thief's mint in them
+([ops-balances-after-theft](ops-balances-after-theft.md)), and `may-destroy disk` needed a key that the step before had destroyed ([ops-disk-after-key](ops-disk-after-key.md)). The remedy also left out that a new network needs new folders,
+and what motions had added. The units passed `systemd-analyze verify`, and a node made no system call that they forbid.

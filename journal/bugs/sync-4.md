@@ -29,7 +29,5 @@ Each further 4,096 releases take one round trip to the ledger, and a cycle that 
 A second reader checked, by reading, that every instruction takes its full part of the queue, so that each record names the right one, also across a job, a snapshot and a second motion. With the limit set to one,
 299 fresh seeds of the simulator with releases by motion passed, and so did the audit's tests, but for one that then needs more round trips than a story allows.
 
-## The attempt to break it
-
 A second reader ran the first case again, and saw the new test fail without the limit. By reading, the reader looked for an instruction that passes over the queue, a second motion while some releases wait,
 and a queue that no receipt would move. Each record names the right instruction in all three.

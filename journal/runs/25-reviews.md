@@ -26,10 +26,11 @@ The liar `coup` forges ballots, handovers and notices. It found nothing.
 
 - The pacing and the dismissal rest on notices, which are sent in the clear. Whoever can forge several peers' traffic can undo both, and
   liars count towards the quorum that the pacing asks for. It guards against haste, and is no part of the fault budget.
+  (Since then notices are signed: [known-inventory-notices](../bugs/known-inventory-notices.md).)
 - "Ready" does not include retired history. Seats that are replaced in quick succession can lose it, as can wipes. Keep the old archive folders.
   (Since then `status`, an alert and `korvane may-destroy` tell of it: [journal 33](../33-readiness.md).)
 - A testimony is verified under the epoch that it names, so five keys of a past council can forge one even for a reader who knows every handover.
-  Only destroying retired keys prevents that.
+  Only destroying retired keys prevents that. (Since then such a reader cannot be fooled: [journal 31](../31-proofs.md).)
 - A cancellation that is saved during a halt loses to the waiting cycle that has its obligation. That is promise B1, but may surprise.
 - A new key alone does not strike what the old one has saved. A suspension does.
 - An eve names no schedule. If a longer cycle is enacted just after a long outage, an eve of the old schedule may be far ahead, and
@@ -92,13 +93,15 @@ the console's CSRF checks, its building of elements from text, and its demo cont
 
 - **A network's id covers its name and its nodes' and issuers' keys, but not its origin, rules or members.** Two networks made from the same
   descriptions under one name take each other's orders, certificates and testimonies. The runbook now says never to do that. Nothing enforces it.
+  (Since then the id covers the whole genesis but its addresses.)
 - The feed's cache is bounded for each shard, at 2 GB or the last few cycles, and not for a process. A member that reads old cycles in
   turn can push out an index that others then need again, and batches are read from disk even near a cut-off. None of this was measured.
-- Statuses and feeds fetch a cycle's exceptions one list at a time. A slow archive folder, read for one member's feed, delays the first status of a new cycle.
+- Statuses and feeds fetch a cycle's exceptions one list at a time. A slow archive folder, read for one member's feed, delays the first status of a new cycle. (Since fixed: [days-1](../bugs/days-1.md).)
 - A file of trades is written exactly, formulas and all, since it is signed and read back. So are the answers to one. Check a counterparty's with `korvane countersign`, not a spreadsheet.
-- A shortfall tells a member how much its counterparty lacked. Under the "member" rule that may be of a security that they never traded.
+- A shortfall tells a member how much its counterparty lacked. Under the "member" rule that may be of a security that they never traded. (Since then only the short party is told: promise 11.)
 - A worker counts its council process's connection as that of the first member whose call came over it. If that member opens thousands more, it is closed, and the calls on it must be sent again.
-- The console reads its file of users whatever its permissions. After a restart, or from a new address, a crowd can still keep a user from logging in.
+  (Since fixed: [known-inventory-council-connection](../bugs/known-inventory-council-connection.md).)
+- The console reads its file of users whatever its permissions. (Since fixed: [known-console-users](../bugs/known-console-users.md).) After a restart, or from a new address, a crowd can still keep a user from logging in.
 
 ## The tools and the documents
 

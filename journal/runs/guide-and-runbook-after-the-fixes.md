@@ -1,0 +1,60 @@
+# The guide and the runbook, after the fixes
+
+A reader who wrote none of the fixes followed the README, the guide and the runbook on real processes, all on one host. It found two bugs in the code, and both are fixed.
+
+## The README and the guide
+
+| what | commit | result |
+| --- | --- | --- |
+| `go run ./cmd/korvane demo`, on a fresh clone and two cores, with warm caches | 83c63cd | It took 81 s, and kept every promise. All 120,010 obligations settled, and the worst finality was 194 ms. |
+| The commands under "Use it" and "Measure it", on a fresh clone | 79bb882 | The trade settled, and its history passed the audit. The replay of 480,000 obligations kept every promise. |
+| Every command of the guide, in order | 83c63cd | Each printed what the guide shows. |
+
+`go test ./...` was not a part of this run.
+
+## The runbook
+
+Nine parties each made keys in a folder of their own. Every node had its own loopback address. There were eight shards, and cycles of 3 s. The steps were taken at 83c63cd as far as the stolen issuer's balances, and then all again with the two fixes.
+
+| procedure | result |
+| --- | --- |
+| Setting up, and a join with a wrong hash | As written |
+| Adding a worker | As written |
+| Restoring an authority from a copy, and a lost disk at an authority and at a ledger | Each was ready within about a second. The history was tiny. |
+| Giving up a sound disk | A replica was given leave at once. An authority was told to wait for 40 cycles, where the page said about three. The wait is about two minutes if cycles are short, and the page now says so. We did not wait it out. |
+| A stolen operator's key, and a stolen member's key | As written. The old keys were refused afterwards. |
+| Replacing a replica at a new address, and renewing a proof | **Step 5 could not be carried out after step 4:** [ops-disk-after-key](../bugs/ops-disk-after-key.md). |
+| Changing only an authority's keys, on the same host | As written |
+| A stolen issuer's key | **The balances had the thief's mint in them:** [ops-balances-after-theft](../bugs/ops-balances-after-theft.md). Now they equal the statement's, and were minted and pledged on a second network. |
+| The second network | `join` refuses the old folders, a node refuses its old data, and `genesis` takes no venue. All three are right, but the remedy had not said so. It now does, and has members note their reservations and open trades. |
+| Five authorities two minutes ahead, and a repair of the schedule | As written. A trade settled in the next cycle, and the history passed its audit. |
+| Comparing the ledgers with the last export while no authority runs | Both folders passed, and gave the same balances. |
+| The watch key, a console user and the console | It served its page. |
+
+Not tried here: a stolen venue's key, a long partition, a log that is stuck in a handover, an archive folder, and an upgrade to a different build.
+
+## The units
+
+No systemd was running. `systemd-analyze verify` passed for a node and for a worker, with the program's path changed.
+
+The nodes ran as an ordinary user, with the units' command line, `umask 077` and no new privileges. They could not write in the folders of their keys. A retired node exited with 78, and one on another network's data with 1.
+
+One authority ran under `strace` for 12 s, while it caught up and settled a trade. It made 71 kinds of system call, together with the `timeout` command around it, and all are in `@system-service`. The other restrictions were not tried.
+
+## The documents
+
+A script checked that every link and heading, and every name, flag, reason and test that README.md and docs/ quote, exists. None was missing. Some 150 limits that name a constant were compared with its definition, and no difference was found. The changes since bfd13bc were read, and those to the schemas were compared with PROTOCOL.md.
+
+- The only rows of [the list of promises](../../docs/PROMISE-LIST.md) that are narrower are the four that [intake-3](../bugs/intake-3.md) names.
+- Two items under "Not promised" had grown by a phrase: that an acknowledged obligation may be over `dated_total`, and that a heavy load can spend a node's allowance for forwarding. Both phrases are gone from there, and both facts still hold.
+  The first is how a total is judged, which L1 now says. The second is flow control, and is in OPERATING.md and in [known-forwarders-warning](../bugs/known-forwarders-warning.md).
+- The README sent readers to [25 Reviews](25-reviews.md) for the present limits, though seven of those had been fixed. Each now says so.
+- ARCHITECTURE.md still said that a commit travels with the next cycle's lock, which [known-1](../bugs/known-1.md) ended.
+- One row of the runbook gave the same advice twice, and three files in bugs/ had a heading twice.
+
+## Dead and doubled code
+
+At 83c63cd `deadcode -test -tags long ./...` found no unreachable function. Without the tests, the server's packages have two, `Tally.refAt` and `machine.Published`, which tests and the simulator use.
+
+A search for six or more repeated lines among those added since bfd13bc gave 167 pairs. Most were lists of imports, or short runs of the same shape. Seven programs that stand in for a node in tests had the same main function, and now share
+[one](../../test/adjusted). A few fault tests repeat a dozen lines of setting up, which we left.
