@@ -98,6 +98,9 @@ func (v *coldStorage) dropIfGone() error {
 		return nil
 	}
 	v.folder.Store(nil)
+	v.mu.Lock()
+	v.reads = nil // Their results say nothing of the next folder.
+	v.mu.Unlock()
 	return folder.store.Close()
 }
 

@@ -123,3 +123,21 @@ func TestASlowReadOfTheArchiveFolderIsNotThrownAway(t *testing.T) {
 		t.Error("the read has ended, and the next caller does not get its result")
 	}
 }
+
+// The scrub would take such a result for proof that the new folder has the blob, and would not put it there.
+func TestALateReadOfALostArchiveFolderIsVoid(t *testing.T) {
+	dir, history := filepath.Join(t.TempDir(), "archive"), []byte("an archived volume")
+	earlier := newColdStorage(dir)
+	must(0, errors.Join(earlier.put(history), earlier.folder.Load().store.Close()))
+	cold, hash := newTestColdStorage(t, dir), protocol.Hash(sha256.Sum256(history))
+	must(0, cold.look())
+	release := hang(t, filepath.Join(dir, "segments", "*"))
+	cold.within(t.Context(), 0, hash)
+	release()
+	<-cold.find(hash).done
+
+	must(0, errors.Join(os.Rename(dir, dir+".lost"), os.Mkdir(dir, 0o700), cold.look()))
+	if _, ok := cold.get(t.Context(), hash); ok {
+		t.Error("the empty folder is said to have a blob")
+	}
+}

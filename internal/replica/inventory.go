@@ -27,6 +27,8 @@ type inventory struct {
 	mu      sync.Mutex
 	days    map[uint32]bool
 	unsaved bool
+	// losses counts the times that blobs of unknown days were lost. What the scrub read before a loss proves nothing.
+	losses uint64
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 }
@@ -34,6 +36,34 @@ type inventory struct {
 func (v *inventory) set(date uint32, whole bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.setLocked(date, whole)
+}
+
+// beginCheck returns a function for the scrub to call once it has read all of a day. That enters the day, unless there has been a loss meanwhile.
+func (v *inventory) beginCheck(date uint32) (confirm func() (entered bool)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	losses := v.losses
+	return func() bool {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if v.losses == losses {
+			v.setLocked(date, true)
+		}
+		return v.losses == losses
+	}
+}
+
+// doubt takes every day off the list.
+func (v *inventory) doubt() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.unsaved = v.unsaved || len(v.days) > 0
+	v.days = nil
+	v.losses++
+}
+
+func (v *inventory) setLocked(date uint32, whole bool) {
 	if v.days[date] == whole {
 		return
 	}
@@ -95,6 +125,7 @@ func (c *checkpoints) followFolder() {
 	if v.folder != nil {
 		v.mu.Lock()
 		v.days = nil
+		v.losses++
 		v.unsaved = false // The lists on the disks stay true of that folder, which may come back.
 		v.mu.Unlock()
 	}
@@ -169,9 +200,7 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 // doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it.
 func (all *Followers) doubtArchivedDays() {
 	for _, c := range all.byName {
-		for _, day := range archivedDays(c.loaded()) {
-			c.inventory.set(day.Date, false)
-		}
+		c.inventory.doubt()
 		c.scrubArchivedSoon()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -300,5 +301,42 @@ func TestWhatWasKnownOfALostArchiveFolderIsVoid(t *testing.T) {
 	defer cold.folder.Load().store.Close()
 	if before != 0 || away != 1 || back != 0 {
 		t.Errorf("%d days were missing at first, %d while the folder was away, and %d once it was back", before, away, back)
+	}
+}
+
+// The scrub is refilling a day, and has put its volume in the archive folder. Before it has the day's batch, that volume is lost.
+func TestADayIsNotClaimedIfPartOfItIsLostWhileItIsScrubbed(t *testing.T) {
+	for name, lose := range map[string]func(p past){
+		"another folder takes the path": func(p past) {
+			cold := p.fetcher.coldStorage
+			must(0, errors.Join(os.Rename(cold.dir, cold.dir+".hidden"), os.Mkdir(cold.dir, 0o700), cold.look()))
+			p.followFolder()
+		},
+		"a move gives a blob up": func(p past) { p.followers.doubtArchivedDays() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, peer := newPast(t), newPast(t)
+			cold := p.fetcher.coldStorage
+			must(0, errors.Join(os.RemoveAll(cold.dir), os.Mkdir(cold.dir, 0o700), cold.look(), peer.fetcher.coldStorage.look()))
+			defer peer.fetcher.coldStorage.folder.Load().store.Close()
+			defer func() { must(0, cold.folder.Load().store.Close()) }()
+			p.followFolder()
+			<-p.scrubSoon
+
+			batch, loseOnce := sha256.Sum256(batchOfDay(1)), sync.OnceFunc(func() { lose(p) })
+			p.peers.serve = func(_ context.Context, request []byte) ([]byte, error) {
+				if bytes.Contains(request, batch[:]) {
+					loseOnce()
+				}
+				return peer.fetcher.ServeBlobs(request)
+			}
+			if must(0, p.scrubArchivedDays(t.Context())); p.MissingDays() == 0 {
+				t.Fatal("the node says that it has the whole day")
+			}
+			<-p.scrubSoon
+			if must(0, p.scrubArchivedDays(t.Context())); p.MissingDays() != 0 {
+				t.Error("the next round does not bring the day back")
+			}
+		})
 	}
 }

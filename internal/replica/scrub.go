@@ -69,10 +69,14 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 			return nil
 		}
 		lacks := func() { c.inventory.set(day.Date, false) }
+		confirm := c.inventory.beginCheck(day.Date)
 		if err := c.scrubDay(ctx, contents, day, lacks); err != nil {
 			return err
 		}
-		c.inventory.set(day.Date, true)
+		if !confirm() {
+			c.scrubArchivedSoon()
+			return nil
+		}
 	}
 	if len(days) > 0 {
 		c.self.Log.Info("all archived history is here", "state_machine", c.name, "days", len(days))

@@ -36,3 +36,8 @@ Each failed before its fix. The errors are simulated, and come from no real bad 
 ## Cost
 
 An unreadable file costs a tenth of a second more. After a move has given one up, the node reports missing days until it has read its whole archive. No format changed.
+
+## The attempt to break it
+
+A second reader spoiled a segment in four ways that leave it readable, and moved it. The move noticed none of them. A second test gave a blob up while the scrub was reading a day, and that day was claimed all the same.
+Both are [days-false-claim](days-false-claim.md). The other rows of the table were not attacked.

@@ -19,7 +19,7 @@ func (s *Store) Divide() { s.segments.divide.Store(true) }
 
 // Move hands over the blobs of every file that was last written before a time, and removes
 // the file once put has returned. It leaves a file in which any blob stays. Damaged blobs are dropped: they were already absent.
-// It calls givesUp before it removes a file that it could not wholly read. It returns how many bytes it moved. Only one Move may run at a time.
+// It calls givesUp before it removes a file that is unreadable or garbled in any part. It returns how many bytes it moved. Only one Move may run at a time.
 func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error, givesUp func()) (moved int, _ error) {
 	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
 	move := func(path string, read func() (map[[32]byte][]byte, bool, error)) error {
@@ -66,18 +66,18 @@ func (c *catalogue) finished() int {
 }
 
 // blobs returns what is intact in a segment. It fails rather than take a passing error for damage, or let an unreadable file be deleted.
-func (s segment) blobs(dir string) (_ map[[32]byte][]byte, unreadable bool, _ error) {
+func (s segment) blobs(dir string) (_ map[[32]byte][]byte, damaged bool, _ error) {
 	contents, unreadable, err := s.contents(dir)
 	if unreadable && err == nil {
 		_, err = disk.SetAside(filepath.Join(dir, s.name()), dir)
 	}
 	found := make(locations)
-	s.scan(contents, found)
+	sound := s.scan(contents, found)
 	blobs := make(map[[32]byte][]byte, len(found))
 	for hash, l := range found {
 		blobs[hash] = contents[l.offset : l.offset+l.size]
 	}
-	return blobs, unreadable, err
+	return blobs, unreadable || !sound, err
 }
 
 func (l *largeFiles) blobs(hash [32]byte) (_ map[[32]byte][]byte, damaged bool, _ error) {

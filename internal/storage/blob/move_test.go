@@ -61,3 +61,33 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveSaysWhenItGivesUpAGarbledBlob(t *testing.T) {
+	blobs := samples(0, 3, 100)
+	for name, c := range map[string]struct {
+		spoil   func(contents []byte) []byte
+		givenUp bool
+	}{
+		"a sound segment":  {func(b []byte) []byte { return b }, false},
+		"a garbled header": {func(b []byte) []byte { b[0]++; return b }, true},
+		"a garbled blob":   {func(b []byte) []byte { b[len(b)/2]++; return b }, true},
+		"a zeroed end":     {func(b []byte) []byte { clear(b[len(b)/3:]); return b }, true},
+		"a shortened file": {func(b []byte) []byte { return b[:len(b)-1] }, true},
+	} {
+		dir := t.TempDir()
+		s := open(t, dir)
+		put(t, s, blobs...)
+		must(t, s.Close())
+		s = open(t, dir)
+		path := files(t, dir, "segments/*")[0]
+		contents, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, c.spoil(contents), 0o600))
+		givenUp := false
+		_, err = s.Move(time.Now().Add(time.Hour), func([32]byte) bool { return false }, func(map[[32]byte][]byte) error { return nil }, func() { givenUp = true })
+		must(t, errors.Join(err, s.Close()))
+		if givenUp != c.givenUp {
+			t.Errorf("%s: the move says that it gave something up: %v", name, givenUp)
+		}
+	}
+}

@@ -58,14 +58,14 @@ func (s segment) appendRecord(dst []byte, at int, e entry) []byte {
 	return append(s.locate(at, e.data).appendHeader(dst, e.hash), e.data...)
 }
 
-// scan adds the intact records in a segment's contents to found.
-func (s segment) scan(contents []byte, found locations) {
+// scan adds the intact records in a segment's contents to found. It reports whether the contents are nothing but those.
+func (s segment) scan(contents []byte, found locations) (sound bool) {
 	mark := binary.BigEndian.AppendUint64(nil, s.mark)
-	for at := 0; ; {
+	for at, intact := 0, 0; ; {
 		skip := bytes.Index(contents[at:], mark)
 		at += skip
 		if skip < 0 || len(contents)-at < headerSize {
-			return
+			return intact == len(contents)
 		}
 		header, rest := contents[at:at+headerSize], contents[at+headerSize:]
 		l := location{segment: s, offset: binary.BigEndian.Uint32(header[markSize:]), size: binary.BigEndian.Uint32(header[markSize+4:])}
@@ -76,6 +76,7 @@ func (s segment) scan(contents []byte, found locations) {
 		}
 		found[hash] = l
 		at += headerSize + int(l.size)
+		intact += headerSize + int(l.size)
 	}
 }
 
