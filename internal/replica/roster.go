@@ -213,7 +213,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if config.Linked(c.ID, id) {
 				r.Links.Send(int(id), transport.Urgent, TopicHandovers, appendHandovers(nil, fresh[len(fresh)-1:]))
-				r.Links.Link(int(id), transport.Peer{Key: latest.Node(id).LinkKey, Address: c.Dials(id)})
+				r.Links.Link(int(id), transport.Peer{Key: latest.Node(id).LinkKey, Address: c.Dials(id), Fallback: c.Fallback(id)})
 			}
 		}
 	}

@@ -25,4 +25,4 @@ A wrong key at the first address that is tried delays the link to an outgoing va
 ## The attempt to break it
 
 By reading: `[peers]` pointed at the old holder, at the new one and at neither, and a stranger at either address. The pinned key sorts those out.
-After the old node has exited, a peer still dials the newcomer only at its address under `[peers]`. So the newcomer is out of reach until the operator has corrected that, which is the runbook's next step, and a ledger with another replica down waits for it. This was not changed, since an address under `[peers]` is the operator's order.
+After the old node has exited, a peer still dials the newcomer only at its address under `[peers]`. So the newcomer is out of reach until the operator has corrected that, which is the runbook's next step, and a ledger with another replica down waits for it. A test later showed that, and it is [ops-stale-peers](ops-stale-peers.md).

@@ -72,6 +72,15 @@ func (c *Cluster) startRelays() error {
 	return nil
 }
 
+// CloseRelaysTo leaves nobody listening at the addresses that the other nodes have for a seat under [peers].
+func (c *Cluster) CloseRelaysTo(id protocol.NodeID) {
+	for _, from := range All() {
+		for _, r := range c.relays[from][id] {
+			r.listener.Close()
+		}
+	}
+}
+
 func (r *relay) cut() { r.healed.CompareAndSwap(nil, new(make(chan struct{}))) }
 
 func (r *relay) heal() {

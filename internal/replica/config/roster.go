@@ -33,3 +33,12 @@ func (n *Node) Override(id protocol.NodeID) string {
 	}
 	return n.PeerAddresses[id]
 }
+
+// Fallback returns where to reach the present holder of a seat if nobody listens where [Node.Dials] says, or nothing.
+// An address under [peers] may be that of a holder who has been replaced.
+func (n *Node) Fallback(id protocol.NodeID) string {
+	if roster := n.Network.Roster(); n.overridden[id] && roster.Since(id) > 0 {
+		return roster.Node(id).PeerAddress
+	}
+	return ""
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -164,6 +165,10 @@ type failure struct {
 // attempt reports on one try, unless it ends in silence or has become needless.
 func (d *dialer) attempt(ctx context.Context, address string, turn *handshakeTurn, ready chan<- *outbound, failed chan<- failure) {
 	out, err := d.dial(ctx, address, turn)
+	if d.peer.Fallback != "" && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH)) {
+		address = d.peer.Fallback
+		out, err = d.dial(ctx, address, turn)
+	}
 	if timeout, ok := errors.AsType[net.Error](err); err == errOvertaken || ok && timeout.Timeout() {
 		return
 	}

@@ -113,6 +113,8 @@ type Peer struct {
 	Address string
 	// OtherAddress, unless it is empty, is dialled in turn with Address. The peer's key shows which of them is right.
 	OtherAddress string
+	// Fallback, unless it is empty, is dialled after each attempt that finds nobody listening at Address.
+	Fallback string
 	// Only, unless zero, is the one topic on which the peer is heard or answered.
 	Only Topic
 }

@@ -59,9 +59,9 @@ type Router struct {
 // Connect returns the links that a node's configuration describes.
 func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	peers := make([]transport.Peer, protocol.Nodes)
-	for id := range peers {
-		peers[id] = transport.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.Dials(protocol.NodeID(id))}
-		if c.Worker != 0 && id != int(c.ID) {
+	for id := range protocol.NodeID(protocol.Nodes) {
+		peers[id] = transport.Peer{Key: c.Network.Node(id).LinkKey, Address: c.Dials(id), Fallback: c.Fallback(id)}
+		if c.Worker != 0 && id != c.ID {
 			peers[id].Address = "" // Its council process says whom else it needs.
 		}
 	}
@@ -130,6 +130,7 @@ func (s *Router) Route(routes placement.Map) {
 				peer.Address = cmp.Or(c.WorkerAddresses[config.WorkerID{Node: id, Worker: worker}], place.Peer)
 			case worker == 0 && c.Worker != 0:
 				peer.Address = c.Dials(id)
+				peer.Fallback = c.Fallback(id)
 			default:
 				continue
 			}

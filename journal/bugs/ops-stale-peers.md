@@ -1,0 +1,25 @@
+# ops-stale-peers: a newcomer was out of reach behind its predecessor's address under `[peers]`
+
+## How it showed
+
+A second reader of [ops-1](ops-1.md) suspected it, and a test showed it. A replica was handed over while another was down. Once the old node had exited, all settlement stopped until the operators
+of its peers corrected `[peers]`.
+
+## Cause
+
+An address under `[peers]` was the only one at which a seat's present holder was dialled.
+
+## Fix
+
+If a seat has changed hands, and its address under `[peers]` refuses the connection or has no host, the node also dials the roster's address. The key is pinned at both.
+
+The two are not simply tried in turn. An address under `[peers]` may lead through a tunnel or a proxy on purpose, and the node must not go round one that is listening. The relays of the fault tests are such
+proxies, so their partitions would also have stopped holding for a replaced seat.
+
+## Tests
+
+test/faults: `TestANewcomerIsFoundThoughPeersHasItsPredecessorsAddress`, which also restarts a peer. Before the fix it printed `gave up waiting for both ledgers to apply cycle 4`.
+
+## Cost
+
+A stale address that is silent, or at which a proxy still listens, must still be corrected, as the runbook says. So must any stale address before the next handover, since notices are read only there. No format changed.
