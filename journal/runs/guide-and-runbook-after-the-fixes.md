@@ -23,15 +23,16 @@ Nine parties each made keys in a folder of their own. Every node had its own loo
 | Restoring an authority from a copy, and a lost disk at an authority and at a ledger | Each was ready within about a second. The history was tiny. |
 | Giving up a sound disk | A replica was given leave at once. An authority was told to wait for 40 cycles, where the page said about three. The wait is about two minutes if cycles are short, and the page now says so. We did not wait it out. |
 | A stolen operator's key, and a stolen member's key | As written. The old keys were refused afterwards. |
+| A stolen venue's key, on a network from `korvane up` | As written. The thief's trade was rejected as `VENUE_SUSPENDED`. |
 | Replacing a replica at a new address, and renewing a proof | **Step 5 could not be carried out after step 4:** [ops-disk-after-key](../bugs/ops-disk-after-key.md). |
 | Changing only an authority's keys, on the same host | As written |
 | A stolen issuer's key | **The balances had the thief's mint in them:** [ops-balances-after-theft](../bugs/ops-balances-after-theft.md). Now they equal the statement's, and were minted and pledged on a second network. |
-| The second network | `join` refuses the old folders, a node refuses its old data, and `genesis` takes no venue. All three are right, but the remedy had not said so. It now does, and has members note their reservations and open trades. |
+| The second network | `join` refuses the old folders, a node refuses its old data, and `genesis` takes no venue. All three are right, but the remedy had not said so. It now does, and has members note their reservations and open trades. Those reads were answered in a halt, with a ledger paused. |
 | Five authorities two minutes ahead, and a repair of the schedule | As written. A trade settled in the next cycle, and the history passed its audit. |
 | Comparing the ledgers with the last export while no authority runs | Both folders passed, and gave the same balances. |
 | The watch key, a console user and the console | It served its page. |
 
-Not tried here: a stolen venue's key, a long partition, a log that is stuck in a handover, an archive folder, and an upgrade to a different build.
+Not tried here: a long partition, a log that is stuck in a handover, an archive folder, and an upgrade to a different build.
 
 ## The units
 
