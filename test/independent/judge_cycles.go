@@ -187,7 +187,7 @@ func (j *judge) verdicts() bool {
 
 // netting nets what each cycle is said to have settled, and compares that with the proposal that was certified.
 func (j *judge) netting() {
-	salts := j.salts()
+	salts, used := j.salts(), map[string]bool{}
 	due := make([][]*trade, len(j.cycles))
 	for _, t := range j.obligations() {
 		for number := t.first; number <= t.final.Cycle; number++ {
@@ -277,6 +277,9 @@ func (j *judge) netting() {
 			part := c.proposal.parts[ledger]
 			j.hold(digestBinds, "a commit's hash of legs is that of what it settled, with no cover or gross cover",
 				part == bare || part == covered, "cycle", number, "attempt", c.proposal.attempt, "ledger", ledger)
+			salt := string(salts[part])
+			j.hold(ownBusiness, "each ledger's part of each commit has a salt of its own", !used[salt], "cycle", number, "ledger", ledger)
+			used[salt] = true
 		}
 	}
 }

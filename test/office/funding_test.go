@@ -109,3 +109,24 @@ func TestFundingCountsOnNothingFromAMemberWhoWasSuspendedInAHalt(t *testing.T) {
 	m.depositWhatIsAskedFor(m.bob)
 	m.resumeAndExpectSettled(m.bob, sale, last)
 }
+
+// What was saved before a bar is rejected even if the bar is lifted in time. What is saved afterwards counts in full.
+func TestFundingTellsWhatWasSavedBeforeALiftedBarFromWhatWasSavedAfter(t *testing.T) {
+	m := open(t, 0)
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	m.submit(m.bob, m.oneScarceUnit("before", m.bob, m.cyd))
+	m.must(m.Enact(m.ctx, m.client, protocol.Suspend{Member: "cyd"}))
+	m.must(m.Enact(m.ctx, m.client, protocol.Reinstate{Member: "cyd"}))
+	m.submit(m.bob, m.oneScarceUnit("after", m.bob, m.cyd))
+	wantIn := func(want int64) {
+		t.Helper()
+		f, err := m.bob.Funding(m.ctx, nil)
+		m.must(err)
+		if need := f.Needs[len(f.Needs)-1]; need.Asset != scarce || need.In.Int64() != want {
+			t.Errorf("funding counts on %v of %s, want %d of %s", need.In, need.Asset, want, scarce)
+		}
+	}
+	wantIn(1)
+	m.must(m.Enact(m.ctx, m.client, protocol.Delist{ISIN: scarce}))
+	wantIn(0)
+}
