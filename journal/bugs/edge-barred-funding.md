@@ -19,3 +19,9 @@ The SDK looks through the amendments, and counts nothing as coming in from an ob
 ## Cost
 
 Until the next cycle is decided, a read may ask for funds for a trade that will be rejected.
+
+## The attempt to break it
+
+A second reader tried a suspension that is lifted within the halt, a trade saved after that, and a delisting. `TestFundingTellsWhatWasSavedBeforeALiftedBarFromWhatWasSavedAfter` passed at once, and is kept.
+By reading, the SDK's rule is the council's, and its refresh waits for an amendment that is enacted and not yet sealed. A trade that will be rejected as `OVER_MANDATE` or `DATED_LIMIT` is still counted as coming in.
+Only its cycle decides that, B3 speaks of obligations that all settle, and `worst` covers it.

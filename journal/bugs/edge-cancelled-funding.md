@@ -22,3 +22,8 @@ The same record then passed.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader held the feed's rule against the council's, for a cycle that was cut early, a repair between two waiting cycles, a hold and a shaped trade.
+The rule asks only for the days of closed cycles, which no amendment changes, so honest authorities give equal pages. Nothing was found.

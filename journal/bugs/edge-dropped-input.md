@@ -20,3 +20,8 @@ Each is refused. `withdraw` and `side` also refuse a row of another sender.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed each field of a JSON row and each column of a CSV file through `match`, `withdraw`, `request-cancel` and `sign`.
+A CSV column that the format does not have is dropped, as the help says. Nothing else was found.

@@ -19,3 +19,7 @@ The output went by way of a fixed name, which suits a node's own folder and not 
 ## Cost
 
 A command that is killed may leave a file named `.partial-*`.
+
+## The attempt to break it
+
+A second reader looked for other fixed names in a user's folder, and showed two by tests: see [edge-links-in-an-export](edge-links-in-an-export.md). Those that remain are in a node's own folder.

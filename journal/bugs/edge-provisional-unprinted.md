@@ -20,3 +20,7 @@ The SDK marked those refusals, and the commands did not pass the mark on.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed each command's refusals to its output. Those of `submit`, `match`, `cancel`, the three modifications and the commands that take `--id` all pass the mark on. Nothing was found.

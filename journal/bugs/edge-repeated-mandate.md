@@ -20,3 +20,8 @@ The SDK offers the two halves of `SetMandate` as `NextMandate` and `GiveMandate`
 ## Cost
 
 One more flag, and one more line on standard error.
+
+## The attempt to break it
+
+By reading, a second reader tried a repetition after a revocation, after a new key, and with a read that lags. The old number never comes into force again, and five agreeing authorities cannot go back.
+A repeated `--revoke` ends a mandate that was given meanwhile, as a revocation is meant to. A test showed the same mistake in `hold`, `release-hold` and `urgent`: see [edge-repeated-release](edge-repeated-release.md).

@@ -19,3 +19,7 @@ The file that has been opened must belong to the console's user or to root.
 ## Cost
 
 An administrator other than root must give the file to the console's user.
+
+## The attempt to break it
+
+By reading, a second reader tried a link to another's file, and a file that is swapped after the check. The owner and the mode are those of the file that is read, so neither works. `console user` reads through the same check before it writes. Nothing was found.

@@ -21,3 +21,8 @@ governance: `TestOneOperatorCannotSwellTheListOfMotionsWithLeftovers` is the fir
 ## Cost
 
 A mover with 16 leftovers must wait until one would have lapsed, which is a day by default, or have another operator propose. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader went through every way in which a motion is kept. Each either counts against its mover, is among the 32 that are kept for looking back, or needs five operators, as a void motion with all its approvals or a replaced mover does.
+The count follows from what a snapshot has. Nothing was found.

@@ -28,3 +28,9 @@ A proposal still says how many legs it has.
 ## Cost
 
 A part and an inquiry each have 16 more bytes, so the digests of proposals and the vectors have changed. The council's snapshot has 32 more. A member who knew every trade of a cycle can no longer work out the two hashes.
+
+## The attempt to break it
+
+By reading, a second reader followed the cut's signatures. They are sent only to authorities, no peer can have a cut signed again, and only operators read the council's audit log.
+The secret is set in one place, from the ordered entry, and is in the snapshot. Two thousand new seeds of the simulator, with handovers, wrong clocks and restarts, showed no divergence, and test/independent passed with its audit.
+That check would have passed with one salt for everything, so it now demands a new one for each part. A test showed the same gap in the leaves of reservations' certificates: see [core-guessable-reservations](core-guessable-reservations.md).

@@ -25,3 +25,5 @@ Each handover verifies the kept evidence once more, which is at most eight items
 A second reader found two more ways to a wrong count, showed each by a test, and fixed both. A node that started without some handover could not verify evidence from the later epoch, and on learning of it counted again only for that seat, so a liar in another seat went unreported
 (`TestEvidenceOfALaterEpochCountsOnceThatEpochIsKnownAgain`). And evidence that was judged just before a handover, and counted just after, was charged to the innocent newcomer (`TestANewcomerIsNotChargedWithEvidenceThatArrivesDuringItsHandover`).
 A handover now counts for every seat, and evidence is judged and counted in one step.
+
+A third reader went through those two additions, by reading and by running their tests under the race detector. The lock is held over nothing that waits for the roster, and a recount can only add to another seat's count. Nothing was found.

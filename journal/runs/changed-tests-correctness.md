@@ -97,3 +97,18 @@ These were checked by reading.
 | `TestAWipedNodeIsRebuiltOverAVeryThinLink` is the report's test, renamed, with the limits of the genesis raised | No. The default totals have been lowered since. | Yes. The history, the link and the three times what it needs are the same. `TestAWipedNodeIsRebuiltOverAThinLink` is unchanged. |
 | `TestAnUnauthenticatedClientReadsTheNotice` also checks the key | No. A notice has more parts. | Stricter. |
 | `TestAPeerPaysForItsPings` names the address, and `serveCheckpoint` is told its caller | No. The functions have more arguments. | Yes. No assertion changed. |
+
+## Salts, and the last changes to the checks
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| search: `TestChoicesArePinned` hashes seven named fields | No. A fit has gained fields. | Yes. The pinned hash is unchanged, so those are the old fields, and a recovered panic now fails it. |
+| council: `TestApplyLeavesNettingToItsCaller` signs its cut | Yes. It gave its two councils different entries, which no log does. | Yes. The assertions are the same. |
+| test/independent reads the salts of X1 from the ledgers' audit logs | The hashed bytes changed. | Yes. It still nets for itself, and a missing or wrong salt fails the rule. It did not ask whether salts differ, which the reader added. |
+| test/independent's B3 lets a cancellation be sure while its trade waits for its date | Yes. It demanded a trade that no cycle could settle. | Yes. The rule is exact in both directions, and goes cycle by cycle with the check's own calendar. |
+| The planted bug "four approvals" has a longer pattern | The short one came to match a second place. | Yes. It alters the same comparison, and the reader saw seed 1 catch it. |
+| The planted bug "a mandate that can be replayed" has two edits | The one comparison became two. | Yes. Together they remove what the old edit did, and the reader saw seed 2 catch it. |
+| audit: the requests to cancel in `withSides` name their trades' cycle | Yes. A request now signs that cycle, and one that names another is refused. | Yes. No assertion changed. |
+
+These were changed with [core-guessable-reservations](../bugs/core-guessable-reservations.md), by its author, and have had no second reader: the tests of the council and the SDK, and the simulator's checks, call `ReservationDigest` where they
+named a certificate by `RequestDigest`, and test/independent works that digest out for each signature that was sent. No assertion, limit or seed changed.
