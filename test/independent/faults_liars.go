@@ -92,6 +92,10 @@ func (e *episode) besideLiars(liars []int) {
 func lie(atCouncil, atLedgers string) func(*episode) {
 	return func(e *episode) {
 		liars := e.minority()
+		// To deceive members, the adversary asks the last node of its group for the truth, so that one must be honest.
+		for atLedgers == "members" && slices.ContainsFunc(liars, func(node int) bool { return node == slices.Max(groups[groupOf(node)]) }) {
+			liars = e.minority()
+		}
 		reform := e.corrupt(liars, adversary, func(node int) string { return []string{atCouncil, atLedgers, atLedgers}[groupOf(node)] })
 		sleep(e.ctx, 4*cycle)
 		var honest []int
