@@ -24,6 +24,10 @@ All runs below had four cores of a busy host, often two at once. The seed is 1 u
 | 27b8021 | `TestShortRun` | 9 | 9,334 obligations | Passed, and every doctored record was caught. |
 | 27b8021 | `TestClerks` | 5 | 196 commands | Passed, and every doctored record was caught. |
 | 83c63cd | `TestDays`, twice | 9 each | about 100 trades each | Passed. The second run ended with a part of a cycle that had no cut-off. |
+| 27b8021 | the market, every fault, with workers | 28, with 3 handovers | 45,657 obligations in 304 cycles | Passed. |
+| 6bb4451 | clerks, liars | 7 | 639 commands | **15 reported.** The check was wrong. It had corrupted the node that a deceiver asks for the truth, which then took an auth token that was its own. |
+| 3c326fe | clerks, liars who deceive members | 2 | 196 commands | Passed. |
+| 3c326fe | the market, across midnight | 5 | 2777 obligations | Passed. |
 
 ## On bfd13bc
 
