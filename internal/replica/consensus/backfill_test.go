@@ -69,13 +69,13 @@ func TestNoBlockIsDiscardedOnThePeersWord(t *testing.T) {
 	var calls atomic.Int64
 	for i, peer := range c.nodes[:3] {
 		l := peer.log.Load()
-		peer.reply = func([]byte) []byte {
+		peer.replyWith(func([]byte) []byte {
 			calls.Add(1)
 			if i > 0 {
 				return []byte{kindBlocks}
 			}
 			return must(l.Serve(encodeRequest(kindEarlier, base-1)))
-		}
+		})
 	}
 	l := n.open()
 	c.eventually("every peer asked, and one asked again", func() bool {

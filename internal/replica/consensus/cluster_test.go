@@ -65,7 +65,7 @@ type node struct {
 	log    atomic.Pointer[Log]
 	lanes  [][2]chan packet
 	// reply, if set, answers calls in the place of the log.
-	reply   func(request []byte) []byte
+	reply   atomic.Value
 	drip    atomic.Int64 // The least time that it takes over each chunk of a reply.
 	fetched atomic.Int64 // The bytes of the replies that it has received.
 	fatal   chan error   // If set, failures are expected.
@@ -173,6 +173,9 @@ func (c *cluster) onWire(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
 }
 
+// replyWith may be called while peers are calling the node.
+func (n *node) replyWith(answer func(request []byte) []byte) { n.reply.Store(answer) }
+
 var errLost = errors.New("the call was lost")
 
 // Call reaches any one of twins. If its request or its reply is dropped, it fails after a silence.
@@ -190,8 +193,8 @@ func (n *node) Call(ctx context.Context, to int, request []byte, progress func()
 		}
 		idle.For(ctx, n.c.delay)
 		reply, err := l.Serve(request)
-		if peer.reply != nil {
-			reply = peer.reply(request)
+		if answer, _ := peer.reply.Load().(func([]byte) []byte); answer != nil {
+			reply = answer(request)
 		} else if err != nil || peer.unpowered.Load() || dropped(peer, n, reply) {
 			continue
 		}

@@ -256,7 +256,7 @@ func TestRetiredKeysCannotRewriteHistory(t *testing.T) {
 		}
 		return from == victim || to == victim
 	})
-	c.nodes[byzantine].reply = func([]byte) []byte { return frame(kindBlocks, forged.record) }
+	c.nodes[byzantine].replyWith(func([]byte) []byte { return frame(kindBlocks, forged.record) })
 	c.nodes[byzantine].open() // Only so that it counts as alive.
 	victim.start()
 	l := victim.log.Load()
