@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,7 +87,8 @@ type Options struct {
 	OutsideFaults bool
 	// CorruptLedger, if it is a ledger, is Byzantine as a whole. The audit may find a false receipt of that one, but nothing else.
 	CorruptLedger protocol.Group
-	// Unrecorded says that others trade with the workload's members, and pay them. The record lacks that, so only the audit can judge the run.
+	// Unrecorded says that others trade with the workload's members, and pay them. The record lacks that, so the audit
+	// alone judges the promises that depend on balances. The record is still held to the promise on obligations.
 	Unrecorded bool
 }
 
@@ -121,7 +123,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	}
 	result, err := replay.Run(t.Context(), w, o.Options)
 	if result != nil {
-		if report := check.Record(w, result.Record, checks); err == nil && !report.Passed && !o.Unrecorded {
+		if report := check.Record(w, result.Record, checks); err == nil && o.brokenBy(report) {
 			err = errors.New(report.String())
 		}
 		if err == nil {
@@ -135,6 +137,14 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 		t.Fatal(err)
 	}
 	return Run{result, o.Data}
+}
+
+// brokenBy reports whether a promise was broken that the record can judge.
+func (o Options) brokenBy(report check.Report) bool {
+	if !o.Unrecorded {
+		return !report.Passed
+	}
+	return slices.ContainsFunc(report.Findings, func(f check.Finding) bool { return f.Promise == check.Obligations && f.Violations > 0 })
 }
 
 func auditHistory(t testing.TB, dir string, corrupt protocol.Group) error {
