@@ -14,9 +14,10 @@ Both limits are worked out for each response, from the latest configuration vers
 
 ## Tests
 
-`TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed. The first case lists 8,448 securities by motions on real processes. That takes minutes,
-so it is not kept as a test. Its one recorded run since the fix failed: a call to the authorities passed its deadline, and the test's process then
-died of "found pointer to free object". The cause of neither has been found.
+`TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed.
+`TestAMemberCanReadItsPositionsInSecuritiesThatMotionsHaveListed` is the first case, on real processes. Its first run after the fix failed before it had read any position.
+The client's refresh passed its deadline, which was [another bug](protocol-slow-listings.md), and the process then [crashed](sdk-free-object.md), for a reason that is still unknown.
+With the test's limits unchanged, it has passed in all three runs since that other bug was fixed, in 23 to 31 s.
 
 ## Cost
 
