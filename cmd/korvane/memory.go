@@ -9,6 +9,7 @@ import (
 	"path"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,10 +58,19 @@ func memoryOfHost(root fs.FS) int64 {
 		}
 	}
 	heed("proc/meminfo", "MemTotal: %d kB", 1<<10)
+	heedGroup := func(top, group, file string) {
+		for dir := path.Join(top, group); strings.HasPrefix(dir, top); dir = path.Dir(dir) {
+			heed(path.Join(dir, file), "%d", 1)
+		}
+	}
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	if group, unified := strings.CutPrefix(strings.TrimSpace(string(groups)), "0::"); unified {
-		for dir := path.Join("sys/fs/cgroup", group); strings.HasPrefix(dir, "sys/fs/cgroup"); dir = path.Dir(dir) {
-			heed(path.Join(dir, "memory.max"), "%d", 1)
+	for line := range strings.Lines(string(groups)) {
+		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
+		switch controllers, group, _ := strings.Cut(membership, ":"); {
+		case controllers == "":
+			heedGroup("sys/fs/cgroup", group, "memory.max")
+		case slices.Contains(strings.Split(controllers, ","), "memory"): // The first version has a tree for each controller.
+			heedGroup("sys/fs/cgroup/memory", group, "memory.limit_in_bytes")
 		}
 	}
 	return least
