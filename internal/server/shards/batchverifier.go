@@ -226,6 +226,9 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return err
 	}
 	if bad {
+		if checkFirst {
+			w.storageQuota.markCopied(a.hash) // It was never stored, so there is nothing to copy.
+		}
 		w.sentBadRow.Store(true)
 		w.complain("a peer sent a batch with a bad row")
 		return nil

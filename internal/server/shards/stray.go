@@ -30,26 +30,30 @@ const heldBackAfter = 5 * time.Second
 // copyHeldBack runs in a worker. A Byzantine origin can have a batch ordered minutes after it was stored, and by then
 // the workers that stored it may have been stopped. An authority is up only while its council process is, so a copy there can be found.
 func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
-	n := w.node
 	for idle.Beat(ctx, idle.RestPeriod) == nil {
-		for _, batch := range w.storageQuota.uncopied(time.Now().Add(-heldBackAfter)) {
-			data, err := n.Fetcher.Blobs.Get(batch)
-			if apart, ok := n.Fetcher.Unordered.Get(batch); ok {
-				data = apart
-			} else if err != nil {
-				w.storageQuota.markCopied(batch) // It had a bad row, and was never stored.
-				continue
-			}
-			call, cancel := context.WithTimeout(ctx, replica.CallTimeout)
-			_, err = n.Links.Call(call, int(n.ID), replica.TopicKeepBlob, data)
-			cancel()
-			if err != nil {
-				break // The next turn tries again.
-			}
-			w.storageQuota.markCopied(batch)
-		}
+		w.copyTakenBefore(ctx, time.Now().Add(-heldBackAfter))
 	}
 	return nil
+}
+
+// copyTakenBefore is one turn of copyHeldBack.
+func (w *batchVerifier) copyTakenBefore(ctx context.Context, before time.Time) {
+	n := w.node
+	for _, batch := range w.storageQuota.uncopied(before) {
+		data, err := n.Fetcher.Blobs.Get(batch)
+		if apart, ok := n.Fetcher.Unordered.Get(batch); ok {
+			data = apart
+		} else if err != nil {
+			continue // It is still being checked or written, and may yet be vouched for.
+		}
+		call, cancel := context.WithTimeout(ctx, replica.CallTimeout)
+		_, err = n.Links.Call(call, int(n.ID), replica.TopicKeepBlob, data)
+		cancel()
+		if err != nil {
+			return // The next turn tries again.
+		}
+		w.storageQuota.markCopied(batch)
+	}
 }
 
 // discardPeriod is how often a process looks for batches that have lapsed.

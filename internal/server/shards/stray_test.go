@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
@@ -83,4 +85,31 @@ func TestABatchIsDeletedOnlyOnceTheAuthoritysOwnShardIsPastIt(t *testing.T) {
 		_, kept := set.node.Fetcher.Unordered.Get(sha256.Sum256([]byte("batch")))
 		story.Want(t, "whether a batch is kept when "+c.name, kept, c.kept)
 	}
+}
+
+// keepingCouncil is a worker's link to a council process that keeps whatever it is given.
+type keepingCouncil struct {
+	transport.Network
+	kept []string
+}
+
+func (c *keepingCouncil) Call(_ context.Context, _ int, _ transport.Topic, request []byte) ([]byte, error) {
+	c.kept = append(c.kept, string(request))
+	return nil, nil
+}
+
+// An origin that has once sent a bad row has its batches checked before they are stored, and can make that slow with a flood.
+func TestABatchThatIsStoredLateIsStillCopiedToTheCouncilProcess(t *testing.T) {
+	set, council, taken := setOnDisk(t), new(keepingCouncil), time.Unix(1, 0)
+	set.node.Links = council
+	w := &batchVerifier{node: set.node, storageQuota: newStorageQuota(1, func(int, protocol.Hash) bool { return false })}
+	data := []byte("batch")
+	story.Want(t, "whether it may be stored", w.storageQuota.take(0, sha256.Sum256(data), len(data), taken), true)
+	w.copyTakenBefore(t.Context(), taken.Add(time.Second))
+
+	story.Want(t, "the error of storing", w.store(intake.Header{Cycle: 1}, data), nil)
+	for range 2 {
+		w.copyTakenBefore(t.Context(), taken.Add(time.Second))
+	}
+	story.Want(t, "what the council process has", council.kept, []string{"batch"})
 }
