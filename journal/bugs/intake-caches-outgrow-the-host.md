@@ -22,3 +22,7 @@ The sum of all the worst cases, about 1.5 GB live, is arithmetic. No whole autho
 ## Cost
 
 While a league gives each cycle a million exceptions, statuses of the last four cycles are decoded again more often. A node that is near its host's memory spends more time collecting.
+
+## The attempt to break it
+
+By reading, a second reader tried totals that overflow the cache's bound, a single list that is larger than the cache, and a bound that an amendment lowers. None changes an answer or lifts the bound. A test showed that the soft limit missed the first version of control groups: see [intake-older-control-groups](intake-older-control-groups.md). No node was run near its limit.

@@ -19,3 +19,7 @@ A cut takes the sides that it ends out of the counts, and so does the reading of
 ## Cost
 
 Each entry that cuts cycles visits the expired sides that are still in memory, at most `side_total`. No format changed.
+
+## The attempt to break it
+
+A second reader ran 24 random histories of 120 steps twice, once with a restore from a snapshot after every step and once with none. They mixed floods of sides that expire within a millisecond of a cut-off, cuts, replaced keys and a repair of the schedule. Every reason given, every count of sides in memory and the last snapshots were equal. Memory held at most 666 sides under a total of 1,600, so that run did not press on the total; by reading, a batch drops more expired sides than it can add. Nothing was found.

@@ -19,3 +19,7 @@ A row gets `KEY_REPLACED`, or `FORGOTTEN` if its date is, when both its keys had
 ## Cost
 
 Parties who have both changed their keys, and have signed a refused trade again, get its acknowledgement or its conflict only with the new signatures.
+
+## The attempt to break it
+
+By reading only. A second reader looked for a refusal that comes before `KEY_REPLACED` only when no trade is saved, and for a difference by way of a cancellation, a forgotten date, a venue's trade, or the screening of rows before they are stored. The replaced key is the first thing that a refusal looks at, and screening uses the same judgement. Nothing was found.

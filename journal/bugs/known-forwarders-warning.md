@@ -19,3 +19,7 @@ A spent allowance can never show who is at fault, so it accuses nobody. The log 
 ## Cost
 
 A Byzantine forwarder shows only in the metric and in that line.
+
+## The attempt to break it
+
+By reading only. A second reader checked that the allowance, the refusal and the metric are as they were, that the line still comes at most once in an interval for each peer, and that no document or alert looks for the old words. Nothing was found.
