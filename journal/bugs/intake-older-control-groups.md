@@ -19,3 +19,8 @@ It reads each line, and also heeds `memory.limit_in_bytes` of its memory group a
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading. A group without a limit gives a number above the host's memory, or a word that is no number, and neither lowers the result. A group's path cannot lead the search out of its tree. The limit is soft, so a wrong one
+could cost time and no data. Nothing was found.

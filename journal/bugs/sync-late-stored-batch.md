@@ -20,3 +20,8 @@ A missing batch stays on the list. Only the check that finds a bad row strikes i
 ## Cost
 
 Each turn looks again for the batches that are still being checked, at most 48 for each origin, and for any whose copy on the disk is damaged.
+
+## The attempt to break it
+
+By reading. A batch that is charged and never stored would now be looked for in every turn. The only such batch is one that was checked first and found bad, and that one is marked. Sending it again cannot make it good, since its
+header fixes the keys by which it is checked. A failed write stops the node. Nothing was found.

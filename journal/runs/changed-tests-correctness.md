@@ -122,3 +122,9 @@ The first three were checked by reading, and the last against the history of the
 | `TestARetiredNodeDoesNotStopOnOnePeersWord`, once more | Yes. Its peers signed with keys that held no seat. | Yes. Both assertions are the same, and the second shows that these peers are believed. |
 | `TestAnUnauthenticatedClientReadsTheNotice`, once more | No. | Stricter. It has the same two notices, and also checks the key. |
 | `TestNoMutantOfATrueMessageStopsAnHonestNode` is played as `Unrecorded` | Yes. Its alarms were false. The replay has every member give the Byzantine venue a mandate, and that venue sold M0001 one unit for 24 cents. M0001 had also gained a cent, as from an accomplice's transfer. Every complaint about a balance or a read named M0001, and the accomplices ended with exactly the 23 cents more and the one unit less. Each cycle had at most 12 legs more than the record, which is four accomplices in three assets. The audit passed. | It was not, for it ignored the whole record. The reader made it hold the record to the promise on obligations again, which passed three runs. What depends on balances is left to the audit, which does not judge members' reads. |
+
+## The harness
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| An `Unrecorded` run is held to the promise on obligations | Yes. It ignored the whole record, though only the promises on balances can raise false alarms. | Stricter. Every other run is judged as before. |
