@@ -101,13 +101,20 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 		return data
 	}
 	history := set.batchers[q.Shard].shard.History()
+	recall := func() {
+		_ = replica.Recall(context.Background(), replica.ArchivePatience, history, encode) // With no reply, the peer asks again.
+	}
+	var missed error
 	set.encodeForPeer(q.Cycle, contribution.Old(), func(archived bool) {
 		if archived {
-			_ = replica.Recall(context.Background(), replica.ArchivePatience, history, encode) // With no reply, the peer asks again.
+			recall()
 		} else {
-			encode(history)
+			missed = replica.AtHand(history, encode) // A council that is behind its shard takes archived cycles for recent ones.
 		}
 	})
+	if missed != nil {
+		_ = set.archiveCore.Do(context.Background(), "", recall) // it fails only with its context
+	}
 	return data
 }
 
