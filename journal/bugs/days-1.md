@@ -27,3 +27,5 @@ Under a flood of reads of archived cycles, an answer more often comes without it
 ## The attempt to break it
 
 A second reader went through every read of an inbox's and an attester's records, and then drove requests and late shares through the handlers with the archive out of reach. Neither held up its lane. A share that came before a restore did hold up the state machine, which is [days-restore-waits](days-restore-waits.md).
+
+Another reader followed the peers' other calls that read records. One for the terms of an archived cycle could wait for ever on shared cores, which a test showed: [days-terms-wait](days-terms-wait.md).

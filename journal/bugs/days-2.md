@@ -25,3 +25,8 @@ The filing of the last batch is read only if its cycle has yet to settle.
 Intake raises three counters for each obligation. A shard's snapshot has those counters, and there is a new kind of lasting record, so the format of the data folder changes. No signed bytes changed.
 
 A funding read still goes through every stretch in which anybody has a dated trade open, though only through those trades, and only in the data folder.
+
+## The attempt to break it
+
+By reading, a second reader compared the positions in the lasting index with those made from batches, for members, venues and the operator. They also followed a funding read, a status, a retry and a cancellation of an old open trade through
+every record that those use. None is archived while the trade is open, and a retry of a forgotten date is never saved again. Nothing was found, and no test was added.

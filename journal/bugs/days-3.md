@@ -24,3 +24,5 @@ A read of an archived day may now fail under load where it would have waited, an
 ## The attempt to break it
 
 A second reader followed, by reading, the callers of `History` and `Records` in the servers, and the cores and turns that a read which is cut short must give back. None was left held. A statement of today still needed the archive folder where cycles are long, which a test showed: [days-long-cycles](days-long-cycles.md).
+
+Another reader looked, by reading, for a read that is cut short and leaves a half-made index, a cached empty list, or a statement with records missing. An index is discarded or resumed at a whole batch, and the others return the error.

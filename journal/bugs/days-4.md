@@ -20,3 +20,7 @@ Archived volumes, and the archived batches that feeds, proofs, exports and peers
 ## Cost
 
 While the folder is away, each read fetches its blobs again. An export no longer repairs a batch that it finds missing, and leaves that to the scrub.
+
+## The attempt to break it
+
+By reading, a second reader followed each caller of the fetch that stores. A reader of history reaches it only after the batch's filing was found at hand, and a filing is archived with its batch. Nothing was found.

@@ -26,3 +26,5 @@ One or two `stat` calls every 2 s.
 ## The attempt to break it
 
 The check of the promises took the folders away under running nodes, and a day was then moved into an empty one that a returning mount would hide. That is [days-stand-in](days-stand-in.md).
+
+A second reader changed the folder while the scrub was refilling a day. The test showed that the node then claimed the day: [days-false-claim](days-false-claim.md).

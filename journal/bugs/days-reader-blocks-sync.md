@@ -19,3 +19,7 @@ replica: `TestAReaderOfArchivedHistoryHoldsUpNoRestore`. With the lock held as b
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader asked whether a restore between the two halves of a read can make a record seem missing. The days that are archived only grow, and their volumes never change, so it cannot.

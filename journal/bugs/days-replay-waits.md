@@ -23,3 +23,8 @@ test/faults: `TestAReplayOfOldBlocksWaitsForNoArchiveFolder`, which was also run
 ## Cost
 
 Such a rebuild takes 10 s longer than one from a pruned log. The host's clock says which days are old, so a node whose clock is days behind waits as before. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader followed a block that is given up half way: only a later checkpoint can follow it. Whether a block may be given up is decided when it is begun. So a node that is cut off in the middle of a recent block,
+for so many days that its batches are archived, still waits for an archive folder. That was neither tested nor changed.

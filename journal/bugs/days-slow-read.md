@@ -19,3 +19,7 @@ replica: `TestASlowReadOfTheArchiveFolderIsNotThrownAway`, which holds a read up
 ## Cost
 
 Up to 64 MiB of memory.
+
+## The attempt to break it
+
+A second reader let a read end late, and then replaced the folder with an empty one. The test showed that the late result spoke for the new folder: [days-false-claim](days-false-claim.md).

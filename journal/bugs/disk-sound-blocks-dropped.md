@@ -25,3 +25,8 @@ The first fails with the search switched off, the second with the proof, and the
 ## Cost
 
 A start looks through the empty end of the last file, which is 1 MiB at most. After damage it verifies the blocks that it finds. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader tried a crash between the files of a rescue, damage in a handover's block, and a block that also is in a later file. The damaged file stays until the rescued ones are synced, a period has its own file
+before its block is stored, and the search stops at the next file's first height. Nothing was found.

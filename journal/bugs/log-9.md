@@ -19,3 +19,7 @@ replica: `TestAFullArchiveFolderCanStillBeRead`, which is the first case, and no
 ## Cost
 
 If the index is lost while the folder is full, only its last 64 segments can be read until there is room. The rest comes from peers.
+
+## The attempt to break it
+
+By reading, a second reader followed a failed write, a failed sync and a restart through the read-only store. No file leaves the data folder after a failed write, and a read that meets a replaced store is repeated. Nothing was found.

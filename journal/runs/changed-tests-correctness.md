@@ -128,3 +128,9 @@ The first three were checked by reading, and the last against the history of the
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | An `Unrecorded` run is held to the promise on obligations | Yes. It ignored the whole record, though only the promises on balances can raise false alarms. | Stricter. Every other run is judged as before. |
+
+## Following handovers
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestANewcomerFollowsHandoversFromAnyAddressThatItKnows` and `TestANodeThatWasAwayFollowsHandoversFromAnyAddressThatItKnows` wait for the replaced nodes to exit | Yes. Until they exit, those nodes tell of the handovers, so the tests did not make the state that they describe. | Stricter, by reading. The same ten seats are replaced, with the same cycle and limits, and each old node must now also stop by itself. |
