@@ -111,7 +111,8 @@ func reservationCommand() *cobra.Command {
 		Use:   "reservation RESERVATION",
 		Short: "Describe a reservation that you made, or that is in your favour",
 		Long: `Reservation says whether one is locking, refused, held, ending, drawn or released. Its
-certificate is verified here, and --json prints it.`,
+certificate is verified here. --json prints it, with the request's signature, which the
+certified digest covers.`,
 		Example: "  korvane reservation --member M0002 --holder M0001 margin-7",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -132,12 +133,14 @@ certificate is verified here, and --json prints it.`,
 			Beneficiary string          `json:"beneficiary"`
 			Asset       string          `json:"asset"`
 			Amount      uint64          `json:"amount"`
+			Signature   string          `json:"signature"`
 			Digest      string          `json:"digest"`
 			Verdict     string          `json:"verdict,omitzero"`
 			Certificate json.RawMessage `json:"certificate,omitzero"`
 		}{
 			ID: q.ID, Kind: kind, State: r.State, Holder: q.Member, Beneficiary: q.Beneficiary, Asset: q.Asset, Amount: q.Amount,
-			Digest: hex.EncodeToString(digest[:]), Verdict: r.Verdict.String(), Certificate: proofJSON(r.Certificate),
+			Signature: hex.EncodeToString(q.Signature[:]), Digest: hex.EncodeToString(digest[:]),
+			Verdict: r.Verdict.String(), Certificate: proofJSON(r.Certificate),
 		}, func(w io.Writer) {
 			fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s: %s\n", kind, q.ID, q.Amount, q.Asset, q.Member, q.Beneficiary, r.State)
 			if r.Certificate != nil {
