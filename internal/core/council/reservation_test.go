@@ -146,3 +146,30 @@ func TestOneLedgerCannotAnswerForTheOther(t *testing.T) {
 	w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, 1, falsehood)))
 	wantStage(t, w, bonds, council.Locking)
 }
+
+// A certificate names the signature, but the id alone decides whether a request is new.
+func TestAReservationThatIsSignedAgainByANewKeyIsMadeOnce(t *testing.T) {
+	w, made := margin(t)
+	w.Deposit("ada", cash, 100)
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	w.Run()
+	again := made
+	again.Signature = w.SignAs("new", w.Net.RequestDigest(&again))
+	story.Want(t, "the new signature", w.Council.Network().CheckRequests([]protocol.Request{again})[0], protocol.OK)
+	sendAgain := func() {
+		w.Block(protocol.Council, cast.FromMembers(again))
+		w.Run()
+		wantAnswer(t, w, again, protocol.OK)
+		story.Want(t, "the request that made it", w.Council.Reservation("ada", made.ID).Request, made)
+	}
+	sendAgain()
+	w.Holds("ada", cash, 140, 60)
+
+	before := len(certificates(w, reserve))
+	w.End(protocol.Draw, again)
+	w.Run()
+	sendAgain()
+	story.Want(t, "the certificates", certificates(w, reserve)[before:], []protocol.Certificate{{Digest: w.Net.ReservationDigest(&made), Verdict: protocol.Commit}})
+	w.Holds("ada", cash, 140, 0)
+	w.Holds("eve", cash, 60, 0)
+}

@@ -2,16 +2,19 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/protocol"
 )
 
 // Promise 19: each member that wants more gets an equal number of rows, whatever its client says.
@@ -65,5 +68,39 @@ func TestAFalseBacklogWinsNoLargerShare(t *testing.T) {
 		idle.For(ctx, 10*time.Second)
 		<-log
 		wantEqualShares("after an outage")
+	})
+}
+
+// Promise T11. The calls in progress never end, so no turn comes.
+func TestNoCallWaitsOverASecondAndAHalfForItsTurn(t *testing.T) {
+	const promised = 1500 * time.Millisecond
+	t.Run("Submit", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			q := &Queue{meter: new(monitor.IntakeMeter), unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
+			for member := 0; ; member++ {
+				request := &pb.SubmitRequest{Pass: &pb.Pass{Member: fmt.Sprint(member)}, Obligations: make([]*pb.Obligation, 512)}
+				began := time.Now()
+				_, err := q.awaitTurn(context.WithValue(t.Context(), visitKey{}, new(visit)), request, false)
+				if err == nil {
+					continue
+				}
+				if waited := time.Since(began); waited != promised || api.ReasonOf(err) != protocol.RetryLater {
+					t.Errorf("after %v the call ended with: %v", waited, err)
+				}
+				return
+			}
+		})
+	})
+	t.Run("any other call", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newQuota(6400)
+			began := time.Now()
+			for member := 0; r.await(t.Context(), fmt.Sprint(member), api.MaxRows); member++ {
+				began = time.Now()
+			}
+			if waited := time.Since(began); waited != promised {
+				t.Errorf("the call was refused after %v", waited)
+			}
+		})
 	})
 }
