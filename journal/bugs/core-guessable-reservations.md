@@ -21,3 +21,10 @@ The tests, the simulator and the audit that worked out a reservation's digest no
 ## Cost
 
 Certificates and receipts name another digest, with the label `signed-reservation`. What a member signs is unchanged. To check a certificate one needs the request's signature as well as its terms. The vectors have `certified_digest`.
+
+## The attempt to break it
+
+A second reader sent a reservation again under a new key, while it was held and after it was drawn (`TestAReservationThatIsSignedAgainByANewKeyIsMadeOnce`). It was locked once and got one certificate, since the id decides what is new.
+By reading, the ledger, a blocked reservation, a release by motion, the SDK, the audit and PROTOCOL.md all take the digest from the request that the log kept, and `prove` is for trades alone.
+The fix had brought one bug: `korvane reservation --json` printed the certificate without the signature, so nobody who was shown that output could tie the digest to the terms.
+It now has `signature`, and `TestScripts/members` failed without that.

@@ -21,3 +21,8 @@ Both names are fixed, and lie in a folder that may come from anybody. The code t
 ## Cost
 
 An audit of a shard that is killed may leave a file named `.partial-*`, which the next one does not reuse.
+
+## The attempt to break it
+
+By reading, a second reader went through the other files that the audit and the members' commands create, and a real `.replacing` folder that holds links.
+Scratch files and statements are written in new folders with random names, and a rename moves a link without following it. Nothing was found.

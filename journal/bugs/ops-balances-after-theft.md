@@ -20,3 +20,8 @@ The audit notes them just after the cycle settled, which is where a statement cl
 ## Cost
 
 The list has nothing of what the ledgers did after an export's last cycle. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader looked for a cycle that only one ledger has settled, an aborted attempt, and a reservation's certificate, as moments at which the list might be noted twice or too soon.
+It is noted only at a cycle's commit, and printed only if both ledgers' logs reach that. `--balances 0` now lists nothing, since no such cycle settles. Nothing was found.

@@ -19,3 +19,8 @@ For a disk it does not read the key file. The label in the data folder still sho
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader looked for a yes that the key file used to prevent. The lock, the folder's label, the mark of its last batch and the poll of the other nodes use no key,
+and the poll leaves out the seat's holder, whoever that is. The question about a key still loads and checks it. Nothing was found.

@@ -22,3 +22,8 @@ The first case of ops-7 now takes 23 to 31 s.
 ## Cost
 
 None. A motion still copies each map that it changes once, and the calls of one refresh still repeat each other's work.
+
+## The attempt to break it
+
+By reading, a second reader looked for a write to a map that another configuration version shares: by two motions that are tried on one version, by a motion that fails half way, and by the venues of the genesis.
+A new version's number is above that of every map that it inherits, so its first write always copies, and the lists of former keys are clipped before they grow. Nothing was found.

@@ -110,8 +110,6 @@ These were checked by reading.
 | The planted bug "a mandate that can be replayed" has two edits | The one comparison became two. | Yes. Together they remove what the old edit did, and the reader saw seed 2 catch it. |
 | audit: the requests to cancel in `withSides` name their trades' cycle | Yes. A request now signs that cycle, and one that names another is refused. | Yes. No assertion changed. |
 
-These were changed with [core-guessable-reservations](../bugs/core-guessable-reservations.md), by its author, and have had no second reader: the tests of the council and the SDK, and the simulator's checks, call `ReservationDigest` where they
-named a certificate by `RequestDigest`, and test/independent works that digest out for each signature that was sent. No assertion, limit or seed changed.
 ## Thin lines, notices and mutants
 
 The first three were checked by reading, and the last against the history of the run that failed.
@@ -134,3 +132,21 @@ The first three were checked by reading, and the last against the history of the
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `TestANewcomerFollowsHandoversFromAnyAddressThatItKnows` and `TestANodeThatWasAwayFollowsHandoversFromAnyAddressThatItKnows` wait for the replaced nodes to exit | Yes. Until they exit, those nodes tell of the handovers, so the tests did not make the state that they describe. | Stricter, by reading. The same ten seats are replaced, with the same cycle and limits, and each old node must now also stop by itself. |
+
+## Reservations, balances, liars and days
+
+These were checked by reading, but for the last.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The tests of the council and the SDK, and the simulator's checks, name a certificate by `ReservationDigest` | The certified digest changed. | Yes. No assertion, limit or seed changed. |
+| test/independent looks for a reservation's certificate under each signature that was sent | The certified digest changed. | Yes. An ended reservation must have exactly one, with the right verdict, and a read must still show a signature that was sent. |
+| `TestScripts/history` lets its failing trade go a cycle ahead | Yes. It expected deposits in the balances of a cycle that may have settled before them. | Yes. Every expected figure and count is the same. |
+| test/independent takes `FUTURE_MANDATE` for an answer | Yes. Its load sends a mandate that can get no other. | Yes. The line is again as at bfd13bc, and the judge counts that answer among the refusals of a number. |
+| test/independent excuses a liar that passes on a token in a name for which the checker's own client has signed one | Yes. That client's tokens are for a whole group. | Not quite. It goes by the name, so an SDK's token in such a name is excused too. Every other breach counts, and test/byzantine's `TestMembersAreNotDeceived` still excuses none. |
+| test/independent draws its liars again if a deceiver of members would be the last node of its group | Yes. That adversary asks the last node for the truth, and so would ask itself. | Yes. The numbers of liars and their attacks are the same. A seed that drew that node now deals other faults from there on. |
+| `TestABatchThatIsHeldBackOutlivesTheWorkerThatStoredIt` looks in `blobs/unordered` | The copy has moved. | Stricter. It looks for the same signature, and the copy must now also go. A file that it cannot read counts as gone. |
+| The simulator expects `KEY_REPLACED` of a row whose two keys were both replaced before its trade or cancellation was saved | Yes. It demanded the answer that G3 forbids. | Yes. It works that out from its own history of keys, and every other retry must get its first answer. |
+| test/office's `openForMandates` starts its four minutes once it has a cluster | Yes. It counted the wait for other tests' clusters. | Yes. The same four minutes cover the start and all that follows. |
+| The tests of many days call `RaiseLimits(1_000_000)` | No. The defaults were lowered after the reports were written. | Yes. That is the limit under which they first failed, and it changes no workload. |
+| `TestFundingNeedsNoArchivedBatchOfOtherMembers` lacks its report's control, count of bytes, first read and second restart | No. | Yes. The count was only logged, the control could not show the bug, and the restart emptied the cache that the first read had filled. The workload and the 30 s are the same, and a second member now reads. With the lasting index turned off, the reader saw it fail. |

@@ -95,4 +95,8 @@ The named tests run real processes. A package without a path is under `test/`, a
 | Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps |
 
 **These parts have no test on real processes.** The order of waiting rows (T10), the expiry of sides (P4), the safety of CSV text in a spreadsheet (S2), a false report in a divided audit (U1),
-and the memory of a host at the totals (Z1) are tested only within one process. Nothing tests the bound of 1.5 s on a call's wait (T11) against a real clock, or that no metric names a member (O3).
+and the memory of a host at the totals (Z1) are tested only within one process.
+So is the bound of 1.5 s on a call's wait (T11): apiserver's `TestNoCallWaitsOverASecondAndAHalfForItsTurn` runs the timers of both queues on a simulated clock, and fails if they wait 1.6 s.
+
+That no metric names a member (O3) has two tests. `TestEveryAlertIsRaisedByItsFault` looks for one member's name in the metrics of real processes, before its faults.
+layout's `TestNoMetricHasALabelForAMember` holds the source to a list of labels, and fails if a counter gains one named `member`. Neither says anything of amounts, and `value_total` does give the sums of cash over all members.
