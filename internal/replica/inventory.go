@@ -29,6 +29,8 @@ type inventory struct {
 	unsaved bool
 	// losses counts the times that blobs of unknown days were lost. What the scrub read before a loss proves nothing.
 	losses uint64
+	// outdated says that the lists on the disks are from before a blob was given up, and must not be read back.
+	outdated bool
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 }
@@ -59,6 +61,7 @@ func (v *inventory) doubt() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.unsaved = v.unsaved || len(v.days) > 0
+	v.outdated = true
 	v.days = nil
 	v.losses++
 }
@@ -144,9 +147,16 @@ func (c *checkpoints) loadInventory() {
 		data, _ := readSealed(path, c.self.Log) // A list that is missing or damaged names no day.
 		lists[i], _ = wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
 	}
+	v := &c.inventory
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.outdated {
+		v.unsaved = true
+		return
+	}
 	for _, date := range lists[0] {
 		if _, inBoth := slices.BinarySearch(lists[1], date); inBoth {
-			c.inventory.set(date, true)
+			v.setLocked(date, true)
 		}
 	}
 }
@@ -173,7 +183,9 @@ func (c *checkpoints) saveInventory() (err error) {
 		return nil
 	}
 	dates := slices.Sorted(maps.Keys(v.days))
+	outdated := v.outdated
 	v.unsaved = false
+	v.outdated = false
 	v.mu.Unlock()
 	data := wire.AppendList(nil, dates, func(date uint32, b []byte) []byte { return wire.AppendUint(b, date) })
 	for _, path := range c.inventoryPaths() {
@@ -182,6 +194,7 @@ func (c *checkpoints) saveInventory() (err error) {
 	if err != nil {
 		v.mu.Lock()
 		v.unsaved = true
+		v.outdated = v.outdated || outdated
 		v.mu.Unlock()
 	}
 	return err

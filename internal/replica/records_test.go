@@ -304,6 +304,28 @@ func TestWhatWasKnownOfALostArchiveFolderIsVoid(t *testing.T) {
 	}
 }
 
+// A move that has waited for the archive folder may be the first to find it back, and the list is read from it only afterwards.
+func TestAListFromBeforeALossIsNotReadBack(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	must(0, cold.look())
+	p.followFolder()
+	p.inventory.set(1, true)
+	must(0, errors.Join(p.saveInventory(), os.Rename(cold.dir, cold.dir+".away"), cold.look()))
+	p.followFolder()
+
+	must(0, errors.Join(os.Rename(cold.dir+".away", cold.dir), cold.look()))
+	defer cold.folder.Load().store.Close()
+	p.followers.doubtArchivedDays()
+	if p.followFolder(); p.MissingDays() == 0 {
+		t.Fatal("a blob was given up, and the node says that it has every day")
+	}
+	must(0, p.saveInventory())
+	if p.loadInventory(); p.MissingDays() == 0 {
+		t.Error("the lists on the disks still name the day")
+	}
+}
+
 // The scrub is refilling a day, and has put its volume in the archive folder. Before it has the day's batch, that volume is lost.
 func TestADayIsNotClaimedIfPartOfItIsLostWhileItIsScrubbed(t *testing.T) {
 	for name, lose := range map[string]func(p past){

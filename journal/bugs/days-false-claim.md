@@ -27,3 +27,9 @@ Each failed before its fix. They show the node's claim, and do not run `may-dest
 
 A move cannot tell a torn end after a power cut, or damage that was repaired, from a loss. After moving such a file, the node reports missing days until it has read its whole archive.
 A move still cannot see that a file was deleted, or cut exactly between two records. The scrub finds that. No format changed.
+
+## The attempt to break it
+
+A second reader found a fourth way, and showed it with `TestAListFromBeforeALossIsNotReadBack`. A move that had waited for the archive folder could give a blob up in the second before the list was read
+back from that folder, and the list then brought every day back. Lists from before such a loss are now overwritten, and not read. By reading, no late read outlives its folder.
+The list is saved up to a second after a loss, so a crash in that second still leaves the old claim until the scrub reaches the day. No test shows that.
