@@ -23,3 +23,8 @@ test/faults: `TestANewcomerIsFoundThoughPeersHasItsPredecessorsAddress`, which a
 ## Cost
 
 A stale address that is silent, or at which a proxy still listens, must still be corrected, as the runbook says. So must any stale address before the next handover, since notices are read only there. No format changed.
+
+## The attempt to break it
+
+A second reader found that a host name which had been taken out of the DNS, as a retired machine's may be, did not count as having no host. `TestAPeerIsFoundAtItsFallbackIfItsAddressNamesNoHost`
+gave up after a minute, and passes now that it counts. By reading, every place that links to a seat's present holder gives the same second address, and the key is pinned there.

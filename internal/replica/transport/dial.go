@@ -165,7 +165,7 @@ type failure struct {
 // attempt reports on one try, unless it ends in silence or has become needless.
 func (d *dialer) attempt(ctx context.Context, address string, turn *handshakeTurn, ready chan<- *outbound, failed chan<- failure) {
 	out, err := d.dial(ctx, address, turn)
-	if d.peer.Fallback != "" && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH)) {
+	if d.peer.Fallback != "" && nobodyListens(err) {
 		address = d.peer.Fallback
 		out, err = d.dial(ctx, address, turn)
 	}
@@ -184,6 +184,12 @@ func (d *dialer) attempt(ctx context.Context, address string, turn *handshakeTur
 	case <-ctx.Done():
 		out.close(nil)
 	}
+}
+
+// nobodyListens reports whether a dial has failed because there is no such port or host.
+func nobodyListens(err error) bool {
+	lookup, ok := errors.AsType[*net.DNSError](err)
+	return ok && lookup.IsNotFound || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH)
 }
 
 var errOvertaken = errors.New("another attempt is ahead")

@@ -30,6 +30,14 @@ func TestAWorkerIsLinkedAndDroppedAtRunTime(t *testing.T) {
 	getsThrough(t, a, b, Bulk, "between the nodes, as before")
 }
 
+func TestAPeerIsFoundAtItsFallbackIfItsAddressNamesNoHost(t *testing.T) {
+	p := newPair(t)
+	a, b := p.linked()
+	const gone = "no..host:7000" // No name server is asked about a name with an empty label.
+	a.Link(1, Peer{Key: p.config(0).Peers[1].Key, Address: gone, Fallback: b.listener.Addr().String()})
+	getsThrough(t, a, b, Urgent, "though its first address names no host")
+}
+
 func TestAPeerIsFoundAtEitherOfTwoAddresses(t *testing.T) {
 	for _, first := range []bool{true, false} {
 		p, elsewhere := newPair(t), newPair(t)
