@@ -21,3 +21,8 @@ The first doctor passes over calls in which every row was refused, and the secon
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader, by reading only, held the mended tests against the report. Each of the two doctors now alters only an answer that its change makes false, and must still break the same promise.
+The scripts in cmd/korvane/testdata, which failed across midnight, were searched for a command that looks a trade up under today's date after another has signed it. None is left, and the README names its date too.

@@ -19,3 +19,8 @@ The council process shows the authority's link key when it dials a worker's API,
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader, by reading only, tried to pass for the council process. Only a client that asks for `sibling` can show a key, the handshake then accepts the node's own alone, and the connection leaves
+the counts only once the handshake is complete. Such a client waits at the turnstile like any other. Nothing was found.

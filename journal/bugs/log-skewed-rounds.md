@@ -34,3 +34,5 @@ A second reader found that a wait which does not grow at all lets a Byzantine no
 before they hear of it, so the next proposer proposes another block. `TestALateLockIsHeardOfBeforeAFailedRoundEnds` plays one such round, and failed until the wait grew with the round.
 
 Another reader, by reading only, looked for a way to run up the round's number, and with it this wait, at no cost in time. Only rounds with an absent proposer skip the wait, so each turn of the group pays it. Nothing was found.
+
+A third reader went over the growing wait, by reading only. It depends on nothing that a restart resets, and waiting it out lengthens no other wait. Nothing was found.

@@ -21,4 +21,9 @@ No handover was tried on real processes at such a distance.
 
 ## Cost
 
-One more open connection to each silent seat. Of a seat that does not answer promptly, the word that it has caught up may be 20 s old when a handover is signed. No format changed.
+One more open connection to each silent seat. Of a seat that does not answer promptly, the word that it has caught up may be 40 s old when a handover is signed. No format changed.
+
+## The attempt to break it
+
+A second reader, by reading only, tried to have a late answer count for another holder of the seat, twice in one try, or after its enquiry had been cancelled, and found no way. A patient enquiry
+outlasts the try that began it, as it must. It may take 20 s, and its answer counts for 20 s more, so the word of a slow seat can be 40 s old. The cost above said 20, and was corrected.

@@ -22,3 +22,9 @@ The attack was not run against a thin link on real processes.
 ## Cost
 
 While blocks follow each other closely, a ballot, a mandate or a clock reading may wait 40 ms longer, and so may a node that has only a peer's vote to go by. No format changed.
+
+## The attempt to break it
+
+A second reader looked for a lost wake-up. By reading, the time of the next block never moves back, the alarm looks again when it goes off, and a peer's vote counts even while the pool is held.
+A trial, which was not kept, ordered 150 entries that can wait one after another, each submitted once, with one of four nodes down and another held for the second half. It was run with and without
+stray votes from the absent node, and no entry took over 0.37 s. Nothing was found.

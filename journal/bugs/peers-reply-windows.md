@@ -20,3 +20,8 @@ The connections to a node's workers share 64 MiB of window in the same way.
 ## Cost
 
 A process that links to many workers of one authority has a smaller window for each one's replies: 1.6 MB with 20, of which one reply gets half. No format changed.
+
+## The attempt to break it
+
+A second reader, by reading only, looked for a window that is never given back, and for a connection that takes none. Each is released when its connection ends, also if that was never used, and only
+the node's own processes and a peer's first process are exempt. Nothing was found.

@@ -19,3 +19,8 @@ The throttle belongs to the node, and outlasts its links. "Link down" may be log
 ## Cost
 
 A complaint about one worker of a node can hide one about another for 10 s.
+
+## The attempt to break it
+
+A second reader went through the lines that the transport logs about a peer, by reading only. Each one above the debug level is behind a throttle of the node or of the whole process, and a node's
+throttles outlast its links and its keys. Nothing was found.

@@ -150,3 +150,11 @@ These were checked by reading, but for the last.
 | test/office's `openForMandates` starts its four minutes once it has a cluster | Yes. It counted the wait for other tests' clusters. | Yes. The same four minutes cover the start and all that follows. |
 | The tests of many days call `RaiseLimits(1_000_000)` | No. The defaults were lowered after the reports were written. | Yes. That is the limit under which they first failed, and it changes no workload. |
 | `TestFundingNeedsNoArchivedBatchOfOtherMembers` lacks its report's control, count of bytes, first read and second restart | No. | Yes. The count was only logged, the control could not show the bug, and the restart emptied the cache that the first read had filled. The workload and the 30 s are the same, and a second member now reads. With the lasting index turned off, the reader saw it fail. |
+## Reply windows
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestANodesWorkersShareItsQueues` also waits for the windows of replies to be given back | No. There is a new counter. | Stricter. Both old conditions stay. |
+| test/deaf can put off its answer (`Lurk`) | No. A new test needs it. | Yes. Unless that is set, it sends the same pings and frames as before. |
