@@ -29,7 +29,10 @@ func withSides(t *testing.T) *story.World {
 	first := w.Council.Closed() + 1
 	submit(w.Side(failing, buyer, "C", 0), w.Side(failing, seller, "D", 0), w.OneSided(failing.CancellationRequest(buyer, first)), w.OneSided(lone.CancellationRequest(seller, first)))
 	w.Settle()
-	story.Want(t, "the answer to the second request", w.Submit(w.OneSided(failing.CancellationRequest(seller, first))), []protocol.Answer{{Cycle: first + 1}})
+	// The story goes on after a wrong answer, so that the audit still sees a bug that was planted here.
+	if answer := w.Submit(w.OneSided(failing.CancellationRequest(seller, first)))[0]; answer != (protocol.Answer{Cycle: first + 1}) {
+		t.Errorf("the second request is answered %+v, and should cancel the trade in cycle %d", answer, first+1)
+	}
 	submit(w.OneSided(failing.CancellationRequest(buyer, first)), w.Side(failing, buyer, "C2", 0))
 	w.Settle()
 	return w
