@@ -20,7 +20,7 @@ A state machine that has waited 30 s for a checkpoint or for a blob now says so 
 
 ## Cost
 
-None. By reading, the longest round trip is now about 2 s: a link must be made within fixed times, and takes no calls after 2.2 s of silence.
+None. The links themselves still failed at a round trip of about 2 s, which is [peers-distant-links](peers-distant-links.md).
 
 ## The attempt to break it
 

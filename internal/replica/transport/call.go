@@ -167,7 +167,7 @@ func (p *peer) end(c *call) {
 // callable reports whether the link works both ways. It needs p.mu.
 func (p *peer) callable() bool {
 	out := p.out[Bulk].current.Load()
-	return out != nil && out.silence.Load() < heartbeatTicks[Bulk]+callTicks && p.connected.Load() && p.silence.Load() < callTicks
+	return out != nil && out.silence.Load() < heartbeatTicks[Bulk]+out.distance+callTicks && p.connected.Load() && p.silence.Load() < callTicks
 }
 
 // tickCalls ends the calls that will get no reply. It needs p.mu.

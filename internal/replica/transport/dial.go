@@ -29,7 +29,7 @@ const (
 	knockTimeout = 5 * time.Second
 	// handshakeAlone is how long a handshake goes on before another may start beside it.
 	handshakeAlone = 2 * time.Second
-	// handshakeTimeout allows for a long way and a busy host.
+	// handshakeTimeout allows for a long way and a busy host. Like knockTimeout, it is given anew for each round trip.
 	handshakeTimeout = 5 * time.Second
 	// misconfiguredWait is the wait after the wrong party answered.
 	misconfiguredWait = time.Second
@@ -195,19 +195,18 @@ func nobodyListens(err error) bool {
 var errOvertaken = errors.New("another attempt is ahead")
 
 func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) (*outbound, error) {
-	deadline := time.Now().Add(knockTimeout)
-	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	raw, err := (&net.Dialer{Timeout: knockTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	// We close a connection only when we no longer want what is still in it. A
 	// reset drops that, and does not tie up the port for a minute.
 	raw.(*net.TCPConn).SetLinger(0)
-	raw.SetDeadline(deadline)
+	raw.SetDeadline(time.Now().Add(knockTimeout))
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := &corked{Conn: raw}
 	secure := overhead.Client(socket, d.peer.tls, func(cost time.Duration) error { return d.peer.afford(d.peer.ctx, d.lane, cost) })
-	err = d.handshake(ctx, raw, secure, turn)
+	roundTrip, err := d.handshake(ctx, raw, secure, turn)
 	if !keep() {
 		err = errOvertaken
 	}
@@ -219,24 +218,32 @@ func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) 
 	if d.lane == Bulk {
 		limitUnsent(raw)
 	}
-	return newOutbound(d, socket, secure), nil
+	out := newOutbound(d, socket, secure)
+	out.distance = int32(roundTrip / tick)
+	return out, nil
 }
 
-func (d *dialer) handshake(ctx context.Context, raw net.Conn, secure *overhead.TLS, turn *handshakeTurn) error {
+// handshake returns how long its last round trip took, which is handshakeTimeout at most.
+func (d *dialer) handshake(ctx context.Context, raw net.Conn, secure *overhead.TLS, turn *handshakeTurn) (time.Duration, error) {
 	var greeted [len(greeting)]byte
 	if _, err := io.ReadFull(raw, greeted[:]); err != nil {
-		return err
+		return 0, err
 	}
 	if greeted != greeting {
-		return errGreeting
+		return 0, errGreeting
 	}
 	if !turn.take() {
-		return errOvertaken
+		return 0, errOvertaken
 	}
 	if err := d.peer.afford(ctx, d.lane, overhead.Turn); err != nil {
-		return err
+		return 0, err
 	}
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := secure.Handshake(); err != nil {
+		return 0, err
+	}
+	asked := time.Now()
+	raw.SetDeadline(asked.Add(handshakeTimeout))
 	m := d.peer.transport
 	if err := binary.Write(secure, binary.BigEndian, hello{
 		Genesis: m.config.Genesis,
@@ -245,16 +252,16 @@ func (d *dialer) handshake(ctx context.Context, raw net.Conn, secure *overhead.T
 		Lane:    d.lane,
 		Worker:  uint8(m.config.Worker),
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	var genesis [32]byte
 	if _, err := io.ReadFull(secure, genesis[:]); err != nil {
-		return err
+		return 0, err
 	}
 	if genesis != m.config.Genesis {
-		return errGenesis
+		return 0, errGenesis
 	}
-	return nil
+	return time.Since(asked), nil
 }
 
 // A handshakeTurn lets only one handshake go ahead when a peer wakes and

@@ -46,6 +46,8 @@ type outbound struct {
 	close  context.CancelCauseFunc
 	// streams is nil on the urgent lane.
 	streams *connect.Client
+	// distance is how many ticks a round trip took in the handshake. No echo can be expected sooner.
+	distance int32
 
 	silence                  atomic.Int32 // Ticks since the last echo.
 	watch                    atomic.Int32 // Ticks until it may rest again.

@@ -1,0 +1,88 @@
+//go:build long
+
+package transport
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+// distantRelay returns an address from which connections reach target over a long round trip.
+func distantRelay(t *testing.T, target string, roundTrip time.Duration) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", target)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go carryLate(near, far, roundTrip/2)
+			go carryLate(far, near, roundTrip/2)
+		}
+	}()
+	return l.Addr().String()
+}
+
+func carryLate(to, from net.Conn, delay time.Duration) {
+	type parcel struct {
+		data []byte
+		due  time.Time
+	}
+	underWay := make(chan parcel, 1024)
+	go func() {
+		defer to.Close()
+		for p := range underWay {
+			time.Sleep(time.Until(p.due))
+			to.Write(p.data)
+		}
+	}()
+	defer close(underWay)
+	for {
+		b := make([]byte, 4<<10)
+		n, err := from.Read(b)
+		underWay <- parcel{data: b[:n], due: time.Now().Add(delay)}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func TestADistantPeerIsLinkedAndAnswersCalls(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 2800 * time.Millisecond
+	p := newPair(t)
+	config := func(self int) Config {
+		c := p.config(self)
+		other := &c.Peers[1-self]
+		other.Address = distantRelay(t, other.Address, roundTrip)
+		return c
+	}
+	a, b := p.start(config(0)), p.start(config(1))
+	eventually(t, "the links are up", func() bool { return a.reaches(1) && b.Alive(0) })
+	if _, err := a.Call(t.Context(), 1, topicInbox, nil); err != nil {
+		t.Errorf("a call over a round trip of %v: %v", roundTrip, err)
+	}
+
+	// A healthy bulk lane is silent until a heartbeat is due, and then until that is answered.
+	distant := a.peer(1)
+	distant.mu.Lock() // No tick passes meanwhile.
+	defer distant.mu.Unlock()
+	distant.out[Bulk].current.Load().silence.Store(heartbeatTicks[Bulk] + int32(roundTrip/tick))
+	if !distant.callable() {
+		t.Error("calls fail while the answer to a heartbeat is on its way")
+	}
+	distant.out[Bulk].current.Load().silence.Store(abandonTicks - 1)
+	if distant.callable() {
+		t.Error("calls are made though the heartbeat was never answered")
+	}
+}

@@ -1,0 +1,26 @@
+# peers-distant-links: no link was made over a round trip of more than 2.5 s
+
+## How it showed
+
+A reviewer of [load-2](load-2.md) saw it by reading. In a test at 2.8 s, two nodes had no link after a minute.
+
+## Cause
+
+The dialer gave 5 s to connecting and the greeting together, and 5 s to TLS and the hello together. Each of those four takes a round trip.
+Besides, calls failed once the bulk lane had been silent for 2.2 s. A healthy one can be silent for a second and a round trip.
+
+## Fix
+
+Each of the dialer's four steps has its own 5 s. The last one measures the round trip, and the bulk lane may be silent for that much longer before its calls fail.
+
+## Tests
+
+`TestADistantPeerIsLinkedAndAnswersCalls` printed `gave up waiting until the links are up`, and with the first part of the fix alone `calls fail while the answer to a heartbeat is on its way`.
+`TestAWipedNodeIsRebuiltOverALinkWithALongRoundTrip` was also run once with its round trip raised to 3 s, and passed.
+
+## Cost
+
+A peer that stalls at each step keeps one of our attempts open for twice as long. After a slow handshake, calls over a bulk lane that alone has died fail later by as much, which is 5 s at most.
+A dead peer is noticed as soon as before, since that rests on the urgent lane. No format changed.
+
+A limit remains. Whoever dials a node has 10 s for three round trips, so by reading the longest round trip is about 3.3 s. That time also bounds what a stranger can hold, and it was left as it is.
