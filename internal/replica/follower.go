@@ -354,6 +354,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	effective, blobs := loaded.Effective()
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
 	n.forwarders.repay(effective)
+	n.forwarders.noteBlock(entries, effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	if wasted := loaded.Wasted(); wasted > 0 && block.Maker != consensus.NoMaker {
 		n.Orderer.log.Blame(block.Height, block.Maker, wasted)

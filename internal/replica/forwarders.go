@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	// itemOverhead is what an item costs beyond its length. A cost for each entry would not be repaid
 	// if a proposer put the rows of many entries into one.
 	itemOverhead = 128
+	// fruitlessBlocks is by how many the blocks whose members' rows all had no effect may outnumber those in which one had.
+	// From then on, members' rows wait for a block as batches do.
+	fruitlessBlocks = 32
 )
 
 // forwarders bounds the entries that peers forward and that no quorum has signed: members' rows, mandates, ballots and
@@ -29,6 +33,8 @@ type forwarders struct {
 	*Self
 	mu     sync.Mutex
 	byPeer [protocol.Authorities + 1]forwarder // The one after the group's last is the outgoing validator.
+	// fruitless is that excess. It stops at twice fruitlessBlocks, so that it is soon worked off.
+	fruitless int
 }
 
 type forwarder struct {
@@ -106,6 +112,28 @@ func (all *forwarders) repay(effective []machine.Entry) {
 	for i := range all.byPeer {
 		all.byPeer[i].owed = max(0, all.byPeer[i].owed-float64(cost))
 	}
+}
+
+// noteBlock takes the entries that a state machine was given in one block, and those of them that had an effect.
+func (all *forwarders) noteBlock(given, effective []machine.Entry) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	switch {
+	case slices.ContainsFunc(effective, hasMembersRows):
+		all.fruitless = max(all.fruitless-1, 0)
+	case slices.ContainsFunc(given, hasMembersRows):
+		all.fruitless = min(all.fruitless+1, 2*fruitlessBlocks)
+	}
+}
+
+func hasMembersRows(e machine.Entry) bool { return e.Claim.Kind == 0 }
+
+// canWait reports whether an entry need not begin a block at once. The allowance does not see to that: each node
+// keeps its own, so a Byzantine node could send one short row to each proposer in turn, and pay for all the blocks.
+func (all *forwarders) canWait(entry []byte) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return machine.CanWait(entry) || all.fruitless >= fruitlessBlocks && machine.IsFromMembers(entry)
 }
 
 func (all *forwarders) export() {

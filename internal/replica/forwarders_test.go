@@ -115,3 +115,38 @@ func TestAPeerIsNotAccusedOfForwardingTooMuch(t *testing.T) {
 	}
 	story.Want(t, "entries refused, and warnings", []any{all.byPeer[1].refused, log.String()}, []any{uint64(2), ""})
 }
+
+// overQuota begins the rows on which a counter has no effect.
+const overQuota = "over its quota"
+
+// Each node keeps its own allowance for a peer, so a liar can afford to send a row with no effect to every proposer in its turn.
+func TestRowsWithNoEffectCannotHaveBlocksBegunAtFullSpeed(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const blocks, pace = 4 * fruitlessBlocks, 40 * time.Millisecond
+		replicas := runTitleNet(t, cast.New(), newMemoryLinks())
+		time.Sleep(time.Minute)
+		order := func(name string) time.Duration {
+			began := time.Now()
+			for i := range blocks {
+				next := replicas[0].counter.applied.Load() + 1
+				entry := machine.Entry{Items: [][]byte{fmt.Append(nil, name, i)}}.Encode()
+				for _, r := range replicas {
+					must(0, r.Orderer.log.Submit(entry, true))
+				}
+				for _, r := range replicas {
+					must(0, r.counter.applied.Await(t.Context(), next))
+				}
+			}
+			return time.Since(began)
+		}
+		if took := order("good"); took > blocks/4*pace {
+			t.Errorf("%d blocks of good rows took %v", blocks, took)
+		}
+		if took := order(overQuota); took < blocks/2*pace {
+			t.Errorf("%d blocks of rows with no effect took %v", blocks, took)
+		}
+		if took := order("good again"); took > blocks/2*pace {
+			t.Errorf("afterwards, %d blocks of good rows took %v", blocks, took)
+		}
+	})
+}

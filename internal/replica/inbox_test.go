@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -27,7 +28,7 @@ type counter struct {
 func (c *counter) Reads(protocol.Slot) bool { return true }
 
 func (c *counter) Wants(s protocol.Claim, earlier uint64) bool {
-	return s.Number == c.taken+earlier+1
+	return s.Kind == 0 || s.Number == c.taken+earlier+1
 }
 
 func (c *counter) Busy() bool { return false }
@@ -36,6 +37,9 @@ func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
 	for _, e := range entries {
 		if e.Claim.Number == c.taken+1 {
 			c.taken++
+		}
+		if e.Claim.Kind == 0 && bytes.HasPrefix(e.Items[0], []byte(overQuota)) {
+			e.Ignore()
 		}
 	}
 	return c.taken

@@ -77,7 +77,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Admit:      func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
 		SignedIn:   func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
 		Closes:     machine.IsCut,
-		CanWait:    machine.CanWait,
+		CanWait:    n.forwarders.canWait,
 		Vet:        n.screen,
 		Fatal:      n.Fatal,
 		Log:        n.Log,

@@ -12,7 +12,7 @@ A peer's vote began a block at once. So did each ballot, mandate or clock readin
 
 They all wait as batches do. Once 32 blocks have begun in quick succession, they begin only one in each 40 ms. A proposal is still taken at once, and so is whatever a cycle waits for.
 
-A Byzantine node can thus still cause about 35 blocks a second, its own turns included, which is little more than honest batches cause under load. With a member's help it can cause more, since transactions and requests begin a block at once.
+A Byzantine node can thus still cause about 35 blocks a second, its own turns included, which is little more than honest batches cause under load. With a member's help it could cause more, which is [peers-small-blocks](peers-small-blocks.md).
 
 ## Tests
 

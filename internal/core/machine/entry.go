@@ -61,6 +61,9 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
+// IsFromMembers reports whether an encoded entry holds members' transactions or requests.
+func IsFromMembers(data []byte) bool { return len(data) > 0 && data[0] == fromMembers }
+
 // CanWait reports whether an encoded entry need not begin a block at once while blocks follow each other closely. Batches
 // come all the time. Of the others, one Byzantine node can forward any number that have no effect.
 func CanWait(data []byte) bool {
