@@ -23,4 +23,4 @@ Messages to an authority with many slow workers are dropped sooner. The protocol
 ## The attempt to break it
 
 A second reader, by reading only, found that the bound holds for any number of workers, and that one stopped worker leaves room for the rest. If one worker stops first, and about half of a node's
-processes stop after it, the queues can fill, and messages to its other processes are dropped too until those links close. That touches only messages to the node that has failed, and was left as it is.
+processes stop after it, the queues can fill, and messages to its other processes are dropped too until those links close. A test then showed it: [peers-full-queue](peers-full-queue.md).

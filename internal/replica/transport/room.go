@@ -49,15 +49,19 @@ func newRoom() *room {
 }
 
 // queueLimit returns the backlog at which one connection takes no more messages. All a node's connections have queueBytes
-// together. Once half of that is taken, each has an equal part, so that a worker that has stopped leaves room for the others.
+// together. Once half of that is taken, each may have an equal part of twice what is still free. The parts shrink as
+// workers stop, so that those leave room for the others.
 func (p *peer) queueLimit(lane Lane) int {
-	switch queued := int(p.room.queued[lane].Load()); {
-	case p.own() || queued < queueBytes[lane]/2:
+	free, links := queueBytes[lane]-int(p.room.queued[lane].Load()), int(p.room.links.Load())
+	switch {
+	case p.own() || free > queueBytes[lane]/2:
 		return queueBytes[lane]
-	case queued < queueBytes[lane]:
-		return queueBytes[lane] / int(max(p.room.links.Load(), 1))
+	case free <= 0:
+		return 0
+	case links <= 1:
+		return queueBytes[lane]
 	}
-	return 0
+	return 2 * free / links
 }
 
 // takeWindow returns how much the peer may send on a bulk connection that has not been read, and adds that to windows. It

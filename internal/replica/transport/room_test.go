@@ -127,6 +127,29 @@ func TestANodesWorkersShareItsQueues(t *testing.T) {
 	})
 }
 
+// The queues have no connections, so nothing ever leaves them.
+func TestWorkersThatStopOneAfterAnotherLeaveRoomForTheLast(t *testing.T) {
+	t.Parallel()
+	b := newPair(t).alone()
+	for lane, size := range [lanes]int{Urgent: ShortMessage, Bulk: 1 << 20} {
+		msg := frame{kind: kindMessage, body: make([]byte, size)}
+		for count := 2; count <= 21; count++ {
+			room := newRoom()
+			room.links.Store(int64(count))
+			for worker := 1; worker <= count; worker++ {
+				out := &outbound{peer: b.newPeer(At(0, worker), Peer{}), lane: Lane(lane)}
+				out.peer.room = room
+				for out.push(msg, out.peer.queueLimit(out.lane)) == nil {
+				}
+				if out.backlog == 0 {
+					t.Errorf("lane %d: %d of %d workers have stopped, and the others get no message", lane, worker-1, count)
+					break
+				}
+			}
+		}
+	}
+}
+
 // A node says where its workers are, and can say otherwise ten times a second.
 func TestNewLinksBringANodeNoMoreOfTheLog(t *testing.T) {
 	t.Parallel()
