@@ -28,3 +28,6 @@ A stale address that is silent, or at which a proxy still listens, must still be
 
 A second reader found that a host name which had been taken out of the DNS, as a retired machine's may be, did not count as having no host. `TestAPeerIsFoundAtItsFallbackIfItsAddressNamesNoHost`
 gave up after a minute, and passes now that it counts. By reading, every place that links to a seat's present holder gives the same second address, and the key is pinned there.
+
+A third reader attacked that change. Its test passes with both Go's resolver and the C library's. By reading, a name server that fails or is silent does not count as saying that there is no such host,
+so an outage of the DNS does not send a node round a proxy. Each attempt begins at the first address again, and the key is pinned at both. Nothing was found.
