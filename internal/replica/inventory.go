@@ -24,13 +24,14 @@ import (
 // the data folder and the archive folder, and either may be lost or rolled back alone. Each folder
 // therefore has a copy of the list, and a day counts only if both name it.
 type inventory struct {
+	// copying is held, before mu, while the data folder's copy is read back, written or removed. It never waits for the archive folder.
+	copying sync.Mutex
+
 	mu      sync.Mutex
 	days    map[uint32]bool
 	unsaved bool
 	// losses counts the times that blobs of unknown days were lost. What the scrub read before a loss proves nothing.
 	losses uint64
-	// outdated says that the lists on the disks are from before a blob was given up, and must not be read back.
-	outdated bool
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 }
@@ -56,14 +57,19 @@ func (v *inventory) beginCheck(date uint32) (confirm func() (entered bool)) {
 	}
 }
 
-// doubt takes every day off the list.
-func (v *inventory) doubt() {
+// doubt takes every day off the list, and removes the data folder's copy, without which the other names no day. That needs no free space.
+func (v *inventory) doubt(path string) error {
+	v.copying.Lock()
+	defer v.copying.Unlock()
 	v.mu.Lock()
-	defer v.mu.Unlock()
 	v.unsaved = v.unsaved || len(v.days) > 0
-	v.outdated = true
 	v.days = nil
 	v.losses++
+	v.mu.Unlock()
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 func (v *inventory) setLocked(date uint32, whole bool) {
@@ -142,21 +148,18 @@ func (c *checkpoints) followFolder() {
 }
 
 func (c *checkpoints) loadInventory() {
-	var lists [2][]uint32
-	for i, path := range c.inventoryPaths() {
+	read := func(path string) []uint32 {
 		data, _ := readSealed(path, c.self.Log) // A list that is missing or damaged names no day.
-		lists[i], _ = wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
+		dates, _ := wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
+		return dates
 	}
-	v := &c.inventory
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.outdated {
-		v.unsaved = true
-		return
-	}
-	for _, date := range lists[0] {
-		if _, inBoth := slices.BinarySearch(lists[1], date); inBoth {
-			v.setLocked(date, true)
+	v, paths := &c.inventory, c.inventoryPaths()
+	archived := read(paths[1])
+	v.copying.Lock()
+	defer v.copying.Unlock()
+	for _, date := range read(paths[0]) {
+		if _, inBoth := slices.BinarySearch(archived, date); inBoth {
+			v.set(date, true)
 		}
 	}
 }
@@ -175,26 +178,26 @@ func (c *checkpoints) keepInventory(ctx context.Context) {
 	}
 }
 
-func (c *checkpoints) saveInventory() (err error) {
-	v := &c.inventory
-	v.mu.Lock()
-	if !v.unsaved {
-		v.mu.Unlock()
+func (c *checkpoints) saveInventory() error {
+	v, paths := &c.inventory, c.inventoryPaths()
+	if !v.changed() {
 		return nil
 	}
+	v.copying.Lock()
+	v.mu.Lock()
 	dates := slices.Sorted(maps.Keys(v.days))
-	outdated := v.outdated
 	v.unsaved = false
-	v.outdated = false
 	v.mu.Unlock()
 	data := wire.AppendList(nil, dates, func(date uint32, b []byte) []byte { return wire.AppendUint(b, date) })
-	for _, path := range c.inventoryPaths() {
-		err = errors.Join(err, disk.MkdirAll(filepath.Dir(path)), writeSealed(path, data))
+	write := func(path string) error {
+		return errors.Join(disk.MkdirAll(filepath.Dir(path)), writeSealed(path, data))
 	}
+	err := write(paths[0])
+	v.copying.Unlock()
+	err = errors.Join(err, write(paths[1]))
 	if err != nil {
 		v.mu.Lock()
 		v.unsaved = true
-		v.outdated = v.outdated || outdated
 		v.mu.Unlock()
 	}
 	return err
@@ -210,10 +213,11 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 	return missing
 }
 
-// doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it.
-func (all *Followers) doubtArchivedDays() {
+// doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it, even after a crash.
+func (all *Followers) doubtArchivedDays() (err error) {
 	for _, c := range all.byName {
-		c.inventory.doubt()
+		err = errors.Join(err, c.inventory.doubt(c.inventoryPaths()[0]))
 		c.scrubArchivedSoon()
 	}
+	return err
 }

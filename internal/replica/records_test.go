@@ -316,13 +316,36 @@ func TestAListFromBeforeALossIsNotReadBack(t *testing.T) {
 
 	must(0, errors.Join(os.Rename(cold.dir+".away", cold.dir), cold.look()))
 	defer cold.folder.Load().store.Close()
-	p.followers.doubtArchivedDays()
+	must(0, p.followers.doubtArchivedDays())
 	if p.followFolder(); p.MissingDays() == 0 {
 		t.Fatal("a blob was given up, and the node says that it has every day")
 	}
 	must(0, p.saveInventory())
 	if p.loadInventory(); p.MissingDays() == 0 {
 		t.Error("the lists on the disks still name the day")
+	}
+}
+
+func TestALossOutlastsACrashBeforeTheListIsSaved(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	must(0, cold.look())
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	missingAfterCrash := func() uint32 {
+		next := &checkpoints{self: p.self, fetcher: p.fetcher, name: p.name, dir: p.dir, contents: p.loaded()}
+		next.loadInventory()
+		return next.MissingDays()
+	}
+	p.inventory.set(1, true)
+	if must(0, p.saveInventory()); missingAfterCrash() != 0 {
+		t.Fatal("a day is missing before any loss")
+	}
+
+	garbled := filepath.Join(p.self.Config.DataDir, "blobs", "large", fmt.Sprintf("%x", sha256.Sum256(nil)))
+	must(0, os.WriteFile(garbled, []byte("garbled"), 0o600))
+	must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+	if missingAfterCrash() == 0 {
+		t.Error("a blob was given up, and after a crash the node says that it has every day")
 	}
 }
 
@@ -334,7 +357,7 @@ func TestADayIsNotClaimedIfPartOfItIsLostWhileItIsScrubbed(t *testing.T) {
 			must(0, errors.Join(os.Rename(cold.dir, cold.dir+".hidden"), os.Mkdir(cold.dir, 0o700), cold.look()))
 			p.followFolder()
 		},
-		"a move gives a blob up": func(p past) { p.followers.doubtArchivedDays() },
+		"a move gives a blob up": func(p past) { must(0, p.followers.doubtArchivedDays()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, peer := newPast(t), newPast(t)

@@ -31,5 +31,7 @@ A move still cannot see that a file was deleted, or cut exactly between two reco
 ## The attempt to break it
 
 A second reader found a fourth way, and showed it with `TestAListFromBeforeALossIsNotReadBack`. A move that had waited for the archive folder could give a blob up in the second before the list was read
-back from that folder, and the list then brought every day back. Lists from before such a loss are now overwritten, and not read. By reading, no late read outlives its folder.
-The list is saved up to a second after a loss, so a crash in that second still leaves the old claim until the scrub reaches the day. No test shows that.
+back from that folder, and the list then brought every day back. Lists from before such a loss no longer count. By reading, no late read outlives its folder.
+
+A third reader attacked that cure, which noted only in memory that the lists were outdated. A test showed that a crash brought the old claim back: [days-claim-after-crash](days-claim-after-crash.md).
+Its fix replaces the note, and `TestAListFromBeforeALossIsNotReadBack` still passes.

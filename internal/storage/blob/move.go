@@ -19,8 +19,9 @@ func (s *Store) Divide() { s.segments.divide.Store(true) }
 
 // Move hands over the blobs of every file that was last written before a time, and removes
 // the file once put has returned. It leaves a file in which any blob stays. Damaged blobs are dropped: they were already absent.
-// It calls givesUp before it removes a file that is unreadable or garbled in any part. It returns how many bytes it moved. Only one Move may run at a time.
-func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error, givesUp func()) (moved int, _ error) {
+// It calls givesUp before it removes a file that is unreadable or garbled in any part, and keeps the file if that fails.
+// It returns how many bytes it moved. Only one Move may run at a time.
+func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error, givesUp func() error) (moved int, _ error) {
 	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
 	move := func(path string, read func() (map[[32]byte][]byte, bool, error)) error {
 		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
@@ -37,7 +38,9 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 			moved += len(blob)
 		}
 		if damaged {
-			givesUp()
+			if err := givesUp(); err != nil {
+				return err
+			}
 		}
 		return os.Remove(path)
 	}

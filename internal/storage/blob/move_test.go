@@ -39,11 +39,12 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 
 	yesterday, full := time.Now().Add(-24*time.Hour), errors.New("full")
 	none := func([32]byte) bool { return false }
-	if _, err := s.Move(yesterday, none, func(map[[32]byte][]byte) error { return full }, t.Fail); !errors.Is(err, full) {
+	noLoss := func() error { t.Fail(); return nil }
+	if _, err := s.Move(yesterday, none, func(map[[32]byte][]byte) error { return full }, noLoss); !errors.Is(err, full) {
 		t.Errorf("a failed move gave %v", err)
 	}
 	needed := func(hash [32]byte) bool { return hash != sha256.Sum256(old[0]) }
-	if _, err := s.Move(yesterday, needed, func(map[[32]byte][]byte) error { return full }, t.Fail); err != nil {
+	if _, err := s.Move(yesterday, needed, func(map[[32]byte][]byte) error { return full }, noLoss); err != nil {
 		t.Errorf("a file with a blob that stays was moved: %v", err)
 	}
 	elsewhere := map[[32]byte][]byte{}
@@ -52,7 +53,7 @@ func TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere(t *testing.T) {
 			elsewhere[sha256.Sum256(blob)] = bytes.Clone(blob)
 		}
 		return nil
-	}, t.Fail)
+	}, noLoss)
 	check(err)
 	for i, blob := range append(old, young...) {
 		hash := sha256.Sum256(blob)
@@ -84,7 +85,14 @@ func TestAMoveSaysWhenItGivesUpAGarbledBlob(t *testing.T) {
 		must(t, err)
 		must(t, os.WriteFile(path, c.spoil(contents), 0o600))
 		givenUp := false
-		_, err = s.Move(time.Now().Add(time.Hour), func([32]byte) bool { return false }, func(map[[32]byte][]byte) error { return nil }, func() { givenUp = true })
+		move := func(givesUp func() error) error {
+			_, err := s.Move(time.Now().Add(time.Hour), func([32]byte) bool { return false }, func(map[[32]byte][]byte) error { return nil }, givesUp)
+			return err
+		}
+		if unrecorded := errors.New("unrecorded"); c.givenUp && !errors.Is(move(func() error { return unrecorded }), unrecorded) {
+			t.Errorf("%s: the move goes on though the loss cannot be recorded", name)
+		}
+		err = move(func() error { givenUp = true; return nil })
 		must(t, errors.Join(err, s.Close()))
 		if givenUp != c.givenUp {
 			t.Errorf("%s: the move says that it gave something up: %v", name, givenUp)

@@ -123,7 +123,7 @@ func moveAll(t *testing.T, s *Store) (count, givenUp int) {
 	_, err := s.Move(time.Now().Add(time.Hour), func([32]byte) bool { return false }, func(blobs map[[32]byte][]byte) error {
 		count += len(blobs)
 		return nil
-	}, func() { givenUp++ })
+	}, func() error { givenUp++; return nil })
 	must(t, err)
 	return count, givenUp
 }
