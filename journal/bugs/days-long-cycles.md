@@ -19,3 +19,8 @@ ledger: `TestTodaysBalancesNeedNoArchivedDayHoweverLongTheCycles`. Before: `a re
 ## Cost
 
 A read of balances makes one more look-up. Where 64 cycles outlast `trade_days`, most cycles write every member's balances. Under the default rules none does. No signed bytes changed.
+
+## The attempt to break it
+
+By reading, a second reader checked that the rule keeps a day in hand before the retention cut-off, that it depends on nothing but the log, and that an emptied account gets a record and does not fall back on an older one.
+A test with a member who was admitted today found [days-new-member](days-new-member.md).

@@ -81,6 +81,9 @@ func balancesKey(cycle uint64, m protocol.Member) []byte {
 	return wire.AppendUint(cycleKey(keyBalances, cycle), m)
 }
 
+// membersKey is for how many members there were when a cycle was filed.
+func membersKey(cycle uint64) []byte { return cycleKey(keyBalances, cycle) }
+
 func entryKey(cycle uint64, m protocol.Member, step uint64) []byte {
 	return wire.AppendUint(wire.AppendUint(cycleKey(keyEntry, cycle), m), step)
 }
@@ -173,11 +176,14 @@ func (l *Ledger) File() {
 	if j.filed.Load() == l.settled {
 		return
 	}
+	if l.isTooOld(l.settled - min(l.settled, balanceCycles-1)) { // So may be the last turn of a member who is yet to be admitted.
+		l.records.Put(membersKey(l.settled), wire.AppendUint(nil, len(l.portfolios)))
+	}
 	for m := range protocol.Member(len(l.portfolios)) {
 		if !j.early[m] {
 			l.writeLegs(m)
 		}
-		if h := &l.portfolios[m]; lastBalanced(l.settled, m) == l.settled && len(h.totals) > 0 || l.turnIsTooOld(m) {
+		if h, turn := &l.portfolios[m], lastBalanced(l.settled, m); turn == l.settled && len(h.totals) > 0 || l.isTooOld(turn) {
 			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, h.balances(), Amount.append))
 		}
 	}
@@ -194,11 +200,10 @@ func (j *journal) resume(filed uint64) {
 // Filed returns the last cycle whose journal can be read. It may be called at any time.
 func (l *Ledger) Filed() uint64 { return l.journal.filed.Load() }
 
-// turnIsTooOld reports whether a member's last turn may be archived by tomorrow, when a statement opens with the balances
+// isTooOld reports whether the cycle of a turn may be archived by tomorrow, when a statement opens with the balances
 // of the cycle that has just settled. That happens only if cycles are long.
-func (l *Ledger) turnIsTooOld(m protocol.Member) bool {
-	turn := max(lastBalanced(l.settled, m), 1)
-	return l.net.Day(turn).AddDays(l.net.TradeDays) < l.net.Day(l.settled)
+func (l *Ledger) isTooOld(turn uint64) bool {
+	return l.net.Day(max(turn, 1)).AddDays(l.net.TradeDays) < l.net.Day(l.settled)
 }
 
 // lastBalanced returns the last cycle up to this one in which it was the member's turn, or 0.
@@ -249,6 +254,9 @@ func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount
 	base := cycle
 	balances, written := machine.Lookup(records, balancesKey(base, m), readAmounts)
 	if !written {
+		if members, counted := machine.Lookup(records, membersKey(cycle), (*wire.Reader).Uint); counted && uint64(m) >= members {
+			return []Amount{}
+		}
 		base = lastBalanced(cycle, m)
 		balances, _ = machine.Lookup(records, balancesKey(base, m), readAmounts)
 	}

@@ -102,6 +102,25 @@ func TestTodaysBalancesNeedNoArchivedDayHoweverLongTheCycles(t *testing.T) {
 	}
 }
 
+func TestANewMembersOpeningBalancesNeedNoArchivedDay(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays = (6 * time.Hour).Milliseconds(), 1 })
+	cash := w.Ledgers[protocol.ReserveLedger]
+	for range 40 {
+		w.Settle()
+	}
+	before := cash.Filed()
+	w.Enact(protocol.Admit{Member: "fay", Key: cast.Key("fay")})
+	w.Run()
+	w.Deposit("fay", "CASH", 7)
+	w.Settle()
+
+	fay, _ := cash.Network().Member("fay")
+	_, cutoff := cash.Days()
+	records := unarchived{Records: w.Records[cash], t: t, net: w.Net, cutoff: cutoff}
+	story.Want(t, "her cash before she was admitted", ledger.Balances(records, fay, before), []ledger.Amount{})
+	story.Want(t, "her cash now", ledger.Balances(records, fay, cash.Filed()), []ledger.Amount{{Amount: 7}})
+}
+
 func TestAWithdrawalIsListedAfterTheSettlementThatFundedIt(t *testing.T) {
 	w := story.New(t)
 	w.Deposit("ada", "CASH", 100)

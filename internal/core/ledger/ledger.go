@@ -20,7 +20,7 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyBalances    = 'b' // a cycle and a member: all that it held, now and then
+	keyBalances    = 'b' // a cycle and a member: all that it held, now and then; a cycle alone: how many members there were
 	keyCommit      = 'c' // a cycle: the version in which it was committed
 	keyEntry       = 'e' // a cycle, a member and a step: an entry of the journal
 	keyTransaction = 'o' // a signer and an id: the answer
