@@ -17,6 +17,29 @@ func (s *Self) MayBeArchived(day protocol.Date) bool {
 	return day.AddDays(2) < protocol.DateOf(s.Now())
 }
 
+// untilOutdated returns a context for work on a block or a checkpoint of some day and height. It ends if the work takes long, that day may be
+// archived, and the peers agree on a later checkpoint. A node that is cut off may see all that come true days after the work began.
+func (c *checkpoints) untilOutdated(ctx context.Context, day protocol.Date, height uint64) (_ context.Context, done func()) {
+	if day == 0 {
+		return ctx, func() {}
+	}
+	working, giveUp := context.WithCancel(ctx)
+	watch := time.AfterFunc(skipAfter, func() {
+		for ; working.Err() == nil; idle.For(working, skipAfter) {
+			if !c.self.MayBeArchived(day) {
+				continue
+			}
+			if o, holders := c.agreed(ctx); len(holders) > 0 && o.height > height {
+				giveUp()
+			}
+		}
+	})
+	return working, func() {
+		watch.Stop()
+		giveUp()
+	}
+}
+
 // watchColdStorage opens the archive folder whenever it comes.
 func (f *Fetcher) watchColdStorage(ctx context.Context) error {
 	for ctx.Err() == nil {

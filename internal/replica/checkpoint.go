@@ -283,13 +283,26 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	lasting, byDay, err := c.archive.Lacks(next.contents, c.fetch(ctx))
-	if err != nil {
+	fetching, done := c.untilOutdated(ctx, protocol.Date(next.contents.Today.Date), next.height)
+	defer done()
+	err = c.gatherHistory(fetching, next.contents)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return next, errNoCheckpoint // What has been fetched counts towards the later one.
+	} else if err != nil {
 		return next, err
+	}
+	return next, c.write(next)
+}
+
+// gatherHistory gets all that this disk lacks of some contents, except what is archived.
+func (c *checkpoints) gatherHistory(ctx context.Context, contents archive.Contents) error {
+	lasting, byDay, err := c.archive.Lacks(contents, c.fetch(ctx))
+	if err != nil {
+		return err
 	}
 	fresh := slices.Concat(slices.Collect(maps.Values(byDay))...)
 	if err := errors.Join(c.fetcher.gather(ctx, lasting, blobsPerCall), c.fetcher.gather(ctx, fresh, 4)); err != nil {
-		return next, err
+		return err
 	}
 	var kept []protocol.Hash
 	for i, hash := range fresh {
@@ -300,10 +313,10 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 			kept = nil
 		}
 		if err != nil {
-			return next, err
+			return err
 		}
 	}
-	return next, c.write(next)
+	return nil
 }
 
 func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protocol.Hash, error) {

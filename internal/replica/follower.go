@@ -35,7 +35,7 @@ const (
 // is often due at a commit, and the cores should first go to signing the receipt and telling members.
 const snapshotDelay = 250 * time.Millisecond
 
-// skipAfter is how long a block of a day that may be archived can take before the follower looks for a later checkpoint.
+// skipAfter is how long a block or a checkpoint of a day that may be archived can take before the follower looks for a later checkpoint.
 const skipAfter = 2 * ArchivePatience
 
 // A stretch measures the log since a checkpoint.
@@ -274,18 +274,8 @@ func (f *Follower[M, Out]) noteStalled(height uint64) {
 // applyOrSkip applies a block. A quiet log keeps its blocks for longer than the data folders keep what those name, and the archive folders may
 // all be away. So if a block of such a day takes long, and the peers agree on a later checkpoint, it restores that instead.
 func (f *Follower[M, Out]) applyOrSkip(ctx context.Context, block consensus.Block) error {
-	if today := f.days().today; today == 0 || !f.node.MayBeArchived(today) {
-		return f.apply(ctx, block)
-	}
-	replaying, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	go func() {
-		for idle.For(replaying, skipAfter) == nil {
-			if o, holders := f.agreed(ctx); len(holders) > 0 && o.height > block.Height {
-				giveUp()
-			}
-		}
-	}()
+	replaying, done := f.untilOutdated(ctx, f.days().today, block.Height)
+	defer done()
 	if err := f.apply(replaying, block); !errors.Is(err, context.Canceled) || replaying.Err() == nil {
 		return err
 	}

@@ -20,3 +20,8 @@ replica: `TestNeitherALaneNorARestoreWaitsForAnArchivedSlot`. Before, its third 
 ## Cost
 
 A contradictory share for an archived slot is not kept as evidence if that day is out of reach, or if 16 such comparisons are under way.
+
+## The attempt to break it
+
+By reading, a second reader followed the comparison when it is cut short and run again. It holds no lock of the inbox, changes nothing before its one read, and has a bound of its own that no peer's messages use up. That found nothing.
+A search for other waits in a rebuild found, by test, that the fetch of a checkpoint could outlast the retention: [days-cut-off-waits](days-cut-off-waits.md).
