@@ -90,6 +90,9 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 			put = f.coldStorage.add
 		}
 	}
+	if all.Config.ArchiveDir != "" {
+		put = f.coldStorage.putIfMarked
+	}
 	slices.Sort(lasting)
 	slices.Sort(current)
 	moved, err := f.Blobs.Move(before, current.has, func(blobs map[protocol.Hash][]byte) error {

@@ -28,11 +28,14 @@ const (
 	coldStorageWatch = 2 * time.Second
 	// coldStorageRetry is how long after a failure it is tried again.
 	coldStorageRetry = 10 * time.Second
-	// beginAnew is the name of a file by which an operator says that an empty archive folder cannot be refilled.
-	beginAnew = "begin-anew"
+	// archiveMark is the name of a file by which an operator says that a folder is the archive, and no stand-in for a mount that is away.
+	archiveMark = "this-is-the-archive"
 )
 
-var errStandIn = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
+var (
+	errStandIn  = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
+	errUnmarked = errors.New("archive_dir has no file named " + archiveMark + ": mount its storage, and make that file if the storage is new")
+)
 
 // A coldStorage is the blobs of archived days, in the archive folder. That may be on cheap storage
 // which is slow, full, away or late, so nothing but a read of those days ever depends on it.
@@ -132,10 +135,25 @@ func (v *coldStorage) put(blobs ...[]byte) error {
 func (v *coldStorage) add(blobs ...[]byte) error {
 	v.changing.Lock()
 	defer v.changing.Unlock()
-	if _, err := os.Stat(filepath.Join(v.dir, beginAnew)); err != nil && !blob.HasAny(v.dir) {
+	if !v.marked() && !blob.HasAny(v.dir) {
 		return errStandIn
 	}
 	return v.write(blobs)
+}
+
+// putIfMarked is put for a folder that an operator has chosen, and so is apt to be a mount. Nothing but the mark tells new storage from its mount point.
+func (v *coldStorage) putIfMarked(blobs ...[]byte) error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	if !v.marked() {
+		return errUnmarked
+	}
+	return v.write(blobs)
+}
+
+func (v *coldStorage) marked() bool {
+	_, err := os.Stat(filepath.Join(v.dir, archiveMark))
+	return err == nil
 }
 
 // write needs v.changing.
@@ -148,7 +166,9 @@ func (v *coldStorage) write(blobs [][]byte) error {
 			return err
 		}
 	}
-	if _, err := v.folder.Load().store.Put(blobs...); err != nil {
+	store := v.folder.Load().store
+	defer store.ForgetRecent() // The scrub must read the folder itself.
+	if _, err := store.Put(blobs...); err != nil {
 		return errors.Join(err, v.open(blob.OpenReadOnly))
 	}
 	return nil

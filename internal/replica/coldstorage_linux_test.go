@@ -34,6 +34,18 @@ func fillDisk(t *testing.T) (makeRoom func()) {
 	return makeRoom
 }
 
+func TestAFailedWriteOfLastingRecordsStopsTheNode(t *testing.T) {
+	p := newPast(t)
+	var stopped error
+	p.self.Fatal = func(err error) { stopped = err }
+	makeRoom := fillDisk(t)
+	err := p.fetcher.putLasting([]byte("a lasting volume"))
+	makeRoom()
+	if err == nil || stopped == nil {
+		t.Errorf("the write gave %v, and the node was stopped with %v", err, stopped)
+	}
+}
+
 // All the replicas of a group archive the same bytes, so their archive folders are apt to fill on the same day.
 func TestAFullArchiveFolderCanStillBeRead(t *testing.T) {
 	// The limit is for a whole process, so the test runs in one of its own.

@@ -54,10 +54,20 @@ func instructionOfDay(day uint64) protocol.Slot {
 }
 
 func newPast(t *testing.T) past {
+	p := newUnmovedPast(t, "")
+	f := p.fetcher
+	must(0, p.followers.move(t.Context(), f, time.Now().Add(time.Hour)))
+	must(0, errors.Join(f.Blobs.Close(), f.lasting.Close(), f.coldStorage.folder.Load().store.Close()))
+	p.fetcher = must(openFetcher(p.self, Alone{})) // It has empty caches, and has yet to open the archive folder.
+	return p
+}
+
+// newUnmovedPast is a past whose first day is archived, and still in the data folder.
+func newUnmovedPast(t *testing.T, archiveDir string) past {
 	peers := &archivist{serve: func(context.Context, []byte) ([]byte, error) { return nil, nil }}
 	net := story.New(t).Net
 	options := Options{
-		Config: &config.Node{DataDir: t.TempDir(), Network: net}, Links: peers, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
+		Config: &config.Node{DataDir: t.TempDir(), ArchiveDir: archiveDir, Network: net}, Links: peers, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
 		Clock: steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: net.Opened(1).Add(time.Minute)} }),
 	}
 	self := &Self{Options: options, Group: protocol.Council}
@@ -65,7 +75,7 @@ func newPast(t *testing.T) past {
 	f := must(openFetcher(self, Alone{}))
 	followers := &Followers{Self: self, byName: map[string]*checkpoints{}}
 	c := must(openCheckpoints(self, f, followers, "machine"))
-	t.Cleanup(func() { must(0, errors.Join(c.archive.Close(), f.Blobs.Close(), f.lasting.Close())) })
+	t.Cleanup(func() { must(0, errors.Join(c.archive.Close(), c.fetcher.Blobs.Close(), c.fetcher.lasting.Close())) })
 	c.archive.Series['s'] = 1
 	for key := range machine.SlotKeys {
 		c.archive.Series[key] = machine.SlotSeries
@@ -86,10 +96,6 @@ func newPast(t *testing.T) past {
 		f.Blobs.Divide()
 		must(f.Blobs.Put([]byte{i}))
 	}
-	must(0, followers.move(t.Context(), f, time.Now().Add(time.Hour)))
-	must(0, errors.Join(f.Blobs.Close(), f.lasting.Close(), f.coldStorage.folder.Load().store.Close()))
-	f = must(openFetcher(self, Alone{})) // It has empty caches, and has yet to open the archive folder.
-	c.fetcher = f
 	return past{checkpoints: c, peers: peers, history: records{Archive: c.archive, of: c, restoring: new(sync.RWMutex)}}
 }
 
@@ -117,7 +123,7 @@ func TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder(t *testing.T) {
 	for name, mend := range map[string]func(p past, dir string) error{
 		"the folder comes back": func(_ past, dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)) },
 		"a peer refills it":     func(p past, _ string) error { return p.fetcher.coldStorage.put(batchOfDay(1)) },
-		"it is given up":        func(_ past, dir string) error { return os.WriteFile(filepath.Join(dir, beginAnew), nil, 0o600) },
+		"it is given up":        func(_ past, dir string) error { return os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPast(t)
@@ -143,6 +149,72 @@ func TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder(t *testing.T) {
 				t.Error("the day is still not moved")
 			}
 		})
+	}
+}
+
+// Before the first move, an empty mount point looks just like the archive. Later, one blob from a peer would make it look so again.
+func TestHistoryIsMovedToAFolderThatWasSetOnlyIfItIsMarked(t *testing.T) {
+	p := newUnmovedPast(t, filepath.Join(t.TempDir(), "mount-point"))
+	cold := p.fetcher.coldStorage
+	must(0, errors.Join(os.Mkdir(cold.dir, 0o700), cold.look()))
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	moves := func(day uint64) bool {
+		err := p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour))
+		return err == nil || !p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(day)))
+	}
+	if moves(1) {
+		t.Fatal("the first day was moved to the empty mount point")
+	}
+	must(0, cold.put([]byte("what a peer still had in its data folder")))
+	if moves(1) {
+		t.Fatal("a day was moved to the mount point once a peer had given one blob")
+	}
+	must(0, os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600))
+	if !moves(1) || p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(1))) {
+		t.Error("the day is not moved to the marked folder")
+	}
+}
+
+// A store keeps copies of its latest blobs in memory, and a quiet node may write little in all the days until those are archived.
+func TestACopyInMemoryDoesNotPassForArchivedHistory(t *testing.T) {
+	for name, lose := range map[string]func(dir string) error{
+		"the folder is replaced": func(dir string) error { return errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)) },
+		"its files are emptied": func(dir string) (err error) {
+			for _, path := range must(filepath.Glob(filepath.Join(dir, "segments", "*"))) {
+				err = errors.Join(err, os.Truncate(path, 0))
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newUnmovedPast(t, "")
+			cold := p.fetcher.coldStorage
+			must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+			must(0, errors.Join(lose(cold.dir), cold.look()))
+			defer func() { must(0, cold.folder.Load().store.Close()) }()
+			if !must(p.hasLeftDataFolder(t.Context())) {
+				t.Error("the next day could be moved to an empty stand-in")
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			p.peers.serve = func(context.Context, []byte) ([]byte, error) {
+				stop()
+				return nil, nil
+			}
+			if err := p.scrubArchivedDays(ctx); err == nil || p.MissingDays() == 0 {
+				t.Error("the node says that it has a day that is on none of its disks")
+			}
+		})
+	}
+}
+
+func TestANodeThatIsStoppedBeforeItIsReadyMovesNothing(t *testing.T) {
+	p := newUnmovedPast(t, "")
+	p.self.ready.Store(false)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if err := p.followers.move(stopped, p.fetcher, time.Now().Add(time.Hour)); err == nil || !p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(1))) {
+		t.Errorf("the move went on (error: %v)", err)
 	}
 }
 

@@ -23,6 +23,6 @@ The lasting volumes stay in the data folder for good. After a rebuild, or beside
 
 ## The attempt to break it
 
-By reading, a second reader found two faults in the first form of this fix. A failed write to `lasting/` left the node running with a store that refused every later move, and a node that was stopped before it was ready could go on to a move. Both were mended before the fix landed, and neither has a test of its own.
+By reading, a second reader found two faults in the first form of this fix. A failed write to `lasting/` left the node running with a store that refused every later move, and a node that was stopped before it was ready could go on to a move. Both were mended before the fix landed. Their tests came later, and each fails with its mend taken out: `TestAFailedWriteOfLastingRecordsStopsTheNode` and `TestANodeThatIsStoppedBeforeItIsReadyMovesNothing`.
 
 Another reader looked, by reading, for a file that is removed before its blobs are synced elsewhere, and found none. A test showed that a move dropped garbled blobs unnoticed: [days-false-claim](days-false-claim.md).

@@ -20,5 +20,9 @@ replica: `TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder`. Without the 
 
 ## Cost
 
-The data folder grows for as long as every archive folder of the group is away, as it does when its own is full. If all are lost for good, an operator must say so with a file named `begin-anew`.
-The very first move cannot tell an empty mount point from the archive, so the runbook asks for a read-only mount point.
+The data folder grows for as long as every archive folder of the group is away, as it does when its own is full. If all are lost for good, an operator must say so with a file named `this-is-the-archive`.
+
+## The attempt to break it
+
+A second reader tried, by test, the very first move, a mount point to which a peer had given one blob, and a node that had not restarted since its last move. The rule did not protect the first two: [days-first-move](days-first-move.md).
+In the third, copies in memory hid that anything had left the data folder: [days-copy-in-memory](days-copy-in-memory.md).

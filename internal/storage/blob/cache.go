@@ -45,3 +45,13 @@ func (c *cache) add(e entry) {
 		c.order = c.order[1:]
 	}
 }
+
+// ForgetRecent drops the copies in memory, so that the store has only what is on its disk.
+func (s *Store) ForgetRecent() {
+	c := &s.recent
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blobs = nil
+	c.order = nil
+	c.size = 0
+}

@@ -37,6 +37,7 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 		for _, blob := range blobs {
 			moved += len(blob)
 		}
+		s.ForgetRecent() // Otherwise the file's blobs would still seem to be here.
 		if damaged {
 			if err := givesUp(); err != nil {
 				return err

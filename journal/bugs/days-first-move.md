@@ -1,0 +1,22 @@
+# days-first-move: the first move of history took an empty mount point for the archive
+
+## How it showed
+
+By reading, and then by a test. If the storage was not mounted when the first day was archived, that day went to the mount point, and the mount would hide it. Had that happened at every node,
+no node could have read the day until an operator looked under a mount. The rule of [days-stand-in](days-stand-in.md) had a second gap: one blob from a peer, which might still have it in its data folder, made a mount point pass for the archive.
+
+## Cause
+
+New storage and its mount point are both empty folders. Only the operator knows which is which.
+
+## Fix
+
+Where `archive_dir` is set, a move needs a file named `this-is-the-archive` in it. The runbook and `node.toml` say so. The same name replaces `begin-anew`. The default folder is inside the data folder, and keeps the earlier rule.
+
+## Tests
+
+replica: `TestHistoryIsMovedToAFolderThatWasSetOnlyIfItIsMarked`. Before: `the first day was moved to the empty mount point`. No test on real processes sets `archive_dir`.
+
+## Cost
+
+One more step for an operator who sets `archive_dir` or replaces its storage. Until it is done, the data folder grows, and the node logs what to do every 10 s.
