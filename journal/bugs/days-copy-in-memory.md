@@ -18,6 +18,7 @@ A move drops the copies in memory before it removes a file. The archive folder's
 
 replica: `TestACopyInMemoryDoesNotPassForArchivedHistory`. Before: `the next day could be moved to an empty stand-in`, and `the node says that it has a day that is on none of its disks`.
 With only the first half of the fix, its case of emptied files still fails. It shows the node's claim, and does not run `may-destroy`.
+Thirteen tests of archived days in test/faults, with the two of `may-destroy` among them, were run after the fix, and passed.
 
 ## Cost
 

@@ -19,3 +19,8 @@ None.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader held the page against the list of records that are never archived, by reading. It left out what each cycle adds, which is its certificates, counts and place in the accumulator, and each change in why a dated obligation waits.
+The page now names those. Nothing was measured.

@@ -20,3 +20,8 @@ test/faults: `TestAPeersCallForArchivedTermsHoldsUpNoRecentOnes`. Before the fix
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed each path of a call for terms. A read that is cut short gives up the shared core before it waits for the other, and leaves no half reply, since the reply is set last.
+A peer's call for a recent cycle whose batch is damaged here now queues behind archived ones, and the peer has other authorities to ask. Nothing was found that holds up a recent cycle's intact terms.

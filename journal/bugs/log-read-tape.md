@@ -19,3 +19,8 @@ test/faults: `TestAWorkersExportFetchesTheBatchesThatItHasLost`, which empties a
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader followed a call with a shard that is held here, one that is relayed, and one with no shard. The first two reach the fetch with the shard in the context, and the third is for a log that is no shard's. The test restarts the worker before it empties
+the files, so no copy in memory can make it pass. The refutation stands.

@@ -18,7 +18,7 @@ A reviewer who wrote none of it looked for lost data, wrong answers and stalls i
 
 ## Seen, and not shown by a test
 
-- A worker keeps its list of batches to copy in memory. If it stops within 5 s of storing a batch, the council process gets no copy, even after a restart. The batch stays on the worker's disk, so it is found while that worker runs. PROMISES.md already says what follows if three authorities lose the workers that have one batch.
+- A worker keeps its list of batches to copy in memory. If it stops within 5 s of storing a batch, the council process gets no copy, even after a restart. The batch stays on the worker's disk, so it is found while that worker runs. PROMISES.md already says what follows if three authorities lose the workers that have one batch. See [sync-worker-stops-early](../bugs/sync-worker-stops-early.md).
 - Screening does not drop the sides of a key that has just been replaced. Until the shard's next batch, it can take a member's new side for one that saves nothing, which costs the member a row of its allowance.
 
 ## Not reached
