@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,7 +120,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		}
 		path := filepath.Join(c.dir, file.Name())
 		var data []byte // Nothing does not parse.
-		if !file.IsDir() {
+		if unfinished := strings.HasSuffix(path, ".tmp"); !unfinished && !file.IsDir() {
 			data, err = readSealed(path, n.Log)
 		}
 		if err != nil {

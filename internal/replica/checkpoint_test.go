@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -39,6 +40,9 @@ func TestABadCheckpointIsNeitherUsedNorOffered(t *testing.T) {
 		},
 		"under another's name": func(c *checkpoints) error { return os.Rename(c.path(5), c.path(9)) },
 		"never put in place":   func(c *checkpoints) error { return os.Rename(c.path(5), c.path(5)+".tmp") },
+		"never put in place, and not to be read": func(c *checkpoints) error {
+			return errors.Join(os.Remove(c.path(5)), os.Symlink(c.path(5)+".tmp", c.path(5)+".tmp"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
