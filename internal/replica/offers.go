@@ -43,7 +43,7 @@ func (p *poll) ask(peer protocol.NodeID, call func() []offer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	of.asking = false
-	of.offers = offers[:min(len(offers), keptCheckpoints)]
+	of.offers = offers
 	of.heardAt = time.Now()
 }
 

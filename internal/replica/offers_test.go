@@ -50,3 +50,14 @@ func TestOffersAreHeardHoweverDistantThePeers(t *testing.T) {
 		})
 	}
 }
+
+// Whoever has the checkpoint is asked for it, and its bytes are checked, whatever else it offers.
+func TestAPeerThatAlsoOffersAnInventedCheckpointStillHoldsTheTrueOnes(t *testing.T) {
+	kept := []offer{{height: 1}, {height: 2}, {height: 3}}
+	var p poll
+	p.ask(0, func() []offer { return append([]offer{{height: 1 << 40}}, kept...) })
+	p.ask(1, func() []offer { return kept })
+	if best, holders := p.latest(1); best != kept[2] || len(holders) != 2 {
+		t.Errorf("it chose %v, from %v", best, holders)
+	}
+}

@@ -28,3 +28,6 @@ By reading only. A second reader tried a peer that repeats one offer (it counts 
 and an offer that is withdrawn while it is remembered (the download fails, and the next try asks again). Nothing was found.
 
 Another reader looked for the same mistake elsewhere, and showed it by test in the enquiries about handovers: [peers-distant-notices](peers-distant-notices.md).
+
+The fix also kept only a peer's first three offers. A Byzantine peer that put an invented one in front was then never asked for the newest checkpoint, so `TestANodeRebuildsAmongByzantineNodes` failed: it wipes its nodes until every liar has been asked.
+All offers of a reply now count again, and its 1 KiB bounds them. `TestAPeerThatAlsoOffersAnInventedCheckpointStillHoldsTheTrueOnes` failed before that, and the fault test is unchanged.
