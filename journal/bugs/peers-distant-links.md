@@ -23,4 +23,4 @@ Each of the dialer's four steps has its own 5 s. The last one measures the round
 A peer that stalls at each step keeps one of our attempts open for twice as long. After a slow handshake, calls over a bulk lane that alone has died fail later by as much, which is 5 s at most.
 A dead peer is noticed as soon as before, since that rests on the urgent lane. No format changed.
 
-A limit remains. Whoever dials a node has 10 s for three round trips, so by reading the longest round trip is about 3.3 s. That time also bounds what a stranger can hold, and it was left as it is.
+A limit remains at about 3.3 s, which is [peers-longest-round-trip](peers-longest-round-trip.md).

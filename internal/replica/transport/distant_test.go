@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"korvane.example/korvane/test/knownbug"
 )
 
 // distantRelay returns an address from which connections reach target over a long round trip.
@@ -57,9 +59,8 @@ func carryLate(to, from net.Conn, delay time.Duration) {
 	}
 }
 
-func TestADistantPeerIsLinkedAndAnswersCalls(t *testing.T) {
-	t.Parallel()
-	const roundTrip = 2800 * time.Millisecond
+// linkedOver starts two nodes that are a long round trip apart, waits for their links, and returns the first.
+func linkedOver(t *testing.T, roundTrip time.Duration) *node {
 	p := newPair(t)
 	config := func(self int) Config {
 		c := p.config(self)
@@ -69,6 +70,18 @@ func TestADistantPeerIsLinkedAndAnswersCalls(t *testing.T) {
 	}
 	a, b := p.start(config(0)), p.start(config(1))
 	eventually(t, "the links are up", func() bool { return a.reaches(1) && b.Alive(0) })
+	return a
+}
+
+func TestAPeerIsLinkedHoweverDistant(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "peers-longest-round-trip", `gave up waiting until the links are up`, func(t *testing.T) { linkedOver(t, 4*time.Second) })
+}
+
+func TestADistantPeerIsLinkedAndAnswersCalls(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 2800 * time.Millisecond
+	a := linkedOver(t, roundTrip)
 	if _, err := a.Call(t.Context(), 1, topicInbox, nil); err != nil {
 		t.Errorf("a call over a round trip of %v: %v", roundTrip, err)
 	}
