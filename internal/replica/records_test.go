@@ -208,6 +208,31 @@ func TestACopyInMemoryDoesNotPassForArchivedHistory(t *testing.T) {
 	}
 }
 
+// An archived day's lasting records stay in the data folder for good, and the rest until a move succeeds.
+func TestTheScrubOfAnArchivedDayReadsTheDataFoldersFiles(t *testing.T) {
+	for _, store := range []string{"blobs", "lasting"} {
+		t.Run(store, func(t *testing.T) {
+			p := newUnmovedPast(t, "")
+			if store == "lasting" {
+				must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+				defer func() { must(0, p.fetcher.coldStorage.folder.Load().store.Close()) }()
+			}
+			for _, path := range must(filepath.Glob(filepath.Join(p.self.Config.DataDir, store, "segments", "*"))) {
+				must(0, os.Truncate(path, 0))
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			p.peers.serve = func(context.Context, []byte) ([]byte, error) {
+				stop()
+				return nil, nil
+			}
+			if err := p.scrubArchivedDays(ctx); err == nil || p.MissingDays() == 0 {
+				t.Error("the node says that it has a day that is on none of its disks")
+			}
+		})
+	}
+}
+
 func TestANodeThatIsStoppedBeforeItIsReadyMovesNothing(t *testing.T) {
 	p := newUnmovedPast(t, "")
 	p.self.ready.Store(false)

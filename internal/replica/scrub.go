@@ -115,6 +115,9 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 	if shelf.Date < contents.From {
 		lasting.put = f.putLasting
 		serial.put = f.coldStorage.put
+		// The node will say that it has this day, and a copy in memory is no proof of that.
+		f.Blobs.ForgetRecent()
+		f.lasting.ForgetRecent()
 	}
 	day, err := contents.Day(shelf, func(hash protocol.Hash) ([]byte, error) {
 		if err := lasting.check(ctx, hash); err != nil {

@@ -23,3 +23,7 @@ Thirteen tests of archived days in test/faults, with the two of `may-destroy` am
 ## Cost
 
 During a day's move, the latest batches are read from their files and not from memory. No format changed.
+
+## The attempt to break it
+
+A second reader looked for other copies in memory, and a test showed two: the store of lasting records, and the store of blobs before a day's move. See [days-scrub-reads-memory](days-scrub-reads-memory.md).
