@@ -28,3 +28,5 @@ A second reader sent a reservation again under a new key, while it was held and 
 By reading, the ledger, a blocked reservation, a release by motion, the SDK, the audit and PROTOCOL.md all take the digest from the request that the log kept, and `prove` is for trades alone.
 The fix had brought one bug: `korvane reservation --json` printed the certificate without the signature, so nobody who was shown that output could tie the digest to the terms.
 It now has `signature`, and `TestScripts/members` failed without that.
+
+A further reader checked, by reading, that the output now gives every field that the certified digest covers: `kind` gives the action, and a reservation names no other reservation.

@@ -23,3 +23,7 @@ move is tried again. A removal needs no free space, and does not wait for the ar
 
 One more sync for each state machine, for each damaged file that is moved. No format changed.
 What the scrub finds lacking is still saved up to a second later. The scrub removes nothing, so a crash in that second leaves the node as a crash just before the finding would have.
+
+## The attempt to break it
+
+By reading only. A second reader tried a saving and a reading of the list that race the loss, an older list in the archive folder, and a move that fails after it has set an unreadable file aside (that makes a link, so the next move meets the file again). Nothing was found.

@@ -21,3 +21,8 @@ They also demand that nothing is given up in the first two days. The cut was not
 ## Cost
 
 A timer for each block. A fetch of history that takes three days goes on with a later checkpoint. A node whose clock is days ahead may change to each new checkpoint, and drops the replies that are under way when it does. No format changed.
+
+## The attempt to break it
+
+By reading only. Every block's context now ends with the block, so a second reader looked for work that outlives one, and found none: the council's job only waits on it.
+A block that ends just as it is given up counts as applied, and a checkpoint that is given up is not written. Nothing was found.

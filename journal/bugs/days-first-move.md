@@ -20,3 +20,8 @@ replica: `TestHistoryIsMovedToAFolderThatWasSetOnlyIfItIsMarked`. Before: `the f
 ## Cost
 
 One more step for an operator who sets `archive_dir` or replaces its storage. Until it is done, the data folder grows, and the node logs what to do every 10 s.
+
+## The attempt to break it
+
+By reading only. A second reader followed the runbook's steps for a first start, a backup, a lost disk and a replaced node: each keeps the file or is covered by the step that makes it, and the units may write where the runbook puts it.
+The shipped units set no `archive_dir`, and the days of test/independent use the default folder, so neither needs the file. Nothing was found.

@@ -19,3 +19,8 @@ ledger: `TestANewMembersOpeningBalancesNeedNoArchivedDay`. Before: `a record of 
 ## Cost
 
 One more look-up in a read of balances, and one small record in each cycle where 64 cycles outlast `trade_days`. Under the default rules none is written. No signed bytes changed.
+
+## The attempt to break it
+
+A second reader admitted a member after 0, 3, 8, 9, 40, 63, 64 and 70 long cycles, in a test that was not kept, and read its balances as of every cycle until 70 later. All were right.
+By reading, the count of members is the same after a snapshot is restored, since it is that of the configuration.

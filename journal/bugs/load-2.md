@@ -31,3 +31,5 @@ Another reader looked for the same mistake elsewhere, and showed it by test in t
 
 The fix also kept only a peer's first three offers. A Byzantine peer that put an invented one in front was then never asked for the newest checkpoint, so `TestANodeRebuildsAmongByzantineNodes` failed: it wipes its nodes until every liar has been asked.
 All offers of a reply now count again, and its 1 KiB bounds them. `TestAPeerThatAlsoOffersAnInventedCheckpointStillHoldsTheTrueOnes` failed before that, and the fault test is unchanged.
+
+A further reader attacked that by reading. A reply holds at most 30 offers, a peer counts once for each, and an invented one still needs more peers than can be Byzantine. Nothing was found.

@@ -19,3 +19,7 @@ An unfinished checkpoint is discarded without being read.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading only. A second reader checked that `.tmp` is the only name under which a checkpoint is written before it is finished, that no finished one can have it, and that a file which was set aside is still left alone. Nothing was found.

@@ -158,3 +158,13 @@ These were checked by reading.
 | --- | --- | --- |
 | `TestANodesWorkersShareItsQueues` also waits for the windows of replies to be given back | No. There is a new counter. | Stricter. Both old conditions stay. |
 | test/deaf can put off its answer (`Lurk`) | No. A new test needs it. | Yes. Unless that is set, it sends the same pings and frames as before. |
+
+## Moves of history, and the story with sides
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The tests of `Move` in blob/move_test.go and blob/unsynced_linux_test.go pass a `givesUp` that returns an error | No. The signature changed. | Yes. An unexpected call still fails, and the counts are the same. A garbled file must now also stay if its loss cannot be recorded. |
+| replica/records_test.go checks the error of `doubtArchivedDays`, splits `newPast`, and uses the new name of the operator's file | No. A signature and a name changed. | Yes. `newPast` makes the same state, and no assertion changed. |
+| audit's `withSides` goes on after a wrong answer to the second request | Yes. It stopped before the audit could see a planted bug. | Yes. It expects the same answer to the one row, and a wrong one still fails the test. |
