@@ -24,3 +24,10 @@ The attack was not run against a thin link on real processes.
 ## Cost
 
 During such an attack, and for up to 33 blocks of good rows after it, a transaction or a request may wait 40 ms longer for its block. No format changed.
+
+## The attempt to break it
+
+By reading, the count only decides whether an entry begins a block at once. The pool's alarm begins one 40 ms after the last at the latest, and instructions, receipts and cuts never wait for it.
+An entry with no rows is not admitted, and one whose rows are all old or over their quota counts as having no effect, so neither lowers the count.
+In a test that was not kept, four replicas on a fake clock were held at a count of 64, and no good row took more than 40 ms. After three quiet minutes, good rows did not wait at all.
+So one party can keep up the stated cost for as long as it attacks, and nothing worse was found.

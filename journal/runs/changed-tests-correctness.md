@@ -160,6 +160,7 @@ These were checked by reading.
 | test/deaf can put off its answer (`Lurk`) | No. A new test needs it. | Yes. Unless that is set, it sends the same pings and frames as before. |
 
 ## Moves of history, and the story with sides
+## Small blocks and distant links
 
 These were checked by reading.
 
@@ -168,3 +169,7 @@ These were checked by reading.
 | The tests of `Move` in blob/move_test.go and blob/unsynced_linux_test.go pass a `givesUp` that returns an error | No. The signature changed. | Yes. An unexpected call still fails, and the counts are the same. A garbled file must now also stay if its loss cannot be recorded. |
 | replica/records_test.go checks the error of `doubtArchivedDays`, splits `newPast`, and uses the new name of the operator's file | No. A signature and a name changed. | Yes. `newPast` makes the same state, and no assertion changed. |
 | audit's `withSides` goes on after a wrong answer to the second request | Yes. It stopped before the audit could see a planted bug. | Yes. It expects the same answer to the one row, and a wrong one still fails the test. |
+| The `counter` of replica's tests also takes members' entries, and ignores those that are marked as over their quota | No. A new test needs it. | Yes. Numbered entries are treated as before, and no assertion, limit or timing changed. |
+| `TestADistantPeerIsLinkedAndAnswersCalls` leaves its start to `linkedOver` | No. The test of an open bug shares it. | Yes. The round trip, the wait and the assertions are the same. |
+
+The reader then moved that test's last two assertions, unchanged, into `waitsForAHeartbeat`, and let its relay's delay be changed. Nobody else has read that.
