@@ -7,7 +7,7 @@ That list is as it was drawn up at bfd13bc. Its only narrowing is that of [intak
 ## The runs
 
 Every node and every worker is a process of its own, on one host. The records of the runs that were made while the check was being widened are lost, so none of those is counted.
-All runs below had four cores of a busy host, often two at once. The seed is 1 unless another is named.
+All runs in this table had four cores of a busy host, often two at once. The seed is 1 unless another is named.
 
 | commit of the service | run | faults | load | verdict |
 | --- | --- | --- | --- | --- |
@@ -29,6 +29,43 @@ All runs below had four cores of a busy host, often two at once. The seed is 1 u
 | 3c326fe | clerks, liars who deceive members | 2 | 196 commands | Passed. |
 | 3c326fe | the market, across midnight | 5 | 2777 obligations | Passed. |
 
+## The full check, on c7bdd79 and 387b43c
+
+A reader who wrote none of the service made these runs, each once. **No promise was broken and no run stalled,** in 171 faults. The markets had 166,023 obligations acknowledged,
+and the runs at the brief's size 12,920,000. The only change to the service between the two commits is that of [days-scrub-reads-memory](../bugs/days-scrub-reads-memory.md).
+Up to five runs shared a host of 32 cores: twelve for the scale, eight for a market with every fault, and four for each other run. The flags are those of `go run ./test/independent`.
+
+| commit | flags | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| c7bdd79 | `-play scale` | two authorities down | 11,520,000 obligations in 288 cycles | Passed. |
+| c7bdd79 | `-seed 2 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 69,107 obligations in 181 cycles | Passed. |
+| c7bdd79 | `-faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 10,440 obligations in 82 cycles | Passed. |
+| c7bdd79 | `-faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 45 power cuts | 7,215 obligations in 62 cycles | Passed. |
+| c7bdd79 | `-faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 9 | 7,146 obligations in 57 cycles | Passed. |
+| c7bdd79 | `-play clerks -duration 1s` | 23, with 3 handovers | 1,145 commands | Passed. |
+| c7bdd79 | `-play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 603 commands | Passed. |
+| c7bdd79 | `-play days -days 36 -workers 1` | 24, with 3 handovers | 171 beliefs about trades in 36 days | Passed. |
+| 387b43c | `-seed 3 -duration 1s -rate 200 -cycle 2s` | 23, with 3 handovers | 52,061 obligations in 137 cycles | Passed. |
+| 387b43c | `-seed 2 -faults liars -duration 1s -rate 60 -cycle 2s -workers 1` | 7, with 22 nodes corrupted | 12,701 obligations in 95 cycles | Passed. |
+| 387b43c | `-seed 2 -faults disks -duration 1s -rate 60 -cycle 2s` | 6, with 47 power cuts | 7,353 obligations in 60 cycles | Passed. |
+| 387b43c | `-seed 2 -play clerks -faults disks -duration 1s` | 6, with 47 power cuts | 290 commands | Passed. |
+| 387b43c | `-seed 2 -play days -days 36` | 25, with 3 handovers | 171 beliefs about trades in 36 days | Passed. |
+
+**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 56, 52, 56 and 58 ms in the four quarters, and the worst was 301, 469, 89 and 87 ms.
+A cycle had 12,274 legs on average. Other runs were on the host from the first cycle to the last.
+
+**No cycle of that size needed a second attempt, so K2 is shown only in part.** Its 3% of shortfalls were left out before the first proposal. Two more runs on c7bdd79 tried to force a new digest,
+with `korvane generate`, `replay` and `check`, the same two authorities down and the host to themselves. Both passed, and again every cycle committed at its first attempt.
+A new digest after a shortfall was seen only in the markets, whose cycles are small: 47 times in the two with every fault.
+
+| flags of `korvane generate` | load | worst time to finality |
+| --- | --- | --- |
+| `--shape margin --cycles 20 --cycle-ms 2000` | 800,000 obligations | 71 ms |
+| `--shape margin --late 0.005 --late-ms 10 --cycles 15 --cycle-ms 2000` | 600,000 obligations | 56 ms |
+
+**Seventeen rows were exercised in none of these runs:** P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1. The check has no rule for them, and the last table of this page
+names their tests, which were no part of these runs. Every row that it has a rule for was exercised in at least one run, some only in part, as that table says. The rest are judged under another label.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
@@ -47,6 +84,7 @@ The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's sig
 | K1 | 1, 6 and G1: each certificate, acknowledgement and amendment has five good signatures, and four approvals do nothing |
 | K4, N3 | 1, 4 and 5, through partitions that outlast the deadline |
 | K5 | 12 and 13 |
+| H3 | H1 |
 | T1, T2, T3 | 7, P4, P5, H2 and H4: old rows are sent again all through a run, and at every node in the end |
 | T4 | 12, 19 and V6: the row is sent again, and is in the books once |
 | T5 | G2: what was refused for the time being is sent again after the last amendment |
