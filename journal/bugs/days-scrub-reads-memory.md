@@ -20,3 +20,7 @@ replica: `TestTheScrubOfAnArchivedDayReadsTheDataFoldersFiles`. Before, both its
 ## Cost
 
 Each time that the scrub begins an archived day, the latest batches are next read from their files. That was not measured. No format changed.
+
+## The attempt to break it
+
+By reading. Only a write fills those caches, and only once it is synced, so no read can put a stale copy back before the scrub comes to it. Nothing was found.

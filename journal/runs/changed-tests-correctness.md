@@ -172,4 +172,4 @@ These were checked by reading.
 | The `counter` of replica's tests also takes members' entries, and ignores those that are marked as over their quota | No. A new test needs it. | Yes. Numbered entries are treated as before, and no assertion, limit or timing changed. |
 | `TestADistantPeerIsLinkedAndAnswersCalls` leaves its start to `linkedOver` | No. The test of an open bug shares it. | Yes. The round trip, the wait and the assertions are the same. |
 
-The reader then moved that test's last two assertions, unchanged, into `waitsForAHeartbeat`, and let its relay's delay be changed. Nobody else has read that.
+The reader then moved that test's last two assertions, unchanged, into `waitsForAHeartbeat`, and let its relay's delay be changed. Another reader found the round trip and the assertions the same.
