@@ -1,0 +1,33 @@
+# Full runs of the tests after the fixes, and why each failure came
+
+The logs of the runs that were made while the first 70 or so fixes were written were lost with their host. The files in [bugs/](../bugs) quote what those tests printed.
+
+## All of CI on a95bf5e
+
+It shared 32 cores with eight other jobs, at a load average of up to 456. The lint, `go test ./...` and the race detector passed. The long suites did not.
+
+| failed | cause |
+| --- | --- |
+| The planted bug "a mandate that can be replayed" | The line that it replaces had become two. |
+| The planted bug "is rejected as cancelled, and was not" | The story's requests to cancel named the wrong first cycle, so they cancelled nothing. |
+| Two tests of mandates in test/office | Their four minutes began before their cluster had its turn (237557e). |
+| `TestShortRun` | The check insisted on an answer to a mandate that only ever gets `FUTURE_MANDATE` (1e97531). |
+| `TestChangesOfMembersAndSecurities`, `TestChangesOfRules`, four tests of test/watch, and `TestJunkIsNotKeptAndItsProposerIsReported` | Most likely the load, which is shown only in part. Two tests of test/watch printed hundreds of cycles waiting, with all nodes signing, and the junk test was still ordering junk when it was ended. The others' causes were not traced. All passed unchanged in the next run. |
+
+## All of CI on f839252
+
+It shared the host too, at a load average of up to about 200. Again only the long suites failed.
+
+| failed | cause |
+| --- | --- |
+| The planted bug "is rejected as cancelled, and was not" | A new assertion ended the story before its audit (2d19e3d). |
+| `TestFailedWritesStopANode` | A bug that a fix had brought: [log-unfinished-checkpoint](../bugs/log-unfinished-checkpoint.md). |
+| `TestANodeRebuildsAmongByzantineNodes` | The fix of [load-2](../bugs/load-2.md) dropped a liar's fourth offer, so that it was never asked for a checkpoint. |
+
+## Outside CI, on 387b43c
+
+All of these passed at the first try.
+
+- `go test ./...` on a fresh clone, on two cores and with an empty build cache, in 9 minutes.
+- The 13 tests that mount file systems, in 5 minutes: `go test -tags long ./test/faults -run 'BlackOut|FullDisks|FailedSync|FailedToSync|MakesDurable' -mains 20s`, as root.
+- The first case of [intake-2](../bugs/intake-2.md): `go test -tags long ./test/byzantine -run TestReplaysOfOneMembersRows -replays`.
