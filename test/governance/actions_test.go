@@ -41,6 +41,7 @@ func (c *cluster) try(change protocol.Change, stop func(protocol.NodeID) error, 
 	c.want(fmt.Sprint(d.State, d.Approvers, c.client.Network().ConfigVersion), fmt.Sprint(client.Open, []int{0, 2, 4, 5}, configVersion))
 	probe(false)
 
+	configVersion = c.client.Network().ConfigVersion // A probe may enact motions of its own.
 	c.must(c.Approve(c.ctx, c.client, m, 3))
 	d, err = mover.Await(c.ctx, digest)
 	c.must(err)
@@ -56,6 +57,22 @@ func (c *cluster) withOnly(do func()) {
 	}
 	do()
 	c.restart(c.Kill, spare...)
+}
+
+// betweenCycles does something while no attempt is undecided and both ledgers have reported the last verdict.
+// A ledger that stops before that report keeps the council from making another attempt.
+func (c *cluster) betweenCycles(do func()) {
+	c.must(c.Enact(c.ctx, c.client, protocol.Halt{}))
+	// Each ledger answers in order. So the first two margins are held after the answers to any lock, and the next two after the reports of its verdict.
+	for _, asset := range []string{cash, bond, cash, bond} {
+		margin := protocol.Request{Action: protocol.Margin, ID: c.id(), Member: "bank", Beneficiary: "robbed", Asset: asset, Amount: 1}
+		c.must(c.as("bank").SignRequest(&margin))
+		results, err := c.as("bank").Reserve(c.ctx, margin)
+		c.must(err)
+		c.want(results[0].Applied(), true)
+	}
+	do()
+	c.must(c.Enact(c.ctx, c.client, protocol.Resume{}))
 }
 
 // some names an authority and a replica of each ledger.
@@ -198,8 +215,10 @@ func TestChangesOfRules(t *testing.T) {
 	away := []protocol.NodeID{protocol.ReserveLedger.Node(1), protocol.ReserveLedger.Node(2)}
 	c.try(protocol.SetDeadline{MS: 200}, c.Kill, some(3, 2), func(enacted bool) {
 		from := c.settles() + 1
-		c.must(c.Kill(away[0]))
-		c.must(c.Kill(away[1]))
+		c.betweenCycles(func() {
+			c.must(c.Kill(away[0]))
+			c.must(c.Kill(away[1]))
+		})
 		last := c.cuts()
 		aborted := func() bool {
 			for n := from; n <= last; n++ {
