@@ -32,6 +32,12 @@ func (c *cluster) lockCash(t *testing.T) (available uint64) {
 		cycle := must(c.as(ada).Submit(ctx, c.signTrade(c.trade(ada, bob, try), ada, bob)))[0].Cycle
 		for read(client.Query{}).Cycle < cycle-1 && pause(ctx, 20*time.Millisecond) {
 		}
+		// No attempt is made until TitleNet has reported the last commit. It answers in order, so it has once this margin is held.
+		behindTheCommit := margin(trudy, mallory, try)
+		behindTheCommit.Asset = bond
+		if held := must(c.as(trudy).Reserve(ctx, c.signRequest(behindTheCommit, trudy)))[0]; !held.Applied() {
+			t.Fatalf("Trudy's margin got %+v", held)
+		}
 		c.eachOfTitleNet(t, c.Pause)
 		// The lock stands if it is still there after the next cut-off. If the cycle has slipped through, another is tried.
 		pause(ctx, time.Until(c.net.Cutoff(cycle+1)))
