@@ -4,9 +4,8 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -24,15 +23,27 @@ const deadline = time.Second
 
 func shortDeadline(g *protocol.Genesis, _ *localnet.Options) { g.DeadlineMS = deadline.Milliseconds() }
 
-const droppingProgram = "korvane.example/korvane/test/faults/dropping"
-
-// dropMessages tells nodes that run droppingProgram what to lose from now on.
 func (s *story) dropMessages(what string, ids ...protocol.NodeID) {
-	for _, id := range ids {
-		path := filepath.Join(s.Local.DataDir(id), "..", "drop")
-		s.must(os.WriteFile(path+".new", []byte(what), 0o600))
-		s.must(os.Rename(path+".new", path))
+	s.must(harness.Drop(s.Local, what, ids...))
+}
+
+// droppingAt adjusts as another function does, and has some nodes run harness.DroppingProgram.
+func droppingAt(t *testing.T, ids nodes, adjust func(*protocol.Genesis, *localnet.Options)) func(*protocol.Genesis, *localnet.Options) {
+	program := harness.Build(t, harness.DroppingProgram)
+	return func(g *protocol.Genesis, o *localnet.Options) {
+		adjust(g, o)
+		for _, id := range ids {
+			o.Nodes[id] = localnet.NodeOptions{Binary: program}
+		}
 	}
+}
+
+func (s *story) beforeALock(ledger nodes, fault func() error) (cycle uint64) {
+	ctx, cancel := context.WithTimeout(s.ctx, hung)
+	defer cancel()
+	cycle, err := harness.BeforeALock(ctx, s.Local, ledger, fault)
+	s.must(err)
+	return cycle
 }
 
 // lockedAt adds up what the workload's members have locked at one replica.
@@ -49,9 +60,8 @@ func (s *story) lockedAt(id protocol.NodeID) (sum uint64) {
 
 // holdLocked keeps a cycle from its verdict once TitleNet has its lock, by keeping ReserveLedger's receipts from the council.
 func (s *story) holdLocked() (cycle uint64) {
-	s.cut(reserve, authorities)
+	cycle = s.beforeALock(reserve, func() error { return s.Local.Cut(reserve, authorities) })
 	s.await("a cycle to be held up", func() bool {
-		cycle = s.settled(authorities...) + 1
 		return s.closed() > cycle && s.step(cycle).bonds == reported && s.step(cycle).cash == locked
 	})
 	return cycle
@@ -59,7 +69,7 @@ func (s *story) holdLocked() (cycle uint64) {
 
 func TestCutOffsPassWhileACycleIsLocked(t *testing.T) {
 	t.Parallel()
-	tell(t, cycles(t, generate.Margin, 9), noDeadline, func(s *story) {
+	tell(t, cycles(t, generate.Margin, 9), droppingAt(t, reserve, noDeadline), func(s *story) {
 		s.awaitCycle(s.CyclesBefore + 1)
 		cycle := s.holdLocked()
 		s.await("four more cut-offs", func() bool { return s.closed() >= cycle+4 })
@@ -75,7 +85,7 @@ func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 	// The workload has no reservations, so all that is locked is the cycle's.
 	w := cycles(t, generate.Gridlock, 30)
 	w.Events = nil
-	program := harness.Build(t, droppingProgram)
+	program := harness.Build(t, harness.DroppingProgram)
 	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) {
 		shortDeadline(g, o)
 		// The first cycle that locks any cash stays locked, however late the partition falls.
@@ -111,9 +121,9 @@ func TestALedgerIsOutOfReachPastTheDeadline(t *testing.T) {
 	for _, away := range []nodes{titleNet, reserve} {
 		t.Run(away[0].Group().String(), func(t *testing.T) {
 			t.Parallel()
-			tell(t, cycles(t, generate.Margin, 7), shortDeadline, func(s *story) {
+			tell(t, cycles(t, generate.Margin, 7), droppingAt(t, away, shortDeadline), func(s *story) {
 				s.awaitCycle(s.CyclesBefore + 1)
-				s.must(s.Local.Partition(away...))
+				s.beforeALock(away, func() error { return s.Local.Partition(away...) })
 				var cycle client.Cycle
 				s.await("an abort for the deadline", func() bool {
 					cycle = s.cycle(s.settled(authorities...) + 1)
@@ -213,7 +223,7 @@ func TestSkewedClocks(t *testing.T) {
 // those reaches nobody. It alone can decide, and only the others' locks protect its decision.
 func TestOneNodeAloneSeesADecision(t *testing.T) {
 	t.Parallel()
-	program := harness.Build(t, droppingProgram)
+	program := harness.Build(t, harness.DroppingProgram)
 	tell(t, cycles(t, generate.Margin, 12), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = program }, func(s *story) {
 		for _, group := range []nodes{authorities, reserve} {
 			lone, rest := group[:1], group[1:]

@@ -108,7 +108,7 @@ func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
 
 func TestANodeThatFallsBehindIsNoLongerReady(t *testing.T) {
 	t.Parallel()
-	dropping := harness.Build(t, droppingProgram)
+	dropping := harness.Build(t, harness.DroppingProgram)
 	tell(t, cycles(t, generate.Margin, 8), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = dropping }, func(s *story) {
 		for _, id := range (nodes{authorities[2], titleNet[3]}) {
 			s.awaitReadyz(id, "200")

@@ -152,7 +152,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	a.genesis.CycleMS = 10_000
 	a.genesis.CarryCycles = 0
 	// The first cycle stays open until all is saved, however slow this host is.
-	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/dropping"), Env: []string{"KORVANE_DROP=uncut"}})
+	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, harness.DroppingProgram), Env: []string{"KORVANE_DROP=uncut"}})
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
 		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "drop"), nil, 0o600))

@@ -71,7 +71,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	rules, err := os.ReadFile(rulesPath)
 	check(t, err)
 
-	c := create(t, localnet.Options{Workers: 1})
+	c := create(t, localnet.Options{Workers: 1, Nodes: droppingReserve(t)})
 	const smallSize = 512 << 20
 	small := c.DataDir(protocol.TitleNet.Node(3))
 	check(t, os.MkdirAll(small, 0o700))
@@ -121,7 +121,8 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	mendIntake()
 
 	raises(func() { c.each(c.Kill, reserve[0]) }, "KorvaneNoSpareSigner", us+`,group="reserve"`)
-	raises(func() { c.each(c.Kill, reserve[1]) }, "KorvaneNoQuorum", us+`,group="reserve"`, "KorvaneNotReady", `instance="reserve/2"`,
+	loseQuorum := func() { c.beforeALock(func() error { return c.Kill(reserve[1]) }) }
+	raises(loseQuorum, "KorvaneNoQuorum", us+`,group="reserve"`, "KorvaneNotReady", `instance="reserve/2"`,
 		"KorvaneCycleLate", us, "KorvaneCycleLate", `instance="titlenet/0"`, "KorvaneOldLock", us, "KorvaneOldLock", `instance="titlenet/0"`)
 	// Without a quorum, a node that starts can never catch up.
 	c.each(c.Kill, reserve[2])

@@ -111,7 +111,7 @@ func (p page) find(id protocol.Identity) {
 func TestTheConsoleOfARealNetwork(t *testing.T) {
 	t.Parallel()
 	chromium := need(t, "chromium")
-	c, ctx := create(t, localnet.Options{Relays: true}), t.Context()
+	c, ctx := create(t, localnet.Options{Relays: true, Nodes: droppingReserve(t)}), t.Context()
 	c.start(console.Shown)
 	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 5000_00)
 	c.mint(protocol.TitleNet, bob, bond, 10)
@@ -174,7 +174,7 @@ func TestTheConsoleOfARealNetwork(t *testing.T) {
 	margin.Action, margin.Reservation, margin.ID = protocol.Release, margin.ID, "end"
 	ask(bob, margin)
 	p.shows("#exposure", "No reservation is held.")
-	check(t, c.Cut(reserve, localnet.All()[:protocol.Authorities]))
+	c.beforeALock(func() error { return c.Cut(reserve, localnet.All()[:protocol.Authorities]) })
 	p.shows("#verdict", "Late", "waits for ReserveLedger to answer the lock")
 	p.shows("#exposure", "locked", "TitleNet, cycle", "asked")
 	p.shows("#timeline", "undecided")

@@ -85,6 +85,24 @@ func create(t *testing.T, o localnet.Options) *cluster {
 	return &cluster{Cluster: local, t: t, dir: filepath.Dir(filepath.Dir(local.GenesisPath()))}
 }
 
+// droppingReserve lets a test use beforeALock.
+func droppingReserve(t *testing.T) map[protocol.NodeID]localnet.NodeOptions {
+	options := map[protocol.NodeID]localnet.NodeOptions{}
+	for _, id := range reserve {
+		options[id] = localnet.NodeOptions{Binary: harness.Build(t, harness.DroppingProgram)}
+	}
+	return options
+}
+
+// beforeALock makes a fault fall while ReserveLedger has yet to hear a lock.
+func (c *cluster) beforeALock(fault func() error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), hung)
+	defer cancel()
+	_, err := harness.BeforeALock(ctx, c.Cluster, reserve, fault)
+	check(c.t, err)
+}
+
 // start begins with so many cycles already due.
 func (c *cluster) start(overdue int) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), hung)

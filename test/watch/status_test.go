@@ -47,7 +47,7 @@ func (c *cluster) says(code int, phrases ...string) {
 
 func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	t.Parallel()
-	c := create(t, localnet.Options{Relays: true, Workers: 1})
+	c := create(t, localnet.Options{Relays: true, Workers: 1, Nodes: droppingReserve(t)})
 	c.says(4, "UNREACHABLE")
 	c.start(0)
 	c.says(0, "SETTLING", "is final on both ledgers", "7 of 7", "2 more", "0: 1/1")
@@ -73,8 +73,8 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	c.says(0, "SETTLING")
 
 	// Every node is well, and only the links are to blame.
-	check(t, c.Cut(reserve, localnet.All()[:protocol.Authorities]))
-	c.says(3, "LATE", "Council does not hear ReserveLedger", "waits for ReserveLedger to answer the") // The cut may find a lock or a commit unanswered.
+	c.beforeALock(func() error { return c.Cut(reserve, localnet.All()[:protocol.Authorities]) })
+	c.says(3, "LATE", "Council does not hear ReserveLedger", "waits for ReserveLedger to answer the lock")
 	c.Heal()
 	c.says(0, "SETTLING")
 

@@ -7,6 +7,7 @@
 //	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
 //	blind HEIGHT   it is shown no proposal at this height, and shows none
 //	deaf           it hears nothing of its group's log, and so falls behind
+//	unlocked CYCLE it hears no share that carries this cycle's lock, and the other shares are too few for a quorum
 //	patient        nobody hears it say that a deadline has passed
 //	uncut          nobody hears it vote for a cut, so the open cycle stays open
 //	holding        the council hears no receipt from it, from the first that says that something is locked
@@ -16,7 +17,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,12 +80,12 @@ func (g *dropping) Serve(topic transport.Topic, serve func(int, []byte) ([]byte,
 
 func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 	var part string
-	var height int64
+	var number int64 // a height or a cycle
 	text, err := os.ReadFile(g.file)
 	if err != nil {
 		text = []byte(os.Getenv("KORVANE_DROP"))
 	}
-	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
+	_, _ = fmt.Sscan(string(text), &part, &number) // What is not there stays empty.
 	switch {
 	case part == "deaf":
 		return topic == replica.TopicLog && !sending
@@ -95,6 +95,9 @@ func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 	case part == "uncut" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && e.Claim.Kind == protocol.Cut
+	case part == "unlocked" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && locks(e, uint64(number))
 	case part == "holding" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && g.holds(e, sending)
@@ -102,17 +105,31 @@ func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 		return false
 	case part == "blind" && msg[0] == kindProposal:
 		var p cmtproto.Proposal
-		return p.Unmarshal(split(msg[1:])[0]) == nil && p.Height == height
+		return p.Unmarshal(split(msg[1:])[0]) == nil && p.Height == number
 	case part == "lone" && sending && msg[0] == kindVotes:
 		return slices.ContainsFunc(split(msg[1:]), func(field []byte) bool {
 			var v cmtproto.Vote
-			return v.Unmarshal(field) == nil && v.Height == height && v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0
+			return v.Unmarshal(field) == nil && v.Height == number && v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0
 		})
 	case part == "lone" && sending && msg[0] == kindBlocks:
 		return slices.ContainsFunc(split(msg[1:]), func(record []byte) bool {
 			var c cmtproto.Commit
-			return c.Unmarshal(split(record)[0]) == nil && c.Height == height
+			return c.Unmarshal(split(record)[0]) == nil && c.Height == number
 		})
+	}
+	return false
+}
+
+func locks(e machine.Entry, cycle uint64) bool {
+	if e.Claim.Kind != protocol.Instruction {
+		return false
+	}
+	for _, item := range e.Items {
+		step, _ := wire.Parse(item, protocol.ReadStep)
+		if lock, ok := step.(protocol.Lock); ok && lock.Proposal.Cycle == cycle {
+			fmt.Fprintln(os.Stderr, "losing the lock of cycle", cycle)
+			return true
+		}
 	}
 	return false
 }
@@ -134,7 +151,7 @@ func (g *dropping) holds(e machine.Entry, sending bool) bool {
 	report, _ := protocol.ParseReport(e.Items)
 	if _, debits := g.debiting.Load(s.Number); debits && slices.ContainsFunc(report.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Locked }) {
 		if g.holdFrom.CompareAndSwap(0, s.Number) {
-			log.Print("holding receipts back")
+			fmt.Fprintln(os.Stderr, "holding receipts back")
 		}
 	}
 	from := g.holdFrom.Load()
