@@ -22,7 +22,8 @@ Cycle 2 itself still waits for its batch, which may have been acknowledged, and 
 - test/faults: `TestALockIsResolvedThoughTheNextCyclesBatchIsOnStoppedWorkers` is the first case. Both of its variants now pass.
 - Two tests expected the next lock beside the commit. `TestALateCycleKeepsItsOwnRules` now makes one more round trip after each commit, and asserts the same.
   `story.Run` still allows 100 round trips, and no longer counts the one that each commit takes.
-- `korvane status` now names the ledger whose receipt of a commit is awaited. `TestStatusSaysWhatCyclesWaitFor` cuts a link at any moment, and so takes that sentence or the one about the lock. Either must name the ledger.
+- `korvane status` now names the ledger whose receipt of a commit is awaited.
+- Five fault tests took for granted that a ledger which falls out of reach leaves a lock unanswered, and so [failed now and then](ci-fault-before-a-lock.md).
 - `TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded` is unchanged. It holds no lock: it demands that a batch which may have been acknowledged is not skipped.
 
 ## Cost
