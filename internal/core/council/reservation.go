@@ -232,6 +232,12 @@ func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, 
 	return a.reason, ok, ok && !open
 }
 
+// Took reports whether it was this very request, with this signature, that used its id.
+func (c *Council) Took(q *protocol.Request) bool {
+	a, _, ok := c.lookup(keyOf(q))
+	return ok && a.request == *q
+}
+
 // OpenRequests returns how many requests await a ledger.
 func (c *Council) OpenRequests() int { return len(c.open) }
 

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"math"
+	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -21,20 +23,49 @@ func transactionKey(o *protocol.Transaction) []byte {
 	return append(wire.AppendBytes([]byte{keyTransaction}, o.From), o.ID...)
 }
 
+// A decided transaction is the record of the one that has used an id.
+type decided struct {
+	digest protocol.Hash
+	// signature tells it from the same terms signed by another key.
+	signature signatureTag
+	Answer
+}
+
+// A signatureTag is a short hash. A part of the signature would not do, since a signer can choose its first half.
+type signatureTag [16]byte
+
+func tagOf(o *protocol.Transaction) signatureTag {
+	hash := sha256.Sum256(o.Signature[:])
+	return signatureTag(hash[:])
+}
+
+func (d *decided) encode() []byte {
+	b := wire.AppendBytes(slices.Concat(d.digest[:], d.signature[:]), d.Reason)
+	return wire.AppendUint(wire.AppendUint(b, d.Version), d.Instruction)
+}
+
+func readDecided(r *wire.Reader) (d decided) {
+	d.digest = r.Hash()
+	copy(d.signature[:], r.Take(len(d.signature)))
+	d.Reason = protocol.Reason(r.Text())
+	d.Version = r.Uint()
+	d.Instruction = r.Uint()
+	return d
+}
+
 // Answer returns the answer to a ledger transaction, once one with its id has been decided.
 func (l *Ledger) Answer(o *protocol.Transaction) (Answer, bool) {
-	return machine.Lookup(l.records, transactionKey(o), func(r *wire.Reader) Answer {
-		digest := r.Hash()
-		answer := Answer{
-			Reason:      protocol.Reason(r.Text()),
-			Version:     r.Uint(),
-			Instruction: r.Uint(),
-		}
-		if digest != l.net.TransactionDigest(o) {
-			answer.Reason = protocol.IDReused
-		}
-		return answer
-	})
+	d, ok := machine.Lookup(l.records, transactionKey(o), readDecided)
+	if ok && d.digest != l.net.TransactionDigest(o) {
+		d.Reason = protocol.IDReused
+	}
+	return d.Answer, ok
+}
+
+// Took reports whether it was this very transaction, with this signature, that was decided under its id.
+func (l *Ledger) Took(o *protocol.Transaction) bool {
+	d, ok := machine.Lookup(l.records, transactionKey(o), readDecided)
+	return ok && d.signature == tagOf(o) && d.digest == l.net.TransactionDigest(o)
 }
 
 // Answered reports whether an encoded ledger transaction has been decided. It needs only the ledger's records, and so does
@@ -75,9 +106,9 @@ func (l *Ledger) decide(o *protocol.Transaction, instruction uint64) {
 		l.waiting.add(o)
 		return
 	}
-	digest := l.net.TransactionDigest(o)
-	answer := wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version)
-	l.records.Put(transactionKey(o), wire.AppendUint(answer, instruction))
+	d := decided{digest: l.net.TransactionDigest(o), signature: tagOf(o)}
+	d.Answer = Answer{Reason: reason, Version: l.version, Instruction: instruction}
+	l.records.Put(transactionKey(o), d.encode())
 }
 
 func (l *Ledger) postingsOf(o *protocol.Transaction) []protocol.Leg {

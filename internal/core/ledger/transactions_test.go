@@ -73,3 +73,20 @@ func TestThePastIsReadRightOrNotAtAll(t *testing.T) {
 		story.Want(t, "readable after a restart", ok, version == 5)
 	}
 }
+
+func TestALedgerKnowsWhichSignatureUsedAnID(t *testing.T) {
+	w := funded(t)
+	unsent := w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 30)
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	w.Run()
+	taken := unsent
+	taken.Signature = w.SignAs("new", w.Net.TransactionDigest(&taken))
+	story.Want(t, "before it is sent", w.Ledgers[reserve].Took(&taken), false)
+	story.Want(t, "the answer", w.Place(taken), protocol.OK)
+
+	otherTerms := taken
+	otherTerms.Postings = []protocol.Posting{{Member: "bob", Asset: cash, Amount: 31}}
+	story.Want(t, "the transfer", w.Ledgers[reserve].Took(&taken), true)
+	story.Want(t, "its terms, by the former key", w.Ledgers[reserve].Took(&unsent), false)
+	story.Want(t, "other terms", w.Ledgers[reserve].Took(&otherTerms), false)
+}

@@ -18,10 +18,12 @@ type Row interface {
 	Signer() string
 }
 
-// A Governed state machine knows which configuration version it has reached.
-type Governed[Out any] interface {
+// A Decider is a state machine that answers rows, and knows which configuration version it has reached.
+type Decider[R Row, Out any] interface {
 	machine.StateMachine[Out]
 	Network() *protocol.Network
+	// Took reports whether it was this very row, with this signature, that used its id.
+	Took(*R) bool
 }
 
 // Sure turns a refusal into NotReady if it may be wrong, because the caller knows a later configuration version.
@@ -62,18 +64,20 @@ func (c *InFlight[R]) Release(rows []R) {
 // Decide has the log order each row in which check finds no fault, and waits for all their results.
 // Look says whether a state machine has seen a row, and gives its result once there is one. Decide
 // calls leave when the work is over.
-func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], inFlight *InFlight[R], authToken *pb.Pass,
+func Decide[R Row, M Decider[R, Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], inFlight *InFlight[R], authToken *pb.Pass,
 	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
 	var net *protocol.Network
 	f.View(func(m M) { net = m.Network() })
 	faults := check(net)
-	// A row whose key is replaced keeps the result that it has. If it has none, it never will.
+	// A row whose key is replaced keeps its result if it was taken. Any other such row could be a thief's probe of
+	// its owner's ids, terms, quota or funds, and so is not looked at.
 	follow := func(m M, i int) (*pb.Result, bool) {
-		result, ordered := look(m, &rows[i])
-		if signer, ok := net.Member(rows[i].Signer()); ok && !ordered && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.ConfigVersion)) {
+		signer, isMember := net.Member(rows[i].Signer())
+		replaced := isMember && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.ConfigVersion))
+		if replaced && !m.Took(&rows[i]) {
 			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
 		}
-		return result, ordered
+		return look(m, &rows[i])
 	}
 
 	results := make([]*pb.Result, len(rows))
