@@ -139,10 +139,9 @@ func (c *checker) bars(l *law, one, other, asset string) protocol.Reason {
 
 // outlived reports whether both keys that signed a row had been replaced when a cycle was open.
 func (c *checker) outlived(o protocol.Obligation, cycle uint64) bool {
-	since := c.lawOf(cycle).since
-	return !slices.ContainsFunc(c.laws, func(l law) bool {
-		return l.since >= since && (l.key(o.Buyer) == c.parties[o][0] || l.key(o.Seller) == c.parties[o][1])
-	})
+	eitherGood := func(l law) bool { return l.key(o.Buyer) == c.parties[o][0] || l.key(o.Seller) == c.parties[o][1] }
+	// A cut may enact several laws, and only the last of them is ever in force.
+	return !eitherGood(*c.lawOf(cycle)) && !slices.ContainsFunc(c.laws, func(l law) bool { return l.since > cycle && eitherGood(l) })
 }
 
 // forbids says why intake may now save nothing for this row, if it would otherwise.
