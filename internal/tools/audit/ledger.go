@@ -92,7 +92,8 @@ func (l *ledgerAudit) play(b *loaded) error {
 // in this instruction. The instruction is zero for one that did not wait.
 func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64, placed map[[2]string]bool) {
 	id := [2]string{o.From, o.ID}
-	if answer, ok := l.Answer(o); ok && answer == (ledger.Answer{Version: l.Version(), Instruction: instruction}) && !placed[id] {
+	// The same terms may have waited under a former key, and been dropped with it.
+	if answer, _ := l.Answer(o); answer == (ledger.Answer{Version: l.Version(), Instruction: instruction}) && !placed[id] && l.Took(o) {
 		placed[id] = true
 		l.place(o)
 	}
