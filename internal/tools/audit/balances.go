@@ -21,9 +21,10 @@ type Balance struct {
 // So nothing is listed unless the report's figures reach that cycle.
 func (a *Audit) ListBalances(cycle uint64) { a.balancesOf = &cycle }
 
-// noteBalances keeps the balances as they are now, if the cycle that has just settled is the one for which they are wanted.
-func (l *ledgerAudit) noteBalances() {
-	if wanted := l.audit.balancesOf; wanted == nil || *wanted != l.cycle {
+// noteBalances keeps the balances as they are now, if they are wanted for this cycle. Call it at the end of the block
+// that commits the cycle, which is where statements close: whatever waited for the cycle's lock has then been applied.
+func (l *ledgerAudit) noteBalances(settled uint64) {
+	if wanted := l.audit.balancesOf; wanted == nil || *wanted != settled {
 		return
 	}
 	net := l.Network()

@@ -3,22 +3,25 @@ package audit_test
 import (
 	"testing"
 
+	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/tools/audit"
+	"korvane.example/korvane/protocol"
 )
+
+func balancesOf(t *testing.T, w *story.World, cycle uint64) []audit.Balance {
+	e := exportOf(t, w)
+	a, err := audit.New(e.network, e.dir)
+	must(t, err)
+	a.ListBalances(cycle)
+	report, err := a.Run(t.Context())
+	must(t, err)
+	story.Want(t, "the audit's finding", report.Finding, nil)
+	return report.Figures.Balances
+}
 
 // The remedy for a stolen issuer's key mints these balances again, so they must have nothing that a thief did after the cycle.
 func TestTheBalancesOfACycleHaveNothingThatCameAfterItSettled(t *testing.T) {
-	balances := func(w *story.World, cycle uint64) []audit.Balance {
-		e := exportOf(t, w)
-		a, err := audit.New(e.network, e.dir)
-		must(t, err)
-		a.ListBalances(cycle)
-		report, err := a.Run(t.Context())
-		must(t, err)
-		story.Want(t, "the audit's finding", report.Finding, nil)
-		return report.Figures.Balances
-	}
 	w := story.New(t)
 	w.Deposit("ada", "CASH", 1000)
 	w.Deposit("bob", "GILT", 10)
@@ -29,11 +32,32 @@ func TestTheBalancesOfACycleHaveNothingThatCameAfterItSettled(t *testing.T) {
 		{Member: "bob", Asset: "CASH", Amount: 100},
 		{Member: "ada", Asset: "GILT", Amount: 10},
 	}
-	story.Want(t, "the balances of cycle 1", balances(w, 1), closing)
+	story.Want(t, "the balances of cycle 1", balancesOf(t, w, 1), closing)
 
 	w.Deposit("cyd", "CASH", 999_999)
 	w.Withdraw("ada", "GILT", 10)
-	story.Want(t, "the balances of cycle 1, where the history ends before the next", balances(w, 1), closing)
+	story.Want(t, "the balances of cycle 1, where the history ends before the next", balancesOf(t, w, 1), closing)
 	w.Settle()
-	story.Want(t, "the balances of cycle 1, where the history goes on", balances(w, 1), closing)
+	story.Want(t, "the balances of cycle 1, where the history goes on", balancesOf(t, w, 1), closing)
+}
+
+// A statement closes with the block that commits its cycle, and so has whatever waited for that cycle's lock.
+func TestTheBalancesOfACycleAreThoseWithWhichItsStatementsClose(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 100)
+	w.Trade("ada", "bob", "GILT", 10, 100) // Bob cannot deliver, so the second attempt only holds Ada's cash as cover.
+	w.Cut()
+	w.Exchange()
+	w.Instruct(protocol.Ledgers[:]...)
+	story.Want(t, "the withdrawal", w.Withdraw("ada", "CASH", 30), protocol.WaitingForLock)
+	w.Reserve("ada", "cyd", "CASH", 5)
+	w.Instruct(protocol.ReserveLedger)
+	w.Report(protocol.ReserveLedger)
+	w.Run()
+	w.Settle()
+
+	records := w.Records[w.Ledgers[protocol.ReserveLedger]]
+	statement := ledger.Balances(records, w.Account("ada", "CASH").Member(), 1)
+	story.Want(t, "Ada's statement", statement, []ledger.Amount{{Asset: protocol.Cash, Amount: 70, Pledged: 5}})
+	story.Want(t, "the audit's list", balancesOf(t, w, 1), []audit.Balance{{Member: "ada", Asset: "CASH", Amount: 70, Pledged: 5}})
 }

@@ -62,6 +62,7 @@ func (l *ledgerAudit) run(ctx context.Context) {
 func (l *ledgerAudit) play(b *loaded) error {
 	receipts := l.Apply(b.Height, b.entries)
 	placed := map[[2]string]bool{}
+	cycle := l.cycle
 	for _, e := range b.entries {
 		switch s := e.Claim; s.Kind {
 		case protocol.Instruction:
@@ -85,6 +86,9 @@ func (l *ledgerAudit) play(b *loaded) error {
 		}
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(o protocol.Transaction) bool { return !l.Waiting(&o) })
+	if l.cycle > cycle {
+		l.noteBalances(cycle)
+	}
 	return l.overdraft
 }
 
@@ -219,7 +223,6 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 		return fmt.Errorf("the commit of %x changes the supply of %s", c.Digest, l.Network().AssetName(a.Asset()))
 	}
 	if held.cycle != 0 {
-		l.noteBalances()
 		l.cycle++
 	}
 	return nil
