@@ -41,8 +41,7 @@ func (c *Council) askAgain(ledger protocol.Group) {
 		s.blocked[0] = nil
 		s.blocked = s.blocked[1:]
 		o.blocked = false
-		member, _ := c.net.Member(o.request.Member)
-		if c.net.KeyReplaced(member, o.configVersion) {
+		if c.mayBeDropped(o) {
 			c.forget(o) // Like anything else that such a key has signed, it leaves its id unused.
 			continue
 		}

@@ -151,6 +151,26 @@ func TestKeysAndSuspensionsAreCheckedAgainAfterAWait(t *testing.T) {
 	})
 }
 
+// A blocked reservation is dropped if its key is replaced, and its id is then free again. So the new key's
+// request under that id must not be told for good that the id is used: a late copy of it would succeed.
+func TestAnIDThatMayBeFreedIsNotSaidToBeReused(t *testing.T) {
+	w := underCover(t)
+	thiefs := reserveBlocked(t, w, "ada", 10, 1)[0]
+	owners := thiefs
+	owners.Amount++
+	wantFinal(t, w, w.Request(owners), protocol.IDReused) // Whatever frees the id also ends the key that signed this.
+
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	owners.Signature = w.SignAs("new", w.Net.RequestDigest(&owners))
+	if reason, _, final := w.Council.Answer(&owners); final {
+		t.Errorf("the new key's request is answered %s, while the id may yet be freed", reason)
+	}
+	w.Run()
+	w.Block(protocol.Council, cast.FromMembers(owners))
+	w.Run()
+	wantFinal(t, w, owners, protocol.OK)
+}
+
 // One block has the receipt that commits a cycle, and then the cut that enacts an amendment. The ledger is
 // given the amendment first, so it must not then be given a reservation that the amendment forbids.
 func TestABlockedReservationHeedsAnAmendmentInTheBlockOfTheCommit(t *testing.T) {

@@ -226,10 +226,17 @@ func (s *state) forget(o *openRequest) {
 func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, final bool) {
 	a, open, ok := c.lookup(keyOf(q))
 	a.request.Signature = q.Signature
-	if ok && a.request != *q {
+	if ok && a.request != *q && !(open && c.mayBeDropped(c.open[keyOf(q)])) {
 		return protocol.IDReused, true, true
 	}
 	return a.reason, ok, ok && !open
+}
+
+// mayBeDropped reports whether an open request is a reservation whose key has been replaced. If a
+// cycle's lock blocks it, it is not asked again, and leaves its id unused like anything else that such a key has signed.
+func (c *Council) mayBeDropped(o *openRequest) bool {
+	member, _ := c.net.Member(o.request.Member)
+	return o.request.Action.Reserves() && c.net.KeyReplaced(member, o.configVersion)
 }
 
 // Took reports whether it was this very request, with this signature, that used its id.
