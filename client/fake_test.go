@@ -241,7 +241,7 @@ func (f *fake) answerWith(r *pb.SubmitRequest, usual protocol.Answer) *pb.Submit
 	var items [][]byte
 	for _, m := range r.Obligations {
 		o, a := api.ToObligation(m), usual
-		if o.Quantity == 0 {
+		if o.Quantity == 0 && !o.OneSided() {
 			response.Answers = append(response.Answers, &pb.Answer{Refusal: api.Refusal(protocol.BadAmount, "")})
 			continue
 		}

@@ -45,7 +45,7 @@ func (h *Handle) WithdrawSides(ctx context.Context, ids ...protocol.SideID) ([]A
 
 // RequestCancellation asks, for this member alone, to cancel some saved trades. A request cannot be taken back. Its answer
 // is [Answer.Kept] until the counterparty has asked too, and the trade stays due meanwhile. The second request is a
-// cancellation like any other, and is decided as in [Handle.Cancel].
+// cancellation like any other, and is decided as in [Handle.Cancel]. So is a first request, if the trade is seen to have ended.
 //
 // It reads each trade's status first, and signs nothing for a trade that is not saved. The answer
 // then has no proof, and its reason is [protocol.NotSaved], [protocol.Forgotten], or why the question was refused.
@@ -77,6 +77,10 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 	answers, err := h.Cancel(ctx, requests...)
 	for i, row := range sent {
 		results[row] = answers[i]
+		// A shard keeps a request for any saved trade, since it does not know which have ended.
+		if answers[i].Kept() && statuses[row].Final() {
+			results[row].decide(statuses[row], true)
+		}
 	}
 	return results, err
 }
@@ -296,16 +300,27 @@ func (h *Handle) pageOfSides(ctx context.Context, list sideList, from sideCursor
 		return nil, next, err
 	}
 	page, err = h.SideStatus(ctx, candidates...)
-	place := func(s SideStatus) sideCursor {
-		other, _ := h.client.Network().Member(s.Name(s.PartyOf(h.name).Other()))
-		return sideCursor{other: other, number: s.number}
+	if err != nil {
+		return nil, next, err
 	}
+	page = slices.DeleteFunc(page, func(s SideStatus) bool { return s.State != Unmatched })
+
+	// A side's place goes by the number of the other party, who may be newer than the client's configuration version.
+	others := map[string]protocol.Member{}
+	otherOf := func(s SideStatus) string { return s.Name(s.PartyOf(h.name).Other()) }
+	for _, s := range page {
+		others[otherOf(s)], err = h.client.member(ctx, otherOf(s))
+		if err != nil {
+			return nil, next, err
+		}
+	}
+	place := func(s SideStatus) sideCursor { return sideCursor{other: others[otherOf(s)], number: s.number} }
 	page = slices.DeleteFunc(page, func(s SideStatus) bool {
 		at := place(s)
-		return s.State != Unmatched || at.compare(from) < 0 || at.compare(next) >= 0 || list.With != "" && at.other != from.other
+		return at.compare(from) < 0 || at.compare(next) >= 0 || list.With != "" && at.other != from.other
 	})
 	slices.SortFunc(page, func(a, b SideStatus) int { return place(a).compare(place(b)) })
-	return page, next, err
+	return page, next, nil
 }
 
 // nameSides asks five authorities for a page, and returns all that any of them names. The page ends where the middle one's

@@ -98,3 +98,44 @@ func TestSidesWithAMemberWhoIsNewerThanTheGenesisCanBeListed(t *testing.T) {
 		}
 	}
 }
+
+// Carol was admitted after the genesis, and the SDK has yet to hear of that. Her allegements take two pages.
+func TestAListHasAllTheSidesOfAMemberWhomTheSDKDoesNotKnowYet(t *testing.T) {
+	const carol = 2
+	w := newWorld(t)
+	w.tell(1, w.admitCarol(5), 0, 1, 2, 3, 4, 5, 6)
+	w.give(byzantineIn(func(page *pb.ListSidesResponse) {
+		for _, side := range page.Sides {
+			side.Buyer = "carol"
+		}
+		if page.Next != nil {
+			page.Next.Other = carol
+		}
+	}), protocol.Council, 0, 1, 2, 3, 4, 5, 6)
+	listed := 0
+	for side, err := range w.bob.Allegements(w.ctx, SideQuery{}) {
+		w.must(err)
+		if side.Reference != fmt.Sprint(listed) {
+			t.Fatalf("allegement %d is %+v", listed, side)
+		}
+		listed++
+	}
+	if listed != fakeAllegements {
+		t.Errorf("%d allegements are listed, of %d", listed, fakeAllegements)
+	}
+}
+
+// A shard keeps a request for any saved trade, since it does not know what has ended. The fakes say that the trade has settled.
+func TestARequestToCancelATradeThatHasEndedIsTooLate(t *testing.T) {
+	w := newWorld(t)
+	for _, f := range w.fakes[:protocol.Authorities] {
+		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			return f.answerWith(r, protocol.Answer{Reason: protocol.CancellationRequested})
+		}
+	}
+	results, err := w.alice.RequestCancellation(w.ctx, w.obligation("T1").Identity)
+	w.must(err)
+	if r := results[0]; !r.Kept() || !r.Decided || r.Won || r.Status.State != Settled {
+		t.Errorf("kept: %v, decided: %v, won: %v, status: %q", r.Kept(), r.Decided, r.Won, r.Status.State)
+	}
+}

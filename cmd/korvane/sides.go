@@ -197,7 +197,8 @@ func requestCancelCommand() *cobra.Command {
 		Short: "Ask, for yourself alone, to cancel saved trades",
 		Long: `Request-cancel asks to cancel the trades in FILE or standard input, or the one that the flags name.
 A trade stays due until both parties have asked, and a request cannot be taken back. The second
-request is answered as by 'korvane cancel'. Nothing is signed for a trade that is not saved.`,
+request is answered as by 'korvane cancel'. Nothing is signed for a trade that is not saved.
+Either request is too late for a trade that is seen to have ended.`,
 		Example: `  korvane request-cancel --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args:    cobra.MaximumNArgs(1),
 	}
