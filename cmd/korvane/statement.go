@@ -66,12 +66,12 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		case cycle == 0 && !protocol.Date(day).Valid():
 			return exitError{error: errors.New("give a cycle from 1, or a real day such as 20270104"), code: exitUsage}
 		}
-		// The days on which cycles fall depend on amendments.
-		if err := c.refresh(ctx); err != nil {
-			return err
-		}
 		settled, err := c.lastSettled(ctx)
 		if err != nil {
+			return err
+		}
+		// Cycles' days and face values depend on amendments. These are read second, so that none of a settled cycle is missed.
+		if err := c.refresh(ctx); err != nil {
 			return err
 		}
 		// A member may hear that a cycle has settled a moment before the ledgers show it, so one that has closed is waited for.
@@ -89,8 +89,14 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			return exitError{error: fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), code: exitNo}
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
-		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, ExceptionsOnly: exceptions}
+		s := &statement.Statement{Source: c.Handle, Period: period, ExceptionsOnly: exceptions}
 		err = disk.WriteFolder(dir, func(staging string) error {
+			if period.Last > settled {
+				if err := c.awaitCycle(ctx, period.Last); err != nil {
+					return err
+				}
+			}
+			s.Network = c.network
 			s.Dir = staging
 			return c.writeStatement(ctx, s, formats)
 		})
@@ -110,6 +116,18 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			}
 		})
 	})
+}
+
+// awaitCycle waits until both ledgers have applied a cycle, and then learns what has been amended meanwhile.
+func (c *caller) awaitCycle(ctx context.Context, cycle uint64) error {
+	waiting, cancel := c.limit(ctx)
+	defer cancel()
+	for _, ledger := range protocol.Ledgers {
+		if _, err := c.Finality(waiting, ledger, cycle, cycle); err != nil {
+			return err
+		}
+	}
+	return c.refresh(ctx)
 }
 
 // checkSchedule fails unless it is certain on which days the settled cycles fall.

@@ -1,0 +1,21 @@
+# edge-statement-face-value: a statement that waited for its cycle gave a wrong face amount
+
+## How it showed
+
+By reading. In a halt, `korvane statement --cycle` waits for a cycle that has closed. If a security was listed and deposited meanwhile, the statement gave it the default face value. A later statement of the same cycle had the true one, against S1.
+
+## Cause
+
+The command read the amendments once, before it knew how far the ledgers had come. A change of the cycle's length in between would have given wrong cut-offs in the same way.
+
+## Fix
+
+The command reads the amendments after the last settled cycle. If it must wait for its cycle, it reads them again once both ledgers have applied that.
+
+## Tests
+
+`TestAStatementThatWaitsForItsCycleKnowsWhatIsListedMeanwhile` found `3.00` for three units of 7.00 each.
+
+## Cost
+
+A statement that waits makes three more reads.
