@@ -56,7 +56,7 @@ or give obligations in FILE or standard input as for submit.`,
 				TradeID string `json:"trade_id"`
 				client.Status
 			}{TradeID: identities[i].TradeID, Status: s}, nil, func(w io.Writer) {
-				fmt.Fprintf(w, "trade %q: %s%s\n", identities[i].TradeID, describeStatus(s), describeMatching(s.Matching)+describeConditions(s.Holds))
+				fmt.Fprintf(w, "trade %q: %s\n", identities[i].TradeID, describeTradeStatus(s, identities[i].PartyOf(c.member) != 0))
 			})
 		}
 		return cmp.Or(out.flush(), refusal)
@@ -95,6 +95,25 @@ func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, w
 		done.Store(int64(len(all)))
 	}
 	return all, nil
+}
+
+// describeTradeStatus is describeStatus with all that concerns the whole trade, which goes before the lines of any parts.
+func describeTradeStatus(s client.Status, toParty bool) string {
+	text, parts, shaped := strings.Cut(describeStatus(s), "\n")
+	text += describeMatching(s.Matching)
+	// Only a party to an open trade is told who holds it now.
+	if toParty && !s.Final() {
+		for _, part := range s.Parts {
+			if !part.Final() {
+				s.HeldBy |= part.HeldBy
+			}
+		}
+		text += describeConditions(s.Holds)
+	}
+	if shaped {
+		text += "\n" + parts
+	}
+	return text
 }
 
 func describeStatus(s client.Status) string {
