@@ -112,7 +112,7 @@ only with that --replaces, or it could undo a change that another desk has made 
 		if err != nil {
 			return err
 		}
-		var refusal error
+		var refusal, forgotten error
 		out := c.table(nil)
 		for first := 0; first < len(identities); first += rowsPerStep {
 			end := min(first+rowsPerStep, len(identities))
@@ -127,7 +127,9 @@ only with that --replaces, or it could undo a change that another desk has made 
 					continue
 				}
 				line := lineOfModified(some[i].TradeID, result)
-				if !line.Saved {
+				if result.Forgotten() || result.Before.State == client.Forgotten {
+					forgotten = exitError{error: errors.New("a trade has a forgotten date, and may have settled long ago"), code: exitForgotten}
+				} else if !line.Saved {
 					refusal = exitError{error: errors.New("a trade was not changed"), code: exitNo}
 				}
 				out.add(line, nil, line.text)
@@ -136,7 +138,7 @@ only with that --replaces, or it could undo a change that another desk has made 
 				return cmp.Or(out.flush(), err)
 			}
 		}
-		return cmp.Or(out.flush(), refusal)
+		return cmp.Or(out.flush(), forgotten, refusal)
 	})
 }
 

@@ -118,7 +118,9 @@ which is five days unless the genesis says otherwise. It can then be renewed at 
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
 		proof, err := c.ProvePart(ctx, id, part)
-		if _, early := errors.AsType[*client.NoOutcomeError](err); early {
+		if none, ok := errors.AsType[*client.NoOutcomeError](err); ok && none.State == client.Forgotten {
+			return exitError{error: fmt.Errorf("%w; it may have settled long ago", err), code: exitForgotten}
+		} else if ok {
 			return exitError{error: err, code: exitNo}
 		} else if err != nil {
 			return err

@@ -229,6 +229,13 @@ func TestAForgottenDateIsNoRefusalAtATerminal(t *testing.T) {
 				s.failf("%s exits with %d, and prints %s", command, cmd.ProcessState.ExitCode(), out)
 			}
 		}
+		for _, command := range [][]string{{"request-cancel"}, {"hold"}, {"prove", "--out", filepath.Join(t.TempDir(), "proof")}} {
+			cmd := exec.CommandContext(s.ctx, program, append(command, "--genesis", s.Local.GenesisPath(), "--member", o.Buyer, "--timeout", hung.String(),
+				"--buyer", o.Buyer, "--seller", o.Seller, "--trade-id", o.TradeID, "--trade-date", fmt.Sprint(o.TradeDate))...)
+			if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 6 {
+				t.Errorf("%s exits with %d, and prints %s", command[0], cmd.ProcessState.ExitCode(), out)
+			}
+		}
 	})
 }
 
