@@ -7,16 +7,19 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/protocol"
@@ -203,6 +206,31 @@ func TestThePageTellsOfTheCycleThatIsLate(t *testing.T) {
 	check(t, err)
 	if p.shows("body", "chosen: "); p.text("body") != "chosen: 8" {
 		t.Error(p.text("body"))
+	}
+}
+
+// A state that the page cannot describe would leave the last search's answer on the screen, and stop the page.
+func TestThePageDescribesEveryStateOfATrade(t *testing.T) {
+	t.Parallel()
+	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/tools/console/web")))
+	t.Cleanup(files.Close)
+	p := open(t, chromium, files.URL+"/panels.js")
+	states, err := json.Marshal(slices.Sorted(maps.Keys(pb.Status_State_value)))
+	check(t, err)
+	_, err = chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`!!import("/panels.js").then(panels => {
+		const describe = state => {
+			try {
+				return panels.found({ found: { state, parts: [], refusal: { message: "" } } }).textContent;
+			} catch (error) {
+				return state + " throws " + error;
+			}
+		};
+		document.body.textContent = "described: " + %s.map(describe).join(" | ");
+	})`, states)))
+	check(t, err)
+	p.shows("body", "described: ")
+	if text := p.text("body"); strings.Contains(text, "throws") || !strings.Contains(text, "no longer remembered") {
+		t.Error(text)
 	}
 }
 

@@ -171,6 +171,7 @@ function obligation(f, label = "") {
   const link = n => h("button.link", { "data-cycle": n }, `cycle ${n}`), short = f.shortfall;
   const [tone, ...words] = {
     STATE_UNKNOWN: ["undecided", "No obligation is saved under that identity."],
+    STATE_FORGOTTEN: ["undecided", "That trade date is no longer remembered. If the trade was saved, it is among its parties' outcomes of that time."],
     STATE_PENDING: ["risk", "Saved for ", link(f.first_cycle), ", which has no verdict yet."],
     STATE_WAITING: ["undecided", "Saved for ", link(f.first_cycle), `, and waiting for its settlement date. Its last day is ${f.last_day}.`],
     STATE_CARRIED: f.last_day ? ["risk", "Saved for ", link(f.first_cycle), ", and failing since ", link(f.cycle), `. Its last day is ${f.last_day}.`]
