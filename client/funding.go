@@ -55,7 +55,7 @@ type Need struct {
 	// Out is what the member is to pay or deliver, and In what it is to receive. In leaves out what a suspension or a delisting is to reject.
 	Out *big.Int `json:"out"`
 	In  *big.Int `json:"in"`
-	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
+	// Short is what to deposit if all the obligations settle, and Worst is what to deposit if nothing comes in.
 	// While cycles wait, Short is the most that is lacking in any of them, and so may be more than Out less In and Holds.
 	Short *big.Int `json:"short"`
 	Worst *big.Int `json:"worst"`
@@ -63,7 +63,7 @@ type Need struct {
 
 // Funding works out what the member needs to fund. It counts all that was acknowledged through this
 // handle, and otherwise may lag by a moment, like any read. If cycles are late it takes them
-// in order. It cannot know whether counterparties are short.
+// in order. It cannot know whether counterparties are short, or what a trade's first cycle will reject as over a mandate or a limit.
 //
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.

@@ -24,4 +24,4 @@ Until the next cycle is decided, a read may ask for funds for a trade that will 
 
 A second reader tried a suspension that is lifted within the halt, a trade saved after that, and a delisting. `TestFundingTellsWhatWasSavedBeforeALiftedBarFromWhatWasSavedAfter` passed at once, and is kept.
 By reading, the SDK's rule is the council's, and its refresh waits for an amendment that is enacted and not yet sealed. A trade that will be rejected as `OVER_MANDATE` or `DATED_LIMIT` is still counted as coming in.
-Only its cycle decides that, B3 speaks of obligations that all settle, and `worst` covers it.
+Only its cycle decides that, B3 speaks of obligations that all settle, and `worst` covers it. See [edge-funding-condition](edge-funding-condition.md).
