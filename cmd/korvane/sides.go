@@ -362,8 +362,16 @@ func listSidesCommand(cmd *cobra.Command, list sideLister, dir *string) *cobra.C
 		}
 		// The folder must be new, so that an old advice is not taken for a current one.
 		return disk.WriteFolder(*dir, func(staging string) error {
-			advices := &statement.Statement{Source: c.Handle, Network: c.network, Dir: staging}
-			return c.printSides(ctx, list, query, advices.WriteUnmatched)
+			return c.printSides(ctx, list, query, func(side client.SideStatus) error {
+				// Its security may have been listed since the list began, and the advice needs the face value.
+				if _, known := c.network.Asset(side.Terms.ISIN); !known {
+					if err := c.refresh(ctx); err != nil {
+						return err
+					}
+				}
+				advice := &statement.Statement{Source: c.Handle, Network: c.network, Dir: staging}
+				return advice.WriteUnmatched(side)
+			})
 		})
 	})
 }

@@ -12,9 +12,11 @@ The command read the amendments once, before it knew how far the ledgers had com
 
 The command reads the amendments after the last settled cycle. If it must wait for its cycle, it reads them again once both ledgers have applied that.
 
+`korvane unmatched --out` had the same mistake, for a security that is listed while a long list is read. It now reads the amendments again when it meets a security that it does not know.
+
 ## Tests
 
-`TestAStatementThatWaitsForItsCycleKnowsWhatIsListedMeanwhile` found `3.00` for three units of 7.00 each.
+`TestAStatementThatWaitsForItsCycleKnowsWhatIsListedMeanwhile` found `3.00` for three units of 7.00 each. So did `TestAnAdviceOfASideKnowsWhatIsListedWhileItsListIsRead`.
 
 ## Cost
 
