@@ -110,7 +110,7 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
 		printNeedRows(w, needs)
 		if f.OnHold > 0 {
-			fmt.Fprintf(w, "On hold: %d. Nothing is counted as coming in from those, nor as going out if you hold them.\n", f.OnHold)
+			fmt.Fprintf(w, "On hold: %d. Nothing is counted as coming in from those, nor as going out if you held them before their next cycle was cut.\n", f.OnHold)
 		}
 		if funded {
 			fmt.Fprintln(w, "There is nothing to fund, if all of these settle.")

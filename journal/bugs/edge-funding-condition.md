@@ -12,6 +12,8 @@ The sums keep B3: they count all that is unsettled, and are enough if all of tha
 
 They now name B3's condition, and say that `worst` is for when nothing comes in. The promise and the sums have not changed.
 
+The command also said that nothing counts as going out of a trade that the member holds. Since [check-1](check-1.md) it rightly counts one whose cycle was cut before the hold, as a halt on a local network showed. The sentence now says so.
+
 To leave such a trade out of the sums was considered and not built. Whether it is over depends on the counterparty's mandate and open trades, which a member may not read, and on the obligations of other shards, which a page of one shard cannot follow from.
 To count on nothing from any new trade of a venue would ask most members for their gross amounts in every cycle.
 
