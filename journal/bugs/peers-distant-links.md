@@ -23,10 +23,10 @@ Each of the dialer's four steps has its own 5 s. The last one measures the round
 A peer that stalls at each step keeps one of our attempts open for twice as long. After a slow handshake, calls over a bulk lane that alone has died fail later by as much, which is 5 s at most.
 A dead peer is noticed as soon as before, since that rests on the urgent lane. No format changed.
 
-A limit remains at about 3.3 s, which is [peers-longest-round-trip](peers-longest-round-trip.md).
+A limit remained at about 3.3 s, which is [peers-longest-round-trip](peers-longest-round-trip.md).
 
 ## The attempt to break it
 
 In a test that was not kept, ten calls in 35 s over a round trip of 2.8 s were all answered. When the round trip grew to that after the link was made, three of twelve failed,
-which is open as [peers-growing-round-trip](peers-growing-round-trip.md). By reading, a peer that stalls its handshake adds at most 5 s, and only to calls to itself.
+which is [peers-growing-round-trip](peers-growing-round-trip.md). By reading, a peer that stalls its handshake adds at most 5 s, and only to calls to itself.
 The tests' relay does not delay connecting, so the separate 5 s for that step were checked by reading alone.

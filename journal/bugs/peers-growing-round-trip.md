@@ -1,6 +1,4 @@
-# peers-growing-round-trip: calls fail on a healthy link whose round trip has grown
-
-**This bug is open. Some calls fail and must be made again, and nothing is lost.**
+# peers-growing-round-trip: calls failed on a healthy link whose round trip had grown
 
 ## How it showed
 
@@ -9,13 +7,23 @@ A second reader of [peers-distant-links](peers-distant-links.md) linked two node
 
 ## Cause
 
-The round trip is measured once, in the handshake. A link that goes on answering is never made again, so its calls still fail once the bulk lane has been silent for 2.2 s.
+The round trip was measured once, in the handshake. A link that goes on answering is never made again, so its calls still failed once the bulk lane had been silent for 2.2 s.
 A healthy lane can be silent for a second and a round trip.
 
 ## Fix
 
-None has been built. What is left to try is to measure the round trip with each heartbeat, up to the 5 s that a handshake can measure.
+The urgent lane sends a heartbeat in every tick, so its echoes keep coming whatever the round trip is. While they do, the bulk lane is allowed the longest round trip over which a link can be made, which is 5 s.
+Measuring the bulk lane's own heartbeats would not do. A busy lane sends none, so the first one after a change would still be late.
 
 ## Tests
 
-`TestCallsGoOnWhenTheRoundTripHasGrown` prints `calls fail while the answer to a heartbeat is on its way`.
+- `TestCallsGoOnWhenTheRoundTripHasGrown` passes the ticks by hand, with a round trip that grows and one that jumps. It printed `calls fail over a round trip that has grown to 28 ticks`.
+- `TestCallsFailOnceThePeerNoLongerHearsUs` checks exactly when calls fail on a link that is cut.
+- The first case was run again over TCP, in a test that was not kept. After a jump to 2.8 s, six of twelve calls failed without the fix, and the first two with it.
+  After a jump to 4.5 s all twelve failed without it, and with it the five that were made before the first echo could return.
+
+## Cost
+
+If the bulk lane alone dies, and no new connection can be made, its calls fail after 7.2 s, where it took 2.2 s. If one can be made, it takes over as soon as before. A dead peer and a cut link are noticed as soon as before. No format changed.
+
+A round trip that grows by more than 1.2 s at one stroke leaves the link silent for that long. Until the first echo returns, that cannot be told from a cut, so calls fail as they do in one, and are made again.

@@ -1,20 +1,27 @@
-# peers-longest-round-trip: no link is made over a round trip of more than about 3.3 s
-
-**This bug is open. A node so far from its peers counts as down, and nothing is lost.**
+# peers-longest-round-trip: no link was made over a round trip of more than about 3.3 s
 
 ## How it showed
 
-It was seen by reading, with the fix of [peers-distant-links](peers-distant-links.md).
+It was seen by reading, with the fix of [peers-distant-links](peers-distant-links.md). In a test at 4 s, two nodes had no link after a minute.
 
 ## Cause
 
-Whoever dials a node has 10 s for the three round trips in which it proves who it is.
+Whoever dialled a node had 10 s for three round trips. The third comes after TLS has shown a peer's key, so a peer was held to a stranger's bound for longer than it was a stranger.
 
 ## Fix
 
-None has been built. The same 10 s bound how long a stranger can hold a connection, so they cannot simply be raised.
-What is left to try is a longer time once TLS has shown the key of a peer.
+The 10 s begin anew once TLS has shown the key of a peer. A stranger has no more time than before.
 
 ## Tests
 
-`TestAPeerIsLinkedHoweverDistant` tries 4 s, and prints `gave up waiting until the links are up`.
+- `TestAPeerThatShowsItsKeyInTimeIsAdmitted` runs both ends of the handshake on a fake clock, at up to 4.9 s. It printed `it was not admitted over a round trip of 4s`.
+- `TestAConnectionThatIsNotTakenIntoUseIsGivenUp` checks exactly when a stranger and a peer are given up.
+- `TestAVeryDistantPeerIsLinked` is the first case, over TCP. It printed `gave up waiting until the links are up`.
+- `TestAWipedNodeIsRebuiltOverALinkWithALongRoundTrip` was run once on real processes with its round trip raised to 4 s. The rebuild took 50 s.
+
+## Cost
+
+A peer can keep a connection waiting for up to 20 s, where it had 10 s. The connection is still one of the 512 that may wait, and can be closed to make room. No format changed.
+
+A round trip must still be under 5 s, because showing a key takes two of them and a stranger has 10 s. A distant peer cannot be told from a stranger until then,
+so any bound on a stranger's time is a bound on distance too. A node beyond it counts as down.

@@ -44,6 +44,8 @@ const (
 	// stallTicks is how long a call waits for each chunk. It sets no pace, because whatever pace a peer must keep, some
 	// honest link is too thin for it. A caller that cannot wait for a slow peer asks another too, as package pace judges.
 	stallTicks = 200
+	// farthestTicks is the longest round trip over which a link can be made.
+	farthestTicks = int32(handshakeTimeout / tick)
 	// trustedLength is how much of a reply must arrive before room is made for the rest.
 	trustedLength = 1 << 20
 	// maxFailure is the length to which an error's text is cut.
@@ -167,7 +169,16 @@ func (p *peer) end(c *call) {
 // callable reports whether the link works both ways. It needs p.mu.
 func (p *peer) callable() bool {
 	out := p.out[Bulk].current.Load()
-	return out != nil && out.silence.Load() < heartbeatTicks[Bulk]+out.distance+callTicks && p.connected.Load() && p.silence.Load() < callTicks
+	return out != nil && out.silence.Load() < heartbeatTicks[Bulk]+p.roundTrip(out)+callTicks && p.connected.Load() && p.silence.Load() < callTicks
+}
+
+// roundTrip returns how many ticks the answer to a heartbeat on the bulk lane may take. The urgent lane sends one in every
+// tick, so its echoes keep coming however long the way has grown. While they do, the peer hears us, and may only be far off.
+func (p *peer) roundTrip(bulk *outbound) int32 {
+	if urgent := p.out[Urgent].current.Load(); urgent != nil && urgent.silence.Load() < callTicks {
+		return farthestTicks
+	}
+	return bulk.distance
 }
 
 // tickCalls ends the calls that will get no reply. It needs p.mu.

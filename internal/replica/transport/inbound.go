@@ -23,6 +23,9 @@ const (
 	maxHandshakes = 512
 	// maxHandshakeBytes is the most that an unauthenticated client can make us read.
 	maxHandshakeBytes = 16 << 10
+	// admitTimeout is how long a stranger has to show a peer's key, which takes two round trips.
+	// A peer then has as long again to take the connection into use.
+	admitTimeout = knockTimeout + handshakeTimeout
 	// maxProcesses is how many processes on one key are heard at once. With only
 	// one, twins would throw each other out for ever.
 	maxProcesses = 2
@@ -63,7 +66,7 @@ func (m *Transport) accept() {
 
 // admit returns nil unless a peer has dialled us and has taken the connection into use.
 func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
-	raw.SetDeadline(time.Now().Add(knockTimeout + handshakeTimeout))
+	raw.SetDeadline(time.Now().Add(admitTimeout))
 	if _, err := raw.Write(greeting[:]); err != nil {
 		return nil
 	}
@@ -96,6 +99,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 		}
 		return nil
 	}
+	raw.SetDeadline(time.Now().Add(admitTimeout))
 	key, _ := tlspin.PeerKey(in.secure.ConnectionState())
 	socket.r = raw
 	if binary.Read(in.secure, binary.BigEndian, &in.hello) != nil || in.Lane >= lanes {
