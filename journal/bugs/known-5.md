@@ -35,7 +35,7 @@ The first two parts alone passed a model of the line that had no buffers. On rea
 ## The attempt to break it
 
 By reading only. A second reader tried to make a fast line seem thin. Liars alone cannot. But with them, one honest reply that happens to stall for 4 s is enough, until the next reply of three chunks comes quickly or five minutes have passed.
-A liar that is asked first in that time can hold a fetch for the longer timeouts. That delays, and prevents nothing. A third reader showed by test that the delay is longer than is documented, so it is open as [peers-seeming-thin-line](peers-seeming-thin-line.md).
+A liar that is asked first in that time can hold a fetch for the longer timeouts. That delays, and prevents nothing. A third reader showed by test that the delay is longer than is documented, which is [peers-seeming-thin-line](peers-seeming-thin-line.md).
 
 A third reader confirmed that with a test of the meter alone. After three replies of three chunks had each stalled for 10 s, the shortest timeout was 107 s. A quick reply of one chunk did not lower it, and one of three chunks brought it to 32 ms.
 By reading, the outgoing validator cannot be a witness, because a log has only one, and the rate's divisor is never zero.

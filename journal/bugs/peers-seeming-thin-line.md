@@ -1,31 +1,37 @@
-# peers-seeming-thin-line: after one stalled reply, a liar can hold a fetch for five minutes
-
-This bug is open.
+# peers-seeming-thin-line: after one stalled reply, a liar could hold a fetch for five minutes
 
 ## How it showed
 
-A reviewer of [known-5](known-5.md) saw it by reading. In a test, two liars and one honest peer each take 4 s over a reply. A liar that is then asked first, and drips, holds the fetch for 4 min 56 s.
-docs/PROMISES.md says 0.9 s for a full batch. A node whose cycle needs that batch is late by as much.
-
-Nothing is lost and no answer is wrong. The delay ends after five minutes at most, or with the next quick reply of three chunks. It does not begin if another peer's last such reply was quick, and came in the last five minutes.
+A reviewer of [known-5](known-5.md) saw it by reading. In a test, two liars and one honest peer each took 4 s over a reply. A liar that was then asked first, and dripped, held the fetch for 4 min 56 s.
+docs/PROMISES.md says 0.9 s for a full batch. A node whose cycle needed that batch was late by as much.
 
 ## Cause
 
-One honest reply that crawls is taken as proof of a thin line, once the liars have crawled too. Every timeout is then long, so no other peer is asked who could show that the line is fast again.
+One honest reply that stalled was taken as proof of a thin line, once the liars had crawled too. Every timeout was then long, so no other peer was asked who could show that the line was fast.
+The same happened on a line that had really been thin, and was fast again.
 
 ## Fix
 
-None yet. These cures were weighed by reading, and none was built.
-
-- Waiting for one more peer to crawl. A ledger replica has three peers, so one that is silent would keep a thin line from ever being known.
-- Not counting a reply that has one long gap. On a thin line that is just how a reply looks when it waits behind cancelled ones.
-- Asking a second peer now and then, at the usual timeout. This looks right, but such copies are what kept a node from being rebuilt in known-5.
-  A cure for that bug passed the models and failed on real processes, so this one needs runs over a real thin link.
+- A reply's longest wait no longer counts as a sign of a thin line. The line is taken to be no thinner than the other chunks of an honest peer's reply must have shown. A reply that waits behind cancelled ones still shows the true rate.
+- While all the peers that have been asked may be Byzantine, the longer timeouts hold only if a long reply was found good in the minute before, and only for three times what the line needed for 2 MiB.
+  Otherwise further peers are asked at the usual timeouts, without giving up the first, until one of them must be honest. From there on the longer timeouts hold as before, so the rest are not asked.
 
 ## Tests
 
-`TestOneStalledReplyDoesNotLetALiarHoldAFetchForLong` is expected to fail. It also complains if the delay passes five minutes.
+- `TestOneStalledReplyDoesNotLetALiarHoldAFetchForLong` is the first case, with stalls at other places too. It printed `the liar held the fetch for 4m56s`.
+- `TestALiarCannotHideBehindALineThatWasThin` printed `the liar held the fetch for 4m44s`.
+- `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne` and `TestALineIsKnownToBeThinThoughRepliesWaitAndALiarSendsInBursts` guard against the return of known-5.
+- On real processes, `TestAWipedNodeIsRebuiltOverAVeryThinLink` took 188 s and received 35 MB, against 208 s and 39 MB before. That is one run.
+  In the models with buffers, five runs at 0.2 Mbit/s took up to 1.71 times what the line needs, against 1.68 in three runs before.
 
 ## Cost
 
-None.
+On a thin line, a fetch that begins a minute after the last long reply may come three times over for an authority, and twice for a ledger replica. So may one that takes more than three times what the line needs for 2 MiB. No format changed.
+
+In the minute after a long reply over a line that was really thin, a liar may still be three times as slow as that line was for 2 MiB, which is 48 s at 1 Mbit/s. Only a copy from another peer could tell it from the line. PROMISES.md now says how that is reckoned.
+
+## Cures that failed
+
+- Leaving out the longest wait, alone, let a liar hold a fetch for 3 min 44 s on a line that had been thin a minute before.
+- Always asking at the usual timeouts until one peer must be honest took three times what the line needs, in the models at 0.2 Mbit/s. A node would then fall behind on a link that is twice as fast as the log grows.
+- Remembering a thin line for one minute, and not five, brought known-5 back. At 0.2 Mbit/s neither model had ended after ten times what the line needs.

@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A reply crawls if it is still arriving after crawlTime. It says something of the line from its leastChunks on.
@@ -21,7 +24,9 @@ type crossing struct {
 	group Group
 	// perChunk is how long the line took for each chunk, from whichever peer, while the last of them was arriving.
 	perChunk sample
-	crawled  time.Time
+	// crawl is how long each chunk took in the last of them that crawled, leaving out its longest wait. A stall
+	// is one such wait, and says nothing of the line. A thin line is slow with the other chunks too.
+	crawl sample
 }
 
 // noteCrossing needs m.mu.
@@ -35,7 +40,8 @@ func (d *Download) noteCrossing() {
 	c.group = d.group
 	c.perChunk = sample{took: took / time.Duration(m.fullChunks-d.fullBefore), at: d.last}
 	if took >= crawlTime {
-		c.crawled = d.last
+		// Neither the chunk that ended that wait counts, nor the last, which may be short.
+		c.crawl = sample{took: (took - d.longestWait) / time.Duration(d.chunks-2), at: d.last}
 	}
 	m.crossings[d.Peer] = c
 }
@@ -47,23 +53,53 @@ func (m *Meter) Patience() time.Duration {
 	return m.patience()
 }
 
-// patience takes the line to be thin once an honest peer's reply must have crawled, and goes by the best that
+// patience takes the line to be no thinner than an honest peer's crawling reply must have shown, nor than the best that
 // any reply has seen of it. Byzantine peers can thus neither make it seem thin nor thinner. It needs m.mu.
 func (m *Meter) patience() time.Duration {
-	crawlers := map[Group]int{}
-	thin := false
+	crawls := map[Group][]time.Duration{}
 	best := time.Hour
 	for _, c := range m.crossings {
 		if time.Since(c.perChunk.at) < lineMemory {
 			best = min(best, c.perChunk.took)
 		}
-		if time.Since(c.crawled) < lineMemory {
-			crawlers[c.group]++
-			thin = thin || crawlers[c.group] > c.group.Faults
+		if time.Since(c.crawl.at) < lineMemory {
+			crawls[c.group] = append(crawls[c.group], c.crawl.took)
 		}
 	}
-	if !thin {
+	var shown time.Duration
+	for group, perChunk := range crawls {
+		if len(perChunk) > group.Faults {
+			slices.Sort(perChunk)
+			shown = max(shown, perChunk[len(perChunk)-1-group.Faults])
+		}
+	}
+	return thinChunks * min(shown, best)
+}
+
+// patienceWith returns the shortest timeout for downloads of one thing, oldest first. The line may be fast again, and
+// only another peer can show that. So while all of them may be Byzantine, the line excuses them only if it has just
+// carried a long reply, and only for a while. It needs m.mu.
+func (m *Meter) patienceWith(downloads []*Download) time.Duration {
+	patience := m.patience()
+	if patience == 0 {
 		return 0
 	}
-	return thinChunks * best
+	began := downloads[0].began
+	excused := began.Sub(m.won) < memory && time.Since(began) < leniency*patience
+	if excused || includeHonest(downloads) {
+		return patience
+	}
+	return 0
+}
+
+// includeHonest reports whether more peers of some group have been asked than can be Byzantine.
+func includeHonest(downloads []*Download) bool {
+	asked := map[Group]int{}
+	for _, d := range downloads {
+		asked[d.group]++
+		if asked[d.group] > d.group.Faults {
+			return true
+		}
+	}
+	return false
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestOnlyAnHonestPeerCanShowALineToBeThin(t *testing.T) {
@@ -39,33 +37,140 @@ func TestOnlyAnHonestPeerCanShowALineToBeThin(t *testing.T) {
 }
 
 // docs/PROMISES.md says that a slow liar holds the fetch of a full batch for 0.9 s at most.
+const timeoutOfABatch, longestHold = 100 * time.Millisecond, 900 * time.Millisecond
+
+// reply has a peer send so many chunks, each after the wait that is given for its number.
+func reply(m *Meter, peer int, of Group, chunks int, wait func(chunk int) time.Duration) *Download {
+	d := m.Begin(peer, of)
+	for chunk := range chunks {
+		time.Sleep(wait(chunk))
+		d.Progress()
+	}
+	return d
+}
+
+func evenly(wait time.Duration) func(int) time.Duration {
+	return func(int) time.Duration { return wait }
+}
+
+// stalling is a reply that keeps a pace, but for one long wait before one of its chunks.
+func stalling(before int, stall, others time.Duration) func(int) time.Duration {
+	return func(chunk int) time.Duration {
+		if chunk == before {
+			return stall
+		}
+		return others
+	}
+}
+
+// heldByALiar returns how long a liar that drips its reply has a fetch to itself.
+func heldByALiar(m *Meter, of Group, drip time.Duration) time.Duration {
+	began := time.Now()
+	d := m.Begin(0, of)
+	for !m.AllSlow(timeoutOfABatch, d) {
+		time.Sleep(timeoutOfABatch / 10)
+		if d.Silence() >= drip {
+			d.Progress()
+		}
+	}
+	return time.Since(began)
+}
+
 func TestOneStalledReplyDoesNotLetALiarHoldAFetchForLong(t *testing.T) {
-	knownbug.Expect(t, "peers-seeming-thin-line", `the liar held the fetch for`, func(t *testing.T) {
+	for _, c := range []struct {
+		chunks, before int
+		stall          time.Duration
+	}{
+		{chunks: leastChunks, before: 0, stall: crawlTime},
+		{chunks: leastChunks, before: leastChunks - 1, stall: crawlTime},
+		{chunks: 64, before: 0, stall: 19 * time.Second},
+		{chunks: 64, before: 30, stall: 19 * time.Second},
+	} {
+		for _, liars := range []func(int) time.Duration{stalling(0, crawlTime, 0), evenly(crawlTime)} {
+			for _, drip := range []time.Duration{crawlTime, timeoutOfABatch / 2} {
+				synctest.Test(t, func(t *testing.T) {
+					var m Meter
+					council := Group{Faults: 2}
+					for liar := range council.Faults {
+						reply(&m, liar, council, leastChunks, liars)
+					}
+					reply(&m, council.Faults, council, c.chunks, stalling(c.before, c.stall, time.Millisecond/4))
+					if got := m.Patience(); got > timeoutOfABatch {
+						t.Errorf("after %+v, no timeout is under %v", c, got)
+					}
+					if held := heldByALiar(&m, council, drip); held > longestHold {
+						t.Errorf("after %+v, the liar held the fetch for %v with a chunk every %v", c, held, drip)
+					}
+				})
+			}
+		}
+	}
+}
+
+// On a thin line a reply may wait long behind cancelled ones, and then be over soon. A liar can send all its chunks at once.
+func TestALineIsKnownToBeThinThoughRepliesWaitAndALiarSendsInBursts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perChunk = time.Second / 8
+		var m Meter
+		ledger := Group{Faults: 1}
+		reply(&m, 0, ledger, leastChunks, stalling(0, crawlTime, perChunk))
+		reply(&m, 1, ledger, 12, stalling(0, crawlTime, perChunk))
+		reply(&m, 2, ledger, 12, stalling(0, crawlTime, 0))
+		if got := m.Patience(); got < thinChunks*perChunk {
+			t.Errorf("no timeout is under %v, and the line needs %v", got, thinChunks*perChunk)
+		}
+	})
+}
+
+// aReplyTook is how long each peer of thinLine needed for 2 MiB.
+const aReplyTook = 16 * time.Second
+
+// thinLine returns a meter that has just seen good replies crawl, from the liars of a group and from one honest peer.
+func thinLine(of Group) *Meter {
+	m := new(Meter)
+	for peer := range of.Faults + 1 {
+		reply(m, peer, of, thinChunks, evenly(aReplyTook/thinChunks)).Won()
+	}
+	return m
+}
+
+// The line may have become fast meanwhile, and the liar does not let that show.
+func TestALiarCannotHideBehindALineThatWasThin(t *testing.T) {
+	for _, c := range []struct{ rest, drip, most time.Duration }{
+		{rest: 0, drip: time.Hour, most: aReplyTook + 2*time.Second},
+		{rest: 0, drip: time.Second / 2, most: leniency*aReplyTook + time.Second},
+		{rest: memory, drip: time.Hour, most: longestHold},
+		{rest: memory, drip: time.Second / 2, most: longestHold},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			const timeout, allowed, step = 100 * time.Millisecond, 900 * time.Millisecond, 10 * time.Millisecond
-			var m Meter
 			council := Group{Faults: 2}
-			for peer := range council.Faults + 1 { // The last of them is honest.
-				d := m.Begin(peer, council)
-				time.Sleep(crawlTime)
-				for range leastChunks {
-					d.Progress()
-				}
-			}
-			began := time.Now()
-			d := m.Begin(0, council)
-			for !m.AllSlow(timeout, d) {
-				time.Sleep(step)
-				if d.Silence() >= crawlTime {
-					d.Progress()
-				}
-			}
-			switch held := time.Since(began); {
-			case held > lineMemory:
-				t.Errorf("the line still seemed thin after %v", held)
-			case held > allowed:
-				t.Errorf("the liar held the fetch for %v", held)
+			m := thinLine(council)
+			time.Sleep(c.rest)
+			if held := heldByALiar(m, council, c.drip); held > c.most {
+				t.Errorf("after a rest of %v, the liar held the fetch for %v with a chunk every %v", c.rest, held, c.drip)
 			}
 		})
-	})
+	}
+}
+
+func TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne(t *testing.T) {
+	for _, c := range []struct {
+		rest time.Duration
+		want int
+	}{{rest: 0, want: 1}, {rest: memory, want: 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			council := Group{Faults: 2}
+			m := thinLine(council)
+			time.Sleep(c.rest)
+			var open []*Download
+			for began := time.Now(); time.Since(began) < aReplyTook; time.Sleep(timeoutOfABatch) {
+				if m.AllSlow(timeoutOfABatch, open...) {
+					open = append(open, m.Begin(len(open), council))
+				}
+			}
+			if len(open) != c.want {
+				t.Errorf("after a rest of %v, %d peers were asked for a reply that waits behind others, and not %d", c.rest, len(open), c.want)
+			}
+		})
+	}
 }

@@ -48,6 +48,7 @@ type Meter struct {
 	fullChunks int                         // Those that were followed by another.
 	arrivals   [8 * chunksLately]time.Time // Of the latest chunks, by their number.
 	flowed     time.Time                   // When a chunk last came.
+	won        time.Time                   // When a long reply was last found good.
 	latency    map[int]sample              // To the first chunk.
 	perChunk   map[int]sample
 	crossings  map[int]crossing
@@ -66,6 +67,7 @@ type Download struct {
 	meter              *Meter
 	group              Group
 	began, first, last time.Time
+	longestWait        time.Duration // For any one chunk.
 	chunks             int
 	before, fullBefore int // The meter's chunks and full chunks when it began.
 }
@@ -88,7 +90,9 @@ func (m *Meter) Begin(peer int, of Group) *Download {
 func (d *Download) Progress() {
 	d.meter.mu.Lock()
 	defer d.meter.mu.Unlock()
-	d.last = time.Now()
+	now := time.Now()
+	d.longestWait = max(d.longestWait, now.Sub(d.last))
+	d.last = now
 	if d.chunks == 0 {
 		d.first = d.last
 	}
@@ -130,7 +134,7 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	timeout = max(timeout, m.patience())
+	timeout = max(timeout, m.patienceWith(downloads))
 	usual := typical(m.perChunk)
 	perChunk := max(timeout/chunksPerTimeout, leniency*usual)
 	perCarried := max(timeout/quickChunksPerTimeout, leniency*usual)
@@ -214,6 +218,7 @@ func (d *Download) Won(rivals ...*Download) {
 	}
 	if d.chunks > 2 { // Fewer say nothing of the rate, since the last may be short.
 		m.perChunk[d.Peer] = sample{took: d.last.Sub(d.first) / time.Duration(d.chunks-1), at: d.last}
+		m.won = time.Now()
 	}
 	for _, rival := range rivals {
 		if rival.began.Before(d.began) {
