@@ -85,6 +85,7 @@ type checkpoints struct {
 	archive   *archive.Archive
 	applied   watermark.Height
 	resting   atomic.Bool
+	standby   atomic.Bool
 	scrubSoon chan struct{}
 	saving    sync.WaitGroup
 	hurry     context.CancelFunc // ends the wait before the last save
@@ -370,6 +371,13 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 // that rests, and does not keep the log for it.
 func (c *checkpoints) Rest(resting bool) { c.resting.Store(resting) }
 
+// StandBy says whether another process of the node runs this state machine in earnest. This one
+// then goes on following the log, but the node treats it like one that rests.
+func (c *checkpoints) StandBy(standby bool) { c.standby.Store(standby) }
+
+// awaited reports whether the node waits for the state machine, and keeps the log for it.
+func (c *checkpoints) awaited() bool { return !c.resting.Load() && !c.standby.Load() }
+
 // Applied returns the height of the last block that the state machine has taken.
 func (c *checkpoints) Applied() uint64 { return c.applied.Load() }
 
@@ -382,9 +390,9 @@ func (c *checkpoints) Floor() uint64 {
 	return offers[0].height + 1
 }
 
-// reach waits until the state machine has come to a height, or rests.
+// reach waits until the state machine has come to a height, or is no longer awaited.
 func (c *checkpoints) reach(ctx context.Context, height uint64) error {
-	for ctx.Err() == nil && !c.resting.Load() && c.applied.Load() < height {
+	for ctx.Err() == nil && c.awaited() && c.applied.Load() < height {
 		moment, cancel := context.WithTimeout(ctx, RetryInterval)
 		_ = c.applied.Await(moment, height) // the loop looks for itself
 		cancel()

@@ -243,6 +243,16 @@ func (f *Fetcher) hasAtHand(hash protocol.Hash) bool {
 	return ok
 }
 
+type nearbyKey struct{}
+
+// An AskNearby is like [Siblings.AskForBlobs], for a process that is likely to have the blobs. It may ask nobody.
+type AskNearby func(ctx context.Context, request []byte, accept func(reply []byte) bool)
+
+// WithNearby returns a context under which the peers are asked only for the blobs that ask has not found.
+func WithNearby(ctx context.Context, ask AskNearby) context.Context {
+	return context.WithValue(ctx, nearbyKey{}, ask)
+}
+
 // fetchBlobs stores what one peer can give, or else another process of this node,
 // and returns the hashes still missing.
 func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, timeout time.Duration) ([]protocol.Hash, error) {
@@ -274,6 +284,12 @@ func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, has
 		got = right
 		missing = lacking
 		return len(got) > 0
+	}
+	if ask, ok := ctx.Value(nearbyKey{}).(AskNearby); ok {
+		ask(ctx, request, accept)
+	}
+	if len(got) > 0 {
+		return missing, put(got...)
 	}
 	release := func() {}
 	if timeout >= bulkTimeout {

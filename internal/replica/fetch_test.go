@@ -12,6 +12,8 @@ import (
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -291,4 +293,22 @@ func TestPeersThatAnswerTrulyButSlowlyAreAskedLast(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This node has no peers, as if it were a standby whose worker alone has a batch.
+func TestABlobIsTakenFromNearbyWithoutAnyPeer(t *testing.T) {
+	standby, holder := lonely(t, cast.New()).node.Fetcher, lonely(t, cast.New()).node.Fetcher
+	batch := []byte("batch")
+	hash := protocol.Hash(sha256.Sum256(batch))
+	story.Want(t, "the error of storing", holder.put(batch), nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	data, err := standby.Blob(WithNearby(ctx, func(_ context.Context, request []byte, accept func([]byte) bool) {
+		story.Want(t, "whether a wrong blob is taken", accept(wire.AppendChunks(nil, [][]byte{[]byte("other")})), false)
+		reply, err := holder.ServeBlobs(request)
+		story.Want(t, "whether the right one is", []any{accept(reply), err}, []any{true, nil})
+	}), hash)
+	story.Want(t, "what the shard is given", []any{data, err}, []any{batch, nil})
+	story.Want(t, "whether it is on the standby's disk", standby.Blobs.Has(hash), true)
 }

@@ -346,7 +346,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	n.forwarders.repay(effective)
 	n.forwarders.noteBlock(entries, effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
-	if wasted := loaded.Wasted(); wasted > 0 && block.Maker != consensus.NoMaker {
+	if wasted := loaded.Wasted(); wasted > 0 && block.Maker != consensus.NoMaker && !f.standby.Load() { // The holder reports the same.
 		n.Orderer.log.Blame(block.Height, block.Maker, wasted)
 	}
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.

@@ -28,7 +28,7 @@ func (all *Followers) Progress() (height, applied uint64, proposer protocol.Node
 	status := all.orderer.log.Status()
 	applied = status.Height
 	for _, f := range all.byName {
-		if !f.resting.Load() {
+		if f.awaited() {
 			applied = min(applied, f.applied.Load())
 		}
 	}
@@ -40,7 +40,7 @@ func (all *Followers) Progress() (height, applied uint64, proposer protocol.Node
 func (all *Followers) prune() {
 	below := all.siblings.Floor()
 	for _, f := range all.byName {
-		if !f.resting.Load() {
+		if f.awaited() {
 			below = min(below, f.Floor())
 		}
 	}
@@ -53,7 +53,7 @@ func (all *Followers) prune() {
 // It counts the siblings' as well.
 func (all *Followers) MissingDays() (missing uint32) {
 	for _, f := range all.byName {
-		if !f.resting.Load() {
+		if f.awaited() {
 			missing = max(missing, f.MissingDays())
 		}
 	}

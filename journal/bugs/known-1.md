@@ -14,7 +14,7 @@ The block that decided the commit also called for the next cycle's first attempt
 The next cycle's first attempt waits until both ledgers have reported the commit (`advance` in `council/cycle.go`), and an assertion holds the council to that.
 So a commit is issued by the block that decides it. An abort still travels with the next lock of the same cycle, or the cover would be lost.
 
-Cycle 2 itself still waits for its batch, which may have been acknowledged, and the council takes no block meanwhile. That is still open, as [sync-batch-on-stopped-workers](sync-batch-on-stopped-workers.md).
+Cycle 2 itself still waits for its batch, which may have been acknowledged, and the council takes no block meanwhile. The rest of that is [sync-batch-on-stopped-workers](sync-batch-on-stopped-workers.md).
 
 ## Tests
 

@@ -20,7 +20,7 @@ For a worker that is live and stuck, the council process goes on voting, and kee
 ## Cost
 
 A node with such a backlog is lost to its group's log, where it would have gone on until its disk was full. If a whole group is stuck, its log stops at that point.
-A standby shard that is being rebuilt counts too, so its council process pauses if the log grows by that much before the rebuild ends.
+A standby shard that has taken over and is being rebuilt counts too, so its council process pauses if the log grows by that much before the rebuild ends.
 
 ## Cures that failed
 

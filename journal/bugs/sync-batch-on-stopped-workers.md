@@ -1,26 +1,51 @@
-# sync-batch-on-stopped-workers: a cycle waits for workers that stopped long after they had stored its batch
-
-**This bug is open. It delays settlement, and loses nothing.**
+# sync-batch-on-stopped-workers: a cycle waited for workers that stopped long after they had stored its batch
 
 ## How it showed
 
-It is what is left of [known-1](known-1.md). A trade is saved while two authorities are down. At any later time, the workers that stored it stop before those two have fetched it.
-All seven authorities can then be up, and the cycle waits until one of those workers is started. So does whatever else the council has yet to do.
-
-PROMISES.md allows this only if the workers stop within about 6 s of storing the batch. The fix of known-1 had taken those words out, which weakened the promise. They are back.
+It is what was left of [known-1](known-1.md). A trade is saved while two authorities are down. At any later time, the workers that stored it stop before those two have fetched it.
+All seven authorities could then be up, each with a holder, and the cycle waited until one of those workers was started. PROMISES.md allows that only within about 6 s of the storing.
 
 ## Cause
 
-A worker gives its council process a copy only of a batch that is still not ordered after 5 s. It takes for granted that the other authorities fetch an ordered batch at once, and those that are down do not.
+A standby stopped following the log, and counted on the other authorities' holders for all that it had missed. When those had stopped too, it became a holder that could never catch up.
+The two authorities that were down are only one way to get there. It was the same if all seven had the batch, and all seven lost their workers.
 
 ## Fix
 
-None has been built. Copying every batch would put all of an authority's intake through its council process, which workers exist to prevent.
-What is left to try is to copy an ordered batch only while some authority is not known to be past it. That needs a bound on the council process's disk for as long as an authority is down,
-and a Byzantine authority can always say that it is behind.
+The live process with the lowest number that offers a shard now follows the log for it all along (`Post.Standby`). So it has every ordered batch, and the shard's checkpoints, on its own disk.
+A council process gets the batches from its own worker, and asks its peers only if that fails. The node does not wait for a standby, and keeps no log for it, so one that is slow harms nothing else.
+There is no list to lose in a restart, and no other authority has a say in what is kept. A Byzantine one can make a standby store only what the log orders, within the limits that hold for any holder.
 
-The same copy would cover [a worker that stops within 5 s of storing a batch](sync-worker-stops-early.md), if it were also made after a restart.
+Progress is promised while five honest authorities have a holder for each shard. Three of those five are among the five that stored a batch, so consider any one of them.
+
+| Its holder is | Where the batch is |
+| --- | --- |
+| the process that stored it | on that disk |
+| a process that took over while that one ran | there, if it was ordered by then; otherwise at the old holder, or in the council process's copy |
+| its standby | there, if it was ordered; otherwise in the council process's copy. The first 6 s are the exception that was always made. |
+| a worker that was started, or woken, after that one had stopped, and there is no standby | nowhere. That is a node with an empty or old disk, and the fault budget allows two. |
+
+An authority with `shards = "none"` whose worker has stopped has no holder, and is not one of the five. Nothing has changed for it: if five such authorities lose the worker for one shard, that shard and settlement wait until the workers are started.
+The fix also takes for granted that a standby's host keeps up, as the copy does of the council process.
 
 ## Tests
 
-`TestACycleSettlesThoughItsBatchWasOrderedOnWorkersThatHaveStoppedSince` prints `the cycle waited for the workers that had stored its batch`. It also shows that the cycle becomes final once they are back.
+- test/faults: `TestACycleSettlesThoughItsBatchWasOrderedOnWorkersThatHaveStoppedSince`. Before the fix, a form of it with one trade and no pruning printed `gave up waiting for the cycle to settle without the workers that had stored its batch`.
+  It now prunes the logs too, and waits until each standby has the last batch. It replaces the known-bug test of the same name, whose authorities had no standby. That one left only two of them with a holder, so it asked for more than is promised, and no copy of a batch could have made it pass.
+- placement: `TestTheLowestProcessThatOffersAShardKeepsUpWithIt`. replica: `TestABlobIsTakenFromNearbyWithoutAnyPeer`.
+- `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` needs a standby whose shard is older than the log. It now gets one by turning the standbys on at the power cut, and asserts the same.
+- `TestACouncilProcessNetsWhileItsStandbyShardIsRebuilt` is unchanged, but its standby now has nothing to rebuild. So no test holds the collector to [log-6](log-6.md) for a standby that has fallen behind.
+
+## Cost
+
+A standby needs the disk and memory of a holder, and a core for applying rows. It checks no obligation's signatures. An operator who adds workers pays that in the council process until it is restarted with `shards = "none"`.
+Networks that `korvane init` or `korvane up` make with workers have no standby, and pay nothing. A standby links to the other authorities' processes for its shard, and the routes have one more byte for each shard.
+After an authority starts, its standby may hold a shard for a moment, if it is ready before the worker.
+
+## Cures that failed
+
+Copying an ordered batch to the council process while some authority is behind was given up after reading. Once the log has been pruned, a shard is rebuilt only from a checkpoint that three peers offer, and the stopped workers have those too.
+It would have cured only a network that is a few minutes old.
+
+A harsher form of the log-6 test, in which a wiped worker and a new standby both rebuilt over 5 Mbit/s, was run once on a very busy host. After two other authorities were killed, the log decided no block for two minutes.
+Its rounds took about 30 s each, and the proposals reached the thin authority too late, long after the rebuild had ended. The cause was not found.

@@ -10,7 +10,7 @@ The worker vouches for a batch only once that is synced, so nothing is lost. Aft
 
 The copy matters only while every process that has the batch is stopped. For that, three honest authorities must each have lost the worker that stored it, before the copy was due, and must all be without it when the batch is ordered.
 That is the exception which PROMISES.md already made before this round: "three authorities to lose the very workers that stored one batch, within about 6 s of storing it". The cycle then waits, and says so, until any one of them is started.
-A restart in between only gives the others a chance to fetch the batch. A batch that is not ordered lapses after a few cycles.
+Once the batch is ordered, [a standby fetches it](sync-batch-on-stopped-workers.md) whatever that list says. A restart in between only gives the others a chance to fetch the batch. A batch that is not ordered lapses after a few cycles.
 
 ## Fix
 

@@ -66,6 +66,8 @@ type NodeOptions struct {
 	ClockOffset time.Duration
 	// MayFail says that the node is meant to end with an error. Exits lists that, but not as a crash.
 	MayFail bool
+	// StandsBy has an authority that was made with workers offer the shards in its council process too.
+	StandsBy bool
 }
 
 // A Cluster is a local network. It holds its folder and its ports until it is

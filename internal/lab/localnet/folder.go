@@ -159,7 +159,7 @@ func (n *node) saveConfig() error {
 	if n.worker != 0 {
 		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
 		f.KeyFile = filepath.Join("..", n.folder(0), keyFile)
-	} else if n.delegates {
+	} else if n.delegates && !n.options.StandsBy {
 		f.Shards = config.FormatShards(nil)
 	}
 	f.Newcomer = n.holder > 0

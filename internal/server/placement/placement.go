@@ -47,7 +47,7 @@ type Table struct {
 
 // New returns the table of an authority whose workers have not reported yet.
 func New(shards int) *Table {
-	return &Table{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody}}, shards)}
+	return &Table{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody, Standby: Nobody}}, shards)}
 }
 
 // Hear takes a report.
@@ -63,15 +63,17 @@ func (c *Table) Workers() []Worker {
 // Assign decides who runs each shard now.
 //
 // Of the live processes that are set up for a shard, the one with the highest number is
-// to have it. Until that one has caught up, the highest that has keeps it. The rest stand
-// by, and one of them takes over if those above it fall silent.
+// to have it. Until that one has caught up, the highest that has keeps it. The lowest is the standby,
+// since an authority is up only while its council process is. It follows the log all along, because
+// the shard could not be rebuilt if the other authorities had lost their holders too. Any others rest.
 func (c *Table) Assign(now time.Time) (routes Routes) {
 	workers := c.Workers()
 	for shard, before := range c.posts {
-		post := Post{Holder: Nobody, Successor: Nobody}
+		post := Post{Holder: Nobody, Successor: Nobody, Standby: Nobody}
 		for _, w := range workers {
 			if shard, has := w.ShardProgress(shard); has && w.Live(now) {
 				post.Successor = w.Worker
+				post.Standby = min(post.Standby, w.Worker)
 				if shard.CaughtUp {
 					post.Holder = w.Worker
 				}

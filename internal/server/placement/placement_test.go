@@ -52,6 +52,34 @@ func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestTheLowestProcessThatOffersAShardKeepsUpWithIt(t *testing.T) {
+	c, now := New(1), start
+	caughtUp, behind := ShardProgress{CaughtUp: true}, ShardProgress{}
+	for _, step := range []struct {
+		what    string
+		wait    time.Duration
+		reports []Report
+		holder  int
+		run     []int
+	}{
+		{"a worker has taken over", 0, []Report{report(0, caughtUp), report(1, caughtUp)}, 1, []int{0, 1}},
+		{"another is catching up", 0, []Report{report(2, behind)}, 1, []int{0, 1, 2}},
+		{"it has taken over", 0, []Report{report(2, caughtUp)}, 2, []int{0, 2}},
+		{"it falls silent, and the first has rested", SilentAfter, []Report{report(1, behind)}, 0, []int{0, 1}},
+		{"the council process no longer offers", 0, []Report{report(0), report(2, caughtUp)}, 2, []int{1, 2}},
+	} {
+		now = now.Add(step.wait)
+		for _, r := range step.reports {
+			c.Hear(r, now)
+		}
+		post := c.Assign(now).Posts[0]
+		run := slices.DeleteFunc([]int{0, 1, 2}, func(worker int) bool { return !post.Runs(worker) })
+		if post.Holder != step.holder || !slices.Equal(run, step.run) {
+			t.Errorf("%s: %v follow the log under %+v", step.what, run, post)
+		}
+	}
+}
+
 func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 	c := New(2)
 	c.Hear(report(0, ShardProgress{Shard: 0, Floor: 900}), start)
@@ -85,9 +113,10 @@ func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 
 func TestBothEndsOfALinkWantIt(t *testing.T) {
 	layouts := []Routes{
-		{Posts: []Post{{0, 0, 0}, {0, 0, 0}, {0, 0, 0}}},
-		{Posts: []Post{{1, 1, 0}, {2, 2, 0}, {1, 3, 0}}},
-		{Posts: []Post{{0, 2, 0}, {Nobody, Nobody, 0}, {3, 3, 0}}},
+		{Posts: []Post{{0, 0, 0, 0}, {0, 0, 0, 0}, {0, 0, 0, 0}}},
+		{Posts: []Post{{1, 1, 1, 0}, {2, 2, 2, 0}, {1, 3, 1, 0}}},
+		{Posts: []Post{{0, 2, 0, 0}, {Nobody, Nobody, Nobody, 0}, {3, 3, 3, 0}}},
+		{Posts: []Post{{2, 3, 0, 0}, {2, 2, 1, 0}, {3, 3, 0, 0}}},
 		{},
 	}
 	for _, a := range layouts {
@@ -113,7 +142,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	if got, err := wire.Parse(sent.Append(nil), ReadReport); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	told := Briefing{Version: 1, Height: 2, Closed: 4, Settled: 3, Ready: true, Map: Map{2: {Places: []Place{sent.Place}, Posts: []Post{{3, Nobody, 8}}}}}
+	told := Briefing{Version: 1, Height: 2, Closed: 4, Settled: 3, Ready: true, Map: Map{2: {Places: []Place{sent.Place}, Posts: []Post{{3, Nobody, 1, 8}}}}}
 	if got, err := wire.Parse(told.Append(nil), ReadBriefing); err != nil || !reflect.DeepEqual(got, told) {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -121,7 +150,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 
 // FuzzRoutes gives the table anything that a Byzantine peer could call its routes.
 func FuzzRoutes(f *testing.F) {
-	f.Add(Routes{Places: []Place{{1, "p:1", "a:1"}}, Posts: []Post{{1, 2, 3}, {Nobody, 0, 1 << 63}}}.Append(nil))
+	f.Add(Routes{Places: []Place{{1, "p:1", "a:1"}}, Posts: []Post{{1, 2, 0, 3}, {Nobody, 0, 4, 1 << 63}}}.Append(nil))
 	f.Add([]byte{MaxWorker, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		theirs, err := wire.Parse(data, ReadRoutes)
@@ -130,7 +159,7 @@ func FuzzRoutes(f *testing.F) {
 		}
 		c := New(2)
 		c.Hear(report(1, ShardProgress{Shard: 0}), start)
-		if linked := c.Assign(start).Counterparts(1, theirs); len(linked) > 2 || !bytes.Equal(theirs.Append(nil), data) {
+		if linked := c.Assign(start).Counterparts(1, theirs); len(linked) > 3 || !bytes.Equal(theirs.Append(nil), data) {
 			t.Errorf("one shard links to %v, of %+v", linked, theirs)
 		}
 		if c.Floor([]Routes{theirs, theirs}, start.Add(time.Hour)) != 0 {

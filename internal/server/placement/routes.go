@@ -46,12 +46,21 @@ func readPlace(r *wire.Reader) Place {
 type Post struct {
 	// Holder speaks for the authority. Successor is catching up to take over, or is the holder.
 	Holder, Successor int
+	// Standby is the last resort if those fall silent, and follows the log to be fit for that. It may be one of them.
+	Standby int
 	// Floor is the first block that follows the holder's oldest checkpoint, or 0 while it has too few.
 	Floor uint64
 }
 
 // Runs reports whether a worker is to follow the log for the shard.
-func (p Post) Runs(worker int) bool { return worker == p.Holder || worker == p.Successor }
+func (p Post) Runs(worker int) bool {
+	return worker == p.Holder || worker == p.Successor || worker == p.Standby
+}
+
+// StandsBy reports whether a worker follows the log for the shard only as its standby.
+func (p Post) StandsBy(worker int) bool {
+	return worker == p.Standby && worker != p.Holder && worker != p.Successor
+}
 
 // Routes are one authority's word on where its shards are. They are never changed,
 // and the zero value is what is assumed of one that has said nothing.
@@ -82,7 +91,7 @@ func (r Routes) Place(worker int) (Place, bool) {
 func (r Routes) Counterparts(worker int, other Routes) (workers []int) {
 	for shard, theirs := range other.Posts[:min(len(other.Posts), len(r.Posts))] {
 		if r.Posts[shard].Runs(worker) {
-			workers = append(workers, theirs.Holder, theirs.Successor)
+			workers = append(workers, theirs.Holder, theirs.Successor, theirs.Standby)
 		}
 	}
 	slices.Sort(workers)
@@ -92,7 +101,7 @@ func (r Routes) Counterparts(worker int, other Routes) (workers []int) {
 // Append appends the encoding of the routes.
 func (r Routes) Append(b []byte) []byte {
 	return wire.AppendList(wire.AppendList(b, r.Places, Place.append), r.Posts, func(p Post, b []byte) []byte {
-		return wire.AppendUint(append(b, byte(p.Holder), byte(p.Successor)), p.Floor)
+		return wire.AppendUint(append(b, byte(p.Holder), byte(p.Successor), byte(p.Standby)), p.Floor)
 	})
 }
 
@@ -105,6 +114,7 @@ func ReadRoutes(r *wire.Reader) (routes Routes) {
 		routes.Posts = append(routes.Posts, Post{
 			Holder:    int(r.Byte()),
 			Successor: int(r.Byte()),
+			Standby:   int(r.Byte()),
 			Floor:     r.Uint(),
 		})
 	}

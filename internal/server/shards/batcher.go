@@ -53,6 +53,7 @@ type batcher struct {
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
+	standsInFor    atomic.Int64                       // the worker that holds the shard while this process stands by, or else 0
 	emitted        atomic.Bool                        // the shard has been restored, so the next three are its own figures
 	closed         atomic.Uint64                      // the last cycle that the shard has cut
 	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
@@ -92,10 +93,12 @@ type batch struct {
 func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, err error) {
 	d = &batcher{node: n, index: index, vouched: vouched, trickle: newTrickleMeter(), wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
-		Name:    fmt.Sprintf("shard-%d", index),
-		Build:   func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
-		Emit:    d.emit,
-		Context: func(ctx context.Context) context.Context { return shardrouter.About(ctx, index) },
+		Name:  fmt.Sprintf("shard-%d", index),
+		Build: func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
+		Emit:  d.emit,
+		Context: func(ctx context.Context) context.Context {
+			return replica.WithNearby(shardrouter.About(ctx, index), d.askHolder)
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -28,7 +28,13 @@ type lease struct {
 func (d *batcher) obey(post placement.Post, height uint64) {
 	self := d.node.Config.Worker
 	d.shard.Rest(!post.Runs(self))
+	d.shard.StandBy(post.StandsBy(self))
 	d.runs.Store(post.Runs(self))
+	if post.StandsBy(self) {
+		d.standsInFor.Store(int64(post.Holder))
+	} else {
+		d.standsInFor.Store(0)
+	}
 	switch t := d.lease.Load(); {
 	case t == nil && post.Holder == self:
 		ctx, end := context.WithCancel(context.Background())
@@ -37,6 +43,18 @@ func (d *batcher) obey(post placement.Post, height uint64) {
 		d.lease.Store(nil)
 		t.end()
 	}
+}
+
+// askHolder lets a council process that stands by get its batches from its own worker, so that they cross the authority's
+// link only once. It is brief, since that worker may have hung. A worker has no link to another, and so asks its peers.
+func (d *batcher) askHolder(ctx context.Context, request []byte, accept func(reply []byte) bool) {
+	holder := int(d.standsInFor.Load())
+	if holder == 0 || d.node.Config.Worker != 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, placement.SilentAfter)
+	defer cancel()
+	AskProcesses(ctx, d.node, []int{holder}, request, accept)
 }
 
 // doubt is for a worker that may have been taken for dead. Another may have held the
@@ -62,6 +80,8 @@ func (d *batcher) progress() placement.ShardProgress {
 		d.caughtUp.Store(false)
 	case d.node.Ready() && applied+caughtUpBlocks >= height:
 		d.caughtUp.Store(true)
+	case d.standsInFor.Load() != 0:
+		d.caughtUp.Store(false) // Nothing waits for a standby, so it may fall far behind.
 	}
 	return placement.ShardProgress{
 		Shard: d.index, CaughtUp: d.caughtUp.Load(), Applied: applied, Floor: d.shard.Floor(),
