@@ -44,8 +44,9 @@ type peer struct {
 	withheldAt  time.Time // The same, for a request of earlier blocks.
 	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
 
-	lacking      position // The last round whose block it lacked, since lackingSince.
-	lackingSince time.Time
+	lacking position  // The last round whose block it lacked.
+	copies  int       // How often it has been sent that block.
+	copyAt  time.Time // When it may next be.
 
 	nextPeriodAt time.Time     // When it may be sent the same period again.
 	period       types.BlockID // The block of the last period that it sent.

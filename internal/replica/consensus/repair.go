@@ -8,7 +8,12 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-const repairEvery = 50 * time.Millisecond
+const (
+	repairEvery = 50 * time.Millisecond
+	// The same block is sent to a peer again after repeatAfter, and repeatPerByte for each byte. That doubles each time, up to maxDoublings.
+	repeatAfter   = 200 * time.Millisecond
+	repeatPerByte = 16 * time.Microsecond
+)
 
 func (d *driver) announce() {
 	d.announcedAt = time.Now()
@@ -88,16 +93,23 @@ func (d *driver) repair(to int, s status) {
 
 // repairBlock sends a peer a megabyte a second at most, since it may only be slow, and everyone else
 // is sending it the same block. A long block first gets the time to arrive from its proposer.
+// The peer says that it lacks the block for as long as a copy is queued on its line, so further copies come ever more seldom.
 func (d *driver) repairBlock(to int, v *view) {
-	p := &d.known[to]
+	p, size := &d.known[to], int(v.parts.ByteSize())
+	now := time.Now()
 	if at := (position{Height: v.height, Round: v.round}); p.lacking != at {
 		p.lacking = at
-		p.lackingSince = time.Now()
+		p.copyAt = now.Add(transferTime(size))
+		p.copies = 0
 	}
-	if time.Now().After(p.nextBlockAt) && time.Since(p.lackingSince) >= transferTime(int(v.parts.ByteSize())) {
-		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize())*time.Microsecond + transferTime(int(v.parts.ByteSize())))
-		d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
+	if !now.After(p.nextBlockAt) || now.Before(p.copyAt) {
+		return
 	}
+	pause := repeatAfter + time.Duration(min(size, maxPromptMessage))*repeatPerByte
+	p.copyAt = now.Add(pause << min(p.copies, maxDoublings))
+	p.copies++
+	p.nextBlockAt = now.Add(time.Duration(size)*time.Microsecond + transferTime(size))
+	d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
 }
 
 // bestVotes returns a majority alone if there is one, so that it proves itself.

@@ -1,0 +1,33 @@
+# log-repair-fills-line: copies of a proposal kept a thin line full, and rounds took half a minute
+
+## How it showed
+
+Once, on a very busy host. An authority on 5 Mbit/s had its line filled by the rebuilding of a shard, and two others were then killed. The log decided no block for two minutes, though the rebuild ended after 30 s.
+The write-ahead logs showed four rounds in that time. In the last two, the thin authority got the proposal but prevoted nil.
+
+## Cause
+
+While a proposal is queued on a peer's line, each status of that peer says that it lacks the block. Every other node answered each status with a further copy, ten a second, up to a megabyte a second.
+So on a line of less than that, a short queue made a longer one. That this caused the one stall is an inference, for no traffic was recorded.
+
+## Fix
+
+The first copy in a round goes as before. The next waits 0.2 s, and up to 2 s more by the block's size, and that pause doubles four times. Votes are sent again as often as before.
+
+## Tests
+
+consensus: `TestAPeerWhoseLineIsFullIsNotSentABlockOverAndOver` printed `in 5 s it was sent 50 copies`.
+
+An experiment gave five of seven nodes 1.25 Mbit/s on each link, and put a queue of 2 s before one of them. These are the bytes of proposals that it was sent for the next three entries, and the time that those took, in one run of each.
+
+| entry | before | after |
+| --- | --- | --- |
+| 15 kB | 1.2 MB, 6.2 s | 0.2 MB, 3.5 s |
+| 40 kB | 3.1 MB, 15.4 s | 0.7 MB, 8.8 s |
+| 100 kB | 4.9 MB, 40.4 s | 3.1 MB, 29.8 s |
+
+So such a line is still slow with the longer blocks, for every peer sends one copy in each round.
+
+## Cost
+
+If a copy is lost with its link, the next comes later. No format changed.
