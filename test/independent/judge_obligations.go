@@ -174,6 +174,10 @@ func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, 
 		return cmp.Or(j.earned(ed, o), ed.barsObligation(o)) == reason
 	}), e, o, reason)
 	answered := t.saved != nil && t.batch < batch
+	if answered && bundled(o) && reason == "KEY_REPLACED" {
+		// If the venue's new key had the trade saved, a late copy under the old one is not "that very row" of G3.
+		answered = j.earned(j.net.configVersionOf(t.first), o) != "KEY_REPLACED"
+	}
 	if o.Cancel && reason == "KEY_REPLACED" {
 		answered = t.cancelled.terms != nil && t.cancelled.batch < batch
 	}
