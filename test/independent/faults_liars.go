@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -108,22 +109,35 @@ func lie(atCouncil, atLedgers string) func(*episode) {
 		e.besideLiars(liars)
 		for _, node := range liars {
 			log, err := os.ReadFile(e.cluster.LogPath(protocol.NodeID(node)))
-			breaches := slices.DeleteFunc(regexp.MustCompile(`msg=breach.*`).FindAllString(string(log), -1), e.usesOwnToken)
+			breaches := e.breaches(log, groupOf(node))
 			e.observe(ownBusiness, "a liar gets nothing from an honest node that it should not", len(breaches) == 0 && err == nil, nodeName(node), breaches[:min(1, len(breaches))], err)
 		}
 		reform()
 	}
 }
 
-// usesOwnToken reports whether a liar has only passed on an auth token in a name for which the checker's own client has signed one.
-// Those are for a whole group, so any node must take them. The SDK's are for one node.
-func (r *run) usesOwnToken(breach string) bool {
-	_, what, _ := strings.Cut(breach, " what=")
-	what, _ = strconv.Unquote(what)
-	quoted, passedOn := strings.CutPrefix(what, "another node took the auth token of ")
-	name, err := strconv.Unquote(quoted)
-	_, own := r.tokenHolders.Load(name)
-	return passedOn && err == nil && own
+// A passedOn is what a liar in a group reports when the last node of that group has taken an auth token from it.
+type passedOn struct {
+	group  int
+	report string
+}
+
+// mayPassOn notes an auth token that the checker's own client has truly signed, if the last node of its group must take it from anybody.
+func (r *run) mayPassOn(p *pb.Pass, group int) {
+	if p.Only == 0 || int(p.Only) == len(groups[group]) {
+		report := fmt.Sprintf("another node took the auth token of %q, with expiry %d, only %d and signature %x", p.Member, p.ExpiresMs, p.Only, p.Signature)
+		r.passable.Store(passedOn{group, report}, true)
+	}
+}
+
+// breaches returns those in a liar's log. To pass on one of the very auth tokens that mayPassOn has noted is none.
+func (r *run) breaches(log []byte, group int) []string {
+	return slices.DeleteFunc(regexp.MustCompile(`msg=breach.*`).FindAllString(string(log), -1), func(breach string) bool {
+		_, what, _ := strings.Cut(breach, " what=")
+		report, _ := strconv.Unquote(what)
+		_, passable := r.passable.Load(passedOn{group, report})
+		return passable
+	})
 }
 
 // trickle keeps a replica down until its honest peers have pruned what it missed. The liar then stops voting, and offers it one old block at a time.

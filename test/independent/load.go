@@ -76,10 +76,12 @@ func (r *run) sign(name string, group int, digest hash) []byte {
 }
 
 func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires time.Time) *pb.Pass {
-	r.tokenHolders.Store(name, true)
 	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
 	digest := r.net.authTokenDigest(p, group)
 	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
+	if life := expires.Sub(clock()); life > 0 && life <= time.Hour {
+		r.mayPassOn(p, group)
+	}
 	return p
 }
 

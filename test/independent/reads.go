@@ -166,6 +166,7 @@ func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 		p := proto.CloneOf(r.authToken(victim, group))
 		p.Only = uint32(slices.Index(groups[group], node) + 1)
 		p.Signature = r.sign(victim, group, r.net.authTokenDigest(p, group))
+		r.mayPassOn(p, group)
 		return p
 	}
 	widened := narrow(node)

@@ -80,9 +80,9 @@ type run struct {
 	writers    sync.WaitGroup
 	inFlight   chan struct{}
 	authTokens sync.Map
-	// tokenHolders has the names in which the checker's own client has signed auth tokens.
-	tokenHolders sync.Map
-	ids          atomic.Int64
+	// passable has the auth tokens that a liar can use at another node, and may.
+	passable sync.Map
+	ids      atomic.Int64
 	// newestSaved is when the newest obligation to be acknowledged was first sent.
 	newestSaved atomic.Int64
 	// floor is held by whoever has a motion under way, and itemsDone counts the items of the agenda.

@@ -37,7 +37,7 @@ func deceiveMembers(l *adversary) {
 			_, err = rpc.NewLedgerServiceClient(truth).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: authToken})
 		}
 		if err == nil {
-			l.breach("another node took the auth token of %q", authToken.Member)
+			l.breach("another node took the auth token of %q, with expiry %d, only %d and signature %x", authToken.Member, authToken.ExpiresMs, authToken.Only, authToken.Signature)
 		} else if api.ReasonOf(err) == protocol.BadPass {
 			l.told("stolen-token")
 		}
