@@ -3,6 +3,7 @@
 package hostile
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,83 @@ func TestRowsWaitForALockThatAnOutageKeeps(t *testing.T) {
 		if !result.Applied() {
 			t.Errorf("row %d got %+v", i, result)
 		}
+	}
+}
+
+// Three rows wait for one lock, and a deposit then covers two of them. Neither their ids nor the order in which they are sent again may decide which.
+func TestRowsThatWaitForALockAreTriedInOrderOfArrival(t *testing.T) {
+	t.Parallel()
+	// A row is sent once to one node, and later through the SDK until it has its answer.
+	type row struct {
+		send   func() *pb.Result
+		insist func() client.Result
+	}
+	for kind, newRow := range map[string]func(t *testing.T, c *cluster, id string, amount uint64) row{
+		"transfers": func(t *testing.T, c *cluster, id string, amount uint64) row {
+			payment := transfer(ada, bob, id)
+			payment.Postings[0].Amount = amount
+			payment = c.signTransaction(payment, ada)
+			request := &pb.PlaceOrdersRequest{Pass: c.authToken(ada, protocol.ReserveLedger), Orders: []*pb.Order{api.FromTransaction(payment)}}
+			return row{
+				func() *pb.Result {
+					return c.firstResult(t, cashier, func(l *line) (results, error) { return l.PlaceOrders(t.Context(), request) })
+				},
+				func() client.Result {
+					return must(c.as(ada).SubmitTransactions(t.Context(), protocol.ReserveLedger, payment))[0]
+				},
+			}
+		},
+		"margins": func(t *testing.T, c *cluster, id string, amount uint64) row {
+			pledge := margin(ada, bob, id)
+			pledge.Amount = amount
+			pledge = c.signRequest(pledge, ada)
+			request := &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(pledge)}}
+			return row{
+				func() *pb.Result {
+					return c.firstResult(t, authority, func(l *line) (results, error) { return l.Reserve(t.Context(), request) })
+				},
+				func() client.Result { return must(c.as(ada).Reserve(t.Context(), pledge))[0] },
+			}
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := startWith(t, func(g *protocol.Genesis) {
+				g.CycleMS = 2000
+				g.DeadlineMS = (10 * time.Minute).Milliseconds()
+			})
+			amount := c.lockCash(t) + 1
+			var rows []row
+			for _, id := range []string{"b", "c", "a"} {
+				r := newRow(t, c, id, amount)
+				refusedRow(t, id, r.send().Refusal, protocol.WaitingForLock)
+				rows = append(rows, r)
+			}
+			deposit := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "more", Postings: []protocol.Posting{{Member: ada, Asset: cash, Amount: amount + 1}}}
+			must(c.as(ada).SubmitTransactions(t.Context(), protocol.ReserveLedger, c.signTransaction(deposit, protocol.ReserveLedger.String())))
+
+			c.eachOfTitleNet(t, c.Resume)
+			want := []protocol.Reason{protocol.OK, protocol.OK, protocol.Shortfall}
+			for i, r := range slices.Backward(rows) {
+				if got := r.insist(); got.Reason != want[i] {
+					t.Errorf("row %d got %+v, want %q", i, got, want[i])
+				}
+			}
+		})
+	}
+}
+
+type results interface{ GetResults() []*pb.Result }
+
+// firstResult makes a call at one node until that takes it, for the node may be busy or behind.
+func (c *cluster) firstResult(t *testing.T, id protocol.NodeID, call func(*line) (results, error)) *pb.Result {
+	l := c.dial(t, id, binary)
+	for {
+		response, err := call(l)
+		if reason := api.ReasonOf(err); reason != protocol.NotReady && reason != protocol.RetryLater {
+			check(t, err)
+			return response.GetResults()[0]
+		}
+		pause(t.Context(), 20*time.Millisecond)
 	}
 }
