@@ -209,6 +209,7 @@ type line struct {
 	rpc.HistoryServiceClient
 	rpc.ProofServiceClient
 	rpc.FeedServiceClient
+	rpc.StatementServiceClient
 	rpc.MandateServiceClient
 	rpc.GovernanceServiceClient
 	dialect
@@ -225,7 +226,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)
 	l.MandateServiceClient = rpc.NewMandateServiceClient(caller)
-	l.FeedServiceClient = rpc.NewFeedServiceClient(caller)
+	l.FeedServiceClient, l.StatementServiceClient = rpc.NewFeedServiceClient(caller), rpc.NewStatementServiceClient(caller)
 	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l
 }

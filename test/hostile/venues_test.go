@@ -86,6 +86,9 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 	refused(t, "another venue's mandates", err, protocol.UnknownMember)
 	_, err = c.dial(t, cashier, binary).GetPositions(t.Context(), &pb.GetPositionsRequest{Pass: c.authToken(stolen, protocol.ReserveLedger)})
 	refused(t, "positions", err, protocol.BadPass)
+	_, err = c.dial(t, cashier, binary).GetBalances(t.Context(), &pb.GetBalancesRequest{Pass: c.authToken(stolen, protocol.ReserveLedger)})
+	refused(t, "a statement", err, protocol.BadPass)
+	signInVain(t, c, l, thefts[0])
 
 	c.holds(t, bob, opening+4, 0, opening-13)
 	c.holds(t, ada, opening, 0, opening)
@@ -101,6 +104,26 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 			t.Errorf("%s is shown %d exceptions, and has %d", venue, listed, want)
 		}
 	}
+}
+
+// signInVain has the thief sign what only members may. Its accomplice carries the rows, and adds its own signature where one fits.
+func signInVain(t *testing.T, c *cluster, l *line, saved protocol.Obligation) {
+	hold := saved.Modification(protocol.SellerParty, "hold", protocol.Conditions{Hold: true})
+	hold.SellerSignature = c.sign(stolen, c.net.ObligationDigest(&hold))
+	cancellation := c.signTrade(saved.Cancellation(), mallory, stolen)
+	for i, a := range must(l.Submit(t.Context(), &pb.SubmitRequest{
+		Pass: c.authToken(mallory, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&cancellation), api.FromObligation(&hold)},
+	})).Answers {
+		refusedRow(t, []string{"a cancellation", "a hold"}[i], a.Refusal, protocol.BadSignature)
+	}
+	placed := must(c.dial(t, cashier, binary).PlaceOrders(t.Context(), &pb.PlaceOrdersRequest{
+		Pass: c.authToken(mallory, protocol.ReserveLedger), Orders: []*pb.Order{api.FromTransaction(c.signTransaction(transfer(bob, mallory, "theft"), stolen))},
+	}))
+	refusedRow(t, "a transfer", placed.Results[0].Refusal, protocol.BadSignature)
+	reserved := must(l.Reserve(t.Context(), &pb.ReserveRequest{
+		Pass: c.authToken(mallory, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(margin(bob, mallory, "theft"), stolen))},
+	}))
+	refusedRow(t, "a pledge", reserved.Results[0].Refusal, protocol.BadSignature)
 }
 
 func TestBadBundlesAndMandatesAreRefusedAndHurtNobody(t *testing.T) {
