@@ -55,4 +55,19 @@ func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
 		says("Shard "+shard+" is sound in itself", "audit", "--history", host, "--shards", shard, "--reports", reports)
 	}
 	says("20 saved: 10 settled, 0 rejected, 10 still open", "audit", "--history", first, "--reports", reports)
+
+	read := func(path string) []byte {
+		data, err := os.ReadFile(path)
+		m.must(err)
+		return data
+	}
+	report := filepath.Join(reports, "shard-0.report")
+	damaged := read(report)
+	damaged[len(damaged)/2] ^= 1
+	for words, data := range map[string][]byte{"damaged": damaged, "it is of shard 1": read(filepath.Join(reports, "shard-1.report"))} {
+		m.must(os.WriteFile(report, data, 0o600))
+		if out, err := korvane("audit", "--history", first, "--reports", reports); err == nil || !strings.Contains(out, words) {
+			t.Errorf("with a false report the audit should say %q: %v\n%s", words, err, out)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
@@ -191,4 +192,26 @@ func TestUnmatchedSidesSurviveRestartsARebuildAndAMove(t *testing.T) {
 	for i, a := range answers {
 		m.want("the counterpart of "+bobs[i].Side.Reference, a.Match.Reference, adas[i].Side.Reference)
 	}
+}
+
+func TestAnUnmatchedSideExpiresAndNeverMatchesAfterwards(t *testing.T) {
+	m := open(t, 0)
+	// A slow host may miss the time for acceptance, and then tries another side with twice as long.
+	var adas protocol.Obligation
+	var last uint64
+	for cycles, kept := uint64(4), false; !kept; cycles *= 2 {
+		last = m.Network().Due(time.Now()) + cycles
+		adas = m.side("", fmt.Sprint("A-", cycles), plentiful, 100)
+		adas.AcceptByMS = uint64(m.Network().Cutoff(last).UnixMilli())
+		answer := m.sendSide(m.ada, adas)
+		kept = answer.Kept()
+		m.want("the side is kept, or too late", kept || answer.Reason == protocol.TooLate || answer.Reason == protocol.SideExpired, "true")
+	}
+	m.await(last + 1)
+
+	bobs := m.side("", "B-1", plentiful, 100)
+	bobs.AcceptByMS = adas.AcceptByMS
+	m.want("its counterpart", m.sendSide(m.bob, bobs).Reason, "TOO_LATE")
+	m.want("a replay", m.sendSide(m.ada, adas).Reason, "SIDE_EXPIRED")
+	m.want("a side with the same terms and no time for acceptance", m.sendSide(m.bob, m.side("", "B-2", plentiful, 100)).Reason, "UNMATCHED")
 }
