@@ -114,17 +114,17 @@ The named tests run real processes. A package without a path is under `test/`, a
 | 20 | whether every contradiction leaves evidence | byzantine: `TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator` |
 | 22, S3 | what a message costs | byzantine: `TestNoKindOfMessageTakesANodePastItsBounds`, `TestJunkIsNotKeptAndItsProposerIsReported`; hostile: `TestANodeUnderSiegeStillServes` |
 | B3 | whether a funding read asks for too much | office: `TestFundingWhatIsAskedForSettlesEverything` |
-| B4, S2 | the ISO 20022 forms | office: `TestStatementsReachBackAfterEveryNodeHasRestarted` |
-| P4, P6 | lists of sides | office: `TestSidesThatDifferAreCorrectedMatchedAndCancelled`, `TestUnmatchedSidesSurviveRestartsARebuildAndAMove` |
+| B4, S2 | the ISO 20022 forms, and the text of the CSV | office: `TestStatementsReachBackAfterEveryNodeHasRestarted`, `TestAStatementsCSVIsExactAndSafeInASpreadsheet` |
+| P4, P6 | lists of sides, and their expiry | office: `TestAnUnmatchedSideExpiresAndNeverMatchesAfterwards`, `TestSidesThatDifferAreCorrectedMatchedAndCancelled`, `TestUnmatchedSidesSurviveRestartsARebuildAndAMove` |
 | H1, H5 | holds of pairs, and urgent marks | faults: `TestHoldsOutliveRestartsRebuildsAndRetention` |
 | V1 to V3, V7 | the exact open amounts | office: `TestBothSidesSeeWhatIsLeftOfAMandate`, `TestLimitsAreCountedAlikeAfterARestartAndARebuild` |
-| V8 | all that a stolen key can try | hostile: `TestWhatAStolenVenueKeyCanDo` |
+| V8 | all that a stolen key can try | hostile: `TestWhatAStolenVenueKeyCanDo`, and for mandates `TestBadBundlesAndMandatesAreRefusedAndHurtNobody` |
 | R3, R4 | what retired keys could sign | faults: `TestRetiredKeysSignInVain`, `TestThePastIsProvedAfterThreeSeatsHaveChanged` |
 | R6 | all of it | faults: `TestAKeyThatTheLogStillNeedsMayNotBeDestroyed`, `TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded`, `TestNoDiskIsGivenUpOnTheWordOfAnEmptyFolder` |
 | W1 | how far behind a ready node is | faults: `TestANodeThatFallsBehindIsNoLongerReady` |
 | W2, O1 | all of it | watch: `TestStatusDoesNotCallAJammedIntakeWell`, `TestStatusSaysWhatCyclesWaitFor` |
-| A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; `TestScripts/deploy`, `TestScripts/history` |
-| T10 | all of it | hostile: `TestRowsWaitForALockThatAnOutageKeeps` |
+| A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; `TestScripts/deploy`, `TestScripts/history`; for another network's signatures, hostile: `TestBadRowsAreRefusedAndHurtNobody` |
+| T10 | all of it | hostile: `TestRowsWaitForALockThatAnOutageKeeps`, `TestRowsThatWaitForALockAreTriedInOrderOfArrival` |
 | C4 | all of it | office: `TestTheGuide`, `TestTheNodeExample` |
 | C6 | an export that fails, and a power cut | faults: `TestAnExportThatFailsLeavesTheLastOneSound`, and with root `TestAStatementIsWholeOrAbsentAfterABlackOut` |
 | O2 | all of it | watch: `TestTheConsoleOfARealNetwork`, `TestOnlyItsOwnOperatorMayWatchAnAuthority` |
@@ -132,9 +132,14 @@ The named tests run real processes. A package without a path is under `test/`, a
 | U1 | all of it | office: `TestAnExportAndItsAuditAreDividedAmongHosts` |
 | Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps |
 
-**These parts have no test on real processes.** The order of waiting rows (T10), the expiry of sides (P4), the safety of CSV text in a spreadsheet (S2), a false report in a divided audit (U1),
-and the memory of a host at the totals (Z1) are tested only within one process.
-So is the bound of 1.5 s on a call's wait (T11): apiserver's `TestNoCallWaitsOverASecondAndAHalfForItsTurn` runs the timers of both queues on a simulated clock, and fails if they wait 1.6 s.
+A second reader held the seventeen rows against the code of these tests, though not of all their helpers. For S3 it read one test of the three, and did not go through the limits one by one.
+Five parts had no test on real processes, and now have one: the order of waiting transfers and margins (T10), a stolen venue key that cancels, holds, transfers, pledges or reads a statement (V8),
+the expiry of a side (P4), the text and the longest amounts of a CSV (S2), and a false report in a divided audit (U1). The service passed them all as it was.
+
+**These parts still have no test on real processes.** They are the limits on a sender's sides (P6), that a divided audit names the same first finding (U1), amounts that are too long for ISO 20022 (S2),
+the exit code of `korvane status` while archived history is missing (W2: only its text is tested there), the console's refusal of plain text off loopback (O2), the alert for a missing archive (O3), an upgrade to a different build (N6),
+and the memory of a host at the totals (Z1).
+Nor has the bound of 1.5 s on a call's wait (T11). apiserver's `TestNoCallWaitsOverASecondAndAHalfForItsTurn` runs the timers of both queues on a simulated clock, and fails if they wait 1.6 s.
 
 That no metric names a member (O3) has two tests. `TestEveryAlertIsRaisedByItsFault` looks for one member's name in the metrics of real processes, before its faults.
 layout's `TestNoMetricHasALabelForAMember` holds the source to a list of labels, and fails if a counter gains one named `member`. Neither says anything of amounts, and `value_total` does give the sums of cash over all members.
