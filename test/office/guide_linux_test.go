@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,6 +95,31 @@ func TestTheGuide(t *testing.T) {
 	// A loaded host may need longer than a person would wait.
 	const patient = `korvane() { case $1 in up) exec korvane "$@";; keygen|verify) command korvane "$@";; *) command korvane "$@" --timeout 2m;; esac; }`
 	followPage(t, "../../docs/GUIDE.md", patient, "")
+}
+
+// TestTheReadmesFirstTrade follows the one block of the README that starts a network, with a program that is already built.
+func TestTheReadmesFirstTrade(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const build = "go build -o korvane ./cmd/korvane\n"
+	blocks := slices.DeleteFunc(fenced.FindAllString(string(readme), -1), func(block string) bool { return !strings.Contains(block, build) })
+	if len(blocks) != 1 {
+		t.Fatalf("%d blocks of the README build the program", len(blocks))
+	}
+	page := filepath.Join(t.TempDir(), "README.md")
+	if err := os.WriteFile(page, []byte(strings.NewReplacer(build, "", "./korvane", "korvane").Replace(blocks[0])), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	// On a loaded host a cycle may be late or a node behind, and status is then right to exit with 3 or 7.
+	const patient = `korvane() { case $1 in
+		up) exec korvane "$@";;
+		audit) command korvane "$@";;
+		status) command korvane "$@" --timeout 2m || [[ $? = [37] ]];;
+		*) command korvane "$@" --timeout 2m;;
+	esac; }`
+	followPage(t, page, patient, "wait")
 }
 
 // JavaScript reads 0x10 as a number, and an empty text as 0.
