@@ -125,7 +125,7 @@ The named tests run real processes. A package without a path is under `test/`, a
 | W2, O1 | all of it | watch: `TestStatusDoesNotCallAJammedIntakeWell`, `TestStatusSaysWhatCyclesWaitFor` |
 | A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; `TestScripts/deploy`, `TestScripts/history`; for another network's signatures, hostile: `TestBadRowsAreRefusedAndHurtNobody` |
 | T10 | all of it | hostile: `TestRowsWaitForALockThatAnOutageKeeps`, `TestRowsThatWaitForALockAreTriedInOrderOfArrival` |
-| C4 | all of it | office: `TestTheGuide`, `TestTheNodeExample` |
+| C4 | all of it | office: `TestTheGuide`, `TestTheReadmesFirstTrade`, `TestTheNodeExample` |
 | C6 | an export that fails, and a power cut | faults: `TestAnExportThatFailsLeavesTheLastOneSound`, and with root `TestAStatementIsWholeOrAbsentAfterABlackOut` |
 | O2 | all of it | watch: `TestTheConsoleOfARealNetwork`, `TestOnlyItsOwnOperatorMayWatchAnAuthority` |
 | O3 | all of it | watch: `TestEveryAlertIsRaisedByItsFault` |
@@ -133,8 +133,8 @@ The named tests run real processes. A package without a path is under `test/`, a
 | Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps |
 
 A second reader held the seventeen rows against the code of these tests, though not of all their helpers. For S3 it read one test of the three, and did not go through the limits one by one.
-Five parts had no test on real processes, and now have one: the order of waiting transfers and margins (T10), a stolen venue key that cancels, holds, transfers, pledges or reads a statement (V8),
-the expiry of a side (P4), the text and the longest amounts of a CSV (S2), and a false report in a divided audit (U1). The service passed them all as it was.
+Six parts had no test on real processes, and now have one: the order of waiting transfers and margins (T10), a stolen venue key that cancels, holds, transfers, pledges or reads a statement (V8),
+the README's first trade (C4), the expiry of a side (P4), the text and the longest amounts of a CSV (S2), and a false report in a divided audit (U1). The service passed them all as it was.
 
 **These parts still have no test on real processes.** They are the limits on a sender's sides (P6), that a divided audit names the same first finding (U1), amounts that are too long for ISO 20022 (S2),
 the exit code of `korvane status` while archived history is missing (W2: only its text is tested there), the console's refusal of plain text off loopback (O2), the alert for a missing archive (O3), an upgrade to a different build (N6),
