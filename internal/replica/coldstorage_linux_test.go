@@ -24,7 +24,22 @@ func newTestColdStorage(t *testing.T, dir string) *coldStorage {
 	return cold
 }
 
+// ranAlone runs the calling test in a process of its own, and reports true, unless this is that process.
+func ranAlone(t *testing.T) bool {
+	const alone = "KORVANE_TEST_ALONE"
+	if os.Getenv(alone) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), alone+"=1")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+	return true
+}
+
 // fillDisk makes every write of this process to a file fail, as on a full disk, until the result is called.
+// It needs [ranAlone], because go test has the process keep a list of the files that it opens, and fails if that cannot be written.
 func fillDisk(t *testing.T) (makeRoom func()) {
 	var before syscall.Rlimit
 	must(0, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))
@@ -35,6 +50,9 @@ func fillDisk(t *testing.T) (makeRoom func()) {
 }
 
 func TestAFailedWriteOfLastingRecordsStopsTheNode(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	p := newPast(t)
 	var stopped error
 	p.self.Fatal = func(err error) { stopped = err }
@@ -48,14 +66,7 @@ func TestAFailedWriteOfLastingRecordsStopsTheNode(t *testing.T) {
 
 // All the replicas of a group archive the same bytes, so their archive folders are apt to fill on the same day.
 func TestAFullArchiveFolderCanStillBeRead(t *testing.T) {
-	// The limit is for a whole process, so the test runs in one of its own.
-	const alone = "KORVANE_TEST_FULL_ARCHIVE"
-	if os.Getenv(alone) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), alone+"=1")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Errorf("%v\n%s", err, output)
-		}
+	if ranAlone(t) {
 		return
 	}
 	cold, history, next := newTestColdStorage(t, t.TempDir()), []byte("an archived volume"), []byte("the next day")
