@@ -1,17 +1,20 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// workers starts so many workers of node 0, and links each to node 1.
+// workers starts so many workers of node 0, and links each to node 1. They keep the process so busy that links beside them would
+// fall silent, so no test that uses them is parallel.
 func (p *pair) workers(count int, other *node, setUp ...func(*Transport)) (workers []*node) {
 	for worker := 1; worker <= count; worker++ {
 		c := p.config(0)
@@ -33,37 +36,71 @@ func (p *pair) alone(setUp ...func(*Transport)) *node {
 	return p.start(c, setUp...)
 }
 
+// sendOnce returns a function that sends a message the first time that it is called, and after that only if the connection
+// that took it has been replaced. That happens to a sound one if its host is busy, and it loses what it carried.
+func sendOnce(from *node, to int, lane Lane, topic Topic, msg []byte) (keepSent func()) {
+	var carrier *outbound
+	return func() {
+		if current := from.peer(to).out[lane].current.Load(); current != nil && current != carrier {
+			carrier = current
+			from.Send(to, lane, topic, msg)
+		}
+	}
+}
+
 func TestANodesWorkersTakeTurnsWithLongMessagesButNotWithShortOnes(t *testing.T) {
-	t.Parallel()
+	const senders = maxLongMessages + 2
 	for lane := range lanes {
-		setUp, entered, release := blocking()
+		var entered atomic.Int32
+		var handled [senders]atomic.Bool
+		gate := make(chan struct{})
+		release := sync.OnceFunc(func() { close(gate) })
 		defer release()
 		p := newPair(t)
-		b := p.alone(setUp)
-		workers := p.workers(maxLongMessages+3, b)
-		last := workers[len(workers)-1]
-		for i, w := range workers[:len(workers)-1] {
-			w.Send(1, lane, topicTest, make([]byte, ShortMessage+1))
+		b := p.alone(func(m *Transport) {
+			m.Handle(topicTest, func(_ int, msg []byte) {
+				handled[msg[0]].Store(true)
+				entered.Add(1)
+				<-gate
+			})
+		})
+		workers := p.workers(senders+1, b)
+		last := workers[senders]
+		var keepSent [senders]func()
+		isHandled := func(sender int) bool {
+			if handled[sender].Load() {
+				return true
+			}
+			keepSent[sender]()
+			return false
+		}
+		for i := range senders {
+			keepSent[i] = sendOnce(workers[i], 1, lane, topicTest, bytes.Repeat([]byte{byte(i)}, ShortMessage+1))
+			if i < maxLongMessages {
+				eventually(t, "one of the first is handled", func() bool { return isHandled(i) })
+				continue
+			}
 			eventually(t, "the message has come", func() bool {
+				keepSent[i]()
 				from := b.peer(At(0, i+1))
 				from.mu.Lock()
 				defer from.mu.Unlock()
 				return len(from.in[lane]) > 0 && from.in[lane][0].handling.Load()
 			})
 		}
-		eventually(t, "the first are handled", func() bool { return entered.Load() >= maxLongMessages })
 		getsThrough(t, last, b, lane, strings.Repeat("s", ShortMessage))
 		getsThrough(t, last, b, Bulk-lane, strings.Repeat("l", ShortMessage+1))
 		if held := entered.Load(); held != maxLongMessages {
 			t.Errorf("%d long %v messages are held at once", held, lane)
 		}
 		release()
-		eventually(t, "all are handled", func() bool { return int(entered.Load()) == len(workers)-1 })
+		for i := range senders {
+			eventually(t, "all are handled", func() bool { return isHandled(i) })
+		}
 	}
 }
 
 func TestANodesWorkersShareItsOpenCalls(t *testing.T) {
-	t.Parallel()
 	setUp, _, release := blocking()
 	defer release()
 	p := newPair(t)
@@ -92,7 +129,6 @@ func TestANodesWorkersShareItsOpenCalls(t *testing.T) {
 }
 
 func TestANodesWorkersShareItsQueues(t *testing.T) {
-	t.Parallel()
 	const count = 5
 	setUp, _, release := blocking()
 	defer release()
@@ -106,8 +142,11 @@ func TestANodesWorkersShareItsQueues(t *testing.T) {
 		}
 	}
 	flood(1)
-	b.Send(At(0, 2), Bulk, topicInbox, msg)
-	eventually(t, "a message gets through beside a worker that has stopped", func() bool { return len(workers[1].inbox) > 0 })
+	keepSent := sendOnce(b, At(0, 2), Bulk, topicInbox, msg)
+	eventually(t, "a message gets through beside a worker that has stopped", func() bool {
+		keepSent()
+		return len(workers[1].inbox) > 0
+	})
 	total := 0
 	for worker := 1; worker <= count; worker++ {
 		flood(worker)
@@ -129,7 +168,6 @@ func TestANodesWorkersShareItsQueues(t *testing.T) {
 
 // The queues have no connections, so nothing ever leaves them.
 func TestWorkersThatStopOneAfterAnotherLeaveRoomForTheLast(t *testing.T) {
-	t.Parallel()
 	b := newPair(t).alone()
 	for lane, size := range [lanes]int{Urgent: ShortMessage, Bulk: 1 << 20} {
 		msg := frame{kind: kindMessage, body: make([]byte, size)}
