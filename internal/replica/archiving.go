@@ -12,13 +12,11 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// MayBeArchived reports whether a day is old enough, by this node's clock, for any rules to have had it archived.
-func (s *Self) MayBeArchived(day protocol.Date) bool {
-	return day.AddDays(2) < protocol.DateOf(s.Now())
-}
+// unarchivedDays is how many days before the present one no rules can have archived.
+const unarchivedDays = 2
 
-// untilOutdated returns a context for work on a block or a checkpoint of some day and height. It ends if the work takes long, that day may be
-// archived, and the peers agree on a later checkpoint. A node that is cut off may see all that come true days after the work began.
+// untilOutdated returns a context for work on a block or a checkpoint of some day and height. It ends if the work takes long, and the peers agree
+// on a checkpoint so much later that they may have archived that day. A node that is cut off may see that come true days after the work began.
 func (c *checkpoints) untilOutdated(ctx context.Context, day protocol.Date, height uint64) (_ context.Context, done func()) {
 	if day == 0 {
 		return ctx, func() {}
@@ -26,10 +24,7 @@ func (c *checkpoints) untilOutdated(ctx context.Context, day protocol.Date, heig
 	working, giveUp := context.WithCancel(ctx)
 	watch := time.AfterFunc(skipAfter, func() {
 		for ; working.Err() == nil; idle.For(working, skipAfter) {
-			if !c.self.MayBeArchived(day) {
-				continue
-			}
-			if o, holders := c.agreed(ctx); len(holders) > 0 && o.height > height {
+			if o, holders := c.agreed(ctx); len(holders) > 0 && o.height > height && o.day > day.AddDays(unarchivedDays) {
 				giveUp()
 			}
 		}

@@ -37,6 +37,8 @@ type checkpoint struct {
 	snapshot []byte
 }
 
+func (c checkpoint) day() protocol.Date { return protocol.Date(c.contents.Today.Date) }
+
 func (c checkpoint) encode() []byte {
 	return append(c.contents.Append(wire.AppendUint(nil, c.height)), c.snapshot...)
 }
@@ -53,17 +55,20 @@ func readCheckpoint(r *wire.Reader) checkpoint {
 type offer struct {
 	height, size uint64
 	hash         protocol.Hash
+	// day is the checkpoint's present day. Only the agreement of the peers vouches for it, as for the height.
+	day protocol.Date
 }
 
 // describe offers a checkpoint's bytes, and keeps their manifest for whoever asks.
-func (c *checkpoints) describe(height uint64, data []byte) offer {
+func (c *checkpoints) describe(saved checkpoint, data []byte) offer {
 	manifest := protocol.ManifestOf(data)
-	c.manifests.Store(height, manifest.Append(nil))
-	return offer{height: height, size: uint64(len(data)), hash: manifest.Leaf()}
+	c.manifests.Store(saved.height, manifest.Append(nil))
+	return offer{height: saved.height, size: uint64(len(data)), hash: manifest.Leaf(), day: saved.day()}
 }
 
 func (o offer) append(b []byte) []byte {
-	return append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
+	b = append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
+	return wire.AppendUint(b, uint32(o.day))
 }
 
 func readOffer(r *wire.Reader) offer {
@@ -71,6 +76,7 @@ func readOffer(r *wire.Reader) offer {
 		height: r.Uint(),
 		size:   r.Uint(),
 		hash:   r.Hash(),
+		day:    protocol.Date(r.Uint32()),
 	}
 }
 
@@ -128,7 +134,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 			return nil, err
 		}
 		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
-			c.offers = append(c.offers, c.describe(saved.height, data))
+			c.offers = append(c.offers, c.describe(saved, data))
 			continue
 		}
 		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
@@ -247,7 +253,7 @@ func (c *checkpoints) write(next checkpoint) error {
 	if err := writeSealed(c.path(next.height), data); err != nil {
 		return err
 	}
-	added := c.describe(next.height, data)
+	added := c.describe(next, data)
 	c.mu.Lock()
 	offers := append(slices.DeleteFunc(c.offers, func(o offer) bool { return o.height == next.height }), added)
 	stale := slices.Clone(offers[:max(0, len(offers)-keptCheckpoints)])
@@ -285,7 +291,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	fetching, done := c.untilOutdated(ctx, protocol.Date(next.contents.Today.Date), next.height)
+	fetching, done := c.untilOutdated(ctx, next.day(), next.height)
 	defer done()
 	err = c.gatherHistory(fetching, next.contents)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {

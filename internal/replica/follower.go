@@ -121,6 +121,28 @@ func (f *Follower[M, Out]) History() machine.Records {
 	return records{Archive: f.archive, of: f.checkpoints, restoring: &f.restoring}
 }
 
+// Consult lets another state machine of this node read this one's records of a day. If one is damaged, the work waits for its repair for as long as
+// that day is within this state machine's retention. After that the archive folders may all be away, so it is cut short as by [Recall].
+func (f *Follower[M, Out]) Consult(day protocol.Date, work func(machine.Records)) error {
+	history := f.History()
+	if AtHand(history, work) == nil {
+		return nil
+	}
+	isPast := func(M) bool { return day < f.days().retentionCutoff }
+	var past bool
+	f.View(func(m M) { past = isPast(m) })
+	if past {
+		return Recall(context.Background(), ArchivePatience, history, work)
+	}
+	retained, stop := context.WithCancel(context.Background())
+	defer stop()
+	go func() {
+		defer stop()
+		_ = f.Await(retained, isPast) // It fails only once the work has ended.
+	}()
+	return repair(retained, history, work)
+}
+
 // View reads the state machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
 func (f *Follower[M, Out]) View(read func(M)) {
 	f.mu.RLock()
@@ -274,7 +296,9 @@ func (f *Follower[M, Out]) noteStalled(height uint64) {
 // applyOrSkip applies a block. A quiet log keeps its blocks for longer than the data folders keep what those name, and the archive folders may
 // all be away. So if a block of such a day takes long, and the peers agree on a later checkpoint, it restores that instead.
 func (f *Follower[M, Out]) applyOrSkip(ctx context.Context, block consensus.Block) error {
-	replaying, done := f.untilOutdated(ctx, f.days().today, block.Height)
+	// A repair of the schedule takes the state machine's day back, but not that of its checkpoints.
+	day := max(f.days().today, protocol.Date(f.loaded().Today.Date))
+	replaying, done := f.untilOutdated(ctx, day, block.Height)
 	defer done()
 	if err := f.apply(replaying, block); !errors.Is(err, context.Canceled) || replaying.Err() == nil {
 		return err

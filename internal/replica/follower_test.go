@@ -2,21 +2,23 @@ package replica
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // aheadPeers take a checkpoint every minute, and give no blob, as if all were in archive folders that are away.
@@ -31,7 +33,7 @@ func (p *aheadPeers) Call(_ context.Context, _ int, topic transport.Topic, _ []b
 	data := latest.encode()
 	switch manifest := protocol.ManifestOf(data); topic {
 	case TopicOffers:
-		return wire.AppendList(nil, []offer{{height: latest.height, size: uint64(len(data)), hash: manifest.Leaf()}}, offer.append), nil
+		return wire.AppendList(nil, []offer{{height: latest.height, size: uint64(len(data)), hash: manifest.Leaf(), day: latest.day()}}, offer.append), nil
 	case TopicCheckpoint:
 		return manifest.Append(nil), nil
 	}
@@ -42,12 +44,14 @@ func (p *aheadPeers) Call(_ context.Context, _ int, topic transport.Topic, _ []b
 // datedCounter is a counter whose day stands still.
 type datedCounter struct {
 	counter
-	today protocol.Date
+	today, retentionCutoff protocol.Date
 }
 
 func (*datedCounter) Serials() []byte { return nil }
 
-func (c *datedCounter) Days() (today, retentionCutoff protocol.Date) { return c.today, 0 }
+func (c *datedCounter) Days() (today, retentionCutoff protocol.Date) {
+	return c.today, c.retentionCutoff
+}
 
 // behindPeers returns a follower of today whose peers are aheadPeers, and whose node's clock is wrong by so much. It needs a synctest bubble.
 func behindPeers(t *testing.T, clockError time.Duration) *Follower[*datedCounter, uint64] {
@@ -108,13 +112,92 @@ func TestACheckpointThatGrowsOldWhileItIsFetchedIsGivenUp(t *testing.T) {
 }
 
 func TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind(t *testing.T) {
-	knownbug.Expect(t, "days-clock-behind", `held the follower up for 1h`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			f := behindPeers(t, -9*oneDay)
+	synctest.Test(t, func(t *testing.T) {
+		f := behindPeers(t, -9*oneDay)
+		f.stateMachine.today = f.stateMachine.today.AddDays(-9)
+		if took := heldUp(t, f, time.Hour); took > time.Minute {
+			t.Errorf("the block held the follower up for %v", took)
+		}
+	})
+}
+
+// boastfulPeers are aheadPeers of whom the first two are Byzantine. Those add a year to the day of the true checkpoint, and also invent one.
+type boastfulPeers struct{ transport.Network }
+
+func (p boastfulPeers) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+	reply, err := p.Network.Call(ctx, to, topic, request)
+	if topic != TopicOffers || to > protocol.Council.Faults() {
+		return reply, err
+	}
+	redated := must(wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 1, readOffer) }))[0]
+	redated.day = redated.day.AddDays(365)
+	return wire.AppendList(nil, []offer{redated, redated, {height: 1 << 40, day: redated.day}}, offer.append), nil
+}
+
+// A node on a thin link would otherwise change to each new checkpoint, and might never finish one.
+func TestARecentBlockIsNotGivenUp(t *testing.T) {
+	type follower = Follower[*datedCounter, uint64]
+	for name, arrange := range map[string]func(t *testing.T) *follower{
+		"the clock is days ahead": func(t *testing.T) *follower { return behindPeers(t, 9*oneDay) },
+		"Byzantine peers name a later day": func(t *testing.T) *follower {
+			f := behindPeers(t, 0)
+			f.self.Links = boastfulPeers{Network: f.self.Links}
+			return f
+		},
+		"a repair of the schedule has taken the day back": func(t *testing.T) *follower {
+			f := behindPeers(t, 0)
+			f.contents.Today.Date = uint32(f.stateMachine.today)
 			f.stateMachine.today = f.stateMachine.today.AddDays(-9)
-			if took := heldUp(t, f, time.Hour); took > time.Minute {
-				t.Errorf("the block held the follower up for %v", took)
-			}
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if took := heldUp(t, arrange(t), time.Hour); took < time.Hour {
+					t.Errorf("the block was given up after %v", took)
+				}
+			})
 		})
+	}
+}
+
+// The blob is in no data folder, and the clock says nothing of its age. The reader is another state machine, which may skip that day.
+func TestAStateMachineWaitsForAnothersRecordsOnlyWhileTheyAreRetained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := behindPeers(t, -9*oneDay)
+		day, batch := f.stateMachine.today, []byte("a batch")
+		var peersHaveIt atomic.Bool
+		f.self.Links = &archivist{serve: func(context.Context, []byte) ([]byte, error) {
+			if !peersHaveIt.Load() {
+				return nil, nil
+			}
+			time.Sleep(2 * ArchivePatience)
+			return wire.AppendChunks(nil, [][]byte{batch}), nil
+		}}
+		consult := func() (took time.Duration, err error) {
+			began := time.Now()
+			err = f.Consult(day, func(records machine.Records) {
+				records.Read(machine.Excerpt{Blob: sha256.Sum256(batch), Size: len(batch)})
+			})
+			return time.Since(began), err
+		}
+		time.AfterFunc(time.Minute, func() {
+			f.mu.Lock()
+			f.stateMachine.retentionCutoff = day.AddDays(1)
+			f.mu.Unlock()
+			f.applied.Raise(1)
+		})
+		if took, err := consult(); took != time.Minute || !errors.Is(err, ErrArchiveAway) {
+			t.Errorf("the day was retained for a minute, and after %v the read ended with: %v", took, err)
+		}
+		if took, err := consult(); took != ArchivePatience || !errors.Is(err, ErrArchiveAway) {
+			t.Errorf("the day was archived, and after %v the read ended with: %v", took, err)
+		}
+
+		day = day.AddDays(1)
+		peersHaveIt.Store(true)
+		if _, err := consult(); err != nil || !f.fetcher.hasAtHand(sha256.Sum256(batch)) {
+			t.Errorf("a batch of a retained day was not repaired from slow peers (error: %v)", err)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -85,7 +86,19 @@ func AtHand(history machine.Records, work func(machine.Records)) error {
 // Recall is AtHand for work that may read archived days, and so holds nothing that today's business needs. It fails with
 // [ErrArchiveAway] if any one read takes longer than its patience, or ctx ends. It stores nothing in the data folder.
 func Recall(ctx context.Context, patience time.Duration, history machine.Records, work func(machine.Records)) error {
-	return guard(history, &recalling{ctx: ctx, patience: patience}, work)
+	return guard(history, &recalling{ctx: ctx, patience: patience, fetch: (*Fetcher).recallInTurn}, work)
+}
+
+// repair is Recall for days that belong in the data folder. It stores what it fetches, queues behind no reader, and waits until ctx ends.
+func repair(ctx context.Context, history machine.Records, work func(machine.Records)) error {
+	fetch := func(f *Fetcher, ctx context.Context, hash protocol.Hash) ([]byte, error) {
+		data, err := f.blob(ctx, hash, bulkTimeout)
+		if err != nil && ctx.Err() == nil {
+			f.Fatal(fmt.Errorf("repairing blob %x: %w", hash, err))
+		}
+		return data, err
+	}
+	return guard(history, &recalling{ctx: ctx, patience: math.MaxInt64, fetch: fetch}, work)
 }
 
 func guard(history machine.Records, recall *recalling, work func(machine.Records)) (err error) {
@@ -111,6 +124,7 @@ type abandoned struct{ error }
 type recalling struct {
 	ctx      context.Context
 	patience time.Duration
+	fetch    func(*Fetcher, context.Context, protocol.Hash) ([]byte, error)
 }
 
 // guarded records abandon their reader rather than wait.
@@ -136,7 +150,7 @@ func (g guarded) Get(key []byte) ([]byte, bool) {
 	value, ok, archived := g.atHand(key)
 	if archived {
 		g.fromArchive(func(ctx context.Context) (err error) {
-			value, ok, err = g.Recall(ctx, key, func(hash protocol.Hash) ([]byte, error) { return g.of.fetcher.recallInTurn(ctx, hash) })
+			value, ok, err = g.Recall(ctx, key, func(hash protocol.Hash) ([]byte, error) { return g.recall.fetch(g.of.fetcher, ctx, hash) })
 			return err
 		})
 	}
@@ -152,7 +166,7 @@ func (g guarded) Read(e machine.Excerpt) []byte {
 	whole, ok := f.atHand(e.Blob)
 	if !ok {
 		g.fromArchive(func(ctx context.Context) (err error) {
-			whole, err = f.recallInTurn(ctx, e.Blob)
+			whole, err = g.recall.fetch(f, ctx, e.Blob)
 			return err
 		})
 	}

@@ -1,21 +1,32 @@
-# days-clock-behind: a node whose clock is days behind may wait for an archive folder
-
-**This bug is open.** It loses no data, and gives no wrong answer.
+# days-clock-behind: a node whose clock was days behind waited for an archive folder
 
 ## How it showed
 
-By reading the fix of [days-replay-waits](days-replay-waits.md), and then by a test. It needs a node that started with a clock days behind, an archived day's block that no peer has pruned, and no archive folder within reach at any peer.
-The node then waits at that block. It goes on when one folder is back, or once it is restarted with the right time, as [the runbook](../../docs/RUNBOOK.md#wrong-clocks) asks of any node whose time is wrong.
+By reading the fix of [days-replay-waits](days-replay-waits.md), and then by a test. It needed a node that started with a clock days behind, an archived day's block that no peer had pruned, and no archive folder within reach at any peer.
+The node then waited at that block, until one folder was back or it was restarted with the right time. It lost no data, and gave no wrong answer.
 
 ## Cause
 
-The node's own clock says whether a day may be archived, both to the follower and to the council's reads of terms.
+The node's own clock said whether a day might be archived, both to the follower and to the council's reads of terms.
+
+## Fix
+
+Neither looks at the clock now. An offer of a checkpoint carries the checkpoint's day. A block or a fetch that takes long is given up if the agreed checkpoint is more than two days later than it.
+The day is part of what the peers must agree on, so an honest peer vouches for it. A Byzantine peer that changes the day has made a different offer, which too few share. An old offer that is repeated names an earlier day, and gives up nothing that a fresh one would not.
+
+The council first reads a cycle's terms from what is at hand. If it needs more, it waits for the repair while the shard's retention cut-off has not passed that day, and for 5 s at a time after that.
+A read that is already waiting ends when the cut-off passes its day.
+
+To give up any block that takes long would have been simpler, but would let a node on a thin link chase checkpoints for ever.
 
 ## Tests
 
-replica: `TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind`, which is expected to fail.
+All are in replica, in simulated time. No node with a wrong clock was run as a real process.
 
-## Cures that were weighed
+- `TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind` printed `the block held the follower up for 1h`.
+- `TestARecentBlockIsNotGivenUp` has a clock that is days ahead, Byzantine peers who name a later day, and a repaired schedule.
+- `TestAStateMachineWaitsForAnothersRecordsOnlyWhileTheyAreRetained` covers the council's reads.
 
-Neither was built. To give up any block that takes long would let a node on a thin link chase checkpoints for ever. The better cure is for an offer of a checkpoint to carry its day, so that the peers' word replaces the clock,
-and for the council's reads to go by the shard's day. That changes a message between nodes, and there was no time left to put it through the fault tests.
+## Cost
+
+The reply to `TopicOffers` has up to five more bytes for each offer. A node now asks its peers for offers every 10 s during any block or fetch that takes so long, and not only during an old one.

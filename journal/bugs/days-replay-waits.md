@@ -27,4 +27,4 @@ Such a rebuild takes 10 s longer than one from a pruned log. The host's clock sa
 ## The attempt to break it
 
 By reading, a second reader followed a block that is given up half way: only a later checkpoint can follow it. Whether a block may be given up is decided when it is begun. So a node that is cut off in the middle of a recent block,
-for so many days that its batches are archived, still waited for an archive folder. That is fixed in [days-cut-off-waits](days-cut-off-waits.md). The clock is [days-clock-behind](days-clock-behind.md), which is open.
+for so many days that its batches are archived, still waited for an archive folder. That is fixed in [days-cut-off-waits](days-cut-off-waits.md). The clock is [days-clock-behind](days-clock-behind.md), whose fix puts the peers' day in its place.

@@ -121,12 +121,7 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 // ReadForCouncil gives this authority's own council the records of a request's shard. It cuts the work short rather than wait long
 // for an archived day. The council then asks again, unless it has meanwhile skipped that cycle.
 func (set *Set) ReadForCouncil(q ChunkRequest, work func(machine.Records)) {
-	history := set.batchers[q.Shard].shard.History()
-	if set.node.MayBeArchived(set.node.Net().Day(q.Cycle)) {
-		_ = replica.Recall(context.Background(), replica.ArchivePatience, history, work)
-	} else {
-		work(history)
-	}
+	_ = set.batchers[q.Shard].shard.Consult(set.node.Net().Day(q.Cycle), work)
 }
 
 // encodeForPeer runs encode on the cores that peers may keep busy. An archived cycle is slow to read, so
