@@ -156,6 +156,7 @@ func (n *node) saveConfig() error {
 	f := config.FileBeside(n.id, n.address(peerPort), n.address(apiPort))
 	f.DebugListen = n.address(debugPort)
 	f.ClockOffset = n.options.ClockOffset.String()
+	f.ArchiveDir = n.options.ArchiveDir
 	if n.worker != 0 {
 		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
 		f.KeyFile = filepath.Join("..", n.folder(0), keyFile)
