@@ -103,6 +103,9 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 		if err := put(leave...); err != nil {
 			return err
 		}
+		if err := f.unpairOthers(); err != nil {
+			return err
+		}
 		return f.putLasting(stay...)
 	}, all.doubtArchivedDays)
 	if moved > 0 {

@@ -50,6 +50,7 @@ type Fetcher struct {
 
 	siblings    Siblings
 	coldStorage *coldStorage
+	pairing     sync.Mutex    // held while the folders' tokens are read or changed
 	recalling   chan struct{} // has a place for the call that readers of history may make
 	pace        pace.Meter
 	bulk        bulkFetches

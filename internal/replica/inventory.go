@@ -22,7 +22,7 @@ import (
 //
 // To read years of history takes days, so the list outlasts a restart. A day's blobs are spread over
 // the data folder and the archive folder, and either may be lost or rolled back alone. Each folder
-// therefore has a copy of the list, and a day counts only if both name it.
+// therefore has a copy of the list, and a day counts only if both name it and the folders are paired.
 type inventory struct {
 	// copying is held, before mu, while the data folder's copy is read back, written or removed. It never waits for the archive folder.
 	copying sync.Mutex
@@ -118,7 +118,7 @@ func (c *checkpoints) noteArchived(before, after archive.Contents) {
 }
 
 func (c *checkpoints) inventoryPaths() [2]string {
-	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+".days")}
+	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+daysSuffix)}
 }
 
 // followFolder makes the list be about the archive folder that is now there. What was known of one that has gone is void.
@@ -148,6 +148,9 @@ func (c *checkpoints) followFolder() {
 }
 
 func (c *checkpoints) loadInventory() {
+	if !c.fetcher.isPaired() {
+		return
+	}
 	read := func(path string) []uint32 {
 		data, _ := readSealed(path, c.self.Log) // A list that is missing or damaged names no day.
 		dates, _ := wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
@@ -194,7 +197,11 @@ func (c *checkpoints) saveInventory() error {
 	}
 	err := write(paths[0])
 	v.copying.Unlock()
-	err = errors.Join(err, write(paths[1]))
+	if unpaired := c.fetcher.pair(); unpaired != nil {
+		err = errors.Join(err, unpaired)
+	} else {
+		err = errors.Join(err, write(paths[1]))
+	}
 	if err != nil {
 		v.mu.Lock()
 		v.unsaved = true

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/archive"
 )
 
@@ -14,7 +15,8 @@ func TestAnArchivedDayIsMissingUnlessBothFoldersListIt(t *testing.T) {
 		return archive.Contents{Past: []archive.Shelf{{Date: 1}, {Date: 2}, {Date: 3}, {Date: 4}}, From: from, Today: archive.Day{Date: 5}}
 	}
 	start := func() *checkpoints {
-		c := &checkpoints{self: &Self{}, fetcher: &Fetcher{coldStorage: newColdStorage(cold)}, name: "ledger", dir: filepath.Join(data, "checkpoints"), contents: until(5)}
+		self := &Self{Options: Options{Config: &config.Node{DataDir: data}}}
+		c := &checkpoints{self: self, fetcher: &Fetcher{Self: self, coldStorage: newColdStorage(cold)}, name: "ledger", dir: filepath.Join(data, "checkpoints"), contents: until(5)}
 		c.loadInventory()
 		return c
 	}

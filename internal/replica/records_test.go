@@ -428,11 +428,7 @@ func TestALossOutlastsACrashBeforeTheListIsSaved(t *testing.T) {
 	cold := p.fetcher.coldStorage
 	must(0, cold.look())
 	defer func() { must(0, cold.folder.Load().store.Close()) }()
-	missingAfterCrash := func() uint32 {
-		next := &checkpoints{self: p.self, fetcher: p.fetcher, name: p.name, dir: p.dir, contents: p.loaded()}
-		next.loadInventory()
-		return next.MissingDays()
-	}
+	missingAfterCrash := p.missingAtStart
 	p.inventory.set(1, true)
 	if must(0, p.saveInventory()); missingAfterCrash() != 0 {
 		t.Fatal("a day is missing before any loss")
@@ -481,4 +477,65 @@ func TestADayIsNotClaimedIfPartOfItIsLostWhileItIsScrubbed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// missingAtStart returns what the node would report if it were started now.
+func (p past) missingAtStart() uint32 {
+	next := &checkpoints{self: p.self, fetcher: p.fetcher, name: p.name, dir: p.dir, contents: p.loaded()}
+	next.loadInventory()
+	return next.MissingDays()
+}
+
+// A day is on the lists from the moment that it is archived, and its blobs may leave the data folder much later.
+func TestAListFromBeforeAMoveNamesNoDay(t *testing.T) {
+	for name, setAside := range map[string]func(dir string) error{
+		"the mount point that the storage hid": func(dir string) error { return errors.Join(os.Rename(dir, dir+".earlier"), os.Mkdir(dir, 0o700)) },
+		"a backup of the archive folder":       func(dir string) error { return os.CopyFS(dir+".earlier", os.DirFS(dir)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newUnmovedPast(t, filepath.Join(t.TempDir(), "archive"))
+			cold := p.fetcher.coldStorage
+			defer func() { must(0, cold.folder.Load().store.Close()) }()
+			after := func(change error) {
+				must(0, errors.Join(change, cold.look()))
+				p.followFolder()
+			}
+			after(os.Mkdir(cold.dir, 0o700))
+			p.inventory.set(1, true)
+			must(0, p.saveInventory())
+
+			after(setAside(cold.dir))
+			must(0, os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600))
+			must(0, errors.Join(p.scrubArchivedDaysNow(t), p.saveInventory()))
+			must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+			if p.missingAtStart() != 0 {
+				t.Error("the day is missing after its move")
+			}
+
+			after(errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.Rename(cold.dir+".earlier", cold.dir)))
+			if p.MissingDays() == 0 || p.missingAtStart() == 0 {
+				t.Error("the node says that it has a day that was moved to another folder")
+			}
+			// A list that one state machine saves there must not revive another's.
+			other := &checkpoints{self: p.self, fetcher: p.fetcher, name: "other", dir: filepath.Join(p.self.Config.DataDir, "other", "checkpoints")}
+			other.inventory.set(1, true)
+			if must(0, other.saveInventory()); p.missingAtStart() == 0 {
+				t.Error("the old list counts again")
+			}
+
+			after(errors.Join(os.Rename(cold.dir, cold.dir+".earlier"), os.Rename(cold.dir+".away", cold.dir)))
+			if p.MissingDays() != 0 {
+				t.Error("the day is missing though its folder is back")
+			}
+		})
+	}
+}
+
+// scrubArchivedDaysNow makes a whole round, in place of any that has been asked for.
+func (p past) scrubArchivedDaysNow(t *testing.T) error {
+	select {
+	case <-p.scrubSoon:
+	default:
+	}
+	return p.scrubArchivedDays(t.Context())
 }

@@ -15,7 +15,8 @@ Where `archive_dir` is set, a move needs a file named `this-is-the-archive` in i
 
 ## Tests
 
-replica: `TestHistoryIsMovedToAFolderThatWasSetOnlyIfItIsMarked`. Before: `the first day was moved to the empty mount point`. No test on real processes sets `archive_dir`.
+replica: `TestHistoryIsMovedToAFolderThatWasSetOnlyIfItIsMarked`. Before: `the first day was moved to the empty mount point`.
+test/faults: `TestArchiveDirIsAbsentThenLateThenAwayAndBack` came later, and sets `archive_dir` on real processes. A variant of it found [days-stale-list](days-stale-list.md).
 
 ## Cost
 
