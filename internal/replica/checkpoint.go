@@ -218,6 +218,9 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	if err := c.load(ctx, next.contents); err != nil {
 		return err
 	}
+	if next.contents.From > before.From && c.MissingDays() > 0 {
+		c.scrubArchivedSoon()
+	}
 	c.archive.Release(sealed)
 	c.followers.prune()
 	return nil

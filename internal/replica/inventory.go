@@ -32,6 +32,10 @@ type inventory struct {
 	unsaved bool
 	// losses counts the times that blobs of unknown days were lost. What the scrub read before a loss proves nothing.
 	losses uint64
+	// garbled counts the blobs of unknown days that a move gave up, and sought those of them since which the scrub has read every recent day.
+	garbled, sought uint64
+	// repairing is the recent day for which the scrub is asking the peers, or 0.
+	repairing uint32
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 }
@@ -57,6 +61,42 @@ func (v *inventory) beginCheck(date uint32) (confirm func() (entered bool)) {
 	}
 }
 
+// beginRecentRound returns a function for the scrub to call once it has read all the days that are not archived.
+func (v *inventory) beginRecentRound() (finish func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	garbled := v.garbled
+	return func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.sought = garbled
+	}
+}
+
+// beginRepair notes that a blob of a recent day is missing. The day may have been archived since the scrub's round began.
+func (v *inventory) beginRepair(date uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.repairing = date
+	v.setLocked(date, false)
+}
+
+// endRepair reports whether one had begun.
+func (v *inventory) endRepair() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	begun := v.repairing != 0
+	v.repairing = 0
+	return begun
+}
+
+// enterUnlessSuspect adds a day that is being archived, unless a blob that is known to be lost may be that day's.
+func (v *inventory) enterUnlessSuspect(date uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.setLocked(date, v.repairing != date && v.sought == v.garbled)
+}
+
 // doubt takes every day off the list, and removes the data folder's copy, without which the other names no day. That needs no free space.
 func (v *inventory) doubt(path string) error {
 	v.copying.Lock()
@@ -65,6 +105,7 @@ func (v *inventory) doubt(path string) error {
 	v.unsaved = v.unsaved || len(v.days) > 0
 	v.days = nil
 	v.losses++
+	v.garbled++
 	v.mu.Unlock()
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -105,14 +146,14 @@ func archivedDays(contents archive.Contents) []archive.Shelf {
 }
 
 // noteArchived adds the days that the node's own checkpoint is about to archive. A node has all of
-// every day that is not archived yet, because it restores no checkpoint without those.
+// every day that is not archived yet, because it restores no checkpoint without those, unless it has found a blob lost.
 func (c *checkpoints) noteArchived(before, after archive.Contents) {
 	if after.From == before.From {
 		return
 	}
 	for _, day := range archivedDays(after) {
 		if day.Date >= before.From {
-			c.inventory.set(day.Date, true)
+			c.inventory.enterUnlessSuspect(day.Date)
 		}
 	}
 }

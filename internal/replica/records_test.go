@@ -539,3 +539,51 @@ func (p past) scrubArchivedDaysNow(t *testing.T) error {
 	}
 	return p.scrubArchivedDays(t.Context())
 }
+
+func TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed(t *testing.T) {
+	// Each loses a blob that may be of the second day, and has that day archived before the loss is made good.
+	for name, lose := range map[string]func(t *testing.T, p, peer past, archive func()){
+		"the scrub waits for the peers": func(t *testing.T, p, peer past, archive func()) {
+			batch, archiveOnce := batchOfDay(2), sync.OnceFunc(archive)
+			for _, path := range must(filepath.Glob(filepath.Join(p.self.Config.DataDir, "blobs", "segments", "*"))) {
+				must(0, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), batch, make([]byte, len(batch))), 0o600))
+			}
+			p.fetcher.Blobs.ForgetRecent()
+			p.peers.serve = func(_ context.Context, request []byte) ([]byte, error) {
+				archiveOnce()
+				return peer.fetcher.ServeBlobs(request)
+			}
+			must(0, p.scrubRecentDays(t.Context()))
+		},
+		"a move has given a blob up": func(_ *testing.T, p, _ past, archive func()) {
+			must(0, p.followers.doubtArchivedDays())
+			<-p.scrubSoon
+			archive()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, peer := newUnmovedPast(t, ""), newUnmovedPast(t, "")
+			p.followers.siblings = Alone{}
+			archiveBefore := func(today protocol.Date) {
+				const pastAll = 2027_01_01
+				must(0, p.save(t.Context(), checkpoint{height: uint64(today)}, p.archive.Seal(), days{today: today, retentionCutoff: pastAll}))
+			}
+			lose(t, p, peer, func() {
+				if archiveBefore(3); p.inventory.has(2) {
+					t.Error("the node says that it has the whole day")
+				}
+			})
+			if p.loaded().From != 3 || len(p.scrubSoon) == 0 {
+				t.Fatalf("the days before %d are archived, and %d scrubs are asked for", p.loaded().From, len(p.scrubSoon))
+			}
+			if must(0, p.scrubArchivedDaysNow(t)); p.MissingDays() != 0 {
+				t.Error("the next round does not bring the day back")
+			}
+
+			must(0, p.scrubRecentDays(t.Context()))
+			if archiveBefore(4); p.MissingDays() != 0 {
+				t.Error("a day is not claimed though the scrub has read it since the loss")
+			}
+		})
+	}
+}

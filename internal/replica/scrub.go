@@ -22,15 +22,29 @@ const (
 // it, and one that fails is fetched from a peer, so damage is found while there are good copies.
 func (c *checkpoints) scrub(ctx context.Context) error {
 	for wait := firstScrub; c.untilScrub(ctx, wait, nil); wait = scrubEvery {
-		contents := c.loaded()
-		for _, day := range contents.Days() {
-			if day.Date >= contents.From {
-				if err := c.scrubDay(ctx, contents, day, func() {}); err != nil {
-					return err
-				}
-			}
+		if err := c.scrubRecentDays(ctx); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// scrubRecentDays makes one round.
+func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
+	finish := c.inventory.beginRecentRound()
+	contents := c.loaded()
+	for _, day := range contents.Days() {
+		if day.Date < contents.From {
+			continue
+		}
+		if err := c.scrubDay(ctx, contents, day, func() { c.inventory.beginRepair(day.Date) }); err != nil {
+			return err
+		}
+		if c.inventory.endRepair() && day.Date < c.loaded().From {
+			c.scrubArchivedSoon()
+		}
+	}
+	finish()
 	return nil
 }
 
