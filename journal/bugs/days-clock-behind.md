@@ -29,4 +29,4 @@ All are in replica, in simulated time. No node with a wrong clock was run as a r
 
 ## Cost
 
-The reply to `TopicOffers` has up to five more bytes for each offer. A node now asks its peers for offers every 10 s during any block or fetch that takes so long, and not only during an old one.
+The reply to `TopicOffers` has up to five more bytes for each offer. The greeting between nodes is now `korvane3`, so an older program is refused with a message. A node now asks its peers for offers every 10 s during any block or fetch that takes so long, and not only during an old one.

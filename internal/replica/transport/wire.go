@@ -23,7 +23,7 @@ import (
 //
 // The greeting names the version of all this. Since the dialler waits for it,
 // knocking at a paused or overloaded node costs neither side any cryptography.
-var greeting = [8]byte([]byte("korvane2"))
+var greeting = [8]byte([]byte("korvane3"))
 
 var (
 	errGreeting  = errors.New("what listens there is not a peer port of this version of Korvane")
