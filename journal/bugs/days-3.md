@@ -17,6 +17,10 @@ Whoever reads for a member or a peer now uses `replica.AtHand` or `replica.Recal
 - shards: `TestAQuestionAboutAnArchivedCycleHoldsUpNoOther`. replica: `TestARecordThatIsOutOfReachIsNeverCalledMissing`.
 - The first case, `TestTodaysStatusesNeedNoArchiveFolder` in test/faults, printed `after another member's question about the past, the status of a trade that has just settled cannot be read`. It now passes, and also checks the error.
 
+The tests as they now stand were first seen to fail later, with the fix undone by hand: `AtHand` and `Recall` read as a state machine does, and a fetch of outcomes kept its one turn.
+The test in shards deadlocked, and the one in replica waited in `Records.Get` until it was stopped after 20 s. The one in test/faults ended at its check of the error, before it asked for the status:
+`a page that is out of reach is answered with <nil>, and the error deadline_exceeded`.
+
 ## Cost
 
 A read of an archived day may now fail under load where it would have waited, and must be repeated. Archived batches and statements each get one core of a process. A worker's query to its council process has one more field.

@@ -19,6 +19,9 @@ An empty or missing folder at a start is still taken for a lost one and refilled
 - replica: `TestAnArchiveFolderIsReadOnceItIsMounted`, `TestWhatWasKnownOfALostArchiveFolderIsVoid`.
 - The first case, `TestAnArchiveFolderThatComesBackIsReadAgain` in test/faults, printed `a minute after every archive folder came back whole, the oldest outcomes cannot be read`, and now passes.
 
+The tests as they now stand were first seen to fail later, with the fix undone by hand, so that the node looked for the folder once. The first printed `the folder is back, and cannot be read`,
+the second `0 days were missing at first, 0 while the folder was away`, and the one in test/faults what is quoted above.
+
 ## Cost
 
 One or two `stat` calls every 2 s.
