@@ -27,6 +27,8 @@ All are in replica, in simulated time. No node with a wrong clock was run as a r
 - `TestARecentBlockIsNotGivenUp` has a clock that is days ahead, Byzantine peers who name a later day, and a repaired schedule.
 - `TestAStateMachineWaitsForAnothersRecordsOnlyWhileTheyAreRetained` covers the council's reads.
 
+With the clock put back in both places, the second failed for the clock and for the schedule, and the third never ended.
+
 ## Cost
 
 The reply to `TopicOffers` has up to five more bytes for each offer. The greeting between nodes is now `korvane3`, so an older program is refused with a message. A node now asks its peers for offers every 10 s during any block or fetch that takes so long, and not only during an old one.
