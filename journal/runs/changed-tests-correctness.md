@@ -173,3 +173,13 @@ These were checked by reading.
 | `TestADistantPeerIsLinkedAndAnswersCalls` leaves its start to `linkedOver` | No. The test of an open bug shares it. | Yes. The round trip, the wait and the assertions are the same. |
 
 The reader then moved that test's last two assertions, unchanged, into `waitsForAHeartbeat`, and let its relay's delay be changed. Another reader found the round trip and the assertions the same.
+
+## The models of two former keys
+
+See [check-two-former-keys](../bugs/check-two-former-keys.md). The author of these changes wrote this table, and no second reader has checked it yet.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The simulator's `outlived` leaves out the laws that a later amendment of the same cut replaced | Yes. It demanded an answer that G3 forbids. | Yes. It still demands one exact answer for every row. |
+| The oracle of `TestEveryKindOfRowAndChangeMixed` allows `KEY_REPLACED` if both keys were replaced before the trade was saved or cancelled | Yes, in the same way. | Yes, for every other row. The seeds and the workload are the same. |
+| `TestTheBalancesOfACycleHaveNothingThatCameAfterItSettled` shares its helper | No. | Yes. The steps and the assertions are the same. |

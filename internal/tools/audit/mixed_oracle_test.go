@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // A mixedOracle knows only what was sent and what was answered. It holds later answers, outcomes and balances to that.
@@ -113,9 +114,12 @@ func (j *mixedOracle) judgeAnswers(a intake.Answered) {
 
 // judgeRetry holds an answer against the last that the same row had for good.
 func (j *mixedOracle) judgeRetry(o protocol.Obligation, answer protocol.Answer, saved bool) {
+	if answer.Reason == protocol.KeyReplaced && j.isProbe(o) {
+		return
+	}
 	o.Salt = protocol.Salt{}
 	if !o.OneSided() {
-		o = protocol.Obligation{Identity: o.Identity, Terms: o.Terms, Cancel: o.Cancel} // Its answer is the same whichever keys have signed it.
+		o = protocol.Obligation{Identity: o.Identity, Terms: o.Terms, Cancel: o.Cancel} // Its answer is the same whichever other keys have signed it.
 	}
 	before, told := j.told[o]
 	switch trade := j.trades[o.Trade(before.Match).Identity]; {
@@ -134,6 +138,28 @@ func (j *mixedOracle) judgeRetry(o protocol.Obligation, answer protocol.Answer, 
 	if answer.Reason.Lasting() && (answer.Reason != protocol.Forgotten || !told) {
 		j.told[o] = lastingAnswer{Answer: answer, saved: saved || before.saved}
 	}
+}
+
+// isProbe reports whether both keys that signed a row had been replaced when its trade was saved, or cancelled if it is a cancellation.
+func (j *mixedOracle) isProbe(o protocol.Obligation) bool {
+	net, trade := j.world.Council.Network(), j.trades[o.Identity]
+	if trade == nil || o.OneSided() || o.FromVenue() {
+		return false
+	}
+	cycle := trade.first.Cycle
+	if o.Cancel {
+		cycle = max(cycle, trade.cancelledIn)
+	}
+	for version := net.ConfigVersionOf(cycle); version <= net.ConfigVersion; version++ {
+		for _, party := range []protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
+			member, _ := net.Member(o.Name(party))
+			signed := edsig.SignedDigest{Key: net.MemberKeyAt(member, version), Digest: net.ObligationDigest(&o), Signature: *o.Signature(party)}
+			if edsig.VerifyAll([]edsig.SignedDigest{signed})[0] {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // acknowledge takes the acknowledgement of a trade, of its side or of its cancellation, and returns the next free position.
