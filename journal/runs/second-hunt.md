@@ -29,3 +29,40 @@ With workers, in a halt during which an authority's seat changed hands and the c
 Statements, `status`, the console's server and page, and the Node example.
 
 **Not reached.** The audit's own checks, the API server's queues and limiters, the console's login, and `keygen`, `genesis` and `join`. No run had lying nodes, a midnight or archived days, but for the test of forgotten dates.
+
+## The state machines
+
+One reviewer, who had written none of it, read the council, both ledgers, a shard's rules, governance and the audit, and then their services. It took about half an hour. Nothing was found in which nodes diverge, stall or lose data.
+
+| id | what was found |
+| --- | --- |
+| [audit-balances-before-waiting](../bugs/audit-balances-before-waiting.md) | `audit --balances` left out whatever had waited for the cycle's lock, and so differed from the statements. |
+| [audit-transfer-signed-again](../bugs/audit-transfer-signed-again.md) | One Byzantine proposer could make a sound history fail every audit. |
+| [core-reused-id-set-free](../bugs/core-reused-id-set-free.md) | A request was told `ID_REUSED`, and a copy of it was carried out later. |
+| [core-former-key-reads-payments](../bugs/core-former-key-reads-payments.md) | A replaced key could confirm guesses at its owner's later transfers and reservations. |
+| [check-two-former-keys](../bugs/check-two-former-keys.md) | Two tests' models failed a right answer, at seeds that CI does not run. |
+
+Each of the first four has a test that failed before its fix. Nobody else had tried to break those fixes when this was written.
+
+### What was run
+
+| run | result |
+| --- | --- |
+| The simulator, 6,400 new seeds, governed, with all its other options but lapsing batches mixed at random. This was before the fixes. | Six failed, for the fault in its model. They pass now. |
+| `TestEveryKindOfRowAndChangeMixed`, with small totals and motions that change them, which were not kept. 500 seeds from 50000. | Two of the first 300 failed, for the fault in its oracle. All 500 then passed. |
+| The same test as it is, 300 seeds from 70000 | passed |
+| `TestPaymentsAndReservationsMixed`, which is new, 400 seeds, after the fixes of the audit. Every block is also played from a snapshot, with only the entries that had an effect. | passed |
+| `TestShortRun` of test/independent, once, after the fixes | passed |
+
+### What was read, with nothing found
+
+- **A commit that goes alone,** against halts, deadlines, closing balances, blocked reservations, queued releases and restored snapshots.
+- **Handovers** in the council, the registrar and the inboxes, and the keys that an amendment may name.
+- **The ledgers:** locks and cover, the waiting queue, quotas, pages of receipts, past versions, the journal and the agreed times. Their services of positions, verdicts and statements.
+- **Agreed reads** in the SDK: positions, reservations, cycles, verdicts, statuses and funding, beside liars and across a handover.
+- **Tallies** that outlive a repair of the schedule, mandates and their releases, lots, trails and holds.
+- **A shard's** sides, cancellations, modifications, lasting records and totals, and the feeds.
+
+### Not reached
+
+Handovers on real processes under new faults, or with Byzantine programs. Netting and its search. Rules across archived days. A release of more reservations than one instruction takes was only read.
