@@ -34,6 +34,7 @@ const (
 
 var (
 	errStandIn  = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
+	errReplaced = errors.New("the folder was lost or replaced during a write")
 	errUnmarked = errors.New("archive_dir has no file named " + archiveMark + ": mount its storage, and make that file if the storage is new")
 )
 
@@ -148,7 +149,11 @@ func (v *coldStorage) putIfMarked(blobs ...[]byte) error {
 	if !v.marked() {
 		return errUnmarked
 	}
-	return v.write(blobs)
+	err := v.write(blobs)
+	if err == nil && !v.marked() { // The folder may have been replaced just before the write opened it.
+		return errUnmarked
+	}
+	return err
 }
 
 func (v *coldStorage) marked() bool {
@@ -170,6 +175,10 @@ func (v *coldStorage) write(blobs [][]byte) error {
 	defer store.ForgetRecent() // The scrub must read the folder itself.
 	if _, err := store.Put(blobs...); err != nil {
 		return errors.Join(err, v.open(blob.OpenReadOnly))
+	}
+	// The store names its files by their paths, so it may have written to whatever has taken the folder's place.
+	if err := v.dropIfGone(); err != nil || v.folder.Load() == nil {
+		return errors.Join(errReplaced, err)
 	}
 	return nil
 }

@@ -3,11 +3,13 @@ package replica
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -162,5 +164,27 @@ func TestALateReadOfALostArchiveFolderIsVoid(t *testing.T) {
 	must(0, errors.Join(os.Rename(dir, dir+".lost"), os.Mkdir(dir, 0o700), cold.look()))
 	if _, ok := cold.get(t.Context(), hash); ok {
 		t.Error("the empty folder is said to have a blob")
+	}
+}
+
+// The storage hangs in the middle of a write, and is unmounted. The write then goes on at the same path, which is the mount point.
+func TestAWriteFailsIfTheArchiveFolderIsReplacedDuringIt(t *testing.T) {
+	dir, history := filepath.Join(t.TempDir(), "archive"), make([]byte, 3<<20)
+	must(0, os.MkdirAll(filepath.Join(dir+".mount-point", "large"), 0o700)) // The node has opened it before.
+	cold := newTestColdStorage(t, dir)
+	must(0, errors.Join(cold.put(), os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600)))
+	garbled := must(os.Create(filepath.Join(dir, "large", fmt.Sprintf("%x", sha256.Sum256(history)))))
+	defer garbled.Close()
+	must(unix.FcntlInt(garbled.Fd(), unix.F_SETLEASE, unix.F_WRLCK))
+
+	written := make(chan error)
+	go func() { written <- cold.putIfMarked(history) }()
+	for must(unix.FcntlInt(garbled.Fd(), unix.F_GETLEASE, 0)) == unix.F_WRLCK { // Until the write waits to look at that copy.
+		time.Sleep(time.Millisecond)
+	}
+	must(0, errors.Join(os.Rename(dir, dir+".away"), os.Rename(dir+".mount-point", dir)))
+	must(unix.FcntlInt(garbled.Fd(), unix.F_SETLEASE, unix.F_UNLCK))
+	if err := <-written; err == nil {
+		t.Error("the blob went to the mount point, and would now leave the data folder")
 	}
 }
