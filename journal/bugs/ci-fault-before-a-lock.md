@@ -28,3 +28,13 @@ That build says nothing of the other three, because its cycles were always late,
 ## Cost
 
 None to the service.
+
+## The attempt to break it
+
+A second reader traced the five tests by reading, and found a race in the new form of `TestCutOffsPassWhileACycleIsLocked`. It demands that ReserveLedger has the lock. But an instruction is announced once, and a replica that has lost it
+must ask for it over the very link that had just been cut. With 500 ms put between the cut and the end of the losing, the test gave up waiting for a cycle to be held up.
+
+`holdLocked` now has the replicas lose their receipts instead, waits until their log has the lock, and only then cuts the link. With 500 ms both before and after the fault, that test and `TestALedgerIsOutOfReachPastTheDeadline` passed.
+The other tests need no lock at the ledger that is away.
+
+No test on real processes still aimed at the moment between a commit and its receipt. `TestALedgerIsOutOfReachBetweenACommitAndItsReceipt` now makes that state. It demands that the next cycle locks nothing meanwhile, and that all settles afterwards.

@@ -183,3 +183,12 @@ See [check-two-former-keys](../bugs/check-two-former-keys.md). The author of the
 | The simulator's `outlived` leaves out the laws that a later amendment of the same cut replaced | Yes. It demanded an answer that G3 forbids. | Yes. It still demands one exact answer for every row. |
 | The oracle of `TestEveryKindOfRowAndChangeMixed` allows `KEY_REPLACED` if both keys were replaced before the trade was saved or cancelled | Yes, in the same way. | Yes, for every other row. The seeds and the workload are the same. |
 | `TestTheBalancesOfACycleHaveNothingThatCameAfterItSettled` shares its helper | No. | Yes. The steps and the assertions are the same. |
+## Faults that fall before a lock
+
+These were checked by reading, and the first two by test, as [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md) tells.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestCutOffsPassWhileACycleIsLocked` cuts the link before a lock | Yes. It demanded a lock that rightly is not issued while a commit is unanswered. | Yes. The cycle is now known, and no longer guessed. The first new form still had a race, which the reader mended without changing an assertion, a limit or the workload. |
+| `TestALedgerIsOutOfReachPastTheDeadline` does the same | Yes. Without a lock there is no abort for the deadline. | Yes. The assertions, the deadline and the workload are the same. A deadline that passes before the partition changes nothing, for the ledger cannot take the abort before the lock. |
+| `TestStatusSaysWhatCyclesWaitFor`, `TestTheConsoleOfARealNetwork` and `TestEveryAlertIsRaisedByItsFault` do the same | Yes. Each demanded a sentence or an alert about a lock. | Yes. Every phrase and alert is that of bfd13bc. They depend only on what the council and TitleNet have. |

@@ -38,7 +38,7 @@ func droppingAt(t *testing.T, ids nodes, adjust func(*protocol.Genesis, *localne
 	}
 }
 
-func (s *story) beforeALock(ledger nodes, fault func() error) (cycle uint64) {
+func (s *story) beforeALock(ledger nodes, fault func(cycle uint64) error) (cycle uint64) {
 	ctx, cancel := context.WithTimeout(s.ctx, hung)
 	defer cancel()
 	cycle, err := harness.BeforeALock(ctx, s.Local, ledger, fault)
@@ -60,7 +60,13 @@ func (s *story) lockedAt(id protocol.NodeID) (sum uint64) {
 
 // holdLocked keeps a cycle from its verdict once TitleNet has its lock, by keeping ReserveLedger's receipts from the council.
 func (s *story) holdLocked() (cycle uint64) {
-	cycle = s.beforeALock(reserve, func() error { return s.Local.Cut(reserve, authorities) })
+	cycle = s.beforeALock(reserve, func(cycle uint64) error {
+		// The replicas must ask for the lock again, which they cannot once the link is cut. None may have it until all are mute.
+		s.dropMessages(fmt.Sprint("mute ", cycle), reserve...)
+		s.dropMessages("mute", reserve...)
+		s.await("ReserveLedger to have the lock", func() bool { return s.step(cycle).cash == locked })
+		return s.Local.Cut(reserve, authorities)
+	})
 	s.await("a cycle to be held up", func() bool {
 		return s.closed() > cycle && s.step(cycle).bonds == reported && s.step(cycle).cash == locked
 	})
@@ -123,7 +129,7 @@ func TestALedgerIsOutOfReachPastTheDeadline(t *testing.T) {
 			t.Parallel()
 			tell(t, cycles(t, generate.Margin, 7), droppingAt(t, away, shortDeadline), func(s *story) {
 				s.awaitCycle(s.CyclesBefore + 1)
-				s.beforeALock(away, func() error { return s.Local.Partition(away...) })
+				s.beforeALock(away, func(uint64) error { return s.Local.Partition(away...) })
 				var cycle client.Cycle
 				s.await("an abort for the deadline", func() bool {
 					cycle = s.cycle(s.settled(authorities...) + 1)
@@ -138,6 +144,32 @@ func TestALedgerIsOutOfReachPastTheDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The ledger applies the first cycle's commit, and is cut off before the council has its receipt.
+func TestALedgerIsOutOfReachBetweenACommitAndItsReceipt(t *testing.T) {
+	t.Parallel()
+	// The workload has no reservations, so every commit is a cycle's.
+	w := cycles(t, generate.Margin, 7)
+	w.Events = nil
+	program := harness.Build(t, harness.DroppingProgram)
+	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) {
+		shortDeadline(g, o)
+		for _, id := range reserve {
+			o.Nodes[id] = localnet.NodeOptions{Binary: program, Env: []string{"KORVANE_DROP=committed"}}
+		}
+	}, func(s *story) {
+		s.awaitCycle(1)
+		s.must(s.Local.Partition(reserve...))
+		s.dropMessages("", reserve...)
+		last := s.next() + 2
+		s.await("three more cut-offs", func() bool { return s.closed() >= last })
+		if p := s.step(2); p.attempt > 0 || s.settled(everyone...) != 1 {
+			s.failf("without the receipt of cycle 1's commit, cycle 2 has come to %s", p)
+		}
+		s.Local.Heal()
+		s.settles()
+	})
 }
 
 func TestPartitions(t *testing.T) {

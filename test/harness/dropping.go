@@ -33,7 +33,8 @@ func Drop(c *localnet.Cluster, what string, ids ...protocol.NodeID) error {
 // It returns that cycle. The ledger's replicas must run [DroppingProgram], and the last must be up.
 //
 // A fault that fell at any moment might find a commit unanswered instead. No attempt would then be made, and nothing locked.
-func BeforeALock(ctx context.Context, c *localnet.Cluster, ledger []protocol.NodeID, fault func() error) (cycle uint64, err error) {
+// An instruction is announced only once, so the ledger gets that lock only when it can ask the council for it again.
+func BeforeALock(ctx context.Context, c *localnet.Cluster, ledger []protocol.NodeID, fault func(cycle uint64) error) (cycle uint64, err error) {
 	// No lock of a cycle can have been sent while its cut-off is still to come.
 	for cycle <= c.Network().Due(time.Now()) {
 		cycle = c.Network().Due(time.Now()) + 1
@@ -55,7 +56,7 @@ func BeforeALock(ctx context.Context, c *localnet.Cluster, ledger []protocol.Nod
 			return 0, fmt.Errorf("waiting for the lock of cycle %d: %w", cycle, context.Cause(ctx))
 		}
 	}
-	if err := fault(); err != nil {
+	if err := fault(cycle); err != nil {
 		return 0, err
 	}
 	return cycle, Drop(c, "", ledger...)

@@ -99,7 +99,7 @@ func (c *cluster) beforeALock(fault func() error) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), hung)
 	defer cancel()
-	_, err := harness.BeforeALock(ctx, c.Cluster, reserve, fault)
+	_, err := harness.BeforeALock(ctx, c.Cluster, reserve, func(uint64) error { return fault() })
 	check(c.t, err)
 }
 

@@ -8,6 +8,8 @@
 //	blind HEIGHT   it is shown no proposal at this height, and shows none
 //	deaf           it hears nothing of its group's log, and so falls behind
 //	unlocked CYCLE it hears no share that carries this cycle's lock, and the other shares are too few for a quorum
+//	mute [CYCLE]   the council hears no receipt from it; with a cycle, it is unlocked too
+//	committed      the council hears no receipt from it that tells of a commit
 //	patient        nobody hears it say that a deadline has passed
 //	uncut          nobody hears it vote for a cut, so the open cycle stays open
 //	holding        the council hears no receipt from it, from the first that says that something is locked
@@ -98,6 +100,12 @@ func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 	case part == "unlocked" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && locks(e, uint64(number))
+	case part == "mute" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && (sending && e.Claim.Kind == protocol.Receipt || locks(e, uint64(number)))
+	case part == "committed" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && sending && tellsOfACommit(e)
 	case part == "holding" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && g.holds(e, sending)
@@ -132,6 +140,14 @@ func locks(e machine.Entry, cycle uint64) bool {
 		}
 	}
 	return false
+}
+
+func tellsOfACommit(e machine.Entry) bool {
+	if e.Claim.Kind != protocol.Receipt {
+		return false
+	}
+	report, _ := protocol.ParseReport(e.Items)
+	return slices.ContainsFunc(report.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Committed })
 }
 
 // holds goes by the items that come with a share, as they always do when they are short.
