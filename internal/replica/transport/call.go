@@ -84,10 +84,11 @@ func WithMaxReply(ctx context.Context, bytes int) context.Context {
 	return context.WithValue(ctx, maxReplyKey{}, bytes)
 }
 
-// A call is one of ours that is open.
+// A call is one of ours that is open. It needs peer.mu.
 type call struct {
-	fail    context.CancelCauseFunc
-	silence int // Ticks since the last chunk. It needs peer.mu.
+	fail     context.CancelCauseFunc
+	silence  int  // Ticks since the last chunk.
+	underWay bool // Whether a chunk has come.
 }
 
 // Call implements [Network].
@@ -119,9 +120,7 @@ func (m *Transport) Call(ctx context.Context, to int, topic Topic, request []byt
 		receiving = new(atomic.Int64)
 	}
 	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, receiving, func() {
-		p.mu.Lock()
-		c.silence = 0
-		p.mu.Unlock()
+		p.progress(c)
 		Progress(ctx)
 	})
 	refusal, refused := errors.AsType[*connect.Error](err)
@@ -160,6 +159,14 @@ func (p *peer) begin(c *call) *outbound {
 	return p.out[Bulk].current.Load()
 }
 
+// progress notes that a chunk of a call's reply has come.
+func (p *peer) progress(c *call) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.silence = 0
+	c.underWay = true
+}
+
 func (p *peer) end(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -169,7 +176,12 @@ func (p *peer) end(c *call) {
 // callable reports whether the link works both ways. It needs p.mu.
 func (p *peer) callable() bool {
 	out := p.out[Bulk].current.Load()
-	return out != nil && out.silence.Load() < heartbeatTicks[Bulk]+p.roundTrip(out)+callTicks && p.connected.Load() && p.silence.Load() < callTicks
+	if out == nil || !p.connected.Load() {
+		return false
+	}
+	silence := out.silence.Load()
+	heard := silence < callTicks || p.silence.Load() < callTicks // On a thin link, heartbeats wait behind replies.
+	return heard && silence < heartbeatTicks[Bulk]+p.roundTrip(out)+callTicks
 }
 
 // roundTrip returns how many ticks the answer to a heartbeat on the bulk lane may take. The urgent lane sends one in every
@@ -181,12 +193,14 @@ func (p *peer) roundTrip(bulk *outbound) int32 {
 	return bulk.distance
 }
 
-// tickCalls ends the calls that will get no reply. It needs p.mu.
+// tickCalls ends the calls that will get no reply. Another node's reply that is under way outlasts a silence, for as long as
+// its connection does. It would have to begin again, and on a thin link might then never end. It needs p.mu.
 func (p *peer) tickCalls() {
 	callable := p.callable()
+	mayResume := p.connected.Load() && !p.own()
 	for c := range p.calls {
 		c.silence++
-		if !callable {
+		if !callable && (!c.underWay || !mayResume) {
 			c.fail(ErrDown)
 		} else if c.silence >= stallTicks {
 			c.fail(ErrStalled)

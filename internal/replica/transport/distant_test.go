@@ -59,21 +59,8 @@ func TestADistantPeerIsLinkedAndAnswersCalls(t *testing.T) {
 	if _, err := a.Call(t.Context(), 1, topicInbox, nil); err != nil {
 		t.Errorf("a call over a round trip of %v: %v", roundTrip, err)
 	}
-	waitsForAHeartbeat(t, a, roundTrip)
-}
-
-// waitsForAHeartbeat checks that a node makes calls while a heartbeat's answer may still come, and not after that.
-func waitsForAHeartbeat(t *testing.T, a *node, roundTrip time.Duration) {
-	// A healthy bulk lane is silent until a heartbeat is due, and then until that is answered.
-	distant := a.peer(1)
-	distant.mu.Lock() // No tick passes meanwhile.
-	defer distant.mu.Unlock()
-	distant.out[Bulk].current.Load().silence.Store(heartbeatTicks[Bulk] + int32(roundTrip/tick))
-	if !distant.callable() {
-		t.Error("calls fail while the answer to a heartbeat is on its way")
-	}
-	distant.out[Bulk].current.Load().silence.Store(abandonTicks - 1)
-	if distant.callable() {
-		t.Error("calls are made though the heartbeat was never answered")
+	// TestCallsFailOnceThePeerNoLongerHearsUs shows what follows from that.
+	if distance := time.Duration(a.peer(1).out[Bulk].current.Load().distance) * tick; distance < roundTrip {
+		t.Errorf("the handshake measured a round trip of %v", distance)
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -180,16 +181,64 @@ func TestCallsGoOnWhenTheRoundTripHasGrown(t *testing.T) {
 
 func TestCallsFailOnceThePeerNoLongerHearsUs(t *testing.T) {
 	for name, c := range map[string]struct {
-		cut   [lanes]bool
-		ticks int
+		cut      [lanes]bool
+		distance int32
+		ticks    int
 	}{
-		"both lanes":    {cut: [lanes]bool{Urgent: true, Bulk: true}, ticks: 22},
-		"the bulk lane": {cut: [lanes]bool{Bulk: true}, ticks: 72},
+		"both lanes to a distant peer": {cut: [lanes]bool{Urgent: true, Bulk: true}, distance: 28, ticks: 50},
+		"both lanes":                   {cut: [lanes]bool{Urgent: true, Bulk: true}, ticks: 22},
+		"the bulk lane":                {cut: [lanes]bool{Bulk: true}, ticks: 72},
 	} {
 		l := newTickedLink(t)
 		l.cut = c.cut
+		l.out[Bulk].current.Load().distance = c.distance
 		if got := l.failsAfter(1000); got != c.ticks {
 			t.Errorf("with %s cut, calls fail after %d ticks, and not %d", name, got, c.ticks)
+		}
+	}
+}
+
+// A failed call begins again from nothing. On a thin link that falls silent now and then, no long reply would ever arrive.
+func TestOnlyAReplyThatIsUnderWayOutlastsASilence(t *testing.T) {
+	for name, c := range map[string]struct {
+		underWay, closed bool
+		ticks            int
+		want             error
+	}{
+		"a call with no reply yet":        {ticks: callTicks, want: ErrDown},
+		"a reply under way":               {underWay: true, ticks: stallTicks, want: ErrStalled},
+		"a reply from a peer that closed": {underWay: true, closed: true, ticks: 1, want: ErrDown},
+	} {
+		l := newTickedLink(t)
+		l.cut = [lanes]bool{Urgent: true, Bulk: true}
+		open, fail := context.WithCancelCause(t.Context())
+		ours := &call{fail: fail}
+		l.begin(ours)
+		if c.underWay {
+			l.progress(ours)
+		}
+		l.connected.Store(!c.closed)
+		for open.Err() == nil {
+			l.pass()
+			l.silence.Add(1)
+			l.tickCalls()
+		}
+		if l.now != c.ticks || context.Cause(open) != c.want {
+			t.Errorf("%s ended after %d ticks, and not %d: %v", name, l.now, c.ticks, context.Cause(open))
+		}
+	}
+}
+
+// A thin link may take longer than callTicks for a first chunk, and the peer's heartbeats wait behind it.
+func TestCallsGoOnWhileOnlyBulkArrives(t *testing.T) {
+	l := newTickedLink(t)
+	l.cut[Urgent] = true
+	for range farthestTicks {
+		l.out[Bulk].current.Load().heard()
+		l.pass()
+		l.silence.Add(1)
+		if !l.callable() {
+			t.Fatalf("calls fail after %d ticks, though bytes of a reply came in each", l.now)
 		}
 	}
 }

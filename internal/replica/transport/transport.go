@@ -78,9 +78,9 @@ type Network interface {
 	// Backlog returns how many bytes of bulk messages for a peer have yet to be sent.
 	Backlog(to int) int
 	// Call sends a request on a stream of its own and waits for the reply. If ctx ends, it returns,
-	// and the peer stops sending. It fails promptly if either direction is or goes down, and if no chunk of
-	// the reply comes for 20 s, but a peer may drip one for hours. The request is shared as in Send. See also [WithProgress]
-	// and [WithMaxReply].
+	// and the peer stops sending. It fails promptly if either direction is or goes down, but another node's reply that has
+	// begun to come outlasts a silence for as long as its connection does. It also fails if no chunk of the reply comes for 20 s,
+	// but a peer may drip one for hours. The request is shared as in Send. See also [WithProgress] and [WithMaxReply].
 	Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error)
 	// Handle sets the handler for a topic's messages, before Start. It owns msg.
 	// It runs on the reader of that peer's lane, which waits for it, within the peer's [PeerCores].
