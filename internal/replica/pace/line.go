@@ -76,20 +76,26 @@ func (m *Meter) patience() time.Duration {
 	return thinChunks * min(shown, best)
 }
 
-// patienceWith returns the shortest timeout for downloads of one thing, oldest first. The line may be fast again, and
-// only another peer can show that. So while all of them may be Byzantine, the line excuses them only if it has just
-// carried a long reply, and only for a while. It needs m.mu.
-func (m *Meter) patienceWith(downloads []*Download) time.Duration {
+// An excuse is what a thin line explains of a download's slowness.
+type excuse struct {
+	timeout  time.Duration // The shortest that the line allows.
+	perChunk time.Duration // What the line needs for each chunk.
+	behind   time.Duration // How long cancelled replies may have been in the way.
+}
+
+// excuseFor judges downloads of one thing, oldest first. While all of them may be Byzantine, no timeout is longer. They
+// may keep the line's pace if it has just carried a long reply, and wait for what was cancelled on it. It needs m.mu.
+func (m *Meter) excuseFor(downloads []*Download) excuse {
 	patience := m.patience()
-	if patience == 0 {
-		return 0
-	}
 	began := downloads[0].began
-	excused := began.Sub(m.won) < memory && time.Since(began) < leniency*patience
-	if excused || includeHonest(downloads) {
-		return patience
+	switch {
+	case includeHonest(downloads):
+		return excuse{timeout: patience}
+	case began.Sub(m.won) >= memory: // The line may be fast again, and only another peer can show that.
+		return excuse{}
 	}
-	return 0
+	drained := min(max(began.Sub(m.overtook), 0), patience)
+	return excuse{perChunk: patience / thinChunks, behind: patience - drained}
 }
 
 // includeHonest reports whether more peers of some group have been asked than can be Byzantine.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"korvane.example/korvane/test/knownbug"
 )
 
 func TestOnlyAnHonestPeerCanShowALineToBeThin(t *testing.T) {
@@ -134,6 +136,12 @@ func thinLine(of Group) *Meter {
 	return m
 }
 
+// overtake has one honest peer's reply make another's needless.
+func overtake(m *Meter, of Group) {
+	rival := m.Begin(of.Faults+1, of)
+	reply(m, of.Faults, of, thinChunks, evenly(aReplyTook/thinChunks)).Won(rival)
+}
+
 // The line may have become fast meanwhile, and the liar does not let that show.
 func TestALiarCannotHideBehindALineThatWasThin(t *testing.T) {
 	for _, c := range []struct{ rest, drip, most time.Duration }{
@@ -145,6 +153,7 @@ func TestALiarCannotHideBehindALineThatWasThin(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			council := Group{Faults: 2}
 			m := thinLine(council)
+			overtake(m, council)
 			time.Sleep(c.rest)
 			if held := heldByALiar(m, council, c.drip); held > c.most {
 				t.Errorf("after a rest of %v, the liar held the fetch for %v with a chunk every %v", c.rest, held, c.drip)
@@ -161,6 +170,7 @@ func TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne(t *testing
 		synctest.Test(t, func(t *testing.T) {
 			council := Group{Faults: 2}
 			m := thinLine(council)
+			overtake(m, council)
 			time.Sleep(c.rest)
 			var open []*Download
 			for began := time.Now(); time.Since(began) < aReplyTook; time.Sleep(timeoutOfABatch) {
@@ -173,4 +183,31 @@ func TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne(t *testing
 			}
 		})
 	}
+}
+
+// A fetch that overtook no other leaves nothing on the line, so an honest peer's chunks would come at the line's pace.
+func TestAThinLineExcusesALiarOnlyForTheChunksThatItSends(t *testing.T) {
+	const perChunk = aReplyTook / thinChunks
+	for _, drip := range []time.Duration{time.Hour, 4 * time.Second, 2 * leniency * perChunk} {
+		synctest.Test(t, func(t *testing.T) {
+			council := Group{Faults: 2}
+			if held := heldByALiar(thinLine(council), council, drip); held > leniency*perChunk+longestHold {
+				t.Errorf("with a chunk every %v, where the line needs %v, the liar held the fetch for %v", drip, perChunk, held)
+			}
+		})
+	}
+}
+
+// The cancelled reply has left nothing on the line, but the meter cannot see that.
+func TestALiarCannotHideBehindACancelledReply(t *testing.T) {
+	knownbug.Expect(t, "peers-liar-behind-cancelled-reply", `the liar held the fetch for 16\.`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			council := Group{Faults: 2}
+			m := thinLine(council)
+			overtake(m, council)
+			if held := heldByALiar(m, council, time.Hour); held > leniency*aReplyTook/thinChunks+longestHold {
+				t.Errorf("the liar held the fetch for %v", held)
+			}
+		})
+	})
 }

@@ -4,7 +4,7 @@
 //
 // A download is judged by its chunks, which all have one size, and against what the other peers have
 // lately achieved. A link that is slow for everybody therefore makes nobody look slow. On one that is known
-// to be thin, every timeout is longer too, or the copies of one reply would make the next seem slow, without end.
+// to be thin, a reply may also wait behind cancelled ones, or the copies of one reply would make the next seem slow, without end.
 package pace
 
 import (
@@ -49,6 +49,7 @@ type Meter struct {
 	arrivals   [8 * chunksLately]time.Time // Of the latest chunks, by their number.
 	flowed     time.Time                   // When a chunk last came.
 	won        time.Time                   // When a long reply was last found good.
+	overtook   time.Time                   // When a reply last made others needless, which were then cancelled.
 	latency    map[int]sample              // To the first chunk.
 	perChunk   map[int]sample
 	crossings  map[int]crossing
@@ -134,11 +135,12 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	timeout = max(timeout, m.patienceWith(downloads))
-	usual := typical(m.perChunk)
+	thin := m.excuseFor(downloads)
+	timeout = max(timeout, thin.timeout)
+	usual := max(typical(m.perChunk), thin.perChunk)
 	perChunk := max(timeout/chunksPerTimeout, leniency*usual)
 	perCarried := max(timeout/quickChunksPerTimeout, leniency*usual)
-	timeout += 2 * min(typical(m.latency), maxLatency)
+	timeout += 2 * max(min(typical(m.latency), maxLatency), thin.perChunk)
 	together := 0
 	for _, d := range downloads {
 		together += d.chunks
@@ -155,7 +157,7 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 		if d.chunks > 0 {
 			silence += perChunk
 		}
-		if time.Since(d.last) < silence && time.Since(d.began) < earned {
+		if time.Since(d.last) < silence+thin.behind && time.Since(d.began) < earned+thin.behind {
 			return false
 		}
 	}
@@ -221,6 +223,7 @@ func (d *Download) Won(rivals ...*Download) {
 		m.won = time.Now()
 	}
 	for _, rival := range rivals {
+		m.overtook = time.Now()
 		if rival.began.Before(d.began) {
 			m.demote(rival.Peer, d.began.Sub(rival.began))
 		}
