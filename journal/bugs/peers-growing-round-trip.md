@@ -27,3 +27,9 @@ Measuring the bulk lane's own heartbeats would not do. A busy lane sends none, s
 If the bulk lane alone dies, and no new connection can be made, its calls fail after 7.2 s, where it took 2.2 s. If one can be made, it takes over as soon as before. A dead peer and a cut link are noticed as soon as before. No format changed.
 
 A round trip that grows by more than 1.2 s at one stroke leaves the link silent for that long. Until the first echo returns, that cannot be told from a cut, so calls fail as they do in one, and are made again.
+That alone breaks no promise, since a cut is among the faults that a node outlasts.
+
+## The attempt to break it
+
+By test, jumps that came again and again kept any long reply from arriving over a thin link, which is [peers-reply-lost-to-silence](peers-reply-lost-to-silence.md). Since its fix, a jump fails only the calls that have had no chunk yet.
+By reading, a resting node still sends an urgent heartbeat each second, so its echoes come within the 1.2 s whatever the round trip is. A Byzantine peer that echoes and withholds its replies gains nothing, since it could already keep a call open for 20 s.

@@ -25,3 +25,12 @@ A peer can keep a connection waiting for up to 20 s, where it had 10 s. The conn
 
 A round trip must still be under 5 s, because showing a key takes two of them and a stranger has 10 s. A distant peer cannot be told from a stranger until then,
 so any bound on a stranger's time is a bound on distance too. A node beyond it counts as down.
+
+## The attempt to break it
+
+By reading, the second 10 s can be had only with a peer's private key, and the connection keeps its place among the 512 until it is admitted. The tests over TCP passed 20 times each, with ten running at once on four cores.
+
+The limit of 5 s was judged against promise 17, which says that a slow link only makes catching up slower. PROMISES.md also promises that a stranger holds a connection for 10 s at most, and no handshake can keep both at every distance.
+A key is shown only by the answer to a fresh challenge, or a recording would do. Until that answer comes, a distant peer has sent nothing that a stranger could not send.
+`TestAConnectionThatIsNotTakenIntoUseIsGivenUp` shows that it comes after two round trips, and that a stranger is given up at 10 s. Sending the first bytes of TLS without waiting for the greeting could double the limit, but not remove it.
+So the limit stays, and a node beyond it is treated as one behind a partition. It is more than three times the round trip over two geostationary hops.

@@ -28,10 +28,15 @@ The same happened on a line that had really been thin, and was fast again.
 
 On a thin line, a fetch that begins a minute after the last long reply may come three times over for an authority, and twice for a ledger replica. So may one that takes more than three times what the line needs for 2 MiB. No format changed.
 
-In the minute after a long reply over a line that was really thin, a liar may still be three times as slow as that line was for 2 MiB, which is 48 s at 1 Mbit/s. Only a copy from another peer could tell it from the line. PROMISES.md now says how that is reckoned.
+In the minute after a long reply over a line that was really thin, a liar could still be three times as slow as that line was for 2 MiB, which is 48 s at 1 Mbit/s. That is [peers-liar-behind-cancelled-reply](peers-liar-behind-cancelled-reply.md), whose fix has replaced this allowance.
 
 ## Cures that failed
 
 - Leaving out the longest wait, alone, let a liar hold a fetch for 3 min 44 s on a line that had been thin a minute before.
 - Always asking at the usual timeouts until one peer must be honest took three times what the line needs, in the models at 0.2 Mbit/s. A node would then fall behind on a link that is twice as fast as the log grows.
 - Remembering a thin line for one minute, and not five, brought known-5 back. At 0.2 Mbit/s neither model had ended after ten times what the line needs.
+
+## The attempt to break it
+
+By test, a liar that sent nothing held the fetch of a batch for 16.8 s on a line of 1 Mbit/s that was idle. A sentence had been added under "Not promised" in PROMISES.md that excused this, and it has been taken out.
+By reading, liars still cannot make a line seem thin without an honest peer, and one stall of that peer is no longer enough. The tests run on a fake clock.

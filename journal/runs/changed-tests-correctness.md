@@ -192,3 +192,15 @@ These were checked by reading, and the first two by test, as [ci-fault-before-a-
 | `TestCutOffsPassWhileACycleIsLocked` cuts the link before a lock | Yes. It demanded a lock that rightly is not issued while a commit is unanswered. | Yes. The cycle is now known, and no longer guessed. The first new form still had a race, which the reader mended without changing an assertion, a limit or the workload. |
 | `TestALedgerIsOutOfReachPastTheDeadline` does the same | Yes. Without a lock there is no abort for the deadline. | Yes. The assertions, the deadline and the workload are the same. A deadline that passes before the partition changes nothing, for the ledger cannot take the abort before the lock. |
 | `TestStatusSaysWhatCyclesWaitFor`, `TestTheConsoleOfARealNetwork` and `TestEveryAlertIsRaisedByItsFault` do the same | Yes. Each demanded a sentence or an alert about a lock. | Yes. Every phrase and alert is that of bfd13bc. They depend only on what the council and TitleNet have. |
+## Round trips and thin lines
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The tests of peers-longest-round-trip and peers-seeming-thin-line are no longer expected to fail | No. Their bugs are fixed. | Yes. The 4 s and the 0.9 s are the same, and the second has more cases. |
+| `TestCallsGoOnWhenTheRoundTripHasGrown` passes its ticks by hand | Yes. It slept, and set a counter that the link's reader also sets. | Yes. It keeps 2.8 s, adds 4.9 s, and judges each of 1,000 ticks. Its other half is `TestCallsFailOnceThePeerNoLongerHearsUs`, which demands the exact tick. |
+
+The reader then changed three more. `TestADistantPeerIsLinkedAndAnswersCalls` set that same counter, and an echo could have cleared it before it was read. It now checks the round trip that the handshake measured,
+and `TestCallsFailOnceThePeerNoLongerHearsUs` has a case for what follows from it. `TestALiarCannotHideBehindALineThatWasThin` and `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne` now begin with an overtaken reply.
+That is the liar's best case in the first, and what the second speaks of and had left out. Their limits are the same.

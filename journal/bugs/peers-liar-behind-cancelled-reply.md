@@ -1,0 +1,39 @@
+# peers-liar-behind-cancelled-reply: on a thin line, a liar holds a fetch for longer than is promised
+
+**Part of this bug is open. It delays a node, and nothing is lost.**
+
+## How it showed
+
+It was left by the fix of [peers-seeming-thin-line](peers-seeming-thin-line.md). In the minute after a long reply over a line of 1 Mbit/s, a liar that sent nothing held the fetch of a batch for 16.8 s, and one that dripped for 48 s.
+An honest peer's first chunk would have come in 0.25 s. docs/PROMISES.md allows three times that, and then under a second.
+
+## Cause
+
+On a thin line every timeout was what the line needs for 2 MiB, because a reply may wait behind cancelled ones. That held whether or not any had been cancelled, and it slowed the pace that was expected of each chunk too.
+
+## Fix
+
+While all the peers that have been asked may be Byzantine, no timeout is longer. A reply is judged against the line's pace, as it is against the median peer's.
+It may wait besides only if another has just been overtaken, and only until the line has had the time to carry 2 MiB since then.
+
+## What is still open
+
+In that time the meter cannot tell a reply that waits from one that is withheld, since it does not see the bytes of cancelled replies. A liar that is asked first just then can hold the fetch for the rest of it, which is 16 s at 1 Mbit/s at most.
+It is then asked last for 200 times as long. A liar that was itself overtaken is asked last already.
+
+What is left to try is to have the transport report the bytes of cancelled replies, and to wait only while those arrive. It would not see what else shares the line.
+
+## Tests
+
+- `TestAThinLineExcusesALiarOnlyForTheChunksThatItSends` printed `the liar held the fetch for 16.76s`.
+- `TestALiarCannotHideBehindACancelledReply` shows the open part, and is expected to fail.
+- In the models with buffers, twelve runs at each of seven rates from 0.2 to 100 Mbit/s took at most 1.96 times what the line needs, against 1.89 before.
+- On real processes, `TestAWipedNodeIsRebuiltOverAVeryThinLink` took 210 s and received 39 MB in its first run. Earlier runs took 188 and 208 s.
+
+## Cost
+
+On a thin line, an honest reply that is held up by anything but an overtaken one is asked for again, of up to three authorities or two ledger replicas. No format changed.
+
+## Cures that failed
+
+Allowing no wait behind cancelled replies closes the bug, and passes those models, in which all replies share the line evenly. With uneven shares it took 2.8 times what the line needs at 0.5 Mbit/s, against 1.2. A node would then fall behind on a link that is faster than its log grows, which is worse than this delay.
