@@ -1,14 +1,13 @@
-# log-repair-fills-line: copies of a proposal kept a thin line full, and rounds took half a minute
+# log-repair-fills-line: copies of a proposal made a short queue on a thin line longer
 
 ## How it showed
 
-Once, on a very busy host. An authority on 5 Mbit/s had its line filled by the rebuilding of a shard, and two others were then killed. The log decided no block for two minutes, though the rebuild ended after 30 s.
-The write-ahead logs showed four rounds in that time. In the last two, the thin authority got the proposal but prevoted nil.
+By reading, in the search for the cause of [a stall](log-stall-after-full-line.md), and then by the experiment below. This fix did not end that stall.
 
 ## Cause
 
 While a proposal is queued on a peer's line, each status of that peer says that it lacks the block. Every other node answered each status with a further copy, ten a second, up to a megabyte a second.
-So on a line of less than that, a short queue made a longer one. That this caused the one stall is an inference, for no traffic was recorded.
+So on a line of less than that, a short queue made a longer one.
 
 ## Fix
 

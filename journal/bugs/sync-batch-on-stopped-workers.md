@@ -47,4 +47,4 @@ After an authority starts, its standby may hold a shard for a moment, if it is r
 Copying an ordered batch to the council process while some authority is behind was given up after reading. Once the log has been pruned, a shard is rebuilt only from a checkpoint that three peers offer, and the stopped workers have those too.
 It would have cured only a network that is a few minutes old.
 
-A harsher form of the log-6 test was tried, and found [another bug](log-repair-fills-line.md).
+A harsher form of the log-6 test was tried, and found [another bug](log-stall-after-full-line.md).
