@@ -30,6 +30,7 @@ Cycle 2 itself still waits for its batch, which may have been acknowledged, and 
 
 A cycle that is cut before the last commit has been reported starts one round trip to the ledgers later. While a ledger has not reported a commit, no attempt is made,
 so the other ledger is not locked in vain. No format changed, but a log gives other instructions than it did.
+A backlog of empty cycles is worked off about half as fast as at bfd13bc: [57 ms for each, where it took 34](../runs/tests-that-fail-now-and-then.md#the-cluster-tests).
 
 ## Cures that failed
 

@@ -35,3 +35,51 @@ That failure came with eight clusters on four cores, which is eight times what t
 The long tests of the simulator and the planted bugs were not run here.
 
 The measurements are far from their limits, or steady. The closest is the council's live heap, at 596 to 603 MiB of the 768 allowed, in seven runs. Key updates took 0.8 s of processor time where 2.6 s are allowed, and a decoy held 24 blocks up for 5.6 s at most, where 15 s are.
+
+## The cluster tests
+
+Every run here was made on four cores of a shared host, one cluster at a time. Unless it says otherwise, it was of 3704da1 and the two changes below.
+
+### Three more tests stopped a ledger between a commit and its receipt
+
+The cause is that of [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md). No second reader has checked these two changes yet.
+
+| test | how it showed | the new form |
+| --- | --- | --- |
+| `TestChangesOfRules` | It hung at its first run, unprovoked. It had killed two replicas just after the commit of cycle 67, and waited for an abort of cycle 68, at which no attempt could be made. | `betweenCycles` halts settlement, and has margins held on both ledgers, which answer in order. It then kills the replicas and resumes. The assertions and limits are the same. `try` reads the configuration version again after its first probe, and still demands that the fifth approval raises it by one. |
+| `TestRowsWaitForALockThatAnOutageKeeps` and `TestAMarginStormAgainstALockLeavesAHistoryThatPassesItsAudit` | By reading. In a throwaway build whose TitleNet took 400 ms over each commit, the first hung in `lockCash`, which has no time limit. | `lockCash` has a margin of one bond held before it stops TitleNet. Nothing else has changed. It passed on that build. |
+
+`TestChangesOfRules` then passed five times: once plainly, three times beside four busy loops, and once with a ReserveLedger that took 80 ms over each commit.
+Beside four busy loops, the first user of `lockCash` passed three times and the second once.
+
+### The seven that timed out at a load average of 456
+
+These are the failures in [the first full run](full-runs-after-the-fixes.md). Cycles settle one after another, so a backlog grows without end once a cycle takes longer to settle than it lasts.
+This is the time for each empty cycle of a backlog, from one run of six seconds each:
+
+| busy loops on the four cores | bfd13bc | 3704da1 |
+| --- | --- | --- |
+| none | 34 ms | 57 ms |
+| 8 | 48 ms | 113 ms |
+| 52, which is that run's load for each core | 300 ms | 545 ms |
+
+The fix of [known-1](../bugs/known-1.md) added a round trip to each cycle, which fits the doubling. Cycles last 500 ms in test/watch and 250 ms in test/governance, so at that load neither could ever catch up.
+Three of the four watch tests printed just that: 364 cycles cut and 169 or 205 committed, or 651 and 414. The fourth waited for `KorvaneCycleLate` to end.
+The two governance tests printed no state. They had got through two of their changes in five minutes, which fits, and does not prove it.
+Neither was stopped by the race above, for they had not reached it. Beside four busy loops, `TestChangesOfRules` takes 45 to 54 s of its 300.
+
+The junk test has about 95 s in which to order 200 MB, because a replay does not count junk as progress. Here its two runs took 35 and 24 cycles of a second. It was not run at the higher load again.
+
+No limit or cycle length was changed. These tests are expected to fail again on a host that has several times more work than cores.
+
+### What else was read and run
+
+The cluster tests that were added since bfd13bc were read for races, except those that mount file systems. So were most of the older ones in test/byzantine, hostile, office, netting, operators, governance and settlement. No other race was found.
+
+The other runs all passed, most of them only once, which does not exclude a rare failure:
+
+- In test/faults, 29 of the new tests ran with Go's clock moved four hours on, to the afternoon, where a cycle of a day ends on the next date.
+- `TestManyDaysWithEveryFeature` ran at 13:13, at 21:14 and across midnight UTC.
+- The new cluster tests of test/office and test/hostile ran, and those of test/byzantine that CI runs.
+
+Of the new tests in test/faults, these were read and not run: the two in later_holders_test.go that replace ten nodes, the very thin link, the frames of an unknown type, and the two that keep open bugs.
