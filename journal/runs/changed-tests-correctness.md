@@ -143,7 +143,7 @@ These were checked by reading, but for the last.
 | test/independent looks for a reservation's certificate under each signature that was sent | The certified digest changed. | Yes. An ended reservation must have exactly one, with the right verdict, and a read must still show a signature that was sent. |
 | `TestScripts/history` lets its failing trade go a cycle ahead | Yes. It expected deposits in the balances of a cycle that may have settled before them. | Yes. Every expected figure and count is the same. |
 | test/independent takes `FUTURE_MANDATE` for an answer | Yes. Its load sends a mandate that can get no other. | Yes. The line is again as at bfd13bc, and the judge counts that answer among the refusals of a number. |
-| test/independent excuses a liar that passes on a token in a name for which the checker's own client has signed one | Yes. That client's tokens are for a whole group. | Not quite. It goes by the name, so an SDK's token in such a name is excused too. Every other breach counts, and test/byzantine's `TestMembersAreNotDeceived` still excuses none. |
+| test/independent excuses a liar that passes on a token in a name for which the checker's own client has signed one | Yes. That client's tokens are for a whole group. | Not quite. It goes by the name, so an SDK's token in such a name is excused too. Every other breach counts, and test/byzantine's `TestMembersAreNotDeceived` still excuses none. It has since been made to go by the token's signature, group and node. |
 | test/independent draws its liars again if a deceiver of members would be the last node of its group | Yes. That adversary asks the last node for the truth, and so would ask itself. | Yes. The numbers of liars and their attacks are the same. A seed that drew that node now deals other faults from there on. |
 | `TestABatchThatIsHeldBackOutlivesTheWorkerThatStoredIt` looks in `blobs/unordered` | The copy has moved. | Stricter. It looks for the same signature, and the copy must now also go. A file that it cannot read counts as gone. |
 | The simulator expects `KEY_REPLACED` of a row whose two keys were both replaced before its trade or cancellation was saved | Yes. It demanded the answer that G3 forbids. | Yes. It works that out from its own history of keys, and every other retry must get its first answer. |

@@ -66,6 +66,33 @@ A new digest after a shortfall was seen only in the markets, whose cycles are sm
 **Seventeen rows were exercised in none of these runs:** P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1. The check has no rule for them, and the last table of this page
 names their tests, which were no part of these runs. Every row that it has a rule for was exercised in at least one run, some only in part, as that table says. The rest are judged under another label.
 
+## The check again, on 3704da1 and after
+
+A reader who wrote none of the service made these runs, with fresh seeds, on four cores of a busy host. **No run that had those cores without a second run broke a promise.**
+
+The first four shared them, two or three at a time, and three of those stalled. During the second and third stalls the four cores had 177 threads ready to run, at the one moment when they were counted.
+The council's log went on growing: by about a block a second in the first stall, and one in four seconds in the second.
+Each of the four was then made alone with the same flags, to test that cause, and passed. That makes the load the likely cause, and does not prove it, since a seed does not fix how processes interleave.
+
+| commit of the service | flags | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| 3704da1, shared | `-seed 41 -duration 3m -workers 2 -rate 100 -cycle 2s` | 1 | 10,673 obligations | **4 reported: stalled.** Cycles went on settling, but 17 had when 63 were cut. |
+| 3704da1, shared | `-seed 42 -play clerks -faults liars -duration 1s -workers 2` | 5 | 655 commands | **4, F1 and C1 reported: stalled,** beside liars who send noise. Only three cycles settled in two minutes, and a command that waited for its trade was killed. |
+| 3704da1, shared | `-seed 43 -faults disks -midnight 90s -duration 1s -rate 60 -cycle 2s -workers 2` | 1 | | **Stalled** after a power cut, and was interrupted. Its record was not examined. |
+| 3704da1, shared | `-seed 44 -faults liars -midnight 2m -duration 1s -rate 60 -cycle 2s -workers 2` | 1 | | Interrupted, to free the cores. |
+| 3704da1 | seed 42, as above | 7, with 22 nodes corrupted | 616 commands | Passed. The fault in which it had stalled took 16 s. |
+| 3704da1 | seed 41, as above | 28, with 3 handovers | 46,184 obligations in 229 cycles | Passed. The fault in which it had stalled took 18 s. |
+| 667c3f5 | seed 44, as above | 7, with 22 nodes corrupted | 11,711 obligations in 103 cycles | Passed. |
+| 667c3f5 | seed 43, as above | 6, with 49 power cuts | 5,688 obligations in 42 cycles | Passed. |
+| 667c3f5 | `-seed 46 -play days -days 24 -workers 2` | 15, with 2 handovers | 131 beliefs about trades | Passed. |
+| 882dbd9 | `-seed 48 -play days -days 24 -workers 1` | 15, with 1 handover | 132 beliefs about trades | Passed. |
+| 882dbd9 | `-seed 45 -play clerks -faults disks -duration 1s -workers 1` | 6, with 49 power cuts | 346 commands | Passed. |
+| 04e92db | `-seed 49 -faults basic -duration 1s -rate 100 -cycle 2s -workers 1` | 9, with 3 handovers | 14,104 obligations in 63 cycles | Passed. |
+
+The check changed in two ways after the first four. A liar that passes on an auth token is now excused only for the very token, by its signature, group and node, that the checker signed for anybody to take.
+Before, any token in the same name was excused. And the storm of margins now has 3,200 of them, a lock that no deadline ends, and a stream of trades while they are tried again.
+The run at the brief's scale was not repeated.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
@@ -76,6 +103,17 @@ The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's sig
 | the market, liars who send what might crash | 1 | 149 obligations | 4, X3, F1, P4 | All five honest authorities crashed (intake-1). `SIDE_CHANGED` named a term (check-4, check-5). |
 | the market, a storm of margins | 1 | 2,182 obligations | P4, V1 | The same answer to a side, and a mandate that could still come into force was refused (known-7). **The audit passed, so this one storm did not show core-1.** |
 | the market, a ledger's syncs fail | 1 | 2,099 obligations | P4, V1 | The same two. **This one failure did not show disk-1.** |
+
+The check with the larger storm was built there in the same way. **It now shows core-1, and still does not show disk-1.** By the report of disk-1, the sync that fails must be that of a block which crosses the end of its file, and the check does not arrange that.
+`TestWhatIsAcknowledgedAfterAFailedSyncIsOnTheDisk` in test/faults does. All these runs have `-rate 60 -cycle 2s`.
+
+| flags | faults | load | broken | by which bugs |
+| --- | --- | --- | --- | --- |
+| `-seed 51 -only storm -duration 1s` | 1 | 5,551 obligations | 15, B3, P4, V1, X1 | **Not core-1.** The lock that the check had seen was committed before the margins came, so it now waits three cycles before it looks. |
+| `-seed 52 -only storm -duration 1s` | 1 | 4,741 obligations | 13, 15, A1, B3, P4, V1 | **core-1:** the audit said `a quorum signed instruction 99, but it is not what follows from council.tape`. |
+| `-seed 53 -faults disks -only ledger -duration 50s` | 3 | 4,059 obligations | 13, 15, B3, P4, V1 | **Not disk-1,** in three failures of a ledger's syncs. |
+
+P4 and V1 are as above, and 15 is the want of salts ([known-guessable-legs](../bugs/known-guessable-legs.md)). 13 comes of fitting the check to that commit, where a reservation has one digest under both of its signatures, so that its one verdict is counted twice. B3 and X1 were not traced.
 
 ## Rows that the check judges under another label
 
