@@ -28,7 +28,7 @@ What is left to try is to have the transport report the bytes of cancelled repli
 - `TestAThinLineExcusesALiarOnlyForTheChunksThatItSends` printed `the liar held the fetch for 16.76s`.
 - `TestALiarCannotHideBehindACancelledReply` shows the open part, and is expected to fail.
 - In the models with buffers, twelve runs at each of seven rates from 0.2 to 100 Mbit/s took at most 1.96 times what the line needs, against 1.89 before.
-- On real processes, `TestAWipedNodeIsRebuiltOverAVeryThinLink` took 210 s and received 39 MB in its first run. Earlier runs took 188 and 208 s.
+- On real processes, `TestAWipedNodeIsRebuiltOverAVeryThinLink` took 210 and 216 s in two runs, and received 39 and 40 MB. Earlier runs took 188 and 208 s.
 
 ## Cost
 

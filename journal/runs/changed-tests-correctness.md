@@ -192,6 +192,7 @@ These were checked by reading, and the first two by test, as [ci-fault-before-a-
 | `TestCutOffsPassWhileACycleIsLocked` cuts the link before a lock | Yes. It demanded a lock that rightly is not issued while a commit is unanswered. | Yes. The cycle is now known, and no longer guessed. The first new form still had a race, which the reader mended without changing an assertion, a limit or the workload. |
 | `TestALedgerIsOutOfReachPastTheDeadline` does the same | Yes. Without a lock there is no abort for the deadline. | Yes. The assertions, the deadline and the workload are the same. A deadline that passes before the partition changes nothing, for the ledger cannot take the abort before the lock. |
 | `TestStatusSaysWhatCyclesWaitFor`, `TestTheConsoleOfARealNetwork` and `TestEveryAlertIsRaisedByItsFault` do the same | Yes. Each demanded a sentence or an alert about a lock. | Yes. Every phrase and alert is that of bfd13bc. They depend only on what the council and TitleNet have. |
+
 ## Round trips and thin lines
 
 These were checked by reading.

@@ -75,11 +75,12 @@ One reviewer, who had written none of it, looked for lost data, divergence and s
 | --- | --- |
 | [peers-reply-lost-to-silence](../bugs/peers-reply-lost-to-silence.md) | No long reply arrived over a thin link that fell silent now and then. This is older than the round. |
 | [peers-liar-behind-cancelled-reply](../bugs/peers-liar-behind-cancelled-reply.md) | On a thin line a liar held a fetch for longer than is promised. Part of that is open. |
+| [sync-thinnest-line](../bugs/sync-thinnest-line.md) | In a model, catching up never ends over a line of 0.2 Mbit/s or less. That is open. |
 
 **Run, with nothing found.** A test that was not kept took the block store through 150 random sequences of 60 steps: appends, damage to a record, excision, blocks put in front, pruning and reopening.
 After each step, every sound block that had not been pruned was read back unchanged. It had no crash within a step, and no two steps at once.
 
 **Read, with nothing else found.** Dialling, admission, heartbeats, calls and a peer's share of memory. The store's gaps and rescue, backfilling, fetching, the bound on the backlog, the allowance for waste,
-the wait after a failed round, blocks that a vote summons, and the loading of periods and of the signer's state.
+the wait after a failed round, blocks that a vote summons, the bounds on what is decoded, and the loading of periods and of the signer's state.
 
-**Not reached.** The changes to the consensus's messages (wire.go), enquiries, and the transport's budgets of processor time.
+**Not reached.** Enquiries, and the transport's budgets of processor time.
