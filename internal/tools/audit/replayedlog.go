@@ -72,10 +72,11 @@ func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) erro
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, errors.New("the file is missing")
 	} else if err != nil {
+		r.audit.fail(err)
 		return 0, err
 	}
 	defer file.Close()
-	blocks, err := auditlog.NewReader(file, r.audit.genesis, r.name)
+	blocks, err := auditlog.NewReader(hostFile{file: file, fail: r.audit.fail}, r.audit.genesis, r.name)
 	if err != nil {
 		return 0, err
 	}
@@ -88,6 +89,20 @@ func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) erro
 		}
 	}
 	return 0, ctx.Err()
+}
+
+// A hostFile ends the whole audit if it cannot be read, which is no fault of the history.
+type hostFile struct {
+	file *os.File
+	fail func(error)
+}
+
+func (f hostFile) Read(into []byte) (int, error) {
+	n, err := f.file.Read(into)
+	if err != nil && err != io.EOF {
+		f.fail(err)
+	}
+	return n, err
 }
 
 func (r *replayedLog) skim(ctx context.Context) {
