@@ -110,11 +110,7 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	if err := d.listedIn(network); err != nil && !j.Newcomer {
 		return nil, fmt.Errorf("%w: tell the others, and start nothing", err)
 	}
-	copied := filepath.Join(j.Dir, GenesisFile)
-	if before, err := config.ReadGenesis(copied); err == nil && before.ID != network.ID {
-		return nil, fmt.Errorf("%s is of another network, which this folder has joined already", copied)
-	}
-	if err := WritePublic(copied, network.Genesis); err != nil {
+	if err := keepCopy(network, filepath.Join(j.Dir, GenesisFile)); err != nil {
 		return nil, err
 	}
 	if j.Worker != (Worker{}) {
@@ -130,6 +126,21 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 		configs = append(configs, path)
 	}
 	return configs, nil
+}
+
+// keepCopy writes the genesis in a party's folder. It keeps any later handovers that are there, or retired keys would count again.
+func keepCopy(network *protocol.Network, path string) error {
+	if before, err := config.ReadGenesis(path); err == nil {
+		if before.ID != network.ID {
+			return fmt.Errorf("%s is of another network, which this folder has joined already", path)
+		}
+		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	genesis := network.Genesis
+	genesis.Handovers = network.HandoversAfter(0)
+	return WritePublic(path, genesis)
 }
 
 // addWorker makes a worker's folder, with a copy of its authority's keys.
