@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/protocol"
 )
@@ -20,6 +22,10 @@ type councilAudit struct {
 
 	said  [len(protocol.Groups)][]gist
 	heard [len(protocol.Groups)][]hearing
+
+	// own finds the council's cuts as a shard's are found. Cuts has them from that of the last cycle that was tallied.
+	own  vetter
+	cuts []cut
 
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
@@ -58,7 +64,7 @@ type attempt struct {
 func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
-		replayedLog: r, limits: newLimitBook(),
+		replayedLog: r, limits: newLimitBook(), own: vetter{governance: governance.New(r.audit.genesis)},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill}
@@ -94,6 +100,7 @@ func (c *councilAudit) fill(tally *council.Tally) {
 			last = chunk.Last
 			if last {
 				c.takeCancellations(tally.Cycle(), readers[shard])
+				c.compareCuts(tally.Cycle(), shard, readers[shard])
 				readers[shard] = nil
 			}
 		}
@@ -116,6 +123,18 @@ func (c *councilAudit) takeCancellations(cycle uint64, reader *partReader) {
 	c.mustHaveRead(err)
 	for _, ref := range refs {
 		c.cancelled[cycle][ref] = true
+	}
+}
+
+// compareCuts makes sure that a shard judged a cycle's rows by the keys, bars and mandates that the council had.
+func (c *councilAudit) compareCuts(cycle uint64, shard int, reader *partReader) {
+	governed, err := reader.next()
+	c.mustHaveRead(err)
+	for c.cuts[0].closed < cycle {
+		c.cuts = c.cuts[1:]
+	}
+	if !bytes.Equal(governed, c.cuts[0].governed[:]) {
+		panic(blocked{error: fmt.Errorf("by the cut of cycle %d, %s has other amendments or mandates than the council", cycle, c.audit.shards[shard].name.File())})
 	}
 }
 
@@ -147,6 +166,8 @@ func (c *councilAudit) eachSaved(visit func(due) error) error {
 }
 
 func (c *councilAudit) play(b *loaded) error {
+	c.own.foresee(b)
+	c.cuts = append(c.cuts, b.cuts...)
 	for _, e := range b.entries {
 		if e.Claim.Kind == protocol.NewRoster {
 			if err := c.checkAccumulator(e.Items[0]); err != nil {

@@ -139,7 +139,7 @@ type loaded struct {
 
 	// A vetter sets these.
 	configVersion *protocol.Network
-	closed        []uint64                // the last closed cycle after each cut
+	cuts          []cut
 	batches       [][]protocol.Obligation // by entry
 }
 

@@ -70,12 +70,12 @@ func (s *shardAudit) play(b *loaded) error {
 	for i, e := range b.entries {
 		switch {
 		case e.Claim.Kind == protocol.Cut:
-			for s.cycle <= b.closed[0] {
-				if err := s.cut(); err != nil {
+			for s.cycle <= b.cuts[0].closed {
+				if err := s.cut(b.cuts[0].governed); err != nil {
 					return err
 				}
 			}
-			b.closed = b.closed[1:]
+			b.cuts = b.cuts[1:]
 		case e.Claim.Kind == protocol.Mandates:
 			s.mandates.take(e)
 		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
@@ -173,7 +173,7 @@ func addsUp(parts []protocol.Terms, whole protocol.Terms) bool {
 	return len(parts) == whole.PartCount() && whole.Quantity == 0 && whole.Cash == 0
 }
 
-func (s *shardAudit) cut() error {
+func (s *shardAudit) cut(governed protocol.Hash) error {
 	for last := false; !last; {
 		var err error
 		last, err = s.writeChunk()
@@ -182,6 +182,7 @@ func (s *shardAudit) cut() error {
 		}
 	}
 	s.out.part(wire.AppendList(nil, s.open.cancelled, intake.Ref.Append))
+	s.out.part(governed[:])
 	s.cycles = append(s.cycles, s.open.offset)
 	s.cycle++
 	s.open = openCycle{offset: s.out.offset}

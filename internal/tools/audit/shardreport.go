@@ -20,11 +20,11 @@ import (
 )
 
 // A shard report is what the audit of one shard hands to the audit of the council. Its file is a title, and then parts, each
-// after its length in four bytes. A closed cycle has one part for each chunk of its contribution, and then one with the
-// cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
-// offset in eight bytes, and the hash of all before the hash.
+// after its length in four bytes. A closed cycle has one part for each chunk of its contribution, one with the
+// cancellations that the audit itself counted, and one with the hash of the amendments and mandates at its cut.
+// The last part is the conclusion, in JSON. The file ends with that part's offset in eight bytes, and the hash of all before the hash.
 const (
-	shardReportTitle = "korvane shard report 1\n"
+	shardReportTitle = "korvane shard report 2\n"
 	shardReportTail  = 8 + sha256.Size
 )
 

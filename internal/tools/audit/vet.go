@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/intake"
@@ -10,7 +11,18 @@ import (
 
 // A vetter verifies members' signatures on obligations, for which a shard relies on five authorities' attestation.
 // It runs ahead of the shard, so it needs a governance state machine of its own to know their keys.
-type vetter struct{ governance *governance.StateMachine }
+type vetter struct {
+	governance *governance.StateMachine
+	// mandates is a hash chain over all that have been taken.
+	mandates protocol.Hash
+}
+
+// A cut closes the cycles up to one. The council and every shard follow one log, so all their audit logs must have the same cuts.
+type cut struct {
+	closed uint64
+	// governed is a hash of all the amendments and mandates so far.
+	governed protocol.Hash
+}
 
 // foresee notes the configuration version in which a block begins, and what its cuts close. It takes the blocks in order.
 func (v *vetter) foresee(b *loaded) {
@@ -18,8 +30,14 @@ func (v *vetter) foresee(b *loaded) {
 	checked, _ := b.Load(b.configVersion, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
 	for _, e := range checked.Entries {
 		v.governance.Apply(b.Height, e)
-		if e.Claim.Kind == protocol.Cut {
-			b.closed = append(b.closed, v.governance.Closed())
+		switch e.Claim.Kind {
+		case protocol.Mandates:
+			for _, item := range e.Items {
+				v.mandates = protocol.Leaf(slices.Concat(v.mandates[:], item))
+			}
+		case protocol.Cut:
+			governed := protocol.Leaf(append(v.governance.Network().AmendmentsHead().Append(nil), v.mandates[:]...))
+			b.cuts = append(b.cuts, cut{closed: v.governance.Closed(), governed: governed})
 		}
 	}
 }
