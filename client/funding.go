@@ -52,10 +52,11 @@ type Need struct {
 	Asset string `json:"asset"`
 	// Holds is what the account has, less its reservations.
 	Holds uint64 `json:"holds"`
-	// Out is what the member is to pay or deliver, and In what it is to receive. In leaves out what a suspension or a delisting is to reject.
+	// Out is what the member is to pay or deliver, and In what it is to receive. In leaves out what a suspension or a delisting is to reject,
+	// and new trades that may be over the member's own mandate or dated limit.
 	Out *big.Int `json:"out"`
 	In  *big.Int `json:"in"`
-	// Short is what to deposit if all the obligations settle, and Worst is what to deposit if nothing comes in.
+	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
 	// While cycles wait, Short is the most that is lacking in any of them, and so may be more than Out less In and Holds.
 	Short *big.Int `json:"short"`
 	Worst *big.Int `json:"worst"`
@@ -63,7 +64,7 @@ type Need struct {
 
 // Funding works out what the member needs to fund. It counts all that was acknowledged through this
 // handle, and otherwise may lag by a moment, like any read. If cycles are late it takes them
-// in order. It cannot know whether counterparties are short, or what a trade's first cycle will reject as over a mandate or a limit.
+// in order. It cannot know whether counterparties are short, or over their own mandates and limits.
 //
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
@@ -109,6 +110,12 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 		return nil, err
 	}
 
+	over, err := forecast.overMandates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	forecast.discount(over)
+
 	// What a cycle in progress has locked is there for these very obligations.
 	holds := map[string]uint64{}
 	for _, p := range slices.Concat(held.Cash.Positions, held.Bonds.Positions) {
@@ -129,8 +136,11 @@ type forecast struct {
 	days   map[protocol.Date]flows
 	counts map[protocol.Date]int
 	// bars has the last cycle from which each suspension or delisting has applied.
-	bars   map[protocol.Change]uint64
-	amount big.Int // scratch
+	bars map[protocol.Change]uint64
+	// loads is by venue, and unjudged has the proceeds that depend on those.
+	loads    map[string]*load
+	unjudged map[newTrades]flows
+	amount   big.Int // scratch
 }
 
 func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
@@ -143,7 +153,10 @@ func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
 			}
 		}
 	}
-	return &forecast{Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{}, bars: bars}
+	return &forecast{
+		Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{},
+		bars: bars, loads: map[string]*load{}, unjudged: map[newTrades]flows{},
+	}
 }
 
 // barred reports whether a party or the venue has been suspended, or the security delisted, since the obligation was saved.
@@ -164,12 +177,8 @@ func (f *forecast) count(o *Outcome) {
 	if o.OnHoldBy != 0 {
 		f.OnHold++
 	}
-	var sums flows
-	if day > f.Day {
-		sums = flowsAt(f.days, day)
-	} else {
-		sums = flowsAt(f.cycles, cycle)
-	}
+	f.noteLoad(o)
+	sums := f.sumsOf(cycle, day)
 	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
 	unchanged := o.OnHoldSince <= cycle
 	if o.Own.Hold && unchanged {
@@ -187,6 +196,17 @@ func (f *forecast) count(o *Outcome) {
 	if free || o.Seller == f.member {
 		units.Add(units, f.amount.SetUint64(o.Quantity))
 	}
+	if free {
+		f.noteProceeds(o, cycle, day)
+	}
+}
+
+// sumsOf returns where to count an obligation that is next tried in a cycle, and is due by a day.
+func (f *forecast) sumsOf(cycle uint64, day protocol.Date) flows {
+	if day > f.Day {
+		return flowsAt(f.days, day)
+	}
+	return flowsAt(f.cycles, cycle)
 }
 
 func flowsAt[K comparable](all map[K]flows, key K) flows {

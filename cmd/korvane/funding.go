@@ -22,9 +22,11 @@ func fundingCommand() *cobra.Command {
 		Use:   "funding",
 		Short: "Say what you need to fund before the next cut-off, and what is at risk",
 		Long: `Funding nets your unsettled obligations, carried and new, against what you hold. It shows
-cash and each security in which you are short. "short" is what to deposit if all of them
-settle, and "worst" is what to deposit if nothing comes in. Trades that wait for
+cash and each security in which you are short. "short" is what to deposit if every
+counterparty performs, and "worst" is what to deposit if none does. Trades that wait for
 a later settlement date are shown under that date, summed with all that is due before.
+If you are over a mandate or the dated limit, nothing counts as coming in from the new
+trades that it applies to.
 
 Then it lists the obligations at risk: those that take from an account that is short,
 and those that were carried. With --json the needs come first, and then each of those.`,
@@ -113,7 +115,7 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 			fmt.Fprintf(w, "On hold: %d. Nothing is counted as coming in from those, nor as going out if you held them before their next cycle was cut.\n", f.OnHold)
 		}
 		if funded {
-			fmt.Fprintln(w, "There is nothing to fund, if all of these settle.")
+			fmt.Fprintln(w, "There is nothing to fund, if every counterparty performs.")
 		}
 		for _, day := range later {
 			fmt.Fprintf(w, "\nBy %d, when %d more fall due:\n", day.Day, day.Obligations)

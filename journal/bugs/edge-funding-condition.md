@@ -1,26 +1,38 @@
-# edge-funding-condition: funding named a weaker condition than it needs
+# edge-funding-condition: funding counted on trades that the member's own limits would reject
 
 ## How it showed
 
-A member has bought a unit in a trade that is over a mandate or over `dated_limit`, and has sold it on. `korvane funding` said `There is nothing to fund, if every counterparty performs`. The purchase is rejected though the counterparty has the unit.
+A member has bought a unit in a trade that is over its own mandate or over `dated_limit`, and has sold it on. `korvane funding` said `There is nothing to fund, if every counterparty performs`.
+The purchase is rejected though the counterparty has the unit, and the member is then short.
 
 ## Cause
 
-The sums keep B3: they count all that is unsettled, and are enough if all of that settles. The command, the guide and the SDK's comments said "if every counterparty performs", which is not the same.
+Only a trade's first cycle judges it against those limits. Until then it was counted like any other.
 
 ## Fix
 
-They now name B3's condition, and say that `worst` is for when nothing comes in. The promise and the sums have not changed.
+The SDK adds up the member's unsettled obligations from each venue, and counts its dated ones. If they pass a limit, it counts on nothing from those under that limit that have yet to be judged.
+Which of them are over depends on their order across the shards, so it may ask for more than will be needed, and never for more than `worst`.
+A mandate counts as passed only if the sum is also above what the authorities have admitted, so a limit that was lowered afterwards changes nothing (V3).
+
+A counterparty whose own mandate or limit rejects a trade does not perform. Two cases are still open, as [edge-funding-past-limit](edge-funding-past-limit.md).
 
 The command also said that nothing counts as going out of a trade that the member holds. Since [check-1](check-1.md) it rightly counts one whose cycle was cut before the hold, as a halt on a local network showed. The sentence now says so.
 
-To leave such a trade out of the sums was considered and not built. Whether it is over depends on the counterparty's mandate and open trades, which a member may not read, and on the obligations of other shards, which a page of one shard cannot follow from.
-To count on nothing from any new trade of a venue would ask most members for their gross amounts in every cycle.
-
 ## Tests
 
-`TestTheWorstCaseOfFundingCoversPurchasesThatTheirCycleWillReject` shows the case with one purchase of each kind, and that `worst` is then enough. It passed before too, since only words changed.
+`TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits` is the first case, on real processes. In its earlier form it recorded that `short` was 0 and `worst` was 1. It now demands that `short` is 1, and that the sale settles.
+`TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits` has the edges of each limit.
 
 ## Cost
 
-None.
+A member that has new trades from a venue makes one more read, of its mandates.
+
+## Cures that failed
+
+The first cure changed only words, from "if every counterparty performs" to "if all of these settle". To count on nothing from any new trade of a venue was not built, since it would ask most members for their gross amounts in every cycle.
+
+## The attempt to break it
+
+A second reader held the first cure against the texts of bfd13bc. B3 had not changed, but the guide, the command and the SDK had promised more than B3, and a member who trusted them could fail to deliver.
+So that was a weaker promise and no fix. The reader put the words back, and wrote the fix above, which nobody else has tried to break.

@@ -131,17 +131,34 @@ func TestFundingTellsWhatWasSavedBeforeALiftedBarFromWhatWasSavedAfter(t *testin
 	wantIn(0)
 }
 
-// Only its cycle decides that a trade is over a mandate or a limit, so until then it is unsettled like any other (B3). What is
-// asked for if none of the others' deliveries arrives must be enough then too.
-func TestTheWorstCaseOfFundingCoversPurchasesThatTheirCycleWillReject(t *testing.T) {
-	m := open(t, 0)
-	venue := m.admitVenue(100)
+// overMandate saves a venue's trade in which Bob buys a unit from Cyd for 10, though his mandate is for 5.
+func (m *market) overMandate(venue *client.Handle) protocol.Obligation {
+	o := m.venueTrade("over the mandate", scarce, 10)
+	o.Buyer = "bob"
+	o.Seller = "cyd"
+	bundle, err := venue.SignBundle([]protocol.Obligation{o})
+	m.must(err)
+	answers, err := m.bob.SubmitBundle(m.ctx, bundle, []protocol.Obligation{o}) // Bob's read then counts it.
+	m.must(err)
+	m.want("the venue's trade is saved", answers[0].Saved(), "true")
+	return o
+}
+
+// haltWithMandates gives Cyd two units and Bob some cash, and halts settlement. Each may have one dated obligation open.
+func (m *market) haltWithMandates() (venue *client.Handle) {
+	venue = m.admitVenue(100)
 	m.mandate(m.bob, 5, protocol.NoLimit)
 	m.mandate(m.cyd, protocol.NoLimit, protocol.NoLimit)
 	m.transact(protocol.Mint, "two units", nil, "cyd", scarce, 2)
 	m.transact(protocol.Mint, "some cash", nil, "bob", cash, 100)
 	m.must(m.Enact(m.ctx, m.client, protocol.SetDatedLimit{Obligations: 1}, protocol.Halt{}))
+	return venue
+}
 
+// Cyd can deliver, but Bob's own limits will have both his purchases rejected. What he is asked for must be enough for his sale.
+func TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits(t *testing.T) {
+	m := open(t, 0)
+	venue := m.haltWithMandates()
 	dated := func(id string, buyer, seller *client.Handle, isin string, day protocol.Date) protocol.Obligation {
 		o := m.oneScarceUnit(id, buyer, seller)
 		o.ISIN = isin
@@ -150,22 +167,16 @@ func TestTheWorstCaseOfFundingCoversPurchasesThatTheirCycleWillReject(t *testing
 		return o
 	}
 	m.awaitCutOf(m.submit(m.bob, dated("takes the only place", m.ada, m.bob, plentiful, m.today.AddDays(3))))
-	overLimit, overMandate := dated("over the limit", m.bob, m.cyd, scarce, m.today), m.venueTrade("over the mandate", scarce, 10)
-	overMandate.Buyer = "bob"
-	overMandate.Seller = "cyd"
+	overLimit := dated("over the limit", m.bob, m.cyd, scarce, m.today)
 	m.submit(m.bob, overLimit)
-	bundle, err := venue.SignBundle([]protocol.Obligation{overMandate})
-	m.must(err)
-	answers, err := m.bob.SubmitBundle(m.ctx, bundle, []protocol.Obligation{overMandate}) // Bob's read then counts it.
-	m.must(err)
-	m.want("the venue's trade is saved", answers[0].Saved(), "true")
+	overMandate := m.overMandate(venue)
 	sale := m.oneScarceUnit("sale", m.ada, m.bob)
 	last := m.submit(m.bob, sale)
 
 	needs, _ := m.funding(m.bob)
 	need := needs[len(needs)-1]
-	m.want("what comes in, what is short, and the worst", []any{need.Asset, need.In, need.Short, need.Worst}, "["+scarce+" 2 0 1]")
-	m.transact(protocol.Mint, "the worst", nil, "bob", scarce, need.Worst.Uint64())
+	m.want("what comes in, what is short, and the worst", []any{need.Asset, need.In, need.Short, need.Worst}, "["+scarce+" 0 1 1]")
+	m.transact(protocol.Mint, "what is short", nil, "bob", scarce, need.Short.Uint64())
 	m.resumeAndExpectSettled(m.bob, sale, last)
 	m.want("the dated purchase", m.reach(m.bob, overLimit, client.Rejected).Reason, "DATED_LIMIT")
 	m.want("the venue's trade", m.reach(m.bob, overMandate, client.Rejected).Reason, "OVER_MANDATE")
