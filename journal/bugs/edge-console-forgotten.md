@@ -19,3 +19,7 @@ It has them now.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader read the change and its test. The test takes the states from the API's own list, so it will also fail for one that is added later. Nothing was found.

@@ -20,3 +20,7 @@ The command speaks of present holds only to a party of an open trade. What conce
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader traced, by reading, each state for which a node says who held or holds a trade, for a party and for a venue, and the other commands that print holds. `funding` does so only to a party of an open obligation, and `outcomes` not at all. Nothing was found.

@@ -19,3 +19,7 @@ They exit with 6. `obligation` and `side` still exit with 0, because to name the
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader followed, by reading, a forgotten date through every command that names a trade or a side, alone and beside a refused row. Each that acts exits with 6, also once something has been sent. Nothing was found.

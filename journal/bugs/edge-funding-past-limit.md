@@ -6,7 +6,7 @@
 
 By reading the fix of [edge-funding-condition](edge-funding-condition.md), which goes by the member's limits and obligations as they are now. That misses two kinds of trade.
 
-- One that was over the member's mandate when it was saved, if the limit has been raised since, or other trades have settled and made room.
+- One that was over the member's mandate when it was saved, if the limit has been raised since, or other trades have made room by settling or being cancelled.
 - A dated one for which `dated_total`, or its venue's total, has no room.
 
 ## Cause

@@ -19,3 +19,7 @@ The SDK refreshes if a side that three authorities have confirmed names a member
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader searched the SDK and the commands for other look-ups of a member, a venue or an asset that ignore a miss, and read each. The one that is left only sorts a funding read's assets. Nothing was found.

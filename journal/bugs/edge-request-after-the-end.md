@@ -19,3 +19,8 @@ If that status is final and the request is only kept, the SDK decides it by the 
 ## Cost
 
 None. A status may lag, so a request that is made just after the end can still be told only that it is kept.
+
+## The attempt to break it
+
+A second reader traced, by reading, a first request for a trade that was cancelled by both signatures, that is shaped, that is forgotten, or that ends between the read and the request.
+A cancelled trade's request gets the saved cancellation's answer, so `cancelled` is never printed with the advice of a request. Nothing was found.

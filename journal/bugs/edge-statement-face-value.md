@@ -21,3 +21,8 @@ The command reads the amendments after the last settled cycle. If it must wait f
 ## Cost
 
 A statement that waits makes three more reads.
+
+## The attempt to break it
+
+A second reader looked, by reading, for another command that prints a face amount from amendments that it read too early, and found none. Both new tests wait for conditions, and neither can fail by timing.
+That of the advice proves nothing in a run whose list lags, and so lacks the new side.

@@ -12,9 +12,9 @@ One reviewer, who had written none of it, asked of each answer whether it can be
 | [edge-request-after-the-end](../bugs/edge-request-after-the-end.md) | A request to cancel a settled trade was told that the trade stays due. |
 | [edge-console-forgotten](../bugs/edge-console-forgotten.md) | A search for a forgotten trade left another trade's answer on the console. |
 | [edge-forgotten-exit-codes](../bugs/edge-forgotten-exit-codes.md) | `prove` and `hold` exited with 3 for a forgotten date. |
-| [edge-funding-condition](../bugs/edge-funding-condition.md) | `funding` misdescribed its sums, which were right. |
+| [edge-funding-condition](../bugs/edge-funding-condition.md) | `funding` counted on trades that the member's own limits would reject. |
 
-Each but the last has a test that failed before its fix. Nothing was found in which data is lost, or a command acts twice.
+Each but the last has a test that failed before its fix. The last was at first answered only with other words. Nothing was found in which data is lost, or a command acts twice.
 
 **Two questions that were left open.**
 
@@ -29,6 +29,22 @@ With workers, in a halt during which an authority's seat changed hands and the c
 Statements, `status`, the console's server and page, and the Node example.
 
 **Not reached.** The audit's own checks, the API server's queues and limiters, the console's login, and `keygen`, `genesis` and `join`. No run had lying nodes, a midnight or archived days, but for the test of forgotten dates.
+
+## The audit, setting up, and the console's login
+
+Another reviewer went on from there, and first tried to break the fixes above.
+
+| id | what was found |
+| --- | --- |
+| [audit-shard-not-told](../bugs/audit-shard-not-told.md) | A history passed its audit though a shard had taken a trade under a replaced key, a suspension or a former mandate. |
+| [audit-unreadable-file](../bugs/audit-unreadable-file.md) | A sound history failed its audit on a host that could not read one of its files. |
+| [ops-join-forgets-handovers](../bugs/ops-join-forgets-handovers.md) | `join` replaced an up-to-date genesis by an older one. |
+| [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) | Two cases of edge-funding-condition that its fix does not reach. It is open. |
+
+**Read, with nothing else found.** The audit's checks of the council, the shards and the ledgers, its books of dates, holds, sides and mandates, its reports and its export. `keygen`, `genesis`, `join`, `consent` and `roster`.
+The console's login, sessions and file of users. The sentences and exit codes of the commands for trades, sides, holds, reservations, mandates, holdings, proofs and motions.
+
+**Not reached.** The API server's queues and limiters. Again no run had lying nodes, a midnight or archived days.
 
 ## The state machines
 

@@ -1,0 +1,22 @@
+# ops-join-forgets-handovers: joining again put an older genesis in a party's folder
+
+## How it showed
+
+By reading, and then by a test. An operator has brought the genesis in its folder up to date with `korvane roster --save`. It then adds a worker as WORKERS.md says, with `korvane join` and the file that it was first given.
+The copy in the folder was back at epoch 0, so whoever started from it trusted the retired keys again.
+
+## Cause
+
+Handovers are not part of the genesis's hash, and `join` replaced any copy that had the same hash.
+
+## Fix
+
+The new copy keeps every handover that the old one had. If the two files have different handovers for one epoch, `join` fails and writes nothing.
+
+## Tests
+
+`TestJoiningAgainForgetsNoHandover` printed `the folder's genesis is back at epoch 0`.
+
+## Cost
+
+None.
