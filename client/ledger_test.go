@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
@@ -50,6 +51,21 @@ func TestSubmitTransactions(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A former key's retry of a row that saved nothing keeps its old answer at a replica which has yet to take the amendment.
+func TestAReplicaThatLagsBehindANewKeyIsNotDistrusted(t *testing.T) {
+	t.Parallel()
+	refusal := func(reason protocol.Reason) ballot[Result] {
+		return resultBallot(cash, &pb.Result{Refusal: api.Refusal(reason, "")})
+	}
+	before, after, lie := refusal(protocol.IDReused), refusal(protocol.KeyReplaced), refusal(protocol.Shortfall)
+	if before.contradicts(&after) || after.contradicts(&before) {
+		t.Error("one of two honest answers is taken for a lie")
+	}
+	if !lie.contradicts(&before) {
+		t.Error("a lie is taken for an honest answer")
+	}
 }
 
 func TestLedgerPositions(t *testing.T) {

@@ -106,7 +106,8 @@ func resultBallot(g protocol.Group, m *pb.Result) ballot[Result] {
 		return ballot[Result]{putOff: reason}
 	case reason != protocol.OK:
 		// A refusal changes nothing, so replicas need not agree on when they gave it.
-		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g), dated: reason.Dated()}
+		// One that has yet to learn of a new key may give a row its old answer.
+		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g), dated: reason.Dated(), fleeting: reason == protocol.KeyReplaced}
 	}
 	return ballot[Result]{value: Result{Answered: true, Version: m.Version}, need: believed(g)}
 }

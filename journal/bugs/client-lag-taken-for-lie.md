@@ -1,0 +1,22 @@
+# client-lag-taken-for-lie: the SDK distrusted an honest node that had yet to learn of a new key
+
+## How it showed
+
+By reading, in the attempt to break [core-former-key-reads-payments](core-former-key-reads-payments.md). A former key's retry gets `ID_REUSED` from a node that lags behind the amendment, and `KEY_REPLACED` from the others.
+The SDK took the one that was outvoted for a liar, and asked it last for a minute. The answer that it returned was right.
+
+## Cause
+
+Until that fix honest nodes never gave such a row two different final answers.
+
+## Fix
+
+`KEY_REPLACED` contradicts no other answer to a ledger transaction or a request, as was already so for an obligation.
+
+## Tests
+
+client: `TestAReplicaThatLagsBehindANewKeyIsNotDistrusted` printed `one of two honest answers is taken for a lie`.
+
+## Cost
+
+A node that falsely says `KEY_REPLACED` is outvoted as before, but is no longer asked last for it.
