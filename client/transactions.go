@@ -13,7 +13,8 @@ import (
 type Result struct {
 	// Answered is false only beside an error, for a row whose fate is not known.
 	Answered bool
-	// Reason says why it was refused.
+	// Reason says why it was refused. KeyReplaced speaks only of this signature, and another may have had the same
+	// terms carried out. So sign such a row again only under the same id.
 	Reason protocol.Reason
 	// Version is the version of the ledger that first reflects an applied ledger transaction.
 	Version uint64

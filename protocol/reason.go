@@ -155,7 +155,7 @@ var advice = map[Reason]string{
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",
 	SecurityDelisted: "The security has been delisted by the authorities; settle the trade elsewhere.",
-	KeyReplaced:      "It was signed with a key that has since been replaced; sign it again with the new key.",
+	KeyReplaced:      "It was signed with a key that has since been replaced; sign it again with the new key, and keep its id, under which another signature may have been taken.",
 
 	UnknownVenue:     "That is not a venue of this network; check the name against the network's list of venues.",
 	VenueSuspended:   "The venue has been suspended by the authorities; its parties may sign the trade themselves, without a venue.",

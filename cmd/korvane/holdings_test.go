@@ -31,9 +31,10 @@ func TestPositionsSayWhenACycleMayHaveMovedMore(t *testing.T) {
 }
 
 // The command makes up an id. Under another, a transfer to a member who is admitted meanwhile could be paid twice.
+// So could one whose key is replaced, since that refusal hides what another signature has done under the id.
 func TestARefusalThatUsesUpNoIDNamesTheID(t *testing.T) {
 	for reason, named := range map[protocol.Reason]bool{
-		protocol.UnknownMember: true, protocol.UnknownSecurity: true, protocol.BadSignature: true, protocol.Shortfall: false,
+		protocol.UnknownMember: true, protocol.UnknownSecurity: true, protocol.BadSignature: true, protocol.KeyReplaced: true, protocol.Shortfall: false,
 	} {
 		err := refusalOf("t-1", reason)
 		if _, refused := errors.AsType[*client.RefusedError](err); !refused || strings.Contains(err.Error(), `--id "t-1"`) != named {

@@ -225,8 +225,11 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 // no id, so a Byzantine node can keep the signed row until then, and a second one would be carried out as well.
 func refusalOf(id string, reason protocol.Reason) error {
 	refused := &client.RefusedError{Reason: reason}
-	if reason.Dated() {
+	switch {
+	case reason.Dated():
 		return fmt.Errorf("%w An amendment could still let this very row through, so repeat the command only with --id %q", refused, id)
+	case reason == protocol.KeyReplaced:
+		return fmt.Errorf("%w Repeat the command only with --id %q", refused, id)
 	}
 	return refused
 }
