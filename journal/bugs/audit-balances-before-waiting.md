@@ -20,3 +20,8 @@ audit: `TestTheBalancesOfACycleAreThoseWithWhichItsStatementsClose` printed `got
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader played 600 random blocks with a commit or an abort, an amendment, a repeated instruction, and transfers and a mint in any place, after a reservation had been asked for. For each the audit's list of cash was that of the statements.
+By reading, no block can commit two cycles, since the second commit needs this ledger's receipt of its lock. Nothing was found.

@@ -20,3 +20,8 @@ audit: `TestATransferThatIsDroppedAndSignedAgainInOneBlockIsAudited` is the firs
 ## Cost
 
 One more lookup for each transaction that the audit books.
+
+## The attempt to break it
+
+A second reader played 600 random blocks that had the old key's transfer, the same terms and other terms by the new key, and repeats of rows and instructions, around the amendment and a commit or an abort.
+The old key's row took the id in 253, the new key's in 182 and the other terms in 61. Every history passed its audit. Nothing was found.

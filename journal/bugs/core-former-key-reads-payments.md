@@ -23,3 +23,9 @@ By reading, the same order also told a former key that its owner's quota was spe
 ## Cost
 
 The record of a ledger transaction has 16 more bytes. A former key's retry of a row that got `ID_REUSED` now gets `KEY_REPLACED`, as G3 already said. So does its retry of terms that another signature had carried out.
+
+## The attempt to break it
+
+A second reader held the change against G2, G3 and T3, by reading. Every row that now loses its old answer has one signer, whose key is replaced, and bytes that were not saved, so no promise is narrower than [intake-3](intake-3.md) made it.
+A row that was taken keeps its result, also in a call that spans the amendment, and a key that has been used cannot come back.
+But `KEY_REPLACED` can now hide a payment that another signature made, and nothing told the sender to keep the id: see [core-key-replaced-hides-payment](core-key-replaced-hides-payment.md). The change also caused [client-lag-taken-for-lie](client-lag-taken-for-lie.md).

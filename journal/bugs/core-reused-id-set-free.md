@@ -21,3 +21,8 @@ council: `TestAnIDThatMayBeFreedIsNotSaidToBeReused` printed `the new key's requ
 ## Cost
 
 Such a request may wait for one verdict, and be told `WAITING_FOR_LOCK` meanwhile. No format changed.
+
+## The attempt to break it
+
+By reading, a second reader tried a key that is replaced twice, a node that lags behind the amendment, a reservation that a motion has released, and the other refusals that are true for good, at the council, at a ledger and for mandates.
+Each of those rests on a record or a number that is never taken back, or else on a key that has ended by the time the id is free. Nothing was found.

@@ -58,7 +58,7 @@ One reviewer, who had written none of it, read the council, both ledgers, a shar
 | [core-former-key-reads-payments](../bugs/core-former-key-reads-payments.md) | A replaced key could confirm guesses at its owner's later transfers and reservations. |
 | [check-two-former-keys](../bugs/check-two-former-keys.md) | Two tests' models failed a right answer, at seeds that CI does not run. |
 
-Each of the first four has a test that failed before its fix. Nobody else had tried to break those fixes when this was written.
+Each of the first four has a test that failed before its fix. A second reviewer then tried to break those fixes, and went on with the hunt, as is told [below](#the-second-reviewer).
 
 ### What was run
 
@@ -82,6 +82,22 @@ Each of the first four has a test that failed before its fix. Nobody else had tr
 ### Not reached
 
 Handovers on real processes under new faults, or with Byzantine programs. Netting and its search. Rules across archived days. A release of more reservations than one instruction takes was only read.
+
+### The second reviewer
+
+The attempts on the four fixes found [core-key-replaced-hides-payment](../bugs/core-key-replaced-hides-payment.md) and [client-lag-taken-for-lie](../bugs/client-lag-taken-for-lie.md). The rest found nothing. The tests of the first three runs were not kept.
+
+| run | result |
+| --- | --- |
+| Netting, 9,918 small random books at the quick effort and 1,500 at the deep, with urgent marks and small limits for each stage, and some without the search. Each was fitted to its funds, to its cover alone, and from other lists. Legs, overdrafts, reasons and the places of urgent trades were checked by plain arithmetic. | passed. A first run of 20,000 was too long for its 100 s, and gave no result. |
+| 600 blocks in which a proposer orders transfers, a new key, a verdict and repeats at will, each audited and held against the statements | passed |
+| 12 histories in which motions release 9,300 reservations at once, among cuts, commits, deadlines and late receipts, each audited | passed |
+| `TestEveryKindOfRowAndChangeMixed`, 60 seeds from 91000. None had a row that `isProbe` excuses. | passed |
+| The simulator with handovers, with everything, with dates and wrong clocks, and with releases by motion, 250 seeds each from 810000 | passed |
+
+It read netting's fallback and an authority's record of it, the exchanges of urgent trades and the root causes; a shard's retries, sides and lasting records across forgotten dates and a repair of the schedule;
+the succession in the council, and how the SDK counts ballots across a handover or an amendment; and the audit's books of shards, mandates, dates and holds, against entries in any order within a block.
+It did not read the search for value itself, and ran nothing on real processes.
 
 ## Links and the log
 
