@@ -85,11 +85,12 @@ Handovers on real processes under new faults, or with Byzantine programs. Nettin
 
 ### The second reviewer
 
-The attempts on the four fixes found [core-key-replaced-hides-payment](../bugs/core-key-replaced-hides-payment.md) and [client-lag-taken-for-lie](../bugs/client-lag-taken-for-lie.md). The rest found nothing. The tests of the first three runs were not kept.
+The attempts on the four fixes found [core-key-replaced-hides-payment](../bugs/core-key-replaced-hides-payment.md) and [client-lag-taken-for-lie](../bugs/client-lag-taken-for-lie.md). The rest found nothing. The tests of the first four runs were not kept.
 
 | run | result |
 | --- | --- |
 | Netting, 9,918 small random books at the quick effort and 1,500 at the deep, with urgent marks and small limits for each stage, and some without the search. Each was fitted to its funds, to its cover alone, and from other lists. Legs, overdrafts, reasons and the places of urgent trades were checked by plain arithmetic. | passed. A first run of 20,000 was too long for its 100 s, and gave no result. |
+| The six hostile books, of 300 to 20,000 rows, fitted without the search. The audit fails a cycle that passes its budget of steps, and these took at most 6% of it. | passed |
 | 600 blocks in which a proposer orders transfers, a new key, a verdict and repeats at will, each audited and held against the statements | passed |
 | 12 histories in which motions release 9,300 reservations at once, among cuts, commits, deadlines and late receipts, each audited | passed |
 | `TestEveryKindOfRowAndChangeMixed`, 60 seeds from 91000. None had a row that `isProbe` excuses. | passed |
@@ -97,7 +98,7 @@ The attempts on the four fixes found [core-key-replaced-hides-payment](../bugs/c
 
 It read netting's fallback and an authority's record of it, the exchanges of urgent trades and the root causes; a shard's retries, sides and lasting records across forgotten dates and a repair of the schedule;
 the succession in the council, and how the SDK counts ballots across a handover or an amendment; and the audit's books of shards, mandates, dates and holds, against entries in any order within a block.
-It did not read the search for value itself, and ran nothing on real processes.
+It read only the outline of the search for value and how that gives its reasons, and ran nothing on real processes.
 
 ## Links and the log
 
