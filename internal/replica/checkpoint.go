@@ -117,6 +117,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 	if err := disk.SyncDir(c.dir); err != nil {
 		return nil, err
 	}
+	c.inventory.recallLoss(c.lossPath())
 	files, err := os.ReadDir(c.dir)
 	if err != nil {
 		return nil, err

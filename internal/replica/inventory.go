@@ -17,6 +17,9 @@ import (
 	"korvane.example/korvane/internal/storage/disk"
 )
 
+// lossFile is there while a blob that may be of a recent day is known to be lost. It is empty.
+const lossFile = "lost-blob"
+
 // An inventory lists the archived days of one state machine that are wholly on this node's disks.
 // A day enters it when the node archives a day that it has, or once the scrub has read all of it.
 //
@@ -24,7 +27,7 @@ import (
 // the data folder and the archive folder, and either may be lost or rolled back alone. Each folder
 // therefore has a copy of the list, and a day counts only if both name it and the folders are paired.
 type inventory struct {
-	// copying is held, before mu, while the data folder's copy is read back, written or removed. It never waits for the archive folder.
+	// copying is held, before mu, while the data folder's copy or its lossFile is read back, written or removed. It never waits for the archive folder.
 	copying sync.Mutex
 
 	mu      sync.Mutex
@@ -62,23 +65,51 @@ func (v *inventory) beginCheck(date uint32) (confirm func() (entered bool)) {
 }
 
 // beginRecentRound returns a function for the scrub to call once it has read all the days that are not archived.
-func (v *inventory) beginRecentRound() (finish func()) {
+func (v *inventory) beginRecentRound(lossPath string) (finish func() error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	garbled := v.garbled
-	return func() {
+	return func() error {
+		v.copying.Lock()
+		defer v.copying.Unlock()
 		v.mu.Lock()
-		defer v.mu.Unlock()
 		v.sought = garbled
+		lostSince := v.garbled != garbled
+		v.mu.Unlock()
+		if lostSince {
+			return nil
+		}
+		return removeIfThere(lossPath)
 	}
 }
 
+// recallLoss is for a start. A loss that the last process knew of stands until the scrub has read the recent days.
+func (v *inventory) recallLoss(lossPath string) {
+	if _, err := os.Stat(lossPath); !errors.Is(err, fs.ErrNotExist) {
+		v.garbled++
+	}
+}
+
+func removeIfThere(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // beginRepair notes that a blob of a recent day is missing. The day may have been archived since the scrub's round began.
-func (v *inventory) beginRepair(date uint32) {
+func (v *inventory) beginRepair(date uint32, lossPath string) error {
+	v.copying.Lock()
+	defer v.copying.Unlock()
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	begun := v.repairing == date
 	v.repairing = date
 	v.setLocked(date, false)
+	v.mu.Unlock()
+	if begun {
+		return nil
+	}
+	return disk.WriteFile(lossPath, nil)
 }
 
 // endRepair reports whether one had begun.
@@ -97,8 +128,8 @@ func (v *inventory) enterUnlessSuspect(date uint32) {
 	v.setLocked(date, v.repairing != date && v.sought == v.garbled)
 }
 
-// doubt takes every day off the list, and removes the data folder's copy, without which the other names no day. That needs no free space.
-func (v *inventory) doubt(path string) error {
+// doubt takes every day off the list, and removes the data folder's copy, without which the other names no day. That needs no room for data.
+func (v *inventory) doubt(path, lossPath string) error {
 	v.copying.Lock()
 	defer v.copying.Unlock()
 	v.mu.Lock()
@@ -107,10 +138,10 @@ func (v *inventory) doubt(path string) error {
 	v.losses++
 	v.garbled++
 	v.mu.Unlock()
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := removeIfThere(path); err != nil {
 		return err
 	}
-	return disk.SyncDir(filepath.Dir(path))
+	return errors.Join(disk.SyncDir(filepath.Dir(path)), disk.WriteFile(lossPath, nil))
 }
 
 func (v *inventory) setLocked(date uint32, whole bool) {
@@ -161,6 +192,8 @@ func (c *checkpoints) noteArchived(before, after archive.Contents) {
 func (c *checkpoints) inventoryPaths() [2]string {
 	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+daysSuffix)}
 }
+
+func (c *checkpoints) lossPath() string { return filepath.Join(filepath.Dir(c.dir), lossFile) }
 
 // followFolder makes the list be about the archive folder that is now there. What was known of one that has gone is void.
 func (c *checkpoints) followFolder() {
@@ -264,7 +297,7 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 // doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it, even after a crash.
 func (all *Followers) doubtArchivedDays() (err error) {
 	for _, c := range all.byName {
-		err = errors.Join(err, c.inventory.doubt(c.inventoryPaths()[0]))
+		err = errors.Join(err, c.inventory.doubt(c.inventoryPaths()[0], c.lossPath()))
 		c.scrubArchivedSoon()
 	}
 	return err

@@ -544,11 +544,8 @@ func TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed(t *testing.T) 
 	// Each loses a blob that may be of the second day, and has that day archived before the loss is made good.
 	for name, lose := range map[string]func(t *testing.T, p, peer past, archive func()){
 		"the scrub waits for the peers": func(t *testing.T, p, peer past, archive func()) {
-			batch, archiveOnce := batchOfDay(2), sync.OnceFunc(archive)
-			for _, path := range must(filepath.Glob(filepath.Join(p.self.Config.DataDir, "blobs", "segments", "*"))) {
-				must(0, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), batch, make([]byte, len(batch))), 0o600))
-			}
-			p.fetcher.Blobs.ForgetRecent()
+			archiveOnce := sync.OnceFunc(archive)
+			p.garble(batchOfDay(2))
 			p.peers.serve = func(_ context.Context, request []byte) ([]byte, error) {
 				archiveOnce()
 				return peer.fetcher.ServeBlobs(request)
@@ -586,4 +583,54 @@ func TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed(t *testing.T) 
 			}
 		})
 	}
+}
+
+// A node that starts after midnight archives a day as it catches up, before the scrub has begun.
+func TestAKnownLossInARecentDayOutlastsARestart(t *testing.T) {
+	for name, lose := range map[string]func(t *testing.T, p past){
+		"the scrub waits for the peers": func(t *testing.T, p past) {
+			p.garble(batchOfDay(2))
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			p.peers.serve = func(context.Context, []byte) ([]byte, error) {
+				stop()
+				return nil, nil
+			}
+			if p.scrubRecentDays(ctx) == nil {
+				t.Fatal("the scrub found no loss")
+			}
+		},
+		"a move has given a blob up": func(_ *testing.T, p past) { must(0, p.followers.doubtArchivedDays()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newUnmovedPast(t, "")
+			restartAndArchive := func() *checkpoints {
+				must(0, p.archive.Close())
+				next := must(openCheckpoints(p.self, p.fetcher, p.followers, p.name))
+				p.archive = next.archive
+				next.contents = p.loaded()
+				after := p.loaded()
+				after.From = 3
+				next.noteArchived(p.loaded(), after)
+				return next
+			}
+			lose(t, p)
+			next := restartAndArchive()
+			if next.inventory.has(2) {
+				t.Error("the node says that it has the whole day")
+			}
+			must(p.fetcher.Blobs.Put(batchOfDay(2)))
+			if must(0, next.scrubRecentDays(t.Context())); !restartAndArchive().inventory.has(2) {
+				t.Error("a day is not claimed though the scrub has read it since the loss")
+			}
+		})
+	}
+}
+
+// garble damages a blob in the data folder.
+func (p past) garble(data []byte) {
+	for _, path := range must(filepath.Glob(filepath.Join(p.self.Config.DataDir, "blobs", "segments", "*"))) {
+		must(0, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), data, make([]byte, len(data))), 0o600))
+	}
+	p.fetcher.Blobs.ForgetRecent()
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,21 +32,25 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 
 // scrubRecentDays makes one round.
 func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
-	finish := c.inventory.beginRecentRound()
+	finish := c.inventory.beginRecentRound(c.lossPath())
 	contents := c.loaded()
 	for _, day := range contents.Days() {
 		if day.Date < contents.From {
 			continue
 		}
-		if err := c.scrubDay(ctx, contents, day, func() { c.inventory.beginRepair(day.Date) }); err != nil {
+		lacks := func() {
+			if err := c.inventory.beginRepair(day.Date, c.lossPath()); err != nil {
+				c.self.Fatal(fmt.Errorf("noting a lost blob of %s: %w", c.name, err))
+			}
+		}
+		if err := c.scrubDay(ctx, contents, day, lacks); err != nil {
 			return err
 		}
 		if c.inventory.endRepair() && day.Date < c.loaded().From {
 			c.scrubArchivedSoon()
 		}
 	}
-	finish()
-	return nil
+	return finish()
 }
 
 // scrubArchived does the same for the archive folder. That is also how a rebuilt node, which is ready

@@ -14,7 +14,7 @@ A node entered each day in its list as it archived it, since it restores no chec
 A day is not entered while the scrub is repairing it, nor between a move's loss and the end of the next whole round over the recent days. It is left to the scrub of archived days, which is started at once.
 A loss that is found just after the day was archived takes it off the list.
 
-These notes are in memory. A day that is archived after a restart, and before the first round has found the loss again, is claimed until the scrub of archived days reaches it. That is like any rot which the node has not yet noticed.
+These notes were at first only in memory: see [days-loss-forgotten](days-loss-forgotten.md).
 
 ## Tests
 
@@ -23,3 +23,8 @@ replica: `TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed`. Before 
 ## Cost
 
 A day that is archived within an hour or so of such a loss counts as missing until it has been read. No format changed.
+
+## The attempt to break it
+
+By test, a second reader restarted the node between the loss and the archiving, and the day was claimed. That is fixed in [days-loss-forgotten](days-loss-forgotten.md).
+By reading, a loss during a round, and a day that is archived during its repair, are both handled.
