@@ -106,6 +106,9 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 		if err := f.unpairOthers(); err != nil {
 			return err
 		}
+		if err := f.coldStorage.confirm(leave); err != nil { // Another folder may have been given the next token.
+			return err
+		}
 		return f.putLasting(stay...)
 	}, all.doubtArchivedDays)
 	if moved > 0 {

@@ -34,7 +34,7 @@ const (
 
 var (
 	errStandIn  = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
-	errReplaced = errors.New("the folder was lost or replaced during a write")
+	errReplaced = errors.New("the folder was lost or replaced while it was in use")
 	errUnmarked = errors.New("archive_dir has no file named " + archiveMark + ": mount its storage, and make that file if the storage is new")
 )
 
@@ -95,10 +95,7 @@ func (v *coldStorage) look() error {
 // dropIfGone closes the folder unless it still has the path. It needs v.changing.
 func (v *coldStorage) dropIfGone() error {
 	folder := v.folder.Load()
-	if folder == nil {
-		return nil
-	}
-	if now, err := os.Stat(v.dir); err == nil && os.SameFile(now, folder.identity) {
+	if folder == nil || v.isAt(folder.identity) {
 		return nil
 	}
 	v.folder.Store(nil)
@@ -108,13 +105,23 @@ func (v *coldStorage) dropIfGone() error {
 	return folder.store.Close()
 }
 
+// isAt reports whether a folder has the path now.
+func (v *coldStorage) isAt(identity fs.FileInfo) bool {
+	now, err := os.Stat(v.dir)
+	return err == nil && os.SameFile(now, identity)
+}
+
 // open replaces the store, without a moment in which nothing can be read. It needs v.changing.
 func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
+	before, absent := os.Stat(v.dir)
 	store, err := how(v.dir)
 	if err != nil {
 		return err
 	}
 	identity, err := os.Stat(v.dir)
+	if err == nil && absent == nil && !os.SameFile(before, identity) {
+		err = errReplaced // The store may have one folder's index, and would read the other's files.
+	}
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
@@ -176,9 +183,23 @@ func (v *coldStorage) write(blobs [][]byte) error {
 	if _, err := store.Put(blobs...); err != nil {
 		return errors.Join(err, v.open(blob.OpenReadOnly))
 	}
-	// The store names its files by their paths, so it may have written to whatever has taken the folder's place.
+	return v.confirmLocked(blobs)
+}
+
+// confirm fails unless blobs that were just written are in the folder that now has the path.
+func (v *coldStorage) confirm(blobs [][]byte) error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	return v.confirmLocked(blobs)
+}
+
+// confirmLocked is needed because the store names its files by their paths. It may have written to whatever took the folder's place, even for a moment.
+func (v *coldStorage) confirmLocked(blobs [][]byte) error {
 	if err := v.dropIfGone(); err != nil || v.folder.Load() == nil {
 		return errors.Join(errReplaced, err)
+	}
+	if !v.folder.Load().store.HasFilesOf(blobs...) {
+		return errors.Join(errReplaced, v.open(blob.OpenReadOnly))
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
 
@@ -186,5 +187,56 @@ func TestAWriteFailsIfTheArchiveFolderIsReplacedDuringIt(t *testing.T) {
 	must(unix.FcntlInt(garbled.Fd(), unix.F_SETLEASE, unix.F_UNLCK))
 	if err := <-written; err == nil {
 		t.Error("the blob went to the mount point, and would now leave the data folder")
+	}
+}
+
+// The storage is away while the first of two blobs is written, and back for the second.
+func TestAWriteFailsIfTheArchiveFolderGoesAndReturnsDuringIt(t *testing.T) {
+	dir, first, second := filepath.Join(t.TempDir(), "archive"), make([]byte, 3<<20), make([]byte, 4<<20)
+	mountPoint := dir + ".mount-point"
+	must(0, os.MkdirAll(filepath.Join(mountPoint, "large"), 0o700))
+	cold := newTestColdStorage(t, dir)
+	must(0, cold.put())
+	// Each step waits until the write looks at a garbled copy of a blob, and then puts the other folder at the path.
+	exchangeAt := func(folder string, data []byte) (step func()) {
+		garbled := must(os.Create(filepath.Join(folder, "large", fmt.Sprintf("%x", sha256.Sum256(data)))))
+		must(unix.FcntlInt(garbled.Fd(), unix.F_SETLEASE, unix.F_WRLCK))
+		return func() {
+			defer garbled.Close()
+			for must(unix.FcntlInt(garbled.Fd(), unix.F_GETLEASE, 0)) == unix.F_WRLCK {
+				time.Sleep(time.Millisecond)
+			}
+			must(0, unix.Renameat2(unix.AT_FDCWD, dir, unix.AT_FDCWD, mountPoint, unix.RENAME_EXCHANGE))
+			must(unix.FcntlInt(garbled.Fd(), unix.F_SETLEASE, unix.F_UNLCK))
+		}
+	}
+	unmount, mount := exchangeAt(dir, first), exchangeAt(mountPoint, second)
+
+	written := make(chan error)
+	go func() { written <- cold.put(first, second) }()
+	unmount()
+	mount()
+	if err := <-written; err == nil {
+		t.Error("a blob is hidden in the mount point, and would now leave the data folder")
+	}
+	must(0, cold.put(first, second))
+	if _, ok := cold.get(t.Context(), sha256.Sum256(first)); !ok {
+		t.Error("the next try did not store it")
+	}
+}
+
+func TestAnArchiveFolderThatIsMountedWhileItsMountPointIsOpenedIsRead(t *testing.T) {
+	dir, history := filepath.Join(t.TempDir(), "archive"), []byte("history")
+	storage := must(blob.Open(dir + ".storage"))
+	must(storage.Put(history))
+	must(0, errors.Join(storage.Close(), os.Mkdir(dir, 0o700)))
+	cold := newTestColdStorage(t, dir)
+	_ = cold.open(func(dir string) (*blob.Store, error) { // It may fail, and the next look then opens the storage.
+		store, err := blob.Open(dir)
+		return store, errors.Join(err, os.Rename(dir, dir+".mount-point"), os.Rename(dir+".storage", dir))
+	})
+	must(0, cold.look())
+	if _, ok := cold.get(t.Context(), sha256.Sum256(history)); !ok {
+		t.Error("the storage is read through the mount point's empty index")
 	}
 }

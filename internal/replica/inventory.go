@@ -271,12 +271,19 @@ func (c *checkpoints) saveInventory() error {
 	}
 	err := write(paths[0])
 	v.copying.Unlock()
-	if unpaired := c.fetcher.pair(); unpaired != nil {
-		err = errors.Join(err, unpaired)
-	} else {
+	// The folder may hang at any step, and another then have its path. That one must not keep the list, and the next beat will follow it.
+	replaced := func() bool { return v.folder != nil && !c.fetcher.coldStorage.isAt(v.folder) }
+	unpaired := c.fetcher.pair()
+	void := replaced()
+	if unpaired == nil && !void {
 		err = errors.Join(err, write(paths[1]))
+		void = replaced()
+		if void {
+			err = errors.Join(err, removeIfThere(paths[1]))
+		}
 	}
-	if err != nil {
+	err = errors.Join(err, unpaired)
+	if err != nil || void {
 		v.mu.Lock()
 		v.unsaved = true
 		v.mu.Unlock()

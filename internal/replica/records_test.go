@@ -22,6 +22,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
 
@@ -633,4 +634,48 @@ func (p past) garble(data []byte) {
 		must(0, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), data, make([]byte, len(data))), 0o600))
 	}
 	p.fetcher.Blobs.ForgetRecent()
+}
+
+// The storage may hang for long, and be unmounted, between the look at the folder and the saving of the list.
+func TestOneArchiveFoldersListIsNotSavedInAnother(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	must(0, cold.look())
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	p.followFolder()
+	p.inventory.set(1, true)
+
+	must(0, errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.Mkdir(cold.dir, 0o700)))
+	must(0, errors.Join(p.saveInventory(), cold.look()))
+	if p.followFolder(); p.MissingDays() == 0 || p.missingAtStart() == 0 {
+		t.Error("the node says that it has a day that is on the lost storage")
+	}
+}
+
+// The mount point has a list and the present token from before the first move. The storage takes a file's blobs, and is lost before it gets the next token.
+func TestAMoveGivesTheNextTokenOnlyToTheFolderThatTookTheBlobs(t *testing.T) {
+	p := newUnmovedPast(t, filepath.Join(t.TempDir(), "archive"))
+	cold := p.fetcher.coldStorage
+	p.inventory.set(1, true)
+	must(0, errors.Join(p.saveInventory(), os.Rename(cold.dir, cold.dir+".mount-point"), os.Mkdir(cold.dir, 0o700)))
+	must(0, os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600))
+
+	p.fetcher.pairing.Lock()
+	moved := make(chan error)
+	go func() { moved <- p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)) }()
+	for !blob.HasAny(cold.dir) {
+		time.Sleep(time.Millisecond)
+	}
+	cold.changing.Lock() // The write has ended.
+	must(0, errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.Rename(cold.dir+".mount-point", cold.dir)))
+	cold.changing.Unlock()
+	p.fetcher.pairing.Unlock()
+	if err := <-moved; err == nil {
+		t.Error("the move did not fail")
+	}
+	must(0, cold.look())
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	if p.missingAtStart() == 0 && !p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(1))) {
+		t.Error("the node says that it has a day that is on the lost storage")
+	}
 }

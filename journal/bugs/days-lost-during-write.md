@@ -12,7 +12,6 @@ The folder and its file `this-is-the-archive` were checked only before a write, 
 ## Fix
 
 Both are checked after the write too. If the folder has changed, the write fails, the blobs stay in the data folder, and the move is tried again.
-A folder that goes and comes back within one write is still not noticed until the scrub reads those blobs.
 
 ## Tests
 
@@ -21,3 +20,8 @@ replica: `TestAWriteFailsIfTheArchiveFolderIsReplacedDuringIt`. Before the fix i
 ## Cost
 
 One or two more `stat` calls for each write to the archive folder.
+
+## The attempt to break it
+
+By test, a second reader took the folder away and brought it back within one write, which passed. The same mistake was in the saving of a list, the change of the token and the opening of the folder.
+All four are fixed in [days-folder-changes-between-steps](days-folder-changes-between-steps.md).

@@ -27,3 +27,8 @@ test/faults: `TestArchiveDirIsAbsentThenLateThenAwayAndBack` takes the same step
 ## Cost
 
 Two small synced writes for each file that is moved, and a file named `pairing` in each folder. If either folder is restored from before the last move, every archived day counts as missing until the scrub has read it.
+
+## The attempt to break it
+
+By reading, a second reader followed a crash or a failed sync after each of the two writes, a full and a read-only archive folder, and either folder restored alone. Each leaves the folders paired with true lists, or unpaired.
+No start waits for the token, and each worker has its own. By test, a mount that was lost between two steps gave a list or the next token to the mount point: see [days-folder-changes-between-steps](days-folder-changes-between-steps.md).

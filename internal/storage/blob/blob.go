@@ -185,6 +185,31 @@ func (s *Store) Has(h [32]byte) bool {
 	return err == nil
 }
 
+// HasFilesOf reports whether the files that hold some blobs are in the store's folder now. It reads one blob from each, and none from memory.
+func (s *Store) HasFilesOf(data ...[]byte) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed {
+		return false
+	}
+	seen := make(map[segment]bool)
+	for _, d := range data {
+		hash, read := sha256.Sum256(d), s.large.read
+		if len(d) <= smallSize {
+			l, ok := s.segments.locate(hash)
+			if ok && seen[l.segment] {
+				continue
+			}
+			seen[l.segment] = true
+			read = s.segments.read
+		}
+		if stored, ok := read(hash); !ok || !bytes.Equal(stored, d) {
+			return false
+		}
+	}
+	return true
+}
+
 // Close waits for calls in progress. Later ones fail with fs.ErrClosed.
 func (s *Store) Close() error {
 	s.mu.Lock()
