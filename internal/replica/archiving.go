@@ -16,15 +16,16 @@ import (
 const unarchivedDays = 2
 
 // untilOutdated returns a context for work on a block or a checkpoint of some day and height. It ends if the work takes long, and the peers agree
-// on a checkpoint so much later that they may have archived that day. A node that is cut off may see that come true days after the work began.
-func (c *checkpoints) untilOutdated(ctx context.Context, day protocol.Date, height uint64) (_ context.Context, done func()) {
+// on a checkpoint so much later that they may have archived that day, or in which the oldest day that the work may read is archived.
+// A node that is cut off may see that come true days after the work began.
+func (c *checkpoints) untilOutdated(ctx context.Context, day, oldest protocol.Date, height uint64) (_ context.Context, done func()) {
 	if day == 0 {
 		return ctx, func() {}
 	}
 	working, giveUp := context.WithCancel(ctx)
 	watch := time.AfterFunc(skipAfter, func() {
 		for ; working.Err() == nil; idle.For(working, skipAfter) {
-			if o, holders := c.agreed(ctx); len(holders) > 0 && o.height > height && o.day > day.AddDays(unarchivedDays) {
+			if o, holders := c.agreed(ctx); len(holders) > 0 && o.height > height && (o.day > day.AddDays(unarchivedDays) || o.from > oldest) {
 				giveUp()
 			}
 		}

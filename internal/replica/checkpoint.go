@@ -55,20 +55,20 @@ func readCheckpoint(r *wire.Reader) checkpoint {
 type offer struct {
 	height, size uint64
 	hash         protocol.Hash
-	// day is the checkpoint's present day. Only the agreement of the peers vouches for it, as for the height.
-	day protocol.Date
+	// day is the checkpoint's present day, and from its first day that is not archived. Only the agreement of the peers vouches for them, as for the height.
+	day, from protocol.Date
 }
 
 // describe offers a checkpoint's bytes, and keeps their manifest for whoever asks.
 func (c *checkpoints) describe(saved checkpoint, data []byte) offer {
 	manifest := protocol.ManifestOf(data)
 	c.manifests.Store(saved.height, manifest.Append(nil))
-	return offer{height: saved.height, size: uint64(len(data)), hash: manifest.Leaf(), day: saved.day()}
+	return offer{height: saved.height, size: uint64(len(data)), hash: manifest.Leaf(), day: saved.day(), from: protocol.Date(saved.contents.From)}
 }
 
 func (o offer) append(b []byte) []byte {
 	b = append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
-	return wire.AppendUint(b, uint32(o.day))
+	return wire.AppendUint(wire.AppendUint(b, uint32(o.day)), uint32(o.from))
 }
 
 func readOffer(r *wire.Reader) offer {
@@ -77,6 +77,7 @@ func readOffer(r *wire.Reader) offer {
 		size:   r.Uint(),
 		hash:   r.Hash(),
 		day:    protocol.Date(r.Uint32()),
+		from:   protocol.Date(r.Uint32()),
 	}
 }
 
@@ -295,7 +296,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	fetching, done := c.untilOutdated(ctx, next.day(), next.height)
+	fetching, done := c.untilOutdated(ctx, next.day(), next.day(), next.height)
 	defer done()
 	err = c.gatherHistory(fetching, next.contents)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {

@@ -45,6 +45,8 @@ type stretch struct {
 	settled uint64 // at its start
 	effort  uint64 // likewise
 	began   days
+	// unsettled is the day of the cycle that was next to be settled at its start.
+	unsettled protocol.Date
 }
 
 // days is what a machine.Dated says of the date.
@@ -214,7 +216,11 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 
 // due reports whether to take a checkpoint now. A busy state machine may put it off until it is twice due, and
 // for longer if the cause is records or effort: one long lock makes many records, and one large cycle is much effort.
+// It never puts off the one after a day's last cycle. The shards will soon archive that day's terms, and a restart must not need them.
 func (f *Follower[M, Out]) due() bool {
+	if f.unsettledDay() != f.since.unsettled {
+		return true
+	}
 	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
 	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, int(f.settled()-f.since.settled)/checkpointCycles)
 	if f.stateMachine.Busy() {
@@ -241,7 +247,7 @@ func (f *Follower[M, Out]) delaySnapshot(ctx context.Context) {
 // stretch returns one that begins now.
 func (f *Follower[M, Out]) stretch() stretch {
 	effort, _ := f.effort()
-	return stretch{settled: f.settled(), effort: effort, began: f.days()}
+	return stretch{settled: f.settled(), effort: effort, began: f.days(), unsettled: f.unsettledDay()}
 }
 
 // settled returns the last cycle that the state machine has settled, if it is one that does.
@@ -250,6 +256,18 @@ func (f *Follower[M, Out]) settled() uint64 {
 		return settles.Settled()
 	}
 	return 0
+}
+
+// unsettledDay returns the day of the next cycle that the state machine will settle, or 0 if it settles none.
+func (f *Follower[M, Out]) unsettledDay() protocol.Date {
+	settles, ok := any(f.stateMachine).(interface {
+		machine.Settler
+		Network() *protocol.Network
+	})
+	if !ok {
+		return 0
+	}
+	return settles.Network().Day(settles.Settled() + 1)
 }
 
 func (f *Follower[M, Out]) effort() (total uint64, finished bool) {
@@ -297,8 +315,11 @@ func (f *Follower[M, Out]) noteStalled(height uint64) {
 // all be away. So if a block of such a day takes long, and the peers agree on a later checkpoint, it restores that instead.
 func (f *Follower[M, Out]) applyOrSkip(ctx context.Context, block consensus.Block) error {
 	// A repair of the schedule takes the state machine's day back, but not that of its checkpoints.
-	day := max(f.days().today, protocol.Date(f.loaded().Today.Date))
-	replaying, done := f.untilOutdated(ctx, day, block.Height)
+	contents := f.loaded()
+	day := max(f.days().today, protocol.Date(contents.Today.Date))
+	// After a halt, the cycle to be settled may be many days older than the open one.
+	oldest := max(cmp.Or(f.unsettledDay(), day), protocol.Date(contents.From))
+	replaying, done := f.untilOutdated(ctx, day, oldest, block.Height)
 	defer done()
 	if err := f.apply(replaying, block); !errors.Is(err, context.Canceled) || replaying.Err() == nil {
 		return err

@@ -25,15 +25,17 @@ import (
 type aheadPeers struct {
 	archivist
 	began time.Time
+	from  protocol.Date // the first day that they have not archived
 }
 
 func (p *aheadPeers) Call(_ context.Context, _ int, topic transport.Topic, _ []byte) ([]byte, error) {
 	latest := checkpoint{height: 2 + uint64(time.Since(p.began)/time.Minute)}
 	latest.contents.Today = archive.Day{Date: uint32(protocol.DateOf(time.Now())), Lasting: []protocol.Hash{{1}}}
+	latest.contents.From = uint32(p.from)
 	data := latest.encode()
 	switch manifest := protocol.ManifestOf(data); topic {
 	case TopicOffers:
-		return wire.AppendList(nil, []offer{{height: latest.height, size: uint64(len(data)), hash: manifest.Leaf(), day: latest.day()}}, offer.append), nil
+		return wire.AppendList(nil, []offer{{height: latest.height, size: uint64(len(data)), hash: manifest.Leaf(), day: latest.day(), from: p.from}}, offer.append), nil
 	case TopicCheckpoint:
 		return manifest.Append(nil), nil
 	}
@@ -73,11 +75,11 @@ func behindPeers(t *testing.T, clockError time.Duration) *Follower[*datedCounter
 }
 
 // heldUp returns how long a block that can never be finished holds up a follower, or the limit.
-func heldUp(t *testing.T, f *Follower[*datedCounter, uint64], limit time.Duration) (took time.Duration) {
+func heldUp[M machine.StateMachine[uint64]](t *testing.T, f *Follower[M, uint64], limit time.Duration) (took time.Duration) {
 	ctx, stop := context.WithTimeout(t.Context(), limit)
 	defer stop()
 	began := time.Now()
-	f.setup.Work = func(ctx context.Context, _ *datedCounter) (func() uint64, error) {
+	f.setup.Work = func(ctx context.Context, _ M) (func() uint64, error) {
 		<-ctx.Done()
 		took = time.Since(began)
 		stop()
@@ -121,7 +123,66 @@ func TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind(t *testing.T) {
 	})
 }
 
-// boastfulPeers are aheadPeers of whom the first two are Byzantine. Those add a year to the day of the true checkpoint, and also invent one.
+// haltedCounter has the day of its open cycle, and is always busy with an earlier one.
+type haltedCounter struct {
+	datedCounter
+	net     *protocol.Network
+	settled uint64
+}
+
+func (*haltedCounter) Busy() bool                            { return true }
+func (c *haltedCounter) Network() *protocol.Network          { return c.net }
+func (c *haltedCounter) Settled() uint64                     { return c.settled }
+func (*haltedCounter) Effort() (total uint64, finished bool) { return 0, false }
+
+// halted is behindPeers for a haltedCounter that has settled nothing.
+func halted(t *testing.T) *Follower[*haltedCounter, uint64] {
+	f := behindPeers(t, 0)
+	return &Follower[*haltedCounter, uint64]{checkpoints: f.checkpoints, node: f.node, stateMachine: &haltedCounter{datedCounter: *f.stateMachine, net: f.self.Net()}}
+}
+
+func TestABusyStateMachineTakesACheckpointAfterADaysLastCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := halted(t)
+		for net, days := f.self.Net(), 0; days < 2; {
+			f.since = f.stretch()
+			f.stateMachine.settled++
+			last := net.Day(f.settled()+1) > net.Day(f.settled())
+			if f.due() != last {
+				t.Fatalf("cycle %d is its day's last: %v, and a checkpoint is due: %v", f.settled(), last, !last)
+			}
+			if last {
+				days++
+			}
+		}
+	})
+}
+
+// After a long halt the peers settle many days, and archive them, all on one day.
+func TestARecentBlockIsGivenUpIfItsCycleIsArchived(t *testing.T) {
+	for name, c := range map[string]struct {
+		ours, theirs int // the first days that are not archived, counted from the cycle's
+		givenUp      bool
+	}{
+		"the peers have archived the cycle's day":   {ours: -3, theirs: 1, givenUp: true},
+		"they have archived only earlier days":      {ours: -3, theirs: 0},
+		"they have archived no more than this node": {ours: 1, theirs: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := halted(t)
+				day := f.self.Net().Day(1)
+				f.contents.From = uint32(day.AddDays(c.ours))
+				f.self.Links.(*aheadPeers).from = day.AddDays(c.theirs)
+				if took := heldUp(t, f, time.Hour); (took < time.Minute) != c.givenUp {
+					t.Errorf("the block held the follower up for %v", took)
+				}
+			})
+		})
+	}
+}
+
+// boastfulPeers are aheadPeers of whom the first two are Byzantine. Those add a year to the days of the true checkpoint, and also invent one.
 type boastfulPeers struct{ transport.Network }
 
 func (p boastfulPeers) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
@@ -131,7 +192,8 @@ func (p boastfulPeers) Call(ctx context.Context, to int, topic transport.Topic, 
 	}
 	redated := must(wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 1, readOffer) }))[0]
 	redated.day = redated.day.AddDays(365)
-	return wire.AppendList(nil, []offer{redated, redated, {height: 1 << 40, day: redated.day}}, offer.append), nil
+	redated.from = redated.day
+	return wire.AppendList(nil, []offer{redated, redated, {height: 1 << 40, day: redated.day, from: redated.day}}, offer.append), nil
 }
 
 // A node on a thin link would otherwise change to each new checkpoint, and might never finish one.

@@ -94,6 +94,6 @@ func (c *checkpoints) offersOf(ctx context.Context, peer protocol.NodeID) []offe
 	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, maxOffersBytes), CallTimeout)
 	defer cancel()
 	reply, _ := c.self.Links.Call(ctx, int(peer), TopicOffers, []byte(c.name))
-	offers, _ := wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 35, readOffer) })
+	offers, _ := wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 36, readOffer) })
 	return offers
 }

@@ -32,3 +32,8 @@ With the clock put back in both places, the second failed for the clock and for 
 ## Cost
 
 The reply to `TopicOffers` has up to five more bytes for each offer. The greeting between nodes is now `korvane3`, so an older program is refused with a message. A node now asks its peers for offers every 10 s during any block or fetch that takes so long, and not only during an old one.
+
+## The attempt to break it
+
+By reading, a second reader found that a liar's day makes a different offer, and that the offer's day is taken from the checkpoint's own bytes. `TestARecentBlockIsNotGivenUp` now has the liars change both days of an offer.
+By test, the day of the open cycle proved to be the wrong age for a council's block after a long halt: see [days-backlog-archived](days-backlog-archived.md).

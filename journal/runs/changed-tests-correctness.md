@@ -211,3 +211,17 @@ That is the liar's best case in the first, and what the second speaks of and had
 | `TestScripts/sides` demands `too late` of the first request to cancel a settled trade | Yes. It demanded the false answer that the trade stays due. | Stricter. `requested` is now demanded of an open trade, and then `cancelled`. The request is repeated only while it exits with 0, and the second party's `too late` is unchanged. |
 | The fake nodes of the SDK's tests no longer refuse a one-sided row for having no quantity | Yes. A request to cancel has none, and a real node takes it. | Yes. A trade without a quantity is refused as before. |
 | `TestAForgottenDateIsNoRefusalAtATerminal` runs three more commands | No. | Stricter. Nothing was removed. |
+
+## Days in offers, and the pairing of folders
+
+A second reader checked the first five rows. That reader made the changes of the last two, which nobody else has checked yet.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The peers of replica/follower_test.go, and the adversary's invented offer, name a day | No. The message changed. | Yes. The invented offer still parses, and is far ahead in every field. |
+| `TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind` is no longer expected to fail | No. Its bug is fixed. | Yes. The clock's error and the limit are the same. |
+| The fixture of replica/inventory_test.go has a data folder | No. The token is kept there. | Yes. No assertion changed. |
+| `TestALossOutlastsACrashBeforeTheListIsSaved` shares `missingAtStart` | No. | Yes. The helper's body is the same. |
+| test/deaf greets with `korvane3` | No. The greeting changed. | Yes. |
+| The same offers also name their first day that is not archived, and `heldUp` takes any state machine | No. The message changed again. | Yes. The liars now lie about both days. |
+| `TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed` shares `garble` | No. | Yes. It damages the same bytes. |

@@ -31,7 +31,7 @@ func spoilBulk(l *adversary) {
 			// The true offers follow, so that this node is asked for them. Every Byzantine node invents the same.
 			l.told("false-offer")
 			invented := append(wire.AppendUint(wire.AppendUint([]byte{reply[0] + 1}, uint64(1<<40)), uint64(1<<40)), make([]byte, 32)...)
-			invented = wire.AppendUint(invented, uint32(1<<30)) // Its day is far ahead too.
+			invented = wire.AppendUint(wire.AppendUint(invented, uint32(1<<30)), uint32(1<<30)) // Its days are far ahead too.
 			return append(invented, reply[1:]...)
 		}
 		l.told("spoilt-" + names[topic])
