@@ -23,7 +23,7 @@ An offer of a checkpoint also carries its first day that is not archived, for wh
 
 ## Tests
 
-- test/faults: `TestACouncilThatMissedTheEndOfALongHaltWaitsForNoArchiveFolder`. Before the fix it gave up waiting for the six to be ready.
+- test/faults: `TestACouncilThatMissedTheEndOfALongHaltWaitsForNoArchiveFolder`. Before the fix it gave up waiting for the six to be ready. It shows only the first way: without the new field of the offer it still passed.
 - replica: `TestARecentBlockIsGivenUpIfItsCycleIsArchived` printed `the block held the follower up for 1h0m0s`.
 - replica: `TestABusyStateMachineTakesACheckpointAfterADaysLastCycle` was written with the fix.
 

@@ -117,3 +117,26 @@ After each step, every sound block that had not been pruned was read back unchan
 the wait after a failed round, blocks that a vote summons, the bounds on what is decoded, and the loading of periods and of the signer's state.
 
 **Not reached.** Enquiries, and the transport's budgets of processor time.
+
+## Storage and history
+
+Two reviewers, one after the other, asked whether a node can claim history that it lacks, and whether today's business can wait for an archive folder. The second attacked the fixes of the first.
+
+| id | what was found |
+| --- | --- |
+| [days-clock-behind](../bugs/days-clock-behind.md) | This known issue was fixed: a node whose clock was days behind waited for an archive folder. |
+| [days-stale-list](../bugs/days-stale-list.md) | A list under a mount, or in a backup, claimed days that were on the lost storage. |
+| [days-claim-during-repair](../bugs/days-claim-during-repair.md), [days-loss-forgotten](../bugs/days-loss-forgotten.md) | A day was claimed though a blob of it was known to be lost, and again after a restart. |
+| [days-lost-during-write](../bugs/days-lost-during-write.md), [days-folder-changes-between-steps](../bugs/days-folder-changes-between-steps.md) | A mount that came or went at the wrong moment got, or hid, what was meant for another folder. |
+| [days-backlog-archived](../bugs/days-backlog-archived.md) | After a long halt, restarted councils waited for archive folders. |
+
+Each has a test that failed before its fix. Nobody else had tried to break the second reviewer's three fixes when this was written.
+
+**Run on real processes.** An `archive_dir` that is absent, unmarked, late, away and back. A halt of nine days with workers, followed by restarts without archive folders.
+
+**Tested, with nothing found.** `TestNoVoteIsGivenOutAfterASyncHasFailedOnce` is new. It fails one sync of the signer's file or of the WAL, and asks for that vote again and for a later one.
+
+**Read, with nothing found.** The second reviewer followed a failed write, a failed sync and a torn file through the log's store of blocks, its WAL and the signer's two slots, through the index's additions, merges and resets,
+and through the blob store's segments, large files and moves. An audit log has no file of its own in a node, and is as durable as its checkpoint. This took some minutes, and no fault was injected but the one above.
+
+**Not reached by these two.** The log's rescue and backfill of damaged files, the index's reading of a run, the loading of volumes, and an export's files. No run used a real mount.
