@@ -103,25 +103,32 @@ func (x *exporter) holder() *int {
 	return new(int(*x.shard))
 }
 
-// signedHead finds the longest audit log that a quorum will sign for. A Byzantine node may report any length.
+// signedHead has a quorum sign for a length that a quorum does not exceed. That length has all that any quorum had
+// before, so it explains whatever the group has signed. A Byzantine node may report any length, and
+// it takes other nodes' reports to set a long one aside: the next longest may be as false, or a laggard's.
 func (x *exporter) signedHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, x.Timeout)
 	defer cancel()
+	g, lengths := x.name.Group, map[protocol.NodeID]reportedLength{}
+	if err := x.askLengths(ctx, g.Quorum(), lengths); err != nil {
+		return err
+	}
 	for {
-		reports, err := x.reportedLengths(ctx)
-		if err != nil {
+		reports := slices.SortedFunc(maps.Values(lengths), func(a, b reportedLength) int { return cmp.Compare(a.auditRecords, b.auditRecords) })
+		auditRecords := reports[g.Quorum()-1].auditRecords
+		var err error
+		x.end, err = x.sign(ctx, auditRecords, signedHeadTimeout)
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		// One more than may be Byzantine includes an honest node.
-		for i, report := range reports[:min(len(reports), believed(x.name.Group))] {
-			if i == 0 || report.auditRecords != reports[i-1].auditRecords {
-				x.end, err = x.sign(ctx, report.auditRecords, signedHeadTimeout)
-				if err == nil || ctx.Err() != nil {
-					return err
-				}
+		for _, report := range reports {
+			if report.auditRecords >= auditRecords {
+				report.node.distrust() // So that it does not hold up the next audit log as well.
 			}
-			report.node.distrust() // So that it does not hold up the next audit log as well.
 		}
+		stragglers, stop := context.WithTimeout(ctx, signedHeadTimeout)
+		_ = x.askLengths(stragglers, g.Size(), lengths) // Some may never answer.
+		stop()
 	}
 }
 
@@ -144,13 +151,13 @@ type reportedLength struct {
 	auditRecords uint64
 }
 
-// reportedLengths returns those of at least a quorum of nodes, longest first.
-func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error) {
-	c, g := x.handle.client, x.name.Group
+// askLengths asks until so many nodes have reported their lengths. It notes those that it gets, even if it fails.
+func (x *exporter) askLengths(ctx context.Context, nodes int, lengths map[protocol.NodeID]reportedLength) error {
+	c := x.handle.client
 	var mu sync.Mutex
 	reported := map[protocol.NodeID]reportedLength{}
 	p := poll[struct{}]{
-		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
+		client: c, group: x.name.Group, shard: x.holder(), pace: &c.readPace, rows: 1, need: nodes, same: equal[struct{}],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
 			s, err := x.ask(ctx, n, nil, c.petition())
 			mu.Lock()
@@ -158,13 +165,14 @@ func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error
 			if err == nil {
 				reported[n.id] = reportedLength{node: n, auditRecords: s.Number}
 			}
-			return []ballot[struct{}]{{need: g.Quorum()}}, err
+			return []ballot[struct{}]{{need: nodes}}, err
 		},
 	}
 	_, err := p.run(ctx)
 	mu.Lock()
 	defer mu.Unlock()
-	return slices.SortedFunc(maps.Values(reported), func(a, b reportedLength) int { return cmp.Compare(b.auditRecords, a.auditRecords) }), err
+	maps.Copy(lengths, reported)
+	return err
 }
 
 func (x *exporter) sign(ctx context.Context, auditRecords uint64, timeout time.Duration) (protocol.Attestation, error) {

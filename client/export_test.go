@@ -20,6 +20,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/idle"
@@ -40,10 +41,19 @@ type archivist struct {
 	forged           *auditlog.Log
 	lied             *atomic.Bool
 	blob, forgedBlob func(protocol.Hash) ([]byte, error)
+	// admits, unless it is nil, says for how many audit records it would sign now, and whether it answers at all.
+	admits func(wanted *uint64) (auditRecords uint64, ready bool)
 }
 
 func (a *archivist) SignTape(_ context.Context, r *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
 	head := a.log.Head()
+	if a.admits != nil {
+		auditRecords, ready := a.admits(r.Frames)
+		if !ready || r.GetFrames() > auditRecords {
+			return nil, api.Error(protocol.NotReady)
+		}
+		head, _ = a.log.HeadAt(auditRecords)
+	}
 	if r.Frames != nil {
 		head, _ = a.log.HeadAt(*r.Frames)
 	}
