@@ -48,6 +48,8 @@ type fairQueue struct {
 	window     float64
 	inProgress int
 	waiting    int
+	// ahead counts those of the rows in progress that are light callers', and went ahead of a full window or of waiting calls.
+	ahead int
 	// quickest is the least time that a call has taken through the log.
 	quickest time.Duration
 	// begun has the calls in progress, oldest first.
@@ -84,7 +86,8 @@ type queuedCall struct {
 	arrived time.Time
 	decided chan struct{}
 
-	began time.Time
+	began     time.Time
+	wentAhead bool
 	// filled says that the window was at least half full, so that the call's speed says something about the window's size.
 	filled     bool
 	retryAfter time.Duration // zero unless it was refused
@@ -145,8 +148,14 @@ func (q *fairQueue) isLight(f *flow, rows int) bool {
 	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.inProgress+rows <= maxWindow
 }
 
+// windowOpen reports whether a call that waits may begin. Light callers take up at most half of the
+// window, however many rows they have. They do not wait, so a few dozen could otherwise keep it full for good.
+func (q *fairQueue) windowOpen() bool {
+	return q.inProgress-q.ahead+min(q.ahead, int(q.window)/2) < int(q.window)
+}
+
 func (q *fairQueue) hasRoom(rows int) bool {
-	return q.inProgress < int(q.window) && (q.inProgress+rows <= maxWindow-lightRoom || q.inProgress == 0)
+	return q.windowOpen() && (q.inProgress+rows <= maxWindow-lightRoom || q.inProgress == 0)
 }
 
 // memberLimit is how many rows one member may have waiting. All members together may have twice that.
@@ -186,6 +195,8 @@ func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 	}
 	f.position = q.start(f)
 	if q.isLight(f, rows) && (q.waiting > 0 || !q.hasRoom(rows)) {
+		c.wentAhead = true
+		q.ahead += rows
 		q.begin(c, now)
 		return c
 	}
@@ -205,7 +216,7 @@ func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 
 // serve begins waiting calls while the window has room.
 func (q *fairQueue) serve(now time.Time) {
-	for len(q.backlogged) > 0 && q.inProgress < int(q.window) {
+	for len(q.backlogged) > 0 && q.windowOpen() {
 		next := q.backlogged[0]
 		for _, f := range q.backlogged {
 			if f.position < next.position {
@@ -260,6 +271,9 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	c.flow.inProgress -= c.rows
 	q.inProgress -= c.rows
+	if c.wentAhead {
+		q.ahead -= c.rows
+	}
 	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
 	took := now.Sub(c.began)
 	if ordered > 0 {

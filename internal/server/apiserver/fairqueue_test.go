@@ -228,6 +228,28 @@ func TestAFloodAndOrdinaryTrafficCannotKeepOutALightCaller(t *testing.T) {
 	}
 }
 
+// Light callers do not wait, so enough of them keep the window full, and it shrinks as they make the answers slow.
+func TestALeagueOfLightCallersCannotKeepOutTheOthers(t *testing.T) {
+	for size, capacity := range map[int]int{64: 1000, 598: 10_000} {
+		others := []*trader{{name: "steady", rows: lightRows + 1, calls: 2}, {name: "dealer", rows: 512, calls: 4}}
+		m := newMarket(capacity, others...)
+		for i := range size {
+			m.traders = append(m.traders, &trader{name: fmt.Sprint("light", i), rows: lightRows, calls: 1})
+		}
+		m.play(10 * time.Second)
+		m.play(30 * time.Second)
+		light := m.traders[len(others)]
+		if light.refused > 0 {
+			t.Errorf("one of %d light callers was refused %d times", size, light.refused)
+		}
+		for _, member := range others {
+			if member.served < light.served {
+				t.Errorf("%s was served %d rows, and one of %d light callers %d", member.name, member.served, size, light.served)
+			}
+		}
+	}
+}
+
 // A caller can read a response and call again before the server has noted that the response is sent.
 func TestALightCallerNeedNotWaitForItsLastResponseToBeNoted(t *testing.T) {
 	q, now := shrunkenByAFlood(t)
