@@ -22,3 +22,8 @@ The audit still cannot tell where in a cycle a batch lay between two mandates, b
 ## Cost
 
 A shard's report has a new format, with 36 more bytes for each cycle, and an old one is refused. The audit of the council verifies cuts, approvals and mandates twice.
+
+## The attempt to break it
+
+A second reader tried honest histories by test: a shard that ends before the council's last cut or after it, cuts that close several cycles, and a council that ends at each of its audit records, across a handover. All passed, and the first two were also audited divided among hosts.
+By reading, junk and postponed ballots or mandates are left out of the council's audit log and the shards' alike, and retention does not touch the hash. A forgery still passed during a halt: [audit-untold-in-a-halt](audit-untold-in-a-halt.md).

@@ -20,3 +20,8 @@ An error of the host ends the audit with no verdict and no report, and the comma
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader followed, by reading, each error of opening and of reading through the skim, the replay and a shard's report. None gives a verdict or leaves a report.
+A test then showed that a report of a file that really was damaged went on failing the history after the file had been put right: [audit-report-of-a-damaged-copy](audit-report-of-a-damaged-copy.md).

@@ -130,9 +130,9 @@ func (t *Log) Copy(w io.Writer, auditRecords uint64, blob func(protocol.Hash) ([
 type Block struct {
 	AuditRecord uint64 // from 1
 	Height      uint64
-	Size        int // in the file
+	Epoch       uint32 // of the roster that is to have signed its entries
+	Size        int    // in the file
 
-	epoch   uint32
 	entries [][]byte
 	hashes  []protocol.Hash
 	blobs   [][]byte
@@ -153,7 +153,7 @@ func (b *Block) Attestations() (list []protocol.Attestation) {
 
 // Load checks the entries of some streams as a follower does.
 func (b *Block) Load(net *protocol.Network, g protocol.Group, reads machine.Streams) (machine.Loaded, error) {
-	return machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
+	return machine.Load(net, g, b.Epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
 		if i := slices.Index(b.hashes, hash); i >= 0 {
 			return b.blobs[i], nil
 		}
@@ -176,6 +176,7 @@ type Reader struct {
 	from       *bufio.Reader
 	head       Head
 	height     uint64
+	epoch      uint32
 }
 
 // NewReader verifies the header of an audit log of this network, which learns the rosters in it.
@@ -280,10 +281,13 @@ func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error)
 	if f.epoch > r.SignedHead.Epoch {
 		return nil, errors.New("the roster that signed its head had retired by this audit record")
 	}
+	if f.epoch < r.epoch {
+		return nil, errors.New("the audit record goes back to a roster that had retired")
+	}
 	if err := visit(head, record); err != nil {
 		return nil, err
 	}
-	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Size: 4 + len(record), epoch: f.epoch, entries: f.entries, hashes: f.blobs}
+	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Epoch: f.epoch, Size: 4 + len(record), entries: f.entries, hashes: f.blobs}
 	for _, hash := range f.blobs {
 		blob, err := r.chunk()
 		if err != nil {
@@ -299,5 +303,6 @@ func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error)
 	}
 	r.head = head
 	r.height = f.height
+	r.epoch = f.epoch
 	return b, nil
 }

@@ -190,6 +190,10 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		compare(c.replayedLog, l.replayedLog, c.heard[l.name.Group], l.said, true)
 		compare(l.replayedLog, c.replayedLog, l.heard, c.said[l.name.Group], false)
 	}
+	if !slices.ContainsFunc(own, func(r *replayedLog) bool { return r.finding != nil }) {
+		ledgers[0].compareVerdicts(ledgers[1])
+		ledgers[1].compareVerdicts(ledgers[0])
+	}
 	report.Figures = figures(c, ledgers)
 	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
 		report.Figures.Balances = notedBalances(ledgers)

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,9 +22,8 @@ type councilAudit struct {
 	said  [len(protocol.Groups)][]gist
 	heard [len(protocol.Groups)][]hearing
 
-	// own finds the council's cuts as a shard's are found. Cuts has them from that of the last cycle that was tallied.
-	own  vetter
-	cuts []cut
+	// own finds the council's cuts as a shard's are found.
+	own vetter
 
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
@@ -100,7 +98,6 @@ func (c *councilAudit) fill(tally *council.Tally) {
 			last = chunk.Last
 			if last {
 				c.takeCancellations(tally.Cycle(), readers[shard])
-				c.compareCuts(tally.Cycle(), shard, readers[shard])
 				readers[shard] = nil
 			}
 		}
@@ -126,16 +123,20 @@ func (c *councilAudit) takeCancellations(cycle uint64, reader *partReader) {
 	}
 }
 
-// compareCuts makes sure that a shard judged a cycle's rows by the keys, bars and mandates that the council had.
-func (c *councilAudit) compareCuts(cycle uint64, shard int, reader *partReader) {
-	governed, err := reader.next()
-	c.mustHaveRead(err)
-	for c.cuts[0].closed < cycle {
-		c.cuts = c.cuts[1:]
+// compareCuts makes sure that the shards judged rows by the keys, bars and mandates that the council had. It does not wait for
+// a cycle to be netted, which none is during a halt. Until then a shard's audit log may end before that cycle's cut.
+func (c *councilAudit) compareCuts(cuts []cut) error {
+	cycle := c.Closed() + 1
+	for _, cut := range cuts {
+		for ; cycle <= cut.closed; cycle++ {
+			for _, s := range c.audit.shards {
+				if governed := s.report.Governed; cycle <= uint64(len(governed)) && governed[cycle-1] != cut.governed {
+					return fmt.Errorf("by the cut of cycle %d, %s has other amendments or mandates than the council", cycle, s.name.File())
+				}
+			}
+		}
 	}
-	if !bytes.Equal(governed, c.cuts[0].governed[:]) {
-		panic(blocked{error: fmt.Errorf("by the cut of cycle %d, %s has other amendments or mandates than the council", cycle, c.audit.shards[shard].name.File())})
-	}
+	return nil
 }
 
 // mustHaveRead ends the whole audit if a report could not be read, which is no fault of the history.
@@ -166,8 +167,13 @@ func (c *councilAudit) eachSaved(visit func(due) error) error {
 }
 
 func (c *councilAudit) play(b *loaded) error {
+	if b.Epoch != c.Epoch() {
+		return fmt.Errorf("the audit record is of epoch %d, though the council had ordered %d handovers", b.Epoch, c.Epoch())
+	}
 	c.own.foresee(b)
-	c.cuts = append(c.cuts, b.cuts...)
+	if err := c.compareCuts(b.cuts); err != nil {
+		return err
+	}
 	for _, e := range b.entries {
 		if e.Claim.Kind == protocol.NewRoster {
 			if err := c.checkAccumulator(e.Items[0]); err != nil {

@@ -138,6 +138,7 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 		s.records = nil
 		c.Header = auditlog.Header(s.audit.genesis, s.signedHead)
 		c.Cycles = played.cycles
+		c.Governed = played.governed
 		c.Saved = played.saved
 		c.Signatures = played.signatures
 		c.Attestations = s.attestations
@@ -176,8 +177,7 @@ func (s *shardPart) takeReport(ctx context.Context) (err error) {
 		return err
 	}
 	if s.report.Header == nil {
-		s.note(cmp.Or(s.report.Finding, &Finding{What: "its report has no signed head"}))
-		return nil
+		return s.takeDamage(ctx)
 	}
 	header, err := auditlog.NewReader(bytes.NewReader(s.report.Header), s.audit.genesis, s.name)
 	if err != nil {
@@ -192,5 +192,17 @@ func (s *shardPart) takeReport(ctx context.Context) (err error) {
 		return nil
 	}
 	s.signedHead = header.SignedHead
+	return nil
+}
+
+// takeDamage is takeReport for a report of an audit log that was missing or damaged. If the one here is whole, that was another copy.
+func (s *shardPart) takeDamage(ctx context.Context) error {
+	s.skim(ctx)
+	s.checkSigners()
+	if s.finding == nil {
+		return fmt.Errorf("%s is of another copy than %s, which is whole; audit that shard again", s.reportPath, s.path)
+	}
+	s.finding = nil
+	s.note(cmp.Or(s.report.Finding, &Finding{What: "its report has no signed head"}))
 	return nil
 }

@@ -116,3 +116,19 @@ func TestAReportIsWrittenThroughNoLinkThatIsBesideIt(t *testing.T) {
 		t.Errorf("the file that the link names now begins with %.22q (%v)", text, err)
 	}
 }
+
+// A host that audits a shard before all of its audit log has come writes a report that says so.
+func TestAReportOfADamagedCopyDoesNotFailAnAuditLogThatIsWhole(t *testing.T) {
+	w := small(t)
+	e, reports := exportOf(t, w), t.TempDir()
+	whole := file(t, w, auditlog.Shard(0))
+	e.put(auditlog.Shard(0), whole[:len(whole)-1])
+	e.reportOnShards(reports)
+	if report, err := e.auditWith(e.network, e.dir, reports); err != nil || report.Passed {
+		t.Errorf("beside the damaged copy: %v, %v", report, err)
+	}
+	e.put(auditlog.Shard(0), whole)
+	if report, err := e.auditWith(e.network, e.dir, reports); !strings.Contains(fmt.Sprint(err), "audit that shard again") {
+		t.Errorf("beside the whole one: %v, %v", report, err)
+	}
+}

@@ -29,6 +29,10 @@ type ledgerAudit struct {
 	overdraft error
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
+	// offered has the digest of each proposal that the ledger was asked to lock, and says whether it did.
+	offered map[protocol.Hash]bool
+	// verdicts has the certificates on those proposals, in order.
+	verdicts []verdict
 	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
 	waiting []protocol.Transaction
 
@@ -43,12 +47,18 @@ type lock struct {
 	cycle uint64 // zero for a reservation
 }
 
+// A verdict is a certificate on a proposal, and where a ledger took it.
+type verdict struct {
+	protocol.Certificate
+	auditRecord, cycle uint64
+}
+
 func newLedger(r *replayedLog) *ledgerAudit {
 	r.cycle = 1
 	return &ledgerAudit{
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
-		reserved: map[protocol.Account]int64{},
+		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{},
 	}
 }
 
@@ -159,7 +169,9 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 		step, _ := wire.Parse(item, protocol.ReadStep)
 		switch step := step.(type) {
 		case protocol.Lock:
-			offer(net.ProposalDigest(&step.Proposal), lock{legs: step.Part.Legs, cycle: step.Proposal.Cycle})
+			digest := net.ProposalDigest(&step.Proposal)
+			offer(digest, lock{legs: step.Part.Legs, cycle: step.Proposal.Cycle})
+			_, l.offered[digest] = l.locks[digest]
 		case protocol.Reserve:
 			q := &step.Request
 			offer(net.ReservationDigest(q), lock{legs: []protocol.Leg{
@@ -178,6 +190,9 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 				return fmt.Errorf("the receipt does not follow the certificate to %s %x", step.Verdict, step.Digest)
 			}
 			cycle := l.cycle
+			if _, onProposal := l.offered[step.Digest]; onProposal {
+				l.verdicts = append(l.verdicts, verdict{Certificate: step, auditRecord: l.auditRecord, cycle: cycle})
+			}
 			if err := l.obey(step); err != nil {
 				return err
 			}
@@ -226,6 +241,24 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 		l.cycle++
 	}
 	return nil
+}
+
+// compareVerdicts holds the ledger's verdicts on proposals against the other ledger's, as far as both go. The audit of
+// the council does that too, but whoever certified two verdicts can also end the council's audit log before them.
+func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
+	for i, v := range l.verdicts {
+		var wrong string
+		switch locked, offered := other.offered[v.Digest]; {
+		case i < len(other.verdicts) && v.Certificate != other.verdicts[i].Certificate:
+			wrong = "the two ledgers are given different certificates"
+		case v.Verdict == protocol.Commit && offered && !locked:
+			wrong = fmt.Sprintf("%x is committed, though %s had refused to lock it", v.Digest, other.name.Group)
+		default:
+			continue
+		}
+		l.note(&Finding{AuditRecord: v.auditRecord, Cycle: v.cycle, What: wrong})
+		return
+	}
 }
 
 // balance compares the two sets of books at the end, account by account and asset by asset.

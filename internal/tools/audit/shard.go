@@ -36,6 +36,8 @@ type shardAudit struct {
 	out   *shardReportWriter
 	// cycles has the offset in the report of each closed cycle.
 	cycles []int64
+	// governed has the hash of the amendments and mandates at each of their cuts.
+	governed []protocol.Key
 
 	mandates          mandateBook
 	open              openCycle
@@ -182,7 +184,7 @@ func (s *shardAudit) cut(governed protocol.Hash) error {
 		}
 	}
 	s.out.part(wire.AppendList(nil, s.open.cancelled, intake.Ref.Append))
-	s.out.part(governed[:])
+	s.governed = append(s.governed, governed)
 	s.cycles = append(s.cycles, s.open.offset)
 	s.cycle++
 	s.open = openCycle{offset: s.out.offset}

@@ -20,11 +20,11 @@ import (
 )
 
 // A shard report is what the audit of one shard hands to the audit of the council. Its file is a title, and then parts, each
-// after its length in four bytes. A closed cycle has one part for each chunk of its contribution, one with the
-// cancellations that the audit itself counted, and one with the hash of the amendments and mandates at its cut.
-// The last part is the conclusion, in JSON. The file ends with that part's offset in eight bytes, and the hash of all before the hash.
+// after its length in four bytes. A closed cycle has one part for each chunk of its contribution, and then one with the
+// cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
+// offset in eight bytes, and the hash of all before the hash.
 const (
-	shardReportTitle = "korvane shard report 2\n"
+	shardReportTitle = "korvane shard report 3\n"
 	shardReportTail  = 8 + sha256.Size
 )
 
@@ -40,6 +40,8 @@ type conclusion struct {
 	Finding *Finding `json:"finding"`
 	// Cycles has the offset of each closed cycle's first part.
 	Cycles []int64 `json:"cycles"`
+	// Governed has the hash of all amendments and mandates at each closed cycle's cut.
+	Governed []protocol.Key `json:"governed"`
 
 	Saved        uint64 `json:"saved"`
 	Signatures   uint64 `json:"signatures"`

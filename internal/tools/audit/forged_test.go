@@ -1,0 +1,126 @@
+package audit_test
+
+import (
+	"bytes"
+	"testing"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// Five authorities certify both verdicts on one digest, and end their own audit log before either.
+func TestLedgersThatWereGivenDifferentVerdictsAreFoundPastTheCouncilsEnd(t *testing.T) {
+	for _, verdicts := range [][2]protocol.Verdict{{protocol.Commit, protocol.Abort}, {protocol.Abort, protocol.Commit}} {
+		w := small(t)
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Cut()
+		w.Instruct(protocol.Ledgers[:]...)
+		for i, g := range protocol.Ledgers {
+			w.Block(g, w.Entry(cast.Instruction(g, w.Ledgers[g].Taken()+1, protocol.Certificate{Digest: w.Undecided(), Verdict: verdicts[i]})))
+		}
+		exportOf(t, w).fails(auditlog.Ledger(protocol.TitleNet), "the two ledgers are given different certificates")
+	}
+}
+
+func TestACommitThatALedgerHadRefusedIsFoundPastTheCouncilsEnd(t *testing.T) {
+	w, bonds := small(t), protocol.TitleNet
+	w.Trade("ada", "bob", "GILT", 1, 900)
+	w.Withdraw("ada", "CASH", 1)
+	w.Cut()
+	w.Instruct(protocol.Ledgers[:]...)
+	w.Block(bonds, w.Entry(cast.Instruction(bonds, w.Ledgers[bonds].Taken()+1, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Commit})))
+	w.Holds("ada", "GILT", 11, 0)
+	exportOf(t, w).fails(auditlog.Ledger(bonds), "is committed, though reserve had refused to lock it")
+}
+
+func TestOneLedgerMayHaveAVerdictThatTheOtherHasYetToTake(t *testing.T) {
+	for _, ahead := range protocol.Ledgers {
+		w := small(t)
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Cut()
+		older := file(t, w, auditlog.Council)
+		w.Exchange()
+		w.Instruct(ahead)
+		e := exportOf(t, w)
+		e.put(auditlog.Council, older)
+		if r := e.audit(); !r.Passed || r.Figures.Beyond != 1 {
+			t.Fatal(r)
+		}
+	}
+}
+
+// No cycle is netted during a halt, and intake goes on.
+func TestAShardThatWasNotToldOfAnAmendmentIsFoundDuringAHalt(t *testing.T) {
+	halted := func() *story.World {
+		w := small(t)
+		w.Enact(protocol.Halt{})
+		w.Run()
+		w.Settle()
+		return w
+	}
+	untold, w := halted(), halted()
+	w.Enact(protocol.ReplaceKey{Member: "bob", Key: cast.Key("bob again")})
+	w.Settle()
+	untold.Cut()
+	stolen := untold.Trade("ada", "bob", "GILT", 1, 10)
+	untold.Cut()
+
+	e, shard := exportOf(t, w), auditlog.Shard(w.Net.Shard(&stolen.Identity))
+	if r := e.audit(); !r.Passed {
+		t.Fatal(r)
+	}
+	e.put(shard, file(t, untold, shard))
+	e.fails(auditlog.Council, "by the cut of cycle 5, "+shard.File()+" has other amendments or mandates")
+}
+
+// Until a cycle is netted, the council may be ahead of a shard or behind it.
+func TestAShardMayEndAtAnyCutThatIsNotNetted(t *testing.T) {
+	w := withVenue(t)
+	w.Enact(protocol.Halt{})
+	w.Run()
+	var councils, shards [][]byte
+	for limit := range uint64(3) {
+		councils = append(councils, file(t, w, auditlog.Council))
+		shards = append(shards, file(t, w, auditlog.Shard(0)))
+		w.Give(w.NextMandate("ada", "XAMS", limit, 0))
+		w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+1+limit))
+		w.Enact(protocol.SetCarry{Cycles: int(limit)})
+		w.Run()
+	}
+	e := exportOf(t, w)
+	for _, council := range append(councils, file(t, w, auditlog.Council)) {
+		for _, shard := range append(shards, file(t, w, auditlog.Shard(0))) {
+			e.put(auditlog.Council, council)
+			e.put(auditlog.Shard(0), shard)
+			if r := e.audit(); !r.Passed {
+				t.Fatal(r)
+			}
+		}
+	}
+}
+
+func TestAnAuditRecordCannotChooseItsRoster(t *testing.T) {
+	t.Run("one that has retired", func(t *testing.T) {
+		w, cash := small(t), protocol.ReserveLedger
+		instruction := cast.Instruction(cash, w.Ledgers[cash].Taken()+1, protocol.BalanceCheck{})
+		entry := machine.Entry{Attestation: w.AttestIn(0, instruction.Claim, 0, 1, 2, 3, 6), Items: instruction.Items}
+		w.AuditLogs[auditlog.Ledger(cash)].Record(1000, 0, []machine.Entry{entry}, nil)
+		exportOf(t, w).fails(auditlog.Ledger(cash), "goes back to a roster that had retired")
+	})
+	// Five authorities hand a seat over with no motion, and put that handover only in the files' headers.
+	t.Run("one that no motion has brought in", func(t *testing.T) {
+		w := story.New(t)
+		must(t, w.Net.Learn(w.Succeed(protocol.Council.Node(0))))
+		w.AuditLogs[auditlog.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Council.Governance().ClockVote(protocol.BalanceCheckDue, 1))}}, nil)
+		e := exportOf(t, w)
+		for name, log := range w.AuditLogs {
+			data := bytes.NewBuffer(auditlog.Header(w.Net, w.Attest(log.Head().SignedHead(w.Net, name.Group))))
+			must(t, log.Copy(data, log.Head().AuditRecords, w.Blob))
+			e.put(name, data.Bytes())
+		}
+		e.fails(auditlog.Council, "is of epoch 1, though the council had ordered 0 handovers")
+	})
+}

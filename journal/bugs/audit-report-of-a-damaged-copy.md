@@ -1,0 +1,21 @@
+# audit-report-of-a-damaged-copy: a sound history failed for the report of a copy that had since been replaced
+
+## How it showed
+
+A shard was audited while its file was cut short. The whole file was then put beside the council's, and the last step printed `FAILED: shard-0.tape, audit record 4: the file is cut short` of it, which says that the history is not sound.
+
+## Cause
+
+Such a report has no signed head, so it was not compared with the file that was there. AUDIT.md says that a report of another export is refused.
+
+## Fix
+
+If the shard's audit log is there and whole, the audit ends with no verdict, and asks for that shard to be audited again.
+
+## Tests
+
+audit: `TestAReportOfADamagedCopyDoesNotFailAnAuditLogThatIsWhole` printed that finding.
+
+## Cost
+
+None.
