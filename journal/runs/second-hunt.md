@@ -140,3 +140,33 @@ Each has a test that failed before its fix. Nobody else had tried to break the s
 and through the blob store's segments, large files and moves. An audit log has no file of its own in a node, and is as durable as its checkpoint. This took some minutes, and no fault was injected but the one above.
 
 **Not reached by these two.** The log's rescue and backfill of damaged files, the index's reading of a run, the loading of volumes, and an export's files. No run used a real mount.
+
+## Forged histories, and the API's queues
+
+One reviewer, who had written none of it, forged a history for each promise of the audit that a quorum's node keys might get past, and then read the API server's queues and limiters.
+
+| id | what was found |
+| --- | --- |
+| [audit-verdicts-past-the-end](../bugs/audit-verdicts-past-the-end.md) | A history passed in which one ledger had committed a cycle and the other had aborted it. |
+| [api-light-callers-starve-the-rest](../bugs/api-light-callers-starve-the-rest.md) | A few dozen members with 16 rows each could keep every larger call out of a slow authority. |
+| [audit-untold-in-a-halt](../bugs/audit-untold-in-a-halt.md) | During a halt, a shard's trade under a replaced key still passed. |
+| [audit-record-chooses-roster](../bugs/audit-record-chooses-roster.md) | Entries passed that were signed by a retired roster, or by one that no motion had brought in. |
+| [audit-export-cut-short](../bugs/audit-export-cut-short.md) | One liar and one laggard could make an export end before what the council had heard. |
+| [audit-report-of-a-damaged-copy](../bugs/audit-report-of-a-damaged-copy.md) | A sound history failed for the report of a damaged copy. |
+
+Each has a test that failed before its fix. Nobody else had tried to break those fixes when this was written.
+
+**Run, in tests that were not kept.**
+
+- 653 forgeries of one eventful history, each with a good signed head. Every audit record of every audit log was in turn dropped, repeated, cut off with all after it, given another epoch, swapped with the next and merged with it, or lost its first entry.
+  Before the fixes ten with another epoch passed, and none does now. Any other that passes either has the honest history's figures, or is that history with an earlier end.
+- Every bit of four outcome proofs was flipped in turn: settled and rejected, by certificate and renewed. All 34,320 were refused.
+
+**Run after the fixes, once each.** The audit's long tests, with its planted bugs. `TestMembersAreNotDeceived`, whose liars misreport the lengths of audit logs, and `TestSeatsChangeHandsAndReservationsSurvive`. Both end with an export and an audit.
+For the queue, `TestAnOverloadIsWorkedOffFairlyAndInOrder` and `TestAFloodStarvesNobody`. All passed.
+
+**Read, with nothing else found.** A batch in another shard's audit log, reports of other shards and exports, the handovers in a file's header, and the verification of outcome proofs.
+The API's admission filter, listener, limiters and their line, streams, the pool of signature checks, the shares of cores, and how rows are put to a log. No way was found for a caller to get another's answer, or for a call that the queue refuses to take effect.
+A light call can begin before an earlier one of its own caller that waits. PROTOCOL.md already says that rows may be saved in another order.
+
+**Not reached.** Forged statements, and forgeries of histories with venues, sides, holds or dates. The starving by light callers was shown only in the queue's model, and not on real processes.
