@@ -2,17 +2,14 @@ package client
 
 import (
 	"context"
-	"math/big"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
-
-// A load is what some of a member's unsettled obligations count for against its limits. They are those from one venue, or those that it has signed.
-type load struct {
-	cash, face big.Int
-	dated      int64
-}
 
 // A newTrades value is some obligations that have yet to be judged by their first cycle, and of which a forecast has counted the proceeds.
 type newTrades struct {
@@ -22,26 +19,6 @@ type newTrades struct {
 	// These say under which sums the proceeds are counted.
 	cycle uint64
 	day   protocol.Date
-}
-
-// noteLoad counts an obligation against the member's limits.
-func (f *forecast) noteLoad(o *Outcome) {
-	if o.Venue == "" && !o.Dated() {
-		return
-	}
-	l := f.loads[o.Venue]
-	if l == nil {
-		l = new(load)
-		f.loads[o.Venue] = l
-	}
-	if o.Dated() {
-		l.dated++
-	}
-	l.cash.Add(&l.cash, f.amount.SetUint64(o.Cash))
-	if o.Venue != "" && o.Seller == f.member {
-		f.amount.SetUint64(o.Quantity)
-		l.face.Add(&l.face, f.amount.Mul(&f.amount, new(big.Int).SetUint64(f.net.FaceValue(o.ISIN))))
-	}
 }
 
 // noteProceeds remembers what has been counted as coming in from an obligation, if its first cycle may yet reject it untried.
@@ -59,48 +36,78 @@ func (f *forecast) noteProceeds(o *Outcome, cycle uint64, day protocol.Date) {
 	sum.Add(sum, f.amount.SetUint64(amount))
 }
 
-// overMandates returns the venues of which some unsettled trade is to be rejected as over a mandate.
-func (f *forecast) overMandates(ctx context.Context) ([]string, error) {
-	fromVenue := false
-	for in := range f.unjudged {
-		fromVenue = fromVenue || in.venue != ""
-	}
-	if !fromVenue {
-		return nil, nil
-	}
-	mandates, err := f.handle.Mandates(ctx, "")
-	return f.overAmong(mandates), err
-}
+// overruns has the answers of at least five authorities, of whom three are honest. So three
+// doubt every trade that will be rejected, and those who lie cannot raise a doubt by themselves.
+type overruns []*pb.GetOverrunsResponse
 
-func (f *forecast) overAmong(mandates []MandateStatus) (venues []string) {
-	for _, m := range mandates {
-		if f.loads[m.Venue].over(m) {
-			venues = append(venues, m.Venue)
+func (all overruns) believe(says func(*pb.GetOverrunsResponse) bool) bool {
+	count := 0
+	for _, answer := range all {
+		if says(answer) {
+			count++
 		}
 	}
-	return venues
+	return count >= believed(protocol.Council)
 }
 
-// over reports whether a load passes a mandate's limit, and also what the authorities have admitted under it.
-// They may have admitted more than the limit, if that has been lowered since.
-func (l *load) over(m MandateStatus) bool {
-	passes := func(sum *big.Int, limit, admitted uint64) bool {
-		return limit != protocol.NoLimit && sum.Cmp(new(big.Int).SetUint64(max(limit, admitted))) > 0
+// doubt reports whether some of the trades may be over one of the member's own limits, or over a total.
+func (all overruns) doubt(in newTrades) bool {
+	return all.believe(func(answer *pb.GetOverrunsResponse) bool {
+		return in.firstCycle <= answer.AfterCycle || slices.ContainsFunc(answer.Overruns, func(o *pb.Overrun) bool {
+			return o.GetVenue() == in.venue && (in.firstCycle <= o.GetMandateCycle() || in.dated && in.firstCycle <= o.GetDatedCycle())
+		})
+	})
+}
+
+// overtaken reports whether the trades' first cycle may have settled since the read began, so that a new read would know their fate.
+func (all overruns) overtaken(in newTrades) bool {
+	return slices.ContainsFunc(all, func(answer *pb.GetOverrunsResponse) bool {
+		return in.firstCycle <= answer.AfterCycle && answer.AfterCycle != math.MaxUint64
+	})
+}
+
+// overruns asks which of the member's trades are over a limit, among all that each shard had saved by a batch.
+func (h *Handle) overruns(ctx context.Context, batches []uint64) (overruns, error) {
+	var mu sync.Mutex
+	said := map[protocol.NodeID]*pb.GetOverrunsResponse{}
+	quorum := protocol.Council.Quorum()
+	p := poll[bool]{
+		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: equal[bool],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
+			authToken, err := h.authToken(n)
+			if err != nil {
+				return nil, err
+			}
+			answer, err := n.mandates.GetOverruns(ctx, &pb.GetOverrunsRequest{Pass: authToken, ToBatches: batches})
+			if err != nil {
+				return nil, err
+			}
+			answer.Overruns = answer.Overruns[:min(len(answer.Overruns), protocol.MaxVenues+1)]
+			mu.Lock()
+			defer mu.Unlock()
+			said[n.id] = answer
+			return []ballot[bool]{{value: true, need: quorum}}, nil
+		},
 	}
-	return l != nil && (passes(&l.cash, m.Cash, m.Open.Cash) || passes(&l.face, m.Face, m.Open.Face))
+	if _, err := p.run(ctx); err != nil {
+		return nil, err
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Collect(maps.Values(said)), nil
 }
 
-// discount takes back the proceeds of what may be over one of the member's own limits.
-// Which obligations are over depends on their order across the shards, so it counts on none that has yet to be judged.
-func (f *forecast) discount(overMandates []string) {
+// discount takes back the proceeds of the trades that are in doubt. It reports whether a new read might leave fewer in doubt.
+func (f *forecast) discount(all overruns) (overtaken bool) {
 	for in, proceeds := range f.unjudged {
-		overLimit := in.dated && f.loads[in.venue].dated > f.net.ForCycle(in.firstCycle, nil).DatedLimit
-		if !overLimit && !slices.Contains(overMandates, in.venue) {
+		if !all.doubt(in) {
 			continue
 		}
+		overtaken = overtaken || all.overtaken(in)
 		sums := f.sumsOf(in.cycle, in.day)
 		for asset, need := range proceeds {
 			sums[asset].In.Sub(sums[asset].In, need.In)
 		}
 	}
+	return overtaken
 }

@@ -2,23 +2,25 @@ package client
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
-// proceeds returns the cash and the units on which Ada's forecast counts. Cycle 3 has settled, and she may have two dated obligations open.
-func proceeds(mandate MandateStatus, outcomes ...Outcome) string {
-	net := cast.New(func(g *protocol.Genesis) { g.DatedLimit = 2 }).Net
+// proceeds returns the cash and the units on which Ada's forecast counts, and whether it is to be read again. Cycle 3 has settled.
+func proceeds(said overruns, outcomes ...Outcome) string {
+	net := cast.New().Net
 	f := newForecast("ada", net, &Funding{After: 3, Day: net.Day(6)})
 	for i := range outcomes {
 		f.count(&outcomes[i])
 	}
-	f.discount(f.overAmong([]MandateStatus{mandate}))
+	overtaken := f.discount(said)
 	f.finish(net, nil)
-	return fmt.Sprint(f.Needs[0].In, f.Needs[1].In)
+	return fmt.Sprint(f.Needs[0].In, f.Needs[1].In, overtaken)
 }
 
 // boughtAt returns Ada's purchase of a unit for 10, which was saved for a cycle.
@@ -30,52 +32,44 @@ func boughtAt(venue string, first uint64) Outcome {
 	}
 }
 
-func cashMandate(limit, admitted uint64) MandateStatus {
-	return MandateStatus{
-		Mandate: protocol.Mandate{Venue: "XAMS", Limits: protocol.Limits{Cash: limit, Face: protocol.NoLimit}},
-		Open:    protocol.Limits{Cash: admitted},
-	}
+// fiveAnswers returns one answer from so many authorities. The others say that nothing is over a limit.
+func fiveAnswers(count int, after uint64, over ...*pb.Overrun) overruns {
+	return slices.Concat(slices.Repeat(overruns{{AfterCycle: after, Overruns: over}}, count), slices.Repeat(overruns{{AfterCycle: 3}}, 5-count))
 }
 
 func TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits(t *testing.T) {
-	fresh, carried := boughtAt("XAMS", 4), boughtAt("XAMS", 3)
+	carried, fresh, later := boughtAt("XAMS", 3), boughtAt("XAMS", 4), boughtAt("XAMS", 5)
 	sale := fresh
 	sale.Buyer = "bob"
 	sale.Seller = "ada"
-	noFace := cashMandate(protocol.NoLimit, 0)
-	noFace.Face = 0
 	dated := func(o Outcome) Outcome {
 		o.SettlementDate = cast.New().Net.Day(4)
 		return o
 	}
-	signed := dated(boughtAt("", 4))
+	signed, plain := dated(boughtAt("", 4)), boughtAt("", 4)
+	overMandate := &pb.Overrun{Venue: "XAMS", MandateCycle: 4}
 
 	for name, test := range map[string]struct {
-		mandate  MandateStatus
+		said     overruns
 		outcomes []Outcome
 		want     string
 	}{
-		"at the limit":                       {mandate: cashMandate(20, 20), outcomes: []Outcome{fresh, carried}, want: "0 2"},
-		"over it, what was judged stands":    {mandate: cashMandate(19, 10), outcomes: []Outcome{fresh, carried}, want: "0 1"},
-		"and so does what others have sent":  {mandate: cashMandate(9, 0), outcomes: []Outcome{fresh, boughtAt("XPAR", 4), boughtAt("", 4)}, want: "0 2"},
-		"a limit that was lowered later":     {mandate: cashMandate(5, 20), outcomes: []Outcome{fresh, carried}, want: "0 2"},
-		"sales count against the cash limit": {mandate: cashMandate(19, 10), outcomes: []Outcome{fresh, sale}, want: "0 0"},
-		"and against that of the face":       {mandate: noFace, outcomes: []Outcome{sale}, want: "0 0"},
-		"which purchases do not":             {mandate: noFace, outcomes: []Outcome{fresh}, want: "0 1"},
-		"each venue has a dated limit":       {mandate: noFace, outcomes: []Outcome{signed, signed, dated(fresh)}, want: "0 3"},
-		"over it, what has no date stands":   {outcomes: []Outcome{signed, signed, dated(boughtAt("", 3)), boughtAt("", 4)}, want: "0 2"},
+		"nothing is over":                      {said: fiveAnswers(5, 3), outcomes: []Outcome{fresh, sale, signed}, want: "10 2 false"},
+		"what was judged stands":               {said: fiveAnswers(5, 3, overMandate), outcomes: []Outcome{fresh, carried}, want: "0 1 false"},
+		"and what was saved for a later cycle": {said: fiveAnswers(5, 3, overMandate), outcomes: []Outcome{fresh, later}, want: "0 1 false"},
+		"and what others have sent":            {said: fiveAnswers(5, 3, overMandate), outcomes: []Outcome{fresh, boughtAt("XPAR", 4), signed}, want: "0 2 false"},
+		"a sale brings no cash":                {said: fiveAnswers(5, 3, overMandate), outcomes: []Outcome{sale}, want: "0 0 false"},
+		"what has no date needs no room":       {said: fiveAnswers(5, 3, &pb.Overrun{DatedCycle: 4}), outcomes: []Outcome{signed, plain, dated(fresh)}, want: "0 2 false"},
+		"nor does it from a venue":             {said: fiveAnswers(5, 3, &pb.Overrun{Venue: "XAMS", DatedCycle: 4}), outcomes: []Outcome{fresh, dated(fresh)}, want: "0 1 false"},
+		"two liars cannot hide an overrun":     {said: fiveAnswers(3, 3, overMandate), outcomes: []Outcome{fresh}, want: "0 0 false"},
+		"nor feign one by repeating it":        {said: fiveAnswers(2, 3, overMandate, overMandate), outcomes: []Outcome{fresh}, want: "0 1 false"},
+		"nor feign a commit":                   {said: fiveAnswers(2, 9), outcomes: []Outcome{fresh}, want: "0 1 false"},
+		"a commit has overtaken the read":      {said: fiveAnswers(3, 4), outcomes: []Outcome{fresh, later, plain}, want: "0 2 true"},
+		"at one of the three honest ones":      {said: append(fiveAnswers(2, 3, overMandate)[:4], fiveAnswers(1, 4)[0]), outcomes: []Outcome{fresh}, want: "0 0 true"},
+		"the council is too far behind to say": {said: fiveAnswers(3, math.MaxUint64), outcomes: []Outcome{fresh, signed, plain}, want: "0 1 false"},
 	} {
-		if got := proceeds(test.mandate, test.outcomes...); got != test.want {
-			t.Errorf("%s: the cash and the units that come in are %s, want %s", name, got, test.want)
+		if got := proceeds(test.said, test.outcomes...); got != test.want {
+			t.Errorf("%s: the cash, the units and whether to read again are %s, want %s", name, got, test.want)
 		}
 	}
-}
-
-// The purchase was over a limit of 5 when it was saved, so the authorities have admitted nothing. The limit has been raised since.
-func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T) {
-	knownbug.Expect(t, "edge-funding-past-limit", "counts on a purchase that will be rejected", func(t *testing.T) {
-		if proceeds(cashMandate(100, 0), boughtAt("XAMS", 4)) != "0 0" {
-			t.Error("the forecast counts on a purchase that will be rejected")
-		}
-	})
 }

@@ -36,6 +36,8 @@ type Funding struct {
 	handle   *Handle
 	progress func(int)
 	batches  []uint64 // by shard
+	// overtaken says that a cycle was committed during the read, and that its new trades are therefore in doubt.
+	overtaken bool
 }
 
 // A LaterDay says what a member must have by a settlement date that is still to come.
@@ -53,7 +55,7 @@ type Need struct {
 	// Holds is what the account has, less its reservations.
 	Holds uint64 `json:"holds"`
 	// Out is what the member is to pay or deliver, and In what it is to receive. In leaves out what a suspension or a delisting is to reject,
-	// and new trades that may be over the member's own mandate or dated limit.
+	// and new trades that may be over the member's own mandate or dated limit, or over a total of dated trades.
 	Out *big.Int `json:"out"`
 	In  *big.Int `json:"in"`
 	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
@@ -69,6 +71,18 @@ type Need struct {
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
 func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
+	for reads := 1; ; reads++ {
+		f, err := h.readFunding(ctx, progress)
+		if err != nil || !f.overtaken || reads == maxFundingReads {
+			return f, err
+		}
+	}
+}
+
+// maxFundingReads bounds the reads that commits can make [Handle.Funding] begin. The last may ask for more than is needed.
+const maxFundingReads = 3
+
+func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
 	f := &Funding{handle: h, progress: progress, batches: make([]uint64, h.client.Network().Shards)}
 	// What is at risk depends on the rule of exclusion.
 	if err := h.client.Refresh(ctx); err != nil {
@@ -110,11 +124,13 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 		return nil, err
 	}
 
-	over, err := forecast.overMandates(ctx)
-	if err != nil {
-		return nil, err
+	if len(forecast.unjudged) > 0 {
+		over, err := h.overruns(ctx, f.batches)
+		if err != nil {
+			return nil, err
+		}
+		f.overtaken = forecast.discount(over)
 	}
-	forecast.discount(over)
 
 	// What a cycle in progress has locked is there for these very obligations.
 	holds := map[string]uint64{}
@@ -137,8 +153,7 @@ type forecast struct {
 	counts map[protocol.Date]int
 	// bars has the last cycle from which each suspension or delisting has applied.
 	bars map[protocol.Change]uint64
-	// loads is by venue, and unjudged has the proceeds that depend on those.
-	loads    map[string]*load
+	// unjudged has the proceeds that a mandate or a limit of dated obligations may yet take away.
 	unjudged map[newTrades]flows
 	amount   big.Int // scratch
 }
@@ -155,7 +170,7 @@ func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
 	}
 	return &forecast{
 		Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{},
-		bars: bars, loads: map[string]*load{}, unjudged: map[newTrades]flows{},
+		bars: bars, unjudged: map[newTrades]flows{},
 	}
 }
 
@@ -177,7 +192,6 @@ func (f *forecast) count(o *Outcome) {
 	if o.OnHoldBy != 0 {
 		f.OnHold++
 	}
-	f.noteLoad(o)
 	sums := f.sumsOf(cycle, day)
 	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
 	unchanged := o.OnHoldSince <= cycle

@@ -25,8 +25,8 @@ func fundingCommand() *cobra.Command {
 cash and each security in which you are short. "short" is what to deposit if every
 counterparty performs, and "worst" is what to deposit if none does. Trades that wait for
 a later settlement date are shown under that date, summed with all that is due before.
-If you are over a mandate or the dated limit, nothing counts as coming in from the new
-trades that it applies to.
+If a new trade of yours is over your mandate, your dated limit or a total of dated trades,
+nothing counts as coming in from the new trades that this limit applies to.
 
 Then it lists the obligations at risk: those that take from an account that is short,
 and those that were carried. With --json the needs come first, and then each of those.`,

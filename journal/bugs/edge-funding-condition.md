@@ -15,7 +15,7 @@ The SDK adds up the member's unsettled obligations from each venue, and counts i
 Which of them are over depends on their order across the shards, so it may ask for more than will be needed, and never for more than `worst`.
 A mandate counts as passed only if the sum is also above what the authorities have admitted, so a limit that was lowered afterwards changes nothing (V3).
 
-A counterparty whose own mandate or limit rejects a trade does not perform. Two cases are still open, as [edge-funding-past-limit](edge-funding-past-limit.md).
+A counterparty whose own mandate or limit rejects a trade does not perform. These sums missed two cases, and the fix of [edge-funding-past-limit](edge-funding-past-limit.md) has replaced them.
 
 The command also said that nothing counts as going out of a trade that the member holds. Since [check-1](check-1.md) it rightly counts one whose cycle was cut before the hold, as a halt on a local network showed. The sentence now says so.
 
@@ -35,4 +35,7 @@ The first cure changed only words, from "if every counterparty performs" to "if 
 ## The attempt to break it
 
 A second reader held the first cure against the texts of bfd13bc. B3 had not changed, but the guide, the command and the SDK had promised more than B3, and a member who trusted them could fail to deliver.
-So that was a weaker promise and no fix. The reader put the words back, and wrote the fix above, which nobody else has tried to break.
+So that was a weaker promise and no fix. The reader put the words back, and wrote the fix above.
+
+A third reader broke that fix on real processes, with a mandate that was raised after the trade and with a full total. Both are [edge-funding-past-limit](edge-funding-past-limit.md).
+By reading, the sums also counted trades that a counterparty's limit rejects, and so could ask for too much. The fix's own test on real processes passes unchanged with what has replaced them.

@@ -39,7 +39,7 @@ Another reviewer went on from there, and first tried to break the fixes above.
 | [audit-shard-not-told](../bugs/audit-shard-not-told.md) | A history passed its audit though a shard had taken a trade under a replaced key, a suspension or a former mandate. |
 | [audit-unreadable-file](../bugs/audit-unreadable-file.md) | A sound history failed its audit on a host that could not read one of its files. |
 | [ops-join-forgets-handovers](../bugs/ops-join-forgets-handovers.md) | `join` replaced an up-to-date genesis by an older one. |
-| [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) | Two cases of edge-funding-condition that its fix does not reach. It is open. |
+| [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) | Two cases of edge-funding-condition that its fix does not reach. It was fixed afterwards. |
 
 **Read, with nothing else found.** The audit's checks of the council, the shards and the ledgers, its books of dates, holds, sides and mandates, its reports and its export. `keygen`, `genesis`, `join`, `consent` and `roster`.
 The console's login, sessions and file of users. The sentences and exit codes of the commands for trades, sides, holds, reservations, mandates, holdings, proofs and motions.

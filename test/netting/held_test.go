@@ -3,6 +3,7 @@
 package netting
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -85,6 +86,19 @@ func TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack(t *testing.T) {
 		}
 	}
 	read()
+
+	// No authority can yet say whether a new dated trade is within the limits, so nothing counts as coming in from it.
+	dated := c.sign(3, eve, bob, bond, 1, 7)
+	dated.SettlementDate = dated.TradeDate.AddDays(3)
+	c.must(errors.Join(c.as(eve).SignObligation(&dated), c.as(bob).SignObligation(&dated)))
+	buyer := c.as(eve)
+	c.save(buyer, dated)
+	funding, err := buyer.Funding(c.ctx, nil)
+	c.must(err)
+	if len(funding.Later) != 1 || funding.Later[0].Needs[bond].In.Sign() != 0 {
+		t.Errorf("the funding of the dated trade is %+v", funding.Later)
+	}
+
 	// Five ballots are counted, the next cut enacts their motion, and the client learns the sealed amendment.
 	c.must(c.Enact(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}))
 	if !c.sdk.Network().Suspended(eve) {

@@ -181,3 +181,45 @@ func TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits(t *testing.T) {
 	m.want("the dated purchase", m.reach(m.bob, overLimit, client.Rejected).Reason, "DATED_LIMIT")
 	m.want("the venue's trade", m.reach(m.bob, overMandate, client.Rejected).Reason, "OVER_MANDATE")
 }
+
+// fundAndSell has Bob sell a unit that he does not have. He must be asked for it, though he has bought one, and that must be enough.
+func (m *market) fundAndSell() {
+	m.Helper()
+	sale := m.oneScarceUnit("sale", m.ada, m.bob)
+	last := m.submit(m.bob, sale)
+	needs, _ := m.funding(m.bob)
+	need := needs[len(needs)-1]
+	m.want("what comes in, and what is short", []any{need.Asset, need.In, need.Short}, "["+scarce+" 0 1]")
+	m.transact(protocol.Mint, "what is short", nil, "bob", scarce, need.Short.Uint64())
+	m.resumeAndExpectSettled(m.bob, sale, last)
+}
+
+// A trade is judged by the mandate at its place in the log (V3), so a higher limit does not bring it back.
+func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T) {
+	m := open(t, 0)
+	purchase := m.overMandate(m.haltWithMandates())
+	m.mandate(m.bob, 100, protocol.NoLimit)
+
+	m.fundAndSell()
+	m.want("the purchase", m.reach(m.bob, purchase, client.Rejected).Reason, "OVER_MANDATE")
+}
+
+// Bob is far from his own limit. But he and Cyd have each had their portion of a total that is full.
+func TestFundingCountsOnNoPurchaseThatATotalHasNoRoomFor(t *testing.T) {
+	m := open(t, 1) // The council's process must ask its worker how far the shards have come.
+	m.transact(protocol.Mint, "one unit", nil, "cyd", scarce, 1)
+	m.transact(protocol.Mint, "some cash", nil, "bob", cash, 100)
+	m.must(m.Enact(m.ctx, m.client, protocol.SetTotal{Total: protocol.DatedTotal, Count: 2}, protocol.Halt{}))
+	dated := func(id string, day protocol.Date) protocol.Obligation {
+		o := m.oneScarceUnit(id, m.bob, m.cyd)
+		o.SettlementDate = day
+		m.must(errors.Join(m.bob.SignObligation(&o), m.cyd.SignObligation(&o)))
+		return o
+	}
+	m.submit(m.bob, dated("fills the total", m.today.AddDays(3)))
+	purchase := dated("has no room", m.today)
+	m.submit(m.bob, purchase)
+
+	m.fundAndSell()
+	m.want("the purchase", m.reach(m.bob, purchase, client.Rejected).Reason, "DATED_LIMIT")
+}

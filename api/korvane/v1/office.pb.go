@@ -669,7 +669,9 @@ func (x *GetLastBatchRequest) GetShard() uint32 {
 type GetLastBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the shard's last claim of answers.
-	Batch         uint64 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch uint64 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The last block of the log that the shard has taken at this authority.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,13 @@ func (*GetLastBatchResponse) Descriptor() ([]byte, []int) {
 func (x *GetLastBatchResponse) GetBatch() uint64 {
 	if x != nil {
 		return x.Batch
+	}
+	return 0
+}
+
+func (x *GetLastBatchResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -1265,9 +1274,10 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05early\x18\x03 \x01(\bR\x05early\"Q\n" +
 	"\x13GetLastBatchRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\",\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +
 	"\x14GetLastBatchResponse\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\x04R\x05batch\"P\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"P\n" +
 	"\x12GetBalancesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"F\n" +

@@ -424,6 +424,178 @@ func (x *MandateStatus) GetOpenFace() uint64 {
 	return 0
 }
 
+type GetOverrunsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// A batch of each shard. The answer covers all that was saved by those, and may cover more.
+	ToBatches     []uint64 `protobuf:"varint,2,rep,packed,name=to_batches,json=toBatches,proto3" json:"to_batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOverrunsRequest) Reset() {
+	*x = GetOverrunsRequest{}
+	mi := &file_korvane_v1_venues_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOverrunsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOverrunsRequest) ProtoMessage() {}
+
+func (x *GetOverrunsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_venues_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOverrunsRequest.ProtoReflect.Descriptor instead.
+func (*GetOverrunsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_venues_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetOverrunsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetOverrunsRequest) GetToBatches() []uint64 {
+	if x != nil {
+		return x.ToBatches
+	}
+	return nil
+}
+
+// Ask five authorities, and count on no trade that three of them leave in doubt.
+type GetOverrunsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer says nothing of trades whose first cycle is this or an earlier one. It is the last cycle that
+	// has a commit, or 2^64-1 if the council is busy netting, or millions of obligations behind the shards.
+	AfterCycle uint64 `protobuf:"varint,1,opt,name=after_cycle,json=afterCycle,proto3" json:"after_cycle,omitempty"`
+	// At most one for each venue, and one for what the caller has signed itself.
+	Overruns      []*Overrun `protobuf:"bytes,2,rep,name=overruns,proto3" json:"overruns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOverrunsResponse) Reset() {
+	*x = GetOverrunsResponse{}
+	mi := &file_korvane_v1_venues_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOverrunsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOverrunsResponse) ProtoMessage() {}
+
+func (x *GetOverrunsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_venues_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOverrunsResponse.ProtoReflect.Descriptor instead.
+func (*GetOverrunsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_venues_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetOverrunsResponse) GetAfterCycle() uint64 {
+	if x != nil {
+		return x.AfterCycle
+	}
+	return 0
+}
+
+func (x *GetOverrunsResponse) GetOverruns() []*Overrun {
+	if x != nil {
+		return x.Overruns
+	}
+	return nil
+}
+
+type Overrun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for what the caller has signed itself.
+	Venue string `protobuf:"bytes,1,opt,name=venue,proto3" json:"venue,omitempty"`
+	// The last cycle for which a trade was saved that is over the caller's mandate, or 0.
+	MandateCycle uint64 `protobuf:"varint,2,opt,name=mandate_cycle,json=mandateCycle,proto3" json:"mandate_cycle,omitempty"`
+	// The last cycle for which a dated trade was saved that the caller's limit or a total may have no room for, or 0.
+	DatedCycle    uint64 `protobuf:"varint,3,opt,name=dated_cycle,json=datedCycle,proto3" json:"dated_cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overrun) Reset() {
+	*x = Overrun{}
+	mi := &file_korvane_v1_venues_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overrun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overrun) ProtoMessage() {}
+
+func (x *Overrun) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_venues_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overrun.ProtoReflect.Descriptor instead.
+func (*Overrun) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_venues_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Overrun) GetVenue() string {
+	if x != nil {
+		return x.Venue
+	}
+	return ""
+}
+
+func (x *Overrun) GetMandateCycle() uint64 {
+	if x != nil {
+		return x.MandateCycle
+	}
+	return 0
+}
+
+func (x *Overrun) GetDatedCycle() uint64 {
+	if x != nil {
+		return x.DatedCycle
+	}
+	return 0
+}
+
 var File_korvane_v1_venues_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_venues_proto_rawDesc = "" +
@@ -461,10 +633,24 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +
 	"\topen_cash\x18\x03 \x01(\x04R\bopenCash\x12\x1b\n" +
-	"\topen_face\x18\x04 \x01(\x04R\bopenFace2\xb9\x01\n" +
+	"\topen_face\x18\x04 \x01(\x04R\bopenFace\"Y\n" +
+	"\x12GetOverrunsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
+	"\n" +
+	"to_batches\x18\x02 \x03(\x04R\ttoBatches\"g\n" +
+	"\x13GetOverrunsResponse\x12\x1f\n" +
+	"\vafter_cycle\x18\x01 \x01(\x04R\n" +
+	"afterCycle\x12/\n" +
+	"\boverruns\x18\x02 \x03(\v2\x13.korvane.v1.OverrunR\boverruns\"e\n" +
+	"\aOverrun\x12\x14\n" +
+	"\x05venue\x18\x01 \x01(\tR\x05venue\x12#\n" +
+	"\rmandate_cycle\x18\x02 \x01(\x04R\fmandateCycle\x12\x1f\n" +
+	"\vdated_cycle\x18\x03 \x01(\x04R\n" +
+	"datedCycle2\x89\x02\n" +
 	"\x0eMandateService\x12W\n" +
 	"\x0eSubmitMandates\x12!.korvane.v1.SubmitMandatesRequest\x1a\".korvane.v1.SubmitMandatesResponse\x12N\n" +
-	"\vGetMandates\x12\x1e.korvane.v1.GetMandatesRequest\x1a\x1f.korvane.v1.GetMandatesResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\vGetMandates\x12\x1e.korvane.v1.GetMandatesRequest\x1a\x1f.korvane.v1.GetMandatesResponse\x12N\n" +
+	"\vGetOverruns\x12\x1e.korvane.v1.GetOverrunsRequest\x1a\x1f.korvane.v1.GetOverrunsResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_venues_proto_rawDescOnce sync.Once
@@ -478,7 +664,7 @@ func file_korvane_v1_venues_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_venues_proto_rawDescData
 }
 
-var file_korvane_v1_venues_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_korvane_v1_venues_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_korvane_v1_venues_proto_goTypes = []any{
 	(*Mandate)(nil),                // 0: korvane.v1.Mandate
 	(*SubmitMandatesRequest)(nil),  // 1: korvane.v1.SubmitMandatesRequest
@@ -486,25 +672,32 @@ var file_korvane_v1_venues_proto_goTypes = []any{
 	(*GetMandatesRequest)(nil),     // 3: korvane.v1.GetMandatesRequest
 	(*GetMandatesResponse)(nil),    // 4: korvane.v1.GetMandatesResponse
 	(*MandateStatus)(nil),          // 5: korvane.v1.MandateStatus
-	(*Pass)(nil),                   // 6: korvane.v1.Pass
-	(*Result)(nil),                 // 7: korvane.v1.Result
+	(*GetOverrunsRequest)(nil),     // 6: korvane.v1.GetOverrunsRequest
+	(*GetOverrunsResponse)(nil),    // 7: korvane.v1.GetOverrunsResponse
+	(*Overrun)(nil),                // 8: korvane.v1.Overrun
+	(*Pass)(nil),                   // 9: korvane.v1.Pass
+	(*Result)(nil),                 // 10: korvane.v1.Result
 }
 var file_korvane_v1_venues_proto_depIdxs = []int32{
-	6, // 0: korvane.v1.SubmitMandatesRequest.pass:type_name -> korvane.v1.Pass
-	0, // 1: korvane.v1.SubmitMandatesRequest.mandates:type_name -> korvane.v1.Mandate
-	7, // 2: korvane.v1.SubmitMandatesResponse.results:type_name -> korvane.v1.Result
-	6, // 3: korvane.v1.GetMandatesRequest.pass:type_name -> korvane.v1.Pass
-	5, // 4: korvane.v1.GetMandatesResponse.mandates:type_name -> korvane.v1.MandateStatus
-	0, // 5: korvane.v1.MandateStatus.mandate:type_name -> korvane.v1.Mandate
-	1, // 6: korvane.v1.MandateService.SubmitMandates:input_type -> korvane.v1.SubmitMandatesRequest
-	3, // 7: korvane.v1.MandateService.GetMandates:input_type -> korvane.v1.GetMandatesRequest
-	2, // 8: korvane.v1.MandateService.SubmitMandates:output_type -> korvane.v1.SubmitMandatesResponse
-	4, // 9: korvane.v1.MandateService.GetMandates:output_type -> korvane.v1.GetMandatesResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9,  // 0: korvane.v1.SubmitMandatesRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 1: korvane.v1.SubmitMandatesRequest.mandates:type_name -> korvane.v1.Mandate
+	10, // 2: korvane.v1.SubmitMandatesResponse.results:type_name -> korvane.v1.Result
+	9,  // 3: korvane.v1.GetMandatesRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 4: korvane.v1.GetMandatesResponse.mandates:type_name -> korvane.v1.MandateStatus
+	0,  // 5: korvane.v1.MandateStatus.mandate:type_name -> korvane.v1.Mandate
+	9,  // 6: korvane.v1.GetOverrunsRequest.pass:type_name -> korvane.v1.Pass
+	8,  // 7: korvane.v1.GetOverrunsResponse.overruns:type_name -> korvane.v1.Overrun
+	1,  // 8: korvane.v1.MandateService.SubmitMandates:input_type -> korvane.v1.SubmitMandatesRequest
+	3,  // 9: korvane.v1.MandateService.GetMandates:input_type -> korvane.v1.GetMandatesRequest
+	6,  // 10: korvane.v1.MandateService.GetOverruns:input_type -> korvane.v1.GetOverrunsRequest
+	2,  // 11: korvane.v1.MandateService.SubmitMandates:output_type -> korvane.v1.SubmitMandatesResponse
+	4,  // 12: korvane.v1.MandateService.GetMandates:output_type -> korvane.v1.GetMandatesResponse
+	7,  // 13: korvane.v1.MandateService.GetOverruns:output_type -> korvane.v1.GetOverrunsResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_venues_proto_init() }
@@ -519,7 +712,7 @@ func file_korvane_v1_venues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_venues_proto_rawDesc), len(file_korvane_v1_venues_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -62,21 +62,29 @@ func readNote(r *wire.Reader) (n note) {
 
 // A dateTally is the part of a [Tally] that concerns dated obligations.
 type dateTally struct {
-	// rules is the configuration version of the cycle, and day is when the cycle is due to close.
-	rules *protocol.Network
-	day   protocol.Date
+	dateCounts
+	// day is when the cycle is due to close.
+	day protocol.Date
 	// waiting leaves out the lots that have fallen due, once the tally has begun.
 	waiting waiting
-	// open counts the dated obligations that earlier cycles left open, and those that the tally has admitted since.
+	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
+	early, overLimit []uint32
+	// stretches has the timing of each obligation that is not carried. Those before the first have none.
+	stretches []timingStretch
+}
+
+// A dateCounts value holds the open dated obligations against their limits.
+type dateCounts struct {
+	// rules is the configuration version of the cycle.
+	rules *protocol.Network
+	// open counts the dated obligations that earlier cycles left open, and those that have been admitted since.
 	open byVenue[int64]
 	// openInAll counts the same obligations by venue alone.
 	openInAll [protocol.MaxVenues + 1]int64
 	// fromVenues is the sum of openInAll over the venues, without what members have signed.
 	fromVenues int64
-	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
-	early, overLimit []uint32
-	// stretches has the timing of each obligation that is not carried. Those before the first have none.
-	stretches []timingStretch
+	// lastOver has the last cycle in which the member's limit, or a total, had no room for one of its obligations. Only outlooks read it.
+	lastOver byVenue[uint64]
 }
 
 // A timingStretch lasts until the next one's position.
@@ -94,6 +102,13 @@ func (table *byVenue[T]) at(venue protocol.Venue, member protocol.Member) *T {
 		table[venue] = append(table[venue], make([]T, missing)...)
 	}
 	return &table[venue][member]
+}
+
+func (table *byVenue[T]) get(venue protocol.Venue, member protocol.Member) (value T) {
+	if int(member) < len(table[venue]) {
+		value = table[venue][member]
+	}
+	return value
 }
 
 func (table byVenue[T]) clone() byVenue[T] {
@@ -129,15 +144,22 @@ func (t *Tally) beginDates() {
 		if n.told == Waiting {
 			d.waiting.unload(&t.venues.exposures, venue, o)
 		}
-		if n.dated() {
-			*d.open.at(venue, o.Buyer)++
-			*d.open.at(venue, o.Seller)++
-		}
 		if n.due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
 			d.early = append(d.early, uint32(position))
 		}
 	}
-	for venue, members := range d.waiting.loads {
+	d.begin(t.carried, &d.waiting)
+}
+
+// begin counts what was open when the cycle opened.
+func (d *dateCounts) begin(c carried, w *waiting) {
+	for position := range c.notes {
+		if c.notes[position].dated() {
+			*d.open.at(c.venues[position], c.terms[position].Buyer)++
+			*d.open.at(c.venues[position], c.terms[position].Seller)++
+		}
+	}
+	for venue, members := range w.loads {
 		for member, l := range members {
 			*d.open.at(protocol.Venue(venue), protocol.Member(member)) += l.count
 		}
@@ -153,8 +175,8 @@ func (t *Tally) beginDates() {
 	}
 }
 
-// add takes the next run of obligations, which begins at a position. The positions in refused are over a mandate.
-func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, refused []uint32) {
+// add takes the next run of a cycle's obligations, which begins at a position. The positions in refused are over a mandate.
+func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, position int, refused []uint32) {
 	s := timingStretch{due: r.Timing.SettlementDate, mayHold: r.Timing.MayHold}
 	if r.Timing.Dated() {
 		s.last = d.rules.LastDayOf(r.Timing, d.day)
@@ -171,15 +193,10 @@ func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, 
 		switch {
 		case len(refused) > 0 && refused[0] == at:
 			refused = refused[1:]
-		case !d.hasRoom(r.Venue, o):
+		case !d.judge(cycle, r.Venue, o):
 			d.overLimit = append(d.overLimit, at)
 		default:
-			d.openInAll[r.Venue]++
-			if r.Venue != 0 {
-				d.fromVenues++
-			}
-			d.open[r.Venue][o.Buyer]++
-			d.open[r.Venue][o.Seller]++
+			d.count(r.Venue, o)
 			if s.due > d.day {
 				d.early = append(d.early, at)
 			}
@@ -187,15 +204,35 @@ func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, 
 	}
 }
 
-// hasRoom reports whether one more dated obligation is within its parties' limits and the total.
-// The venues have a total of their own, so they cannot keep out what members sign.
-func (d *dateTally) hasRoom(venue protocol.Venue, o *netting.Obligation) bool {
-	buyer, seller := *d.open.at(venue, o.Buyer), *d.open.at(venue, o.Seller)
-	if max(buyer, seller) >= d.rules.DatedLimit {
-		return false
+// count adds an obligation that has been judged.
+func (d *dateCounts) count(venue protocol.Venue, o *netting.Obligation) {
+	d.openInAll[venue]++
+	if venue != 0 {
+		d.fromVenues++
 	}
+	d.open[venue][o.Buyer]++
+	d.open[venue][o.Seller]++
+}
+
+// judge reports whether one more dated obligation of a cycle is within its parties' limits and the total. If not, it notes whom that concerns.
+func (d *dateCounts) judge(cycle uint64, venue protocol.Venue, o *netting.Obligation) (room bool) {
+	buyer, seller := *d.open.at(venue, o.Buyer), *d.open.at(venue, o.Seller)
+	full := !d.totalHasRoom(venue, min(buyer, seller))
+	buyerOver, sellerOver := full || buyer >= d.rules.DatedLimit, full || seller >= d.rules.DatedLimit
+	if buyerOver {
+		*d.lastOver.at(venue, o.Buyer) = cycle
+	}
+	if sellerOver {
+		*d.lastOver.at(venue, o.Seller) = cycle
+	}
+	return !buyerOver && !sellerOver
+}
+
+// totalHasRoom reports whether the totals allow one more obligation, given the lower of its parties' counts.
+// The venues have a total of their own, so they cannot keep out what members sign.
+func (d *dateCounts) totalHasRoom(venue protocol.Venue, fewer int64) bool {
 	if venue == 0 {
-		return protocol.Divide(d.rules.DatedTotal, len(d.rules.Members), 1).Room(d.openInAll[0], min(buyer, seller)) > 0
+		return protocol.Divide(d.rules.DatedTotal, len(d.rules.Members), 1).Room(d.openInAll[0], fewer) > 0
 	}
 	own := d.openInAll[venue]
 	return own < d.rules.VenueDatedLimit(venue) && protocol.Divide(d.rules.DatedTotal, len(d.rules.Venues), 1).Room(d.fromVenues, own) > 0

@@ -49,7 +49,7 @@ type mandateAccount struct {
 }
 
 // Exposures counts the members' open obligations from each venue against their mandates, in order of age.
-// It keeps 48 bytes for each member and venue, and nothing for an obligation.
+// It keeps up to 56 bytes for each member and venue, and nothing for an obligation.
 type Exposures struct {
 	net     *protocol.Network
 	initial governance.Mandates // as they were when it was made
@@ -60,6 +60,8 @@ type Exposures struct {
 	// releases are the earlier cycles' obligations that are still counted, because no later block has been reached.
 	releases   []release
 	faceValues []uint64 // by asset, or zero until it is needed
+	// lastOver has the last cycle for which an obligation was saved that is over the member's mandate. Only outlooks read it.
+	lastOver byVenue[uint64]
 }
 
 func (c *Council) newExposures() Exposures {
@@ -142,9 +144,9 @@ func (x *Exposures) seek(taken uint64) {
 	}
 }
 
-// judge counts a run of a venue's obligations, but for those that would take a party over a limit.
+// judge counts a run of a venue's obligations of a cycle, but for those that would take a party over a limit.
 // It appends their positions to over, given that of the run's first.
-func (x *Exposures) judge(r intake.Run, terms []netting.Obligation, first int, over []uint32) []uint32 {
+func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation, first int, over []uint32) []uint32 {
 	x.releaseBefore(r.Height)
 	x.seek(r.Mandates)
 	accounts := x.of(r.Venue)
@@ -154,7 +156,15 @@ func (x *Exposures) judge(r intake.Run, terms []netting.Obligation, first int, o
 		bought := buyer.cash.plus(total{low: uint64(o.Cash)})
 		sold := seller.cash.plus(total{low: uint64(o.Cash)})
 		delivered := seller.face.plus(x.face(o))
-		if !bought.within(buyer.limits.Cash) || !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face) {
+		buyerOver := !bought.within(buyer.limits.Cash)
+		sellerOver := !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face)
+		if buyerOver {
+			*x.lastOver.at(r.Venue, o.Buyer) = cycle
+		}
+		if sellerOver {
+			*x.lastOver.at(r.Venue, o.Seller) = cycle
+		}
+		if buyerOver || sellerOver {
 			over = append(over, uint32(first+i))
 			continue
 		}
@@ -169,6 +179,7 @@ func (x *Exposures) judge(r intake.Run, terms []netting.Obligation, first int, o
 func (x *Exposures) clone() *Exposures {
 	clone := *x
 	clone.faceValues = nil
+	clone.lastOver = x.lastOver.clone()
 	for venue, accounts := range x.accounts {
 		clone.accounts[venue] = slices.Clone(accounts)
 	}
@@ -219,8 +230,8 @@ type venueStretch struct {
 	venue    protocol.Venue
 }
 
-// add takes the next run of obligations, which begins at this position.
-func (v *venueTally) add(r intake.Run, terms []netting.Obligation, position int) {
+// add takes the next run of a cycle's obligations, which begins at this position.
+func (v *venueTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, position int) {
 	var last protocol.Venue
 	if len(v.stretches) > 0 {
 		last = v.stretches[len(v.stretches)-1].venue
@@ -229,7 +240,7 @@ func (v *venueTally) add(r intake.Run, terms []netting.Obligation, position int)
 		v.stretches = append(v.stretches, venueStretch{position: uint32(position), venue: r.Venue})
 	}
 	if r.Venue != 0 {
-		v.over = v.exposures.judge(r, terms, position, v.over)
+		v.over = v.exposures.judge(cycle, r, terms, position, v.over)
 	}
 }
 

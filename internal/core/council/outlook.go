@@ -10,10 +10,11 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// An Outlook works out what is left of the mandates now. A tally lags, since it takes whole chunks of one cycle
-// in order. So an outlook copies its sums, and adds all that the shards have saved since. Nothing is decided by it.
+// An Outlook works out what is left of the mandates now, and who has passed a limit. A tally lags, since it takes whole chunks
+// of one cycle in order. So an outlook copies its sums, and adds all that the shards have saved since. Nothing is decided by it.
 type Outlook struct {
 	exposures *Exposures
+	dates     dateCounts
 	cycle     uint64
 	had       []int // by shard: how many obligations of the tally's cycle it has
 	runs      []outlookRun
@@ -28,9 +29,12 @@ type outlookRun struct {
 
 // Outlook returns an outlook that begins where the tally is. It shares nothing that the tally will change.
 func (t *Tally) Outlook() *Outlook {
-	o := &Outlook{exposures: t.venues.exposures.clone(), cycle: t.cycle, had: make([]int, len(t.shards))}
+	o := &Outlook{exposures: t.venues.exposures.clone(), dates: t.dates.dateCounts, cycle: t.cycle, had: make([]int, len(t.shards))}
+	o.dates.open = o.dates.open.clone()
+	o.dates.lastOver = o.dates.lastOver.clone()
 	if t.rows == nil {
 		o.exposures.begin(t.carried, &t.dates.waiting)
+		o.dates.begin(t.carried, &t.dates.waiting)
 	}
 	for shard := range t.shards {
 		in := &t.shards[shard]
@@ -49,7 +53,7 @@ func (o *Outlook) Next(shard int) (cycle uint64, from int) { return o.cycle, o.h
 func (o *Outlook) Add(shard int, cycle uint64, p intake.Chunk) {
 	terms := p.Terms
 	for _, r := range p.Runs {
-		if r.Venue != 0 {
+		if r.Venue != 0 || r.Timing.Dated() {
 			o.runs = append(o.runs, outlookRun{Run: r, cycle: cycle, turn: turnOf(shard, len(o.had), r.Height), terms: terms[:r.Count]})
 		}
 		terms = terms[r.Count:]
@@ -72,13 +76,52 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog) (_ *Exposures, c
 	}
 	complete = true
 	var over []uint32
+	ruled := o.cycle
 	for _, r := range o.runs {
-		if r.Mandates > x.log.taken || slices.ContainsFunc(r.terms, unknown) {
+		if r.Mandates > x.log.taken || int(r.Venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
 			complete = false
 			break
 		}
-		over = x.judge(r.Run, r.terms, 0, over[:0])
+		if r.cycle > ruled {
+			o.dates.rules = net.ForCycle(r.cycle, o.dates.rules)
+			ruled = r.cycle
+		}
+		over = over[:0]
+		if r.Venue != 0 {
+			over = x.judge(r.cycle, r.Run, r.terms, 0, over)
+		}
+		if r.Timing.Dated() && !r.Cancelled {
+			o.judgeDated(r, over)
+		}
 	}
 	x.releaseBefore(math.MaxUint64)
 	return x, complete
+}
+
+// judgeDated holds a run of dated obligations against their limits, but for those at the indexes in refused.
+//
+// The room in a later cycle than the tally's depends on what the cycles before it will end. The outlook takes it
+// that they end nothing, and counts even what it finds no room for. So it misses nothing that will be rejected.
+func (o *Outlook) judgeDated(r outlookRun, refused []uint32) {
+	for i := range r.terms {
+		if len(refused) > 0 && int(refused[0]) == i {
+			refused = refused[1:]
+		} else if o.dates.judge(r.cycle, r.Venue, &r.terms[i]) || r.cycle > o.cycle {
+			o.dates.count(r.Venue, &r.terms[i])
+		}
+	}
+}
+
+// An Overrun has the last cycles for which a member has obligations from one venue that are rejected untried, or zero.
+// It leaves out those that only pass a limit of the counterparty.
+type Overrun struct {
+	// Mandate is for those that are over the member's mandate.
+	Mandate uint64
+	// Dated is for those that the member's limit of dated obligations, or a total, may have no room for.
+	Dated uint64
+}
+
+// Overrun tells of the cycles that have no commit, once the outlook is finished. The venue 0 stands for what the member has signed.
+func (o *Outlook) Overrun(venue protocol.Venue, member protocol.Member) Overrun {
+	return Overrun{Mandate: o.exposures.lastOver.get(venue, member), Dated: o.dates.lastOver.get(venue, member)}
 }

@@ -62,7 +62,7 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
-		dates: dateTally{rules: c.rules, day: c.Day(), waiting: c.waiting},
+		dates: dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
 	}
 }
 
@@ -162,8 +162,8 @@ func (t *Tally) take(shard int) {
 	}
 	t.runs[len(t.runs)-1].length += uint32(count)
 	overBefore := len(t.venues.over)
-	t.venues.add(p.Runs[0], p.Terms[:count], t.rows.Len())
-	t.dates.add(p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
+	t.venues.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len())
+	t.dates.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
 	t.rows.Add(p.Terms[:count])
 	t.rows.StrikeEarly(t.venues.over)
 	in.tallied += uint32(count)

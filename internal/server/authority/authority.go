@@ -71,7 +71,7 @@ func (a *authority) serveAPI() error {
 	s := newService(a)
 	apiserver.API(a.node, a.shards.Cycles, a.scheduler.staffing, s.Submissions, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
-		korvanev1connect.RegisterMandateServiceHandler(server, newMandateService(s))
+		korvanev1connect.RegisterMandateServiceHandler(server, newMandateService(s, feeds))
 		korvanev1connect.RegisterMatchingServiceHandler(server, s.Matching())
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))

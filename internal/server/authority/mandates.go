@@ -6,6 +6,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/machine"
@@ -47,15 +48,17 @@ type mandateService struct {
 	cores    *apiserver.Cores
 	inFlight *apiserver.InFlight[protocol.Mandate]
 	outlooks *outlooks
+	feeds    rpc.FeedServiceHandler
 }
 
-func newMandateService(s *service) *mandateService {
+func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService {
 	return &mandateService{
 		service:  s,
 		writes:   apiserver.NewLimiter(s.node, waitingRows).Share(memberRows),
 		cores:    apiserver.NewCores(0.5),
 		inFlight: &apiserver.InFlight[protocol.Mandate]{ID: func(m *protocol.Mandate) string { return m.Venue }},
 		outlooks: newOutlooks(s.authority),
+		feeds:    feeds,
 	}
 }
 

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -25,10 +26,15 @@ const (
 	minOutlookRest = 50 * time.Millisecond
 )
 
-// An outlook is the members' open obligations from venues at one moment.
+// An outlook is the members' open obligations from venues, and their dated ones, at one moment.
 type outlook struct {
 	exposures *council.Exposures
 	complete  bool
+
+	view *council.Outlook
+	net  *protocol.Network
+	// after is the cycle after which the view has all that the shards had saved.
+	after uint64
 }
 
 // outlooks works out one outlook at a time, for all the callers who were waiting when it began.
@@ -128,7 +134,11 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 		return outlook{}, api.Error(protocol.RetryLater) // A commit has overtaken the outlook.
 	}
 	exposures, complete := view.Finish(net, log)
-	return outlook{exposures: exposures, complete: complete && room > 0}, nil
+	after := settled
+	if room <= 0 {
+		after = math.MaxUint64
+	}
+	return outlook{exposures: exposures, complete: complete && room > 0, view: view, net: net, after: after}, nil
 }
 
 // follow reads all that a shard has saved from a place on, through later cycles too, for as long as take has room.

@@ -200,7 +200,10 @@ func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatch
 	}
 	defer leave()
 	response := new(pb.GetLastBatchResponse)
-	s.set.batchers[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
+	s.set.batchers[request.Shard].shard.ViewAt(func(shard *intake.Shard, height uint64) {
+		response.Batch = shard.LastBatch()
+		response.Height = height
+	})
 	return response, nil
 }
 

@@ -102,3 +102,8 @@ func (s falseMandates) GetMandates(ctx context.Context, request *pb.GetMandatesR
 	}
 	return response, err
 }
+
+// GetOverruns says that no trade can be counted on.
+func (s falseMandates) GetOverruns(context.Context, *pb.GetOverrunsRequest) (*pb.GetOverrunsResponse, error) {
+	return &pb.GetOverrunsResponse{AfterCycle: 1 << 62}, nil
+}

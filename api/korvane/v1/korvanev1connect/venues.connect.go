@@ -31,6 +31,8 @@ const (
 	MandateServiceSubmitMandatesProcedure = "/korvane.v1.MandateService/SubmitMandates"
 	// MandateServiceGetMandatesProcedure is the procedure name of the MandateService's GetMandates RPC.
 	MandateServiceGetMandatesProcedure = "/korvane.v1.MandateService/GetMandates"
+	// MandateServiceGetOverrunsProcedure is the procedure name of the MandateService's GetOverruns RPC.
+	MandateServiceGetOverrunsProcedure = "/korvane.v1.MandateService/GetOverruns"
 )
 
 var (
@@ -48,6 +50,13 @@ var (
 			Procedure:  MandateServiceGetMandatesProcedure,
 		}
 	})
+	mandateServiceGetOverrunsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_venues_proto.Services().ByName("MandateService").Methods().ByName("GetOverruns"),
+			Procedure:  MandateServiceGetOverrunsProcedure,
+		}
+	})
 )
 
 // MandateServiceClient is a client for the korvane.v1.MandateService service.
@@ -56,6 +65,8 @@ type MandateServiceClient interface {
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
 	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
+	// Says which of the caller's new trades its mandates, its dated limit or a total of dated trades may reject untried.
+	GetOverruns(context.Context, *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error)
 }
 
 // NewMandateServiceClient constructs a client for the korvane.v1.MandateService service. Multiple
@@ -70,6 +81,8 @@ type MandateServiceHandler interface {
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
 	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
+	// Says which of the caller's new trades its mandates, its dated limit or a total of dated trades may reject untried.
+	GetOverruns(context.Context, *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error)
 }
 
 // RegisterMandateServiceHandler registers svc as the korvane.v1.MandateService implementation on
@@ -79,6 +92,7 @@ func RegisterMandateServiceHandler(server *connect.Server, svc MandateServiceHan
 	server.Register(
 		connect.Method{Spec: mandateServiceSubmitMandatesSpec(), Handler: adapter.submitMandates},
 		connect.Method{Spec: mandateServiceGetMandatesSpec(), Handler: adapter.getMandates},
+		connect.Method{Spec: mandateServiceGetOverrunsSpec(), Handler: adapter.getOverruns},
 	)
 }
 
@@ -91,6 +105,10 @@ func (UnimplementedMandateServiceHandler) SubmitMandates(context.Context, *v1.Su
 
 func (UnimplementedMandateServiceHandler) GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MandateService.GetMandates is not implemented")
+}
+
+func (UnimplementedMandateServiceHandler) GetOverruns(context.Context, *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MandateService.GetOverruns is not implemented")
 }
 
 type mandateServiceClient struct {
@@ -108,6 +126,14 @@ func (c *mandateServiceClient) SubmitMandates(ctx context.Context, req *v1.Submi
 func (c *mandateServiceClient) GetMandates(ctx context.Context, req *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error) {
 	var res v1.GetMandatesResponse
 	if err := c.client.CallUnary(ctx, mandateServiceGetMandatesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *mandateServiceClient) GetOverruns(ctx context.Context, req *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error) {
+	var res v1.GetOverrunsResponse
+	if err := c.client.CallUnary(ctx, mandateServiceGetOverrunsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -133,6 +159,18 @@ func (h mandateServiceHandler) getMandates(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.GetMandates(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h mandateServiceHandler) getOverruns(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetOverrunsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetOverruns(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,103 @@
+package authority
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+// One call pauses so often, and for so long each time, for shards that are behind.
+const (
+	shardPauses = 50
+	shardPause  = 20 * time.Millisecond
+)
+
+// nettingPatience is how long a call waits for a council that is netting. It is then answered with every new trade in doubt.
+const nettingPatience = 2 * time.Second
+
+func (s *mandateService) GetOverruns(ctx context.Context, request *pb.GetOverrunsRequest) (*pb.GetOverrunsResponse, error) {
+	leave, err := s.Reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	net := s.node.Net()
+	member, isMember := net.Member(request.Pass.Member)
+	if !isMember {
+		return nil, api.Error(apiserver.Sure(net, request.Pass, protocol.NotAParty))
+	}
+	if len(request.ToBatches) != net.Shards {
+		return nil, api.Error(protocol.Malformed)
+	}
+	height, err := awaitShards(ctx, s.feeds, request)
+	if err != nil {
+		return nil, err
+	}
+	if !s.awaitCouncil(ctx, height) {
+		return &pb.GetOverrunsResponse{AfterCycle: math.MaxUint64}, ctx.Err()
+	}
+	seen, err := s.outlooks.next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetOverrunsResponse{AfterCycle: seen.after}
+	for venue := range protocol.Venue(len(seen.net.Venues) + 1) {
+		if o := seen.view.Overrun(venue, member); o != (council.Overrun{}) {
+			response.Overruns = append(response.Overruns, &pb.Overrun{Venue: seen.net.VenueName(venue), MandateCycle: o.Mandate, DatedCycle: o.Dated})
+		}
+	}
+	return response, nil
+}
+
+// awaitCouncil reports whether the council has reached a height, and so knows the mandates, rules and commits up to there.
+// It gives up on one that is still netting, because no read may depend on the end of that.
+func (s *mandateService) awaitCouncil(ctx context.Context, height uint64) (reached bool) {
+	for ctx.Err() == nil {
+		patient, cancel := context.WithTimeout(ctx, nettingPatience)
+		reached = s.council.Reach(patient, height) == nil
+		cancel()
+		if reached || s.lookahead.councilBusy.Load() {
+			break
+		}
+	}
+	return reached
+}
+
+// awaitShards returns a height of the log by which all the request's batches were saved, once every shard has reached it.
+// A trade is judged by all the older ones, and those may lie beyond the batch that the request names for their shard.
+func awaitShards(ctx context.Context, feeds rpc.FeedServiceHandler, request *pb.GetOverrunsRequest) (height uint64, _ error) {
+	pauses := 0
+	await := func(shard int, wanted uint64) (reached uint64, _ error) {
+		for {
+			last, err := feeds.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: request.Pass, Shard: uint32(shard)})
+			if err != nil || last.Batch >= request.ToBatches[shard] && last.Height >= wanted {
+				return last.GetHeight(), err
+			}
+			pauses++
+			if pauses > shardPauses || idle.For(ctx, shardPause) != nil {
+				return 0, api.Error(protocol.NotReady)
+			}
+		}
+	}
+	for shard := range request.ToBatches {
+		reached, err := await(shard, 0)
+		if err != nil {
+			return 0, err
+		}
+		height = max(height, reached)
+	}
+	for shard := range request.ToBatches {
+		if _, err := await(shard, height); err != nil {
+			return 0, err
+		}
+	}
+	return height, nil
+}
