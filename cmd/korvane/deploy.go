@@ -124,7 +124,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 		if err != nil {
 			return err
 		}
-		if err := deploy.WritePublic(out, network.Genesis); err != nil {
+		if err := deploy.SaveGenesis(network, out); err != nil {
 			return err
 		}
 		return tell(cmd.OutOrStdout(), asJSON, map[string]protocol.Key{"genesis_hash": network.ID},

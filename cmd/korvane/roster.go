@@ -32,9 +32,7 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 	return v.bindReader(cmd, func(context.Context, []string) (err error) {
 		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		if save != "" {
-			genesis := net.Original().Genesis
-			genesis.Handovers = net.HandoversAfter(0)
-			if err := deploy.WritePublic(save, genesis); err != nil {
+			if err := deploy.SaveGenesis(net, save); err != nil {
 				return err
 			}
 		}

@@ -20,3 +20,10 @@ The new copy keeps every handover that the old one had. If the two files have di
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader tried by test a copy with another handover for the same epoch, which is rightly refused and left alone (`TestJoiningReplacesNoCopyThatHasAnotherHandover`).
+A copy that could not be read was replaced without a word by the genesis of epoch 0. `TestJoiningReplacesNoCopyThatItCannotRead` failed, and `join` now refuses and leaves the file.
+By reading, `korvane roster --save` and `korvane genesis` could also write over a file of the same network that had later handovers. The first would need retired keys to hide those from it.
+All three commands now write with `SaveGenesis`, which only the tests of `join` try on such a file.

@@ -128,17 +128,28 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	return configs, nil
 }
 
-// keepCopy writes the genesis in a party's folder. It keeps any later handovers that are there, or retired keys would count again.
+// keepCopy writes the genesis in a party's folder, unless that has a copy which is of another network or cannot be read.
 func keepCopy(network *protocol.Network, path string) error {
-	if before, err := config.ReadGenesis(path); err == nil {
-		if before.ID != network.ID {
-			return fmt.Errorf("%s is of another network, which this folder has joined already", path)
-		}
-		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+	before, err := config.ReadGenesis(path)
+	switch {
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("%w: it may have had handovers, so restore it, or remove it and join with a genesis that is up to date", err)
+	case err == nil && before.ID != network.ID:
+		return fmt.Errorf("%s is of another network, which this folder has joined already", path)
+	}
+	return SaveGenesis(network, path)
+}
+
+// SaveGenesis writes a network's genesis with its handovers. It keeps any later ones that the file has, or retired keys would count again.
+func SaveGenesis(network *protocol.Network, path string) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if before, err := config.ReadGenesis(path); err == nil && before.ID == network.ID {
+			if err := network.Learn(before.HandoversAfter(0)...); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 		}
 	}
-	genesis := network.Genesis
+	genesis := network.Original().Genesis
 	genesis.Handovers = network.HandoversAfter(0)
 	return WritePublic(path, genesis)
 }

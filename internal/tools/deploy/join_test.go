@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -35,4 +37,49 @@ func TestJoiningAgainForgetsNoHandover(t *testing.T) {
 	if kept.Epoch() != 1 {
 		t.Errorf("the folder's genesis is back at epoch %d, and so trusts a retired key", kept.Epoch())
 	}
+}
+
+// joined returns a member's folder whose copy of the genesis has a handover of this seat, and that copy's text.
+func joined(t *testing.T, seat int) (j Joining, text []byte) {
+	c := cast.New()
+	j = Joining{Dir: t.TempDir(), Hash: c.Net.ID}
+	c.Succeed(protocol.Council.Node(seat))
+	description := Description{Version: protocol.Version, Member: c.Net.Members[0].Name, Key: c.Net.Members[0].Key}
+	errDescription := WritePublic(filepath.Join(j.Dir, DescriptionFile), description)
+	_, errJoin := Join(c.Net, j)
+	text, errRead := os.ReadFile(filepath.Join(j.Dir, GenesisFile))
+	if err := errors.Join(errDescription, errJoin, errRead); err != nil {
+		t.Fatal(err)
+	}
+	return j, text
+}
+
+func wantText(t *testing.T, path string, want []byte) {
+	t.Helper()
+	if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("%s has been replaced: %v", filepath.Base(path), err)
+	}
+}
+
+// Nobody can tell which handovers a damaged copy had, so to replace it in silence might bring retired keys back.
+func TestJoiningReplacesNoCopyThatItCannotRead(t *testing.T) {
+	j, text := joined(t, 6)
+	path, damaged := filepath.Join(j.Dir, GenesisFile), text[:len(text)-3]
+	if err := os.WriteFile(path, damaged, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Join(cast.New().Net, j); err == nil {
+		t.Error("join says nothing of a copy that it cannot read")
+	}
+	wantText(t, path, damaged)
+}
+
+func TestJoiningReplacesNoCopyThatHasAnotherHandover(t *testing.T) {
+	j, text := joined(t, 6)
+	other := cast.New()
+	other.Succeed(protocol.Council.Node(5))
+	if _, err := Join(other.Net, j); err == nil {
+		t.Error("join says nothing of two handovers for one epoch")
+	}
+	wantText(t, filepath.Join(j.Dir, GenesisFile), text)
 }
