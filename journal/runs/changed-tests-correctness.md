@@ -225,3 +225,25 @@ A second reader checked the first five rows. That reader made the changes of the
 | test/deaf greets with `korvane3` | No. The greeting changed. | Yes. |
 | The same offers also name their first day that is not archived, and `heldUp` takes any state machine | No. The message changed again. | Yes. The liars now lie about both days. |
 | `TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed` shares `garble` | No. | Yes. It damages the same bytes. |
+## Locks, funding and the independent check
+
+These were checked by reading, and the second also by test.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `holdLocked` mutes ReserveLedger, waits until its log has the lock, and then cuts the link | Yes. A replica that had lost the lock could not ask for it over a link that was cut. | Yes. The state that it waits for is the same. No replica can have the lock before all are mute, and shares that are asked for again are lost as the first were. |
+| `TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits` demands that `short` is 1, and deposits that | Yes. It demanded 0, which was the wrong answer. | Stricter. The trades, `worst` and both rejections are the same. |
+| The independent check excuses a liar only for the very auth tokens that any node must take, and the liar's report names the token | Yes. It excused any token in a name for which the checker had signed one, even a forgery. | Stricter. A breach is reported on the same condition as before. |
+| `marginStorm` lifts the deadline, asks for 3,200 margins, and trades while they are tried again | Yes. The lock could end before the margins reached it. | Stricter. It had 800, and did not wait for their answers. |
+| The judge allows `KEY_REPLACED` for a late copy under a venue's former key | Yes. G3 excepts only the very row that was saved. | Yes. It allows that only if the key had been replaced by the trade's first cycle. |
+| `TestWhatAStolenVenueKeyCanDo` and `TestAnExportAndItsAuditAreDividedAmongHosts` try more | No. | Stricter. Nothing was removed. |
+
+No race was found in the other users of `harness.BeforeALock`. In `TestEveryAlertIsRaisedByItsFault` the replica whose log is watched stays up, and the quorum is lost before any replica can have the lock.
+`TestStatusSaysWhatCyclesWaitFor` has one more fault that falls at any moment, after which it demands "the oldest lock is". That holds between a commit and its receipt too, since a lock's age runs until the receipt.
+Nor was a race found in the new tests of rows that wait for a lock, of an expired side, of a statement's CSV and of the README's first trade.
+
+The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) changed two tests of the SDK, and no second reader has checked that. Both gave the forecast the answers of `GetMandates`, which it no longer reads.
+`TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits` now gives it those of `GetOverruns`, and the edges of the limits are left to `TestAnOutlookForetellsWhatTheLimitsReject`.
+`TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved` is no longer expected to fail, and runs on real processes.
+The same fix changed the oracle of `TestManyDaysWithEveryFeature`, which also awaits a second reader. It demanded that funding count on trades that were over the member's own mandate, which is the wrong answer.
+It still demands exact sums, with the same seed and workload.
