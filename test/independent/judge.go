@@ -24,6 +24,8 @@ type judge struct {
 	entries []*entry
 	quiet   int64 // from when reads are final, or 0 if the run never came to rest
 
+	// slew is how far the host's clock was corrected during the run.
+	slew time.Duration
 	// closed and committed say when any node first showed each cycle so.
 	closed, committed []mark
 	// pauses are the halts, and backlogs what authorities showed to be waiting for earlier cycles.
@@ -169,6 +171,9 @@ func (j *judge) notes() {
 	for _, e := range j.notesOf(noteQuiet) {
 		j.quiet = e.Got
 	}
+	for _, e := range j.notesOf(noteSlew) {
+		j.slew, _ = time.ParseDuration(e.Text) // A note that does not parse excuses nothing.
+	}
 	j.corrupted = map[string]int64{}
 	for _, e := range j.notesOf(noteFault) {
 		for _, node := range e.Nodes {
@@ -193,6 +198,9 @@ func (j *judge) notes() {
 	span := time.Duration(j.entries[len(j.entries)-1].Got-j.entries[0].Got) * time.Microsecond
 	j.heading = fmt.Sprintf("A run with %s: %d entries over %s.\n%s.",
 		j.notesOf(noteGenesis)[0].Text, len(j.entries), span.Round(time.Second), faultSummary(j.entries))
+	if j.slew > 0 {
+		j.heading += fmt.Sprintf("\nThe host's clock was corrected by %s meanwhile.", j.slew)
+	}
 }
 
 // errorCodes are those of docs/PROTOCOL.md for a call that is well formed.

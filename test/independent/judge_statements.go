@@ -13,11 +13,17 @@ import (
 )
 
 const (
-	// clockSlack is how far, in microseconds, a replica's clock may be from the checker's on the same host.
+	// clockSlack is how far, in microseconds, a replica's clock may be from the checker's on the same host, while nobody corrects that host's.
 	clockSlack = 50e3
 	// readingSlack is how long after showing a commit a replica may read its clock. Statements are right to a second.
 	readingSlack = 1e6
 )
+
+// readBetween reports whether a replica's clock can have shown a time between two of the checker's.
+func (j *judge) readBetween(ms, from, to int64) bool {
+	slack := clockSlack + j.slew.Microseconds()
+	return from-slack <= ms*1000 && ms*1000 <= to+slack
+}
 
 // A period is one cycle of one member's statement on one ledger.
 type period struct {
@@ -132,7 +138,7 @@ func (j *judge) transactionApplied(e *entry, p period, movements []*pb.Movement,
 		}
 		reached = max(reached, versions.after+1)
 		j.hold(statementsTrue, "movements are in the order applied", reached <= versions.by, e, p, m, versions, "after version", reached)
-		j.hold(statementsTrue, "a movement's time is after its cause and before its statement", caused-clockSlack <= m.AppliedMs*1000 && m.AppliedMs*1000 <= e.Got+clockSlack, e, p, m, "caused at", caused)
+		j.hold(statementsTrue, "a movement's time is after its cause and before its statement", j.readBetween(m.AppliedMs, caused, e.Got), e, p, m, "caused at", caused)
 	}
 }
 
@@ -181,7 +187,7 @@ func (j *judge) finality() [3]map[uint64]int64 {
 			}
 			final[ledger][cycle] = ms
 			cutoff := j.net.cutoff(cycle)
-			j.hold(statementsTrue, "a time of finality is after the cut-off and before its statement", cutoff-clockSlack <= ms*1000 && ms*1000 <= x.Got+clockSlack, x.entry, "cycle", cycle, ms)
+			j.hold(statementsTrue, "a time of finality is after the cut-off and before its statement", j.readBetween(ms, cutoff, x.Got), x.entry, "cycle", cycle, ms)
 			j.saw(statementsTrue, "a cycle that became final over two seconds after its cut-off", ms*1000 > cutoff+2e6)
 
 			// The median of any three of four readings is no later than the third. A restart may lose a reading.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/steadyclock"
 )
 
 // The kinds of entry that are not named after a call.
@@ -44,6 +45,7 @@ const (
 	noteBelief       = "belief"        // Text is a belief in JSON.
 	notePayment      = "payment"       // Text is a payment in JSON.
 	noteSighting     = "sighting"      // Text is a sighting in JSON.
+	noteSlew         = "slew"          // Text is how far the host's clock was corrected during the run, as a duration.
 )
 
 // These say which of an authority's processes have forgotten, if not all.
@@ -144,6 +146,7 @@ type recorder struct {
 	mu   sync.Mutex
 	file *os.File
 	zip  *gzip.Writer
+	slew slewMeter
 	err  error
 }
 
@@ -163,6 +166,7 @@ func (r *recorder) add(e entry) {
 	line, err := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.slew.note(steadyclock.Host())
 	if err == nil {
 		_, err = r.zip.Write(append(line, '\n'))
 	}
@@ -170,6 +174,10 @@ func (r *recorder) add(e entry) {
 }
 
 func (r *recorder) close() error {
+	r.mu.Lock()
+	slew := r.slew.spread()
+	r.mu.Unlock()
+	r.add(entry{Kind: noteSlew, Text: slew.String()})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return errors.Join(r.err, r.zip.Close(), r.file.Close())
