@@ -15,8 +15,13 @@ The judge allows that refusal of a venue's row only if its key had already been 
 
 ## Tests
 
-The record of the failed run was judged again with `-judge`, and now keeps every promise. No test was added.
+The record of the failed run was judged again with `-judge`, and now keeps every promise. `TestOnlyTheKeyThatHadAVenuesTradeSavedMustGetItsAnswer` (test/independent) fails without the fix, and also if the judge excuses every such refusal.
 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader took the three calls from the record. The old key's row was refused, the new key's was saved for cycle 66, and the same bundle of the old key was refused again, as PROTOCOL.md says it must be.
+By test, the judge still blames the refusal of the key that had the trade saved. It is stricter than G3 in two cases that the load was not seen to make: a former key's row with other terms, and one whose trade a still earlier key had saved. Those were left as they are.

@@ -34,12 +34,13 @@ The fix also takes for granted that a standby's host keeps up, as the copy does 
   It now prunes the logs too, and waits until each standby has the last batch. It replaces the known-bug test of the same name, whose authorities had no standby. That one left only two of them with a holder, so it asked for more than is promised, and no copy of a batch could have made it pass.
 - placement: `TestTheLowestProcessThatOffersAShardKeepsUpWithIt`. replica: `TestABlobIsTakenFromNearbyWithoutAnyPeer`.
 - `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` needs a standby whose shard is older than the log. It now gets one by turning the standbys on at the power cut, and asserts the same.
-- `TestACouncilProcessNetsWhileItsStandbyShardIsRebuilt` is unchanged, but its standby now has nothing to rebuild. So no test holds the collector to [log-6](log-6.md) for a standby that has fallen behind.
+- The first test of [log-6](log-6.md) had nothing left to rebuild, and is now called `TestAStandbyOnAThinLineTakesOverWithinSeconds`. A new one has its old name.
 
 ## Cost
 
 A standby needs the disk and memory of a holder, and a core for applying rows. It checks no obligation's signatures. An operator who adds workers pays that in the council process until it is restarted with `shards = "none"`.
 Networks that `korvane init` or `korvane up` make with workers have no standby, and pay nothing. A standby links to the other authorities' processes for its shard, and the routes have one more byte for each shard.
+A standby that is ahead of its worker, as it can be while both catch up, asks the peers itself, so a batch may then cross the link twice.
 After an authority starts, its standby may hold a shard for a moment, if it is ready before the worker.
 
 ## Cures that failed
@@ -48,3 +49,12 @@ Copying an ordered batch to the council process while some authority is behind w
 It would have cured only a network that is a few minutes old.
 
 A harsher form of the log-6 test was tried, and found [another bug](log-stall-after-full-line.md).
+
+## The attempt to break it
+
+A second reader agrees that the replaced test asked for more than was promised at bfd13bc: progress needs five honest holders of each shard, and promise 21 needs terms on which three other authorities agree, while that test left two.
+No promised case was found to fail, though the fix does nothing for a standby that is down or far behind when its holder stops, which is then no holder that has caught up.
+
+By test, once each and with only five authorities left: standbys that are themselves workers took over after pruning, and council processes started alone after a power cut, and then handed two shards to and from their workers four times, with every acknowledged trade still known.
+In a build that gives every authority with workers a standby, `TestShortRun` kept every promise in its second run (the first met [a fault of the judge](check-host-clock-corrected.md)), and so did the fault tests of many days, of archived cycles, of moving shards, of workers that wake or return, and of a worker's readiness.
+`may-destroy`, the deletion of copies, and the links that a Byzantine peer's routes can ask for were only read, and nothing was found.

@@ -247,3 +247,29 @@ The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) changed
 `TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved` is no longer expected to fail, and runs on real processes.
 The same fix changed the oracle of `TestManyDaysWithEveryFeature`, which also awaits a second reader. It demanded that funding count on trades that were over the member's own mandate, which is the wrong answer.
 It still demands exact sums, with the same seed and workload.
+
+## Standbys that follow the log
+
+See [sync-batch-on-stopped-workers](../bugs/sync-batch-on-stopped-workers.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The known-bug test of the stopped workers is replaced by one with standbys | Yes. It left two holders, and progress was promised only with five. | Yes, within that promise. It adds pruning and retries. It waits for each standby's copy where the old one slept for 10 s, so it does not hold the copy to the 6 s. A reader's forms that slept for 6 s passed. |
+| `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` turns its standbys on at the power cut | No, but its standbys would no longer be older than their logs. | Yes. The new form was run on bfd13bc, where four logs were emptied and an acknowledged trade became unknown. |
+| `FuzzRoutes` allows three links for a shard, and not two | No. A shard now has a third process. | Yes. Three is the exact bound. |
+| The judge's `barred` allows `KEY_REPLACED` for a venue's old key if the new one had the trade saved | Yes. It demanded an answer that G3 forbids. | Yes, for the key that had it saved, as a new test shows. |
+| The first test of log-6 has a new name, and a new test has its old one | No, but it had stopped needing that fix. | Its steps and its 12 s are the same. The new test fails without the fix. The reader made this change. |
+| The judge of B4 allows for a [correction of the host's clock](../bugs/check-host-clock-corrected.md) | Yes. It took the checker's clock for the replicas'. | Yes, unless the host's clock moves by 10 ms or more. The reader made this change, and nobody else has checked it yet. |
+
+## Tests that failed now and then
+
+These were checked by reading. See [the runs](tests-that-fail-now-and-then.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestAFailedWriteOfLastingRecordsStopsTheNode` runs in a process of its own | Yes. Its limit also hit the files that `go test` writes. | Yes. The body is the same, and the child's failure is the test's. |
+| Two tests of a node's workers send a message again if its connection was replaced | Yes. The transport may lose what a replaced connection carried. | Yes. The counts, sizes and limits are the same, and a message that a lasting connection loses still fails. Each sender must now be handled, and not only their number. |
+| Four tests of many workers are no longer parallel | No. They disturbed their neighbours. | Yes. No assertion depended on those. |
+| `cancel_waiting` lets the last short cycle settle first | Yes. A cancellation rightly waits for earlier cycles. | Yes. It keeps the 30 s, the trade's status still names an old cycle, and the wait of at most two minutes ends well before the next cut-off. |
+| `TestChangesOfRules` stops a ledger between cycles | Yes. It waited for the abort of an attempt that could not be made. | Yes. Both probes still meet an attempt with the ledger away. The version is read again after the first probe, but a motion that was enacted early still fails the check of the fifth approval. |
+| `lockCash` has a margin held before it stops TitleNet | Yes. It waited for a lock that rightly is not issued while a commit is unanswered. | Yes. The lock and the assertions are the same, and the margin is of other members' bonds. |

@@ -42,7 +42,7 @@ Every run here was made on four cores of a shared host, one cluster at a time. U
 
 ### Three more tests stopped a ledger between a commit and its receipt
 
-The cause is that of [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md). No second reader has checked these two changes yet.
+The cause is that of [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md). A second reader [has checked](changed-tests-correctness.md#tests-that-failed-now-and-then) these two changes.
 
 | test | how it showed | the new form |
 | --- | --- | --- |
