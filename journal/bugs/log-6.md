@@ -16,7 +16,7 @@ A process that *starts* as the holder still votes only once the shard has caught
 ## Tests
 
 The first case printed `no cycle settled for 30s after authority/6 had lost its worker`. It is now `TestAStandbyOnAThinLineTakesOverWithinSeconds` (test/faults), and no longer needs this fix, since [a standby follows the log](sync-batch-on-stopped-workers.md).
-`TestACouncilProcessNetsWhileItsStandbyShardIsRebuilt` keeps a standby behind by giving it no batch. Without the fix it printed `gave up waiting for the cycle to settle before the standby has its terms`.
+`TestACouncilProcessNetsWhileItsStandbyShardIsRebuilt` keeps a standby behind by giving it no batch. Without the fix it printed `gave up waiting for the cycle to settle before the standby has its terms`. It passed 20 times in a row on a host with several times more work than cores.
 
 ## Cost
 
