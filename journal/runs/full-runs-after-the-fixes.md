@@ -31,3 +31,16 @@ All of these passed at the first try.
 - `go test ./...` on a fresh clone, on two cores and with an empty build cache, in 9 minutes.
 - The 13 tests that mount file systems, in 5 minutes: `go test -tags long ./test/faults -run 'BlackOut|FullDisks|FailedSync|FailedToSync|MakesDurable' -mains 20s`, as root.
 - The first case of [intake-2](../bugs/intake-2.md): `go test -tags long ./test/byzantine -run TestReplaysOfOneMembersRows -replays`.
+
+## CI on 3704da1, on a host of its own
+
+The lint and `go test ./...` passed. Two of the long tests failed, so the race detector was not run.
+
+| failed | cause |
+| --- | --- |
+| `TestCutOffsPassWhileACycleIsLocked` and `TestTheConsoleOfARealNetwork` | Each cut a link between a commit and its receipt, and then waited for a lock that could not follow: [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md). |
+
+## CI on 5ee8138
+
+It shared 32 cores with other jobs, at a load average of 240 to 290. The lint and `go test ./...` passed. The host was shut down during the long suites, which had printed no failure by then.
+The logs of this run, and of the runs that [tests-that-fail-now-and-then.md](tests-that-fail-now-and-then.md) describes, were lost with the host.
