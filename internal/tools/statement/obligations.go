@@ -137,10 +137,18 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
 	}
-	if o.State == client.Carried && s.Network.Day(o.Cycle+1) == o.SettlementDate {
+	if o.State == client.Carried && s.nextDay(o.Cycle) == o.SettlementDate {
 		path = "SttlmSts/Pdg/Rsn"
 	}
 	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", why))
+}
+
+// nextDay returns the day on which the following cycle was due to close when a cycle was cut. Like the council, it
+// leaves out a later repair of the schedule, which would otherwise change a statement that has been written.
+func (s *Statement) nextDay(cycle uint64) protocol.Date {
+	net := s.Network
+	length := time.Duration(net.Elapsed(cycle+1)-net.Elapsed(cycle)) * time.Millisecond
+	return protocol.DateOf(net.Cutoff(cycle).Add(length))
 }
 
 // holdCode says whether the reader holds an obligation, or its counterparty, or both.

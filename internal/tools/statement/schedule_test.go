@@ -2,6 +2,7 @@ package statement
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,25 @@ func TestARepairChangesNoDayThatWasClosed(t *testing.T) {
 	}
 	if next, _ := Day(after, 2027_01_05, 2001); next.First != 288 || next.Last != 2001 {
 		t.Errorf("the next day is %+v, and should have all the early cycles", next)
+	}
+}
+
+func TestARepairChangesNoAdviceOfTheLastEarlyCycle(t *testing.T) {
+	before, after, _ := earlySchedule(t)
+	for date, status := range map[protocol.Date]string{before.Day(2001): "<Pdg>", after.Day(2001): "<Flng>"} {
+		o := datedOutcome(0)
+		o.Cycle = 2000
+		o.SettlementDate = date
+		var advices [2]strings.Builder
+		for i, net := range []*protocol.Network{before, after} {
+			s := &Statement{Source: history{}, Network: net}
+			if err := s.statusAdvice(&advices[i], &o); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if first, again := advices[0].String(), advices[1].String(); !strings.Contains(first, status) || again != first {
+			t.Errorf("a trade for %d should stay %s. Its advice was\n%s\nand after the repair it is\n%s", date, status, first, again)
+		}
 	}
 }
 
