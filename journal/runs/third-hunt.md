@@ -1,0 +1,34 @@
+# A third hunt
+
+One reviewer, who had written none of it, looked for lost data and wrong answers where the [earlier](second-hunt.md) hunts had not gone. It was a short hunt, and most of it was reading. Nothing was run on real processes.
+
+| id | what was found |
+| --- | --- |
+| [edge-advice-after-a-repair](../bugs/edge-advice-after-a-repair.md) | A repair of the schedule changed a sese.024 of the last early cycle between pending and failing. |
+
+It has a test that failed before its fix. Nothing was found in which data is lost, nodes diverge, or an amount is wrong.
+
+## What was run
+
+The test was not kept. It made random books with carried, struck and urgent obligations. It fitted them under both rules and at both efforts, whole and through the stages of a large book, and some without the search.
+
+It worked out the legs, the balances, the lost value and the budget again by plain sums, and failed any fit that fell back. Under the default rule it did the same for each shortfall's account and amount.
+Where nothing was urgent and the budget did not bind, it also tried every exchange that age could claim.
+
+| run | result |
+| --- | --- |
+| 31,777 books of up to some 300 obligations, with amounts and supplies of up to 2^63-1. In those of up to nine, the bound on the lost value was held against every possible choice. One in eight was fitted again on one core, from other lists. | passed |
+| 409 books of 1,500 to 13,500 obligations among up to 82 members. Each was fitted on four cores, and again on one from other lists. | passed |
+
+## What was read, with nothing found
+
+- **Enquiries and handovers:** the signed notice, late answers, dismissals, the wait for a steady group, and the tally of shares across a change of seat. For a restart, the files of rosters and periods, and the council's snapshot of a succession.
+- **Netting:** all the stages of a large book, urgent exchanges, the fallback and an authority's record of it, and root causes. In the search, its sums, budget, recovery, rule by member and exchanges for age.
+- **Days:** lots and their renewal, holds on what waits, trails, lasting records and forgotten dates. Also the reading of archived volumes, and work that is cut short and run again.
+- **Releases by motion** beyond one instruction, against receipts, the forecast and snapshots.
+- **Statements:** every ISO 20022 message and both CSV files, back through the feeds and the ledgers' journals to what a commit does.
+- **The latest fixes,** from 3704da1 to 445a905a: funding past a limit, replaced keys, exports, standbys, the pairing of archive folders, the pace of downloads, the API's queue and the audit.
+
+## Not reached
+
+The search's auction, relaxation, dive and annealing were tested only through their results. No book was large enough for the default limits to divide it. Handovers with restarts, and releases beyond one instruction, were only read.
