@@ -296,7 +296,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	fetching, done := c.untilOutdated(ctx, next.day(), next.day(), next.height)
+	fetching, done := c.untilOutdated(ctx, next.day(), protocol.Date(next.contents.From), next.height)
 	defer done()
 	err = c.gatherHistory(fetching, next.contents)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {

@@ -113,6 +113,35 @@ func TestACheckpointThatGrowsOldWhileItIsFetchedIsGivenUp(t *testing.T) {
 	})
 }
 
+// After a long halt the peers archive most of a checkpoint's days without coming to a new one.
+func TestACheckpointIsGivenUpIfThePeersArchiveADayThatIsToBeFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+		defer stop()
+		f, began := behindPeers(t, 0), time.Now()
+		early, late := &aheadPeers{began: began, from: f.stateMachine.today.AddDays(-12)}, &aheadPeers{began: began, from: f.stateMachine.today.AddDays(-3)}
+		f.self.Links = changingPeers{Network: early, later: late, at: began.Add(10 * time.Minute)}
+		_, err := f.obtain(ctx, 1)
+		if took := time.Since(began); took < 10*time.Minute || took > 11*time.Minute || !errors.Is(err, errNoCheckpoint) {
+			t.Errorf("after %v the fetch ended with: %v", took, err)
+		}
+	})
+}
+
+// changingPeers answer as other peers from some time on.
+type changingPeers struct {
+	transport.Network
+	later transport.Network
+	at    time.Time
+}
+
+func (p changingPeers) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+	if time.Now().Before(p.at) {
+		return p.Network.Call(ctx, to, topic, request)
+	}
+	return p.later.Call(ctx, to, topic, request)
+}
+
 func TestAnOldBlockIsGivenUpThoughTheClockIsDaysBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := behindPeers(t, -9*oneDay)
