@@ -68,6 +68,15 @@ func TestAReplicaThatLagsBehindANewKeyIsNotDistrusted(t *testing.T) {
 	}
 }
 
+// Two replicas that have yet to admit the payee can outvote the first that has paid it.
+func TestAReplicaThatIsAheadOfAnAmendmentIsNotDistrusted(t *testing.T) {
+	t.Parallel()
+	ahead, behind := resultBallot(cash, &pb.Result{Version: 7}), resultBallot(cash, &pb.Result{Refusal: api.Refusal(protocol.UnknownMember, "")})
+	if ahead.contradicts(&behind) || behind.contradicts(&ahead) {
+		t.Error("one of two honest answers is taken for a lie")
+	}
+}
+
 func TestLedgerPositions(t *testing.T) {
 	t.Parallel()
 	against(t, bonds, map[string]vice{

@@ -36,7 +36,7 @@ type ballot[V any] struct {
 
 // contradicts reports whether a ballot on a write, if it differs from the winner, cannot be honest.
 func (b *ballot[V]) contradicts(winner *ballot[V]) bool {
-	return !b.dated && !b.fleeting && !winner.fleeting
+	return !b.dated && !winner.dated && !b.fleeting && !winner.fleeting
 }
 
 // believed returns how many of the group's nodes must include an honest one.
