@@ -104,10 +104,7 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 		if err := put(leave...); err != nil {
 			return err
 		}
-		if err := f.unpairOthers(); err != nil {
-			return err
-		}
-		if err := f.coldStorage.confirm(leave); err != nil { // Another folder may have been given the next token.
+		if err := f.unpairOthers(leave); err != nil {
 			return err
 		}
 		return f.putLasting(stay...)

@@ -45,6 +45,8 @@ type coldStorage struct {
 	folder   atomic.Pointer[coldFolder] // nil while there is none
 	changing sync.Mutex                 // It is held to open, write to or close the folder, and may be held for long.
 	archived chan time.Time             // all that was written before this may move
+	// departures counts the times that an open folder has lost the path.
+	departures atomic.Uint64
 
 	readers chan struct{}
 	mu      sync.Mutex
@@ -98,6 +100,7 @@ func (v *coldStorage) dropIfGone() error {
 	if folder == nil || v.isAt(folder.identity) {
 		return nil
 	}
+	v.departures.Add(1)
 	v.folder.Store(nil)
 	v.mu.Lock()
 	v.reads = nil // Their results say nothing of the next folder.
@@ -124,6 +127,9 @@ func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
 	}
 	if err != nil {
 		return errors.Join(err, store.Close())
+	}
+	if old := v.folder.Load(); old != nil && !os.SameFile(old.identity, identity) {
+		v.departures.Add(1)
 	}
 	if old := v.folder.Swap(&coldFolder{store: store, identity: identity}); old != nil {
 		return old.store.Close()
@@ -183,25 +189,54 @@ func (v *coldStorage) write(blobs [][]byte) error {
 	if _, err := store.Put(blobs...); err != nil {
 		return errors.Join(err, v.open(blob.OpenReadOnly))
 	}
-	return v.confirmLocked(blobs)
+	holder, err := v.holderOfLocked(blobs)
+	if err != nil {
+		return err
+	}
+	return holder.Close()
 }
 
-// confirm fails unless blobs that were just written are in the folder that now has the path.
-func (v *coldStorage) confirm(blobs [][]byte) error {
+// holderOf opens the folder that now has the path, and fails unless blobs that were just written are in it.
+func (v *coldStorage) holderOf(blobs [][]byte) (*os.Root, error) {
 	v.changing.Lock()
 	defer v.changing.Unlock()
-	return v.confirmLocked(blobs)
+	return v.holderOfLocked(blobs)
 }
 
-// confirmLocked is needed because the store names its files by their paths. It may have written to whatever took the folder's place, even for a moment.
-func (v *coldStorage) confirmLocked(blobs [][]byte) error {
+// holderOfLocked is needed because the store names its files by their paths. It may have written to whatever took the folder's place, even for a moment.
+func (v *coldStorage) holderOfLocked(blobs [][]byte) (*os.Root, error) {
 	if err := v.dropIfGone(); err != nil || v.folder.Load() == nil {
-		return errors.Join(errReplaced, err)
+		return nil, errors.Join(errReplaced, err)
 	}
-	if !v.folder.Load().store.HasFilesOf(blobs...) {
-		return errors.Join(errReplaced, v.open(blob.OpenReadOnly))
+	folder := v.folder.Load()
+	root, err := v.hold(folder.identity)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if !folder.store.HasFilesIn(root, blobs...) {
+		return nil, errors.Join(errReplaced, root.Close(), v.open(blob.OpenReadOnly))
+	}
+	return root, nil
+}
+
+// hold opens the folder at the path, and fails with errReplaced if that is not the one meant. A nil identity means any.
+// What is read or written through the result is in that folder, whatever is mounted or lost meanwhile.
+func (v *coldStorage) hold(identity fs.FileInfo) (*os.Root, error) {
+	root, err := os.OpenRoot(v.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errReplaced
+	}
+	if err != nil || identity == nil {
+		return root, err
+	}
+	found, err := root.Stat(".")
+	if err == nil && !os.SameFile(found, identity) {
+		err = errReplaced
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return root, nil
 }
 
 // get returns a blob that is in the folder, and intact, unless ctx ends first. The read then goes on, and whoever asks next has its result.

@@ -240,3 +240,109 @@ func TestAnArchiveFolderThatIsMountedWhileItsMountPointIsOpenedIsRead(t *testing
 		t.Error("the storage is read through the mount point's empty index")
 	}
 }
+
+// pauseAt makes whoever next opens a file wait. The result waits for that, unless the work ends first, and acts before it lets the work go on.
+func pauseAt(path string, ended <-chan struct{}) (step func(act func())) {
+	file := must(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
+	must(unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK))
+	return func(act func()) {
+		defer file.Close()
+		for must(unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)) == unix.F_WRLCK {
+			select {
+			case <-ended:
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+		act()
+	}
+}
+
+// exchange returns a function that has two folders change places.
+func exchange(a, b string) func() {
+	return func() { must(0, unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE)) }
+}
+
+// The storage is away while the second of three blobs is written, and again while that one is read back.
+func TestAWriteFailsIfTheArchiveFolderAlsoGoesAndReturnsDuringItsCheck(t *testing.T) {
+	dir, blobs := filepath.Join(t.TempDir(), "archive"), [][]byte{make([]byte, 3<<20), make([]byte, 3<<20+1), make([]byte, 3<<20+2)}
+	other, ended := dir+".other", make(chan struct{})
+	must(0, os.MkdirAll(filepath.Join(other, "large"), 0o700))
+	cold := newTestColdStorage(t, dir)
+	must(0, cold.put(blobs[0]))
+	pauseAtBlob := func(folder string, i int) func(func()) {
+		return pauseAt(filepath.Join(folder, "large", fmt.Sprintf("%x", sha256.Sum256(blobs[i]))), ended)
+	}
+	writingSecond, writingThird, swap := pauseAtBlob(dir, 1), pauseAtBlob(other, 2), exchange(dir, other)
+
+	var err error
+	go func() {
+		defer close(ended)
+		err = cold.put(blobs...)
+	}()
+	var readingFirst, readingSecond func(func())
+	writingSecond(swap)
+	writingThird(func() {
+		swap()
+		readingFirst, readingSecond = pauseAtBlob(dir, 0), pauseAtBlob(other, 1)
+	})
+	readingFirst(swap)
+	readingSecond(swap)
+	if <-ended; err == nil {
+		t.Error("a blob is hidden in the mount point, and would now leave the data folder")
+	}
+}
+
+// The mount point has a list and the present token from before the first move. The storage is away only while the next token is written, and is lost later.
+func TestAMountPointDoesNotGetTheNextTokenWhileTheStorageIsAwayForAMoment(t *testing.T) {
+	p := newUnmovedPast(t, filepath.Join(t.TempDir(), "archive"))
+	cold, ended := p.fetcher.coldStorage, make(chan struct{})
+	p.inventory.set(1, true)
+	must(0, errors.Join(p.saveInventory(), os.Rename(cold.dir, cold.dir+".other"), os.Mkdir(cold.dir, 0o700)))
+	must(0, os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600))
+	// Only the first file is old enough to move, since the next would change the token again.
+	past := time.Now().Add(-oneDay)
+	must(0, os.Chtimes(must(filepath.Glob(filepath.Join(p.self.Config.DataDir, "blobs", "segments", "*")))[0], past, past))
+	token := filepath.Join(p.self.Config.DataDir, pairingFile)
+	readingToken, changingToken, swap := pauseAt(token, ended), pauseAt(token+".tmp", ended), exchange(cold.dir, cold.dir+".other")
+
+	go func() {
+		defer close(ended)
+		if err := p.followers.move(t.Context(), p.fetcher, past.Add(time.Hour)); err != nil {
+			t.Error(err)
+		}
+	}()
+	readingToken(swap)
+	changingToken(swap)
+	<-ended
+	must(0, cold.folder.Load().store.Close())
+	if swap(); p.missingAtStart() == 0 {
+		t.Error("the node says that it has a day that is on the lost storage")
+	}
+}
+
+// Nothing may reach the mount point even for a moment, since a crash would leave it there.
+func TestAListIsSavedInItsOwnFolderThoughThatHasJustLostThePath(t *testing.T) {
+	p := newPast(t)
+	cold, ended := p.fetcher.coldStorage, make(chan struct{})
+	must(0, errors.Join(cold.look(), os.Mkdir(cold.dir+".other", 0o700)))
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	p.followFolder()
+	p.inventory.set(1, true)
+	readingToken, swap := pauseAt(filepath.Join(p.self.Config.DataDir, pairingFile), ended), exchange(cold.dir, cold.dir+".other")
+
+	go func() {
+		defer close(ended)
+		if err := p.saveInventory(); err != nil {
+			t.Error(err)
+		}
+	}()
+	readingToken(swap)
+	<-ended
+	if files := must(os.ReadDir(cold.dir)); len(files) > 0 {
+		t.Errorf("the mount point was given %v", files)
+	}
+	if swap(); p.missingAtStart() != 0 {
+		t.Error("the storage was not given its list")
+	}
+}

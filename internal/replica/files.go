@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -19,9 +20,20 @@ import (
 const diskFormat = 17
 
 // writeSealed replaces a file, durably, by the data and then its hash.
-func writeSealed(path string, data []byte) error {
+func writeSealed(path string, data []byte) error { return disk.WriteFile(path, seal(data)) }
+
+func seal(data []byte) []byte {
 	sum := sha256.Sum256(data)
-	return disk.WriteFile(path, append(data[:len(data):len(data)], sum[:]...))
+	return append(data[:len(data):len(data)], sum[:]...)
+}
+
+// unseal returns nothing for a file that is damaged.
+func unseal(file []byte) []byte {
+	size := len(file) - sha256.Size
+	if size < 0 || sha256.Sum256(file[:size]) != protocol.Hash(file[size:]) {
+		return nil
+	}
+	return file[:size]
 }
 
 // readSealed undoes writeSealed. It returns nothing for a file that is missing or damaged, and fails only
@@ -31,11 +43,20 @@ func readSealed(path string, log *slog.Logger) ([]byte, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	size := len(file) - sha256.Size
-	if size < 0 || sha256.Sum256(file[:size]) != protocol.Hash(file[size:]) {
-		return nil, nil
+	return unseal(file), nil
+}
+
+// readSealedIn is readSealed for a folder that is open.
+func readSealedIn(folder *os.Root, name string) ([]byte, error) {
+	file, err := disk.Insist(func() ([]byte, error) { return folder.ReadFile(name) })
+	switch {
+	case disk.IsUnreadable(err):
+		_, err := disk.SetAside(filepath.Join(folder.Name(), name), folder.Name())
+		return nil, err
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
 	}
-	return file[:size], nil
+	return unseal(file), nil
 }
 
 // lockDataFolder locks the data folder, and makes sure that it is this node's.

@@ -41,6 +41,8 @@ type inventory struct {
 	repairing uint32
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
+	// departures is the cold storage's count as of that folder. Another may come, take a move and go between two looks.
+	departures uint64
 }
 
 func (v *inventory) set(date uint32, whole bool) {
@@ -189,8 +191,9 @@ func (c *checkpoints) noteArchived(before, after archive.Contents) {
 	}
 }
 
-func (c *checkpoints) inventoryPaths() [2]string {
-	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+daysSuffix)}
+// inventoryPath is that of the data folder's copy of the list.
+func (c *checkpoints) inventoryPath() string {
+	return filepath.Join(filepath.Dir(c.dir), "archived-days")
 }
 
 func (c *checkpoints) lossPath() string { return filepath.Join(filepath.Dir(c.dir), lossFile) }
@@ -198,14 +201,16 @@ func (c *checkpoints) lossPath() string { return filepath.Join(filepath.Dir(c.di
 // followFolder makes the list be about the archive folder that is now there. What was known of one that has gone is void.
 func (c *checkpoints) followFolder() {
 	v := &c.inventory
+	departures := c.fetcher.coldStorage.departures.Load() // It comes first, so that none is counted as seen too soon.
 	var now fs.FileInfo
 	if folder := c.fetcher.coldStorage.folder.Load(); folder != nil {
 		now = folder.identity
 	}
-	if now == nil && v.folder == nil || os.SameFile(now, v.folder) {
+	departed := departures != v.departures
+	if !departed && (now == nil && v.folder == nil || os.SameFile(now, v.folder)) {
 		return
 	}
-	if v.folder != nil {
+	if departed || v.folder != nil {
 		v.mu.Lock()
 		v.days = nil
 		v.losses++
@@ -213,6 +218,7 @@ func (c *checkpoints) followFolder() {
 		v.mu.Unlock()
 	}
 	v.folder = now
+	v.departures = departures
 	if now != nil {
 		c.loadInventory()
 	}
@@ -222,19 +228,23 @@ func (c *checkpoints) followFolder() {
 }
 
 func (c *checkpoints) loadInventory() {
-	if !c.fetcher.isPaired() {
+	v := &c.inventory
+	folder, err := c.fetcher.coldStorage.hold(v.folder)
+	if err != nil {
 		return
 	}
-	read := func(path string) []uint32 {
-		data, _ := readSealed(path, c.self.Log) // A list that is missing or damaged names no day.
+	defer folder.Close()
+	if !c.fetcher.isPaired(folder) {
+		return
+	}
+	parse := func(data []byte, _ error) []uint32 { // A list that is missing or damaged names no day.
 		dates, _ := wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
 		return dates
 	}
-	v, paths := &c.inventory, c.inventoryPaths()
-	archived := read(paths[1])
+	archived := parse(readSealedIn(folder, c.name+daysSuffix))
 	v.copying.Lock()
 	defer v.copying.Unlock()
-	for _, date := range read(paths[0]) {
+	for _, date := range parse(readSealed(c.inventoryPath(), c.self.Log)) {
 		if _, inBoth := slices.BinarySearch(archived, date); inBoth {
 			v.set(date, true)
 		}
@@ -256,7 +266,7 @@ func (c *checkpoints) keepInventory(ctx context.Context) {
 }
 
 func (c *checkpoints) saveInventory() error {
-	v, paths := &c.inventory, c.inventoryPaths()
+	v, path := &c.inventory, c.inventoryPath()
 	if !v.changed() {
 		return nil
 	}
@@ -266,29 +276,37 @@ func (c *checkpoints) saveInventory() error {
 	v.unsaved = false
 	v.mu.Unlock()
 	data := wire.AppendList(nil, dates, func(date uint32, b []byte) []byte { return wire.AppendUint(b, date) })
-	write := func(path string) error {
-		return errors.Join(disk.MkdirAll(filepath.Dir(path)), writeSealed(path, data))
-	}
-	err := write(paths[0])
+	err := errors.Join(disk.MkdirAll(filepath.Dir(path)), writeSealed(path, data))
 	v.copying.Unlock()
-	// The folder may hang at any step, and another then have its path. That one must not keep the list, and the next beat will follow it.
-	replaced := func() bool { return v.folder != nil && !c.fetcher.coldStorage.isAt(v.folder) }
-	unpaired := c.fetcher.pair()
-	void := replaced()
-	if unpaired == nil && !void {
-		err = errors.Join(err, write(paths[1]))
-		void = replaced()
-		if void {
-			err = errors.Join(err, removeIfThere(paths[1]))
-		}
-	}
-	err = errors.Join(err, unpaired)
-	if err != nil || void {
+	err = errors.Join(err, c.saveInArchiveFolder(data))
+	if err != nil {
 		v.mu.Lock()
 		v.unsaved = true
 		v.mu.Unlock()
 	}
+	if errors.Is(err, errReplaced) {
+		return nil // The next beat follows the other folder.
+	}
 	return err
+}
+
+// saveInArchiveFolder saves the list only in the folder that it is about. That may hang at any step, and another then have its path.
+func (c *checkpoints) saveInArchiveFolder(list []byte) error {
+	cold := c.fetcher.coldStorage
+	if c.inventory.folder == nil {
+		if err := disk.MkdirAll(cold.dir); err != nil {
+			return err
+		}
+	}
+	folder, err := cold.hold(c.inventory.folder)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := c.fetcher.pair(folder); err != nil {
+		return err
+	}
+	return disk.WriteFileIn(folder, c.name+daysSuffix, seal(list))
 }
 
 // MissingDays counts the archived days of this state machine that the node is not known to have in full.
@@ -304,7 +322,7 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 // doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it, even after a crash.
 func (all *Followers) doubtArchivedDays() (err error) {
 	for _, c := range all.byName {
-		err = errors.Join(err, c.inventory.doubt(c.inventoryPaths()[0], c.lossPath()))
+		err = errors.Join(err, c.inventory.doubt(c.inventoryPath(), c.lossPath()))
 		c.scrubArchivedSoon()
 	}
 	return err

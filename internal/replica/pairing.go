@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,74 +23,74 @@ const (
 	daysSuffix = ".days"
 )
 
-func (f *Fetcher) pairingPaths() (data, archive string) {
-	return filepath.Join(f.Config.DataDir, pairingFile), filepath.Join(f.coldStorage.dir, pairingFile)
-}
+func (f *Fetcher) tokenPath() string { return filepath.Join(f.Config.DataDir, pairingFile) }
 
-// readToken returns the data folder's token, if it has one, and whether the archive folder has it too. It needs f.pairing.
-func (f *Fetcher) readToken() (token []byte, paired bool, _ error) {
-	data, archive := f.pairingPaths()
-	token, err := readSealed(data, f.Log)
+// readToken returns the data folder's token, if it has one, and whether an archive folder has it too. It needs f.pairing.
+func (f *Fetcher) readToken(archive *os.Root) (token []byte, paired bool, _ error) {
+	token, err := readSealed(f.tokenPath(), f.Log)
 	if token == nil {
 		return nil, false, err
 	}
-	known, err := readSealed(archive, f.Log)
+	known, err := readSealedIn(archive, pairingFile)
 	for other := range slices.Chunk(known, tokenSize) {
 		paired = paired || bytes.Equal(other, token)
 	}
 	return token, paired, err
 }
 
-// isPaired reports whether the archive folder's lists count.
-func (f *Fetcher) isPaired() bool {
+// isPaired reports whether an archive folder's lists count.
+func (f *Fetcher) isPaired(archive *os.Root) bool {
 	f.pairing.Lock()
 	defer f.pairing.Unlock()
-	_, paired, _ := f.readToken() // A folder whose token cannot be read is not paired.
+	_, paired, _ := f.readToken(archive) // A folder whose token cannot be read is not paired.
 	return paired
 }
 
-// pair comes before a list is saved in the archive folder.
-func (f *Fetcher) pair() error {
+// pair comes before a list is saved in an archive folder.
+func (f *Fetcher) pair(archive *os.Root) error {
 	f.pairing.Lock()
 	defer f.pairing.Unlock()
-	_, err := f.pairLocked()
+	_, err := f.pairLocked(archive)
 	return err
 }
 
-// pairLocked gives the archive folder the data folder's token, if it lacks that, and first removes its lists.
-func (f *Fetcher) pairLocked() (token []byte, _ error) {
-	token, paired, err := f.readToken()
+// pairLocked gives an archive folder the data folder's token, if it lacks that, and first removes its lists.
+func (f *Fetcher) pairLocked(archive *os.Root) (token []byte, _ error) {
+	token, paired, err := f.readToken(archive)
 	if paired || err != nil {
 		return token, err
 	}
-	data, archive := f.pairingPaths()
 	if token == nil {
 		token = newToken()
-		if err := writeSealed(data, token); err != nil {
+		if err := writeSealed(f.tokenPath(), token); err != nil {
 			return nil, err
 		}
 	}
-	if err := removeLists(f.coldStorage.dir); err != nil {
+	if err := removeLists(archive); err != nil {
 		return nil, err
 	}
-	return token, writeSealed(archive, token)
+	return token, disk.WriteFileIn(archive, pairingFile, seal(token))
 }
 
-// unpairOthers comes after a file's blobs have reached the archive folder, and before the file is removed.
+// unpairOthers comes after a file's blobs have reached the archive folder, and before the file is removed. It fails unless the folder that is there has them.
 // That folder gets the next token beside the present one, so it stays paired through a crash at any point.
-func (f *Fetcher) unpairOthers() error {
+func (f *Fetcher) unpairOthers(moved [][]byte) error {
 	f.pairing.Lock()
 	defer f.pairing.Unlock()
-	token, err := f.pairLocked()
+	archive, err := f.coldStorage.holderOf(moved)
 	if err != nil {
 		return err
 	}
-	data, archive := f.pairingPaths()
-	next := newToken()
-	if err := writeSealed(archive, slices.Concat(token, next)); err != nil {
+	defer archive.Close()
+	token, err := f.pairLocked(archive)
+	if err != nil {
 		return err
 	}
-	return writeSealed(data, next)
+	next := newToken()
+	if err := disk.WriteFileIn(archive, pairingFile, seal(slices.Concat(token, next))); err != nil {
+		return err
+	}
+	return writeSealed(f.tokenPath(), next)
 }
 
 func newToken() []byte {
@@ -98,15 +99,12 @@ func newToken() []byte {
 	return token
 }
 
-func removeLists(dir string) error {
-	if err := disk.MkdirAll(dir); err != nil {
-		return err
-	}
-	files, err := os.ReadDir(dir)
+func removeLists(archive *os.Root) error {
+	files, err := fs.ReadDir(archive.FS(), ".")
 	for _, file := range files {
 		if strings.HasSuffix(file.Name(), daysSuffix) {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
+			err = errors.Join(err, archive.Remove(file.Name()))
 		}
 	}
-	return errors.Join(err, disk.SyncDir(dir))
+	return errors.Join(err, disk.SyncRoot(archive))
 }

@@ -679,3 +679,21 @@ func TestAMoveGivesTheNextTokenOnlyToTheFolderThatTookTheBlobs(t *testing.T) {
 		t.Error("the node says that it has a day that is on the lost storage")
 	}
 }
+
+// Whoever keeps the list looks once a second, and less often while it cannot save it.
+func TestAnArchiveFolderThatTakesAMoveAndGoesBetweenTwoLooksVoidsTheList(t *testing.T) {
+	p := newUnmovedPast(t, filepath.Join(t.TempDir(), "archive"))
+	cold := p.fetcher.coldStorage
+	must(0, errors.Join(os.Mkdir(cold.dir, 0o700), cold.look()))
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	p.followFolder()
+	p.inventory.set(1, true)
+	must(0, errors.Join(p.saveInventory(), os.Rename(cold.dir, cold.dir+".mount-point"), os.Mkdir(cold.dir, 0o700)))
+	must(0, os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600))
+
+	must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+	must(0, errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.Rename(cold.dir+".mount-point", cold.dir), cold.look()))
+	if p.followFolder(); p.MissingDays() == 0 {
+		t.Error("the node says that it has a day that is on the lost storage")
+	}
+}

@@ -20,8 +20,8 @@ Files are named by their paths, and these steps took the folder at the path for 
 A list is saved only while its folder has the path, and is removed again if the folder changed during the write. After a write of blobs, one blob of each file is read back by its path.
 A move does that again once the token has changed, and keeps its file if it fails. A store is dropped if the folder changed while it was being opened.
 
-These are checks, and no lock on the mount. A folder that goes and returns during a step, and again during that step's check, can still deceive them. So can a crash between the saving of a list in the wrong folder and its removal.
-The scrub then finds what is missing.
+These were checks, and no lock on the mount. A folder that went and returned twice could still deceive them, and so could a crash between the saving of a list in the wrong folder and its removal.
+[days-folder-goes-and-returns](days-folder-goes-and-returns.md) closed both, and replaced the removal.
 
 ## Tests
 
@@ -35,3 +35,8 @@ All are in replica, and each failed before the fix. In the order above:
 ## Cost
 
 A moved blob is hashed twice more, and a large one is read back twice. No format changed.
+
+## The attempt to break it
+
+By test, a second reader had the storage go and return at each step of a move, and lose the path as a list was saved. That confirmed that the checks could be deceived.
+It also found two more ways, each of which needs the storage to go or to come only for a moment. All are [days-folder-goes-and-returns](days-folder-goes-and-returns.md).

@@ -9,6 +9,7 @@ package blob
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -185,8 +186,8 @@ func (s *Store) Has(h [32]byte) bool {
 	return err == nil
 }
 
-// HasFilesOf reports whether the files that hold some blobs are in the store's folder now. It reads one blob from each, and none from memory.
-func (s *Store) HasFilesOf(data ...[]byte) bool {
+// HasFilesIn reports whether the files that hold some blobs are in a folder, which is meant to be the store's own. It reads one blob from each, and none from memory.
+func (s *Store) HasFilesIn(folder *os.Root, data ...[]byte) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.closed {
@@ -194,20 +195,37 @@ func (s *Store) HasFilesOf(data ...[]byte) bool {
 	}
 	seen := make(map[segment]bool)
 	for _, d := range data {
-		hash, read := sha256.Sum256(d), s.large.read
+		hash := sha256.Sum256(d)
+		name, offset := filepath.Join("large", hex.EncodeToString(hash[:])), int64(0)
 		if len(d) <= smallSize {
 			l, ok := s.segments.locate(hash)
-			if ok && seen[l.segment] {
+			if !ok {
+				return false
+			}
+			if seen[l.segment] {
 				continue
 			}
 			seen[l.segment] = true
-			read = s.segments.read
+			name = filepath.Join("segments", l.name())
+			offset = int64(l.offset)
 		}
-		if stored, ok := read(hash); !ok || !bytes.Equal(stored, d) {
+		if !fileHas(folder, name, offset, d) {
 			return false
 		}
 	}
 	return true
+}
+
+// fileHas reports whether a file has some data at an offset.
+func fileHas(folder *os.Root, name string, offset int64, data []byte) bool {
+	file, err := folder.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	stored := make([]byte, len(data))
+	_, err = file.ReadAt(stored, offset)
+	return err == nil && bytes.Equal(stored, data)
 }
 
 // Close waits for calls in progress. Later ones fail with fs.ErrClosed.

@@ -30,16 +30,46 @@ func WriteFile(path string, data []byte) error {
 // replaceWith writes data to an empty file, and gives that file the path as its name. If it cannot, it removes the file.
 func replaceWith(f *os.File, path string, data []byte) (err error) {
 	temporary := f.Name()
-	if _, err = f.Write(data); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err == nil {
+	if err = writeAndClose(f, data); err == nil {
 		err = os.Rename(temporary, path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(temporary))
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// WriteFileIn is WriteFile for a folder that is open, and may no longer be at its path.
+func WriteFileIn(folder *os.Root, name string, data []byte) error {
+	temporary := name + ".tmp"
+	f, err := folder.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = writeAndClose(f, data); err == nil {
+		err = folder.Rename(temporary, name)
+	}
+	if err != nil {
+		return errors.Join(err, folder.Remove(temporary))
+	}
+	return SyncRoot(folder)
+}
+
+func writeAndClose(f *os.File, data []byte) error {
+	_, err := f.Write(data)
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// SyncRoot is SyncDir for a folder that is open.
+func SyncRoot(folder *os.Root) error {
+	f, err := folder.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // SyncDir makes durable the creation, renaming and removal of dir's entries.
