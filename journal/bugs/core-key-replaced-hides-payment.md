@@ -21,3 +21,8 @@ cmd/korvane: `TestARefusalThatUsesUpNoIDNamesTheID` has the new case, and printe
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By a test that was not kept, a second reader followed the advice at a ledger. The new key signed the same terms under the same id, once after the old key's row was paid and once after it was not, and both rows were then replayed.
+Each time the answer was the payment's, and it was made once. By reading, every command that makes up an id reports its refusal through the one function that names it, and a row has no term that differs when the command is repeated. Nothing was found.

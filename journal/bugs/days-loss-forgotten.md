@@ -23,3 +23,9 @@ replica: `TestAKnownLossInARecentDayOutlastsARestart`. Before the fix both of it
 ## Cost
 
 One synced empty file for each loss. A disk that cannot make it keeps the garbled file, or stops the node if the scrub found the loss.
+
+## The attempt to break it
+
+By reading, a second reader followed a restart after each step of a repair, a loss by a move during a round, and a day that is archived while the file is there. The file is removed only after a whole round with no such loss, under the lock that its writers hold.
+The fix's test was run 20 times, and no new one was written. A loss in a day that is already archived is saved with the list, a beat later, so a crash in between forgets it until the next round.
+That node has lost data from a disk, which the fault budget and the quorum of R6 allow for.

@@ -214,7 +214,7 @@ That is the liar's best case in the first, and what the second speaks of and had
 
 ## Days in offers, and the pairing of folders
 
-A second reader checked the first five rows. That reader made the changes of the last two, which nobody else has checked yet.
+A second reader checked the first five rows. That reader made the changes of the last two, which a third has checked: no assertion, limit or clock changed, the honest peers offer what they did before, and the liars lie about more.
 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
