@@ -108,6 +108,12 @@ func (v *coldStorage) dropIfGone() error {
 	return folder.store.Close()
 }
 
+// hasOpenedAnother reports whether any folder but this one may have been open since there had been so many departures.
+func (v *coldStorage) hasOpenedAnother(identity fs.FileInfo, departures uint64) bool {
+	folder := v.folder.Load() // It comes first, since a folder is counted before it is let go.
+	return folder != nil && !os.SameFile(folder.identity, identity) || v.departures.Load() != departures
+}
+
 // isAt reports whether a folder has the path now.
 func (v *coldStorage) isAt(identity fs.FileInfo) bool {
 	now, err := os.Stat(v.dir)

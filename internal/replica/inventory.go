@@ -303,10 +303,7 @@ func (c *checkpoints) saveInArchiveFolder(list []byte) error {
 		return err
 	}
 	defer folder.Close()
-	if err := c.fetcher.pair(folder); err != nil {
-		return err
-	}
-	return disk.WriteFileIn(folder, c.name+daysSuffix, seal(list))
+	return c.fetcher.saveList(folder, c.inventory.departures, c.name, list)
 }
 
 // MissingDays counts the archived days of this state machine that the node is not known to have in full.

@@ -46,12 +46,22 @@ func (f *Fetcher) isPaired(archive *os.Root) bool {
 	return paired
 }
 
-// pair comes before a list is saved in an archive folder.
-func (f *Fetcher) pair(archive *os.Root) error {
+// saveList pairs an archive folder, and gives it a list that was made after so many departures. It fails with errReplaced if another
+// folder has been open since, for that one may have taken a move. No move can end while it holds the lock.
+func (f *Fetcher) saveList(archive *os.Root, departures uint64, name string, list []byte) error {
+	identity, err := archive.Stat(".")
+	if err != nil {
+		return err
+	}
 	f.pairing.Lock()
 	defer f.pairing.Unlock()
-	_, err := f.pairLocked(archive)
-	return err
+	if f.coldStorage.hasOpenedAnother(identity, departures) {
+		return errReplaced
+	}
+	if _, err := f.pairLocked(archive); err != nil {
+		return err
+	}
+	return disk.WriteFileIn(archive, name+daysSuffix, seal(list))
 }
 
 // pairLocked gives an archive folder the data folder's token, if it lacks that, and first removes its lists.

@@ -697,3 +697,29 @@ func TestAnArchiveFolderThatTakesAMoveAndGoesBetweenTwoLooksVoidsTheList(t *test
 		t.Error("the node says that it has a day that is on the lost storage")
 	}
 }
+
+// Whoever saves the list may be held up, by the data folder's disk for example, after it has looked which folder is there.
+func TestAListThatAMoveHasOvertakenIsNotSaved(t *testing.T) {
+	for name, hasMountPoint := range map[string]bool{"a mount point": true, "no folder": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newUnmovedPast(t, filepath.Join(t.TempDir(), "archive"))
+			cold := p.fetcher.coldStorage
+			if hasMountPoint {
+				must(0, errors.Join(os.Mkdir(cold.dir, 0o700), cold.look(), os.Rename(cold.dir, cold.dir+".mount-point")))
+			} else {
+				must(0, os.Mkdir(cold.dir+".mount-point", 0o700))
+			}
+			p.followFolder()
+			p.inventory.set(1, true)
+
+			must(0, errors.Join(os.Mkdir(cold.dir, 0o700), os.WriteFile(filepath.Join(cold.dir, archiveMark), nil, 0o600)))
+			must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+			must(0, errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.Rename(cold.dir+".mount-point", cold.dir)))
+			must(0, errors.Join(p.saveInventory(), cold.look()))
+			defer func() { must(0, cold.folder.Load().store.Close()) }()
+			if p.followFolder(); p.MissingDays() == 0 || p.missingAtStart() == 0 {
+				t.Error("the node says that it has a day that is on the lost storage")
+			}
+		})
+	}
+}

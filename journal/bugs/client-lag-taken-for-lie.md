@@ -25,3 +25,5 @@ A node that falsely says `KEY_REPLACED` is outvoted as before, but is no longer 
 
 By test, a second reader tried the other order of lag. Two replicas that have yet to take an amendment outvote one that has, with `UNKNOWN_MEMBER` for example, and the SDK distrusted the one that was ahead.
 A refusal that an amendment can end now contradicts nothing, whether it wins or loses. `TestAReplicaThatIsAheadOfAnAmendmentIsNotDistrusted` failed before that. A liar who is outvoted by such a refusal is no longer asked last for it.
+
+A third reader checked that change by reading. It decides only who is asked last. The ballots that an answer needs, and the check of such a refusal against the latest configuration version, are as they were.

@@ -20,3 +20,8 @@ replica: `TestACheckpointIsGivenUpIfThePeersArchiveADayThatIsToBeFetched` printe
 ## Cost
 
 A rebuild that is under way when the peers archive a day downloads one more checkpoint. In normal running that is once a day at most. No format changed.
+
+## The attempt to break it
+
+By reading. The first day that is not archived is part of the offer, on which more peers must agree than can lie, so a liar cannot end a fetch unless an honest peer has archived the day.
+A liar can side with the earlier offer and then with the later one, but only until the slower honest peer has the later one too. A fetch that is given up discards no blob, and its checkpoint is never written or offered. Nothing was found.

@@ -34,3 +34,8 @@ All are in replica, and each failed before the fix. In the order above:
 ## Cost
 
 Within an archive folder, `segments` and `large` cannot be symbolic links to another place: a move then fails, and keeps its file. The folder itself may be one. No format changed.
+
+## The attempt to break it
+
+By test, a third reader had a move overtake the saving of a list, which is [days-list-overtaken-by-move](days-list-overtaken-by-move.md).
+By reading, every handle is closed on every path, the lock of the token is always taken before that of the folder, and only the mover and the keepers of lists take it. So today's business waits for nothing new.
