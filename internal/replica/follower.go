@@ -383,6 +383,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		inbox.applied(&loaded)
 	}
 	// No cycle waits for what follows.
+	for _, key := range loaded.Taken() {
+		n.Orderer.log.Withdraw(key)
+	}
 	for _, key := range loaded.Postponed() {
 		n.Orderer.log.Requeue(key)
 	}

@@ -154,3 +154,48 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		check(f.Await(ctx, func(m *counter) bool { return m.taken == 2 }))
 	}
 }
+
+// A state machine that is behind its log offers entries that were ordered long ago, and no peer takes those. If they stayed in
+// the pool, each proposal of this node would be longer than the last, until none got through its line in time.
+func TestAnEntryLeavesThePoolOnceTheStateMachineHasTakenIt(t *testing.T) {
+	const g = protocol.TitleNet
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, id := cast.New(), g.Node(0)
+	seed := sha256.Sum256([]byte(id.String() + " vote"))
+	n, err := Open(Options{
+		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
+		Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
+		Links: logWires{self: id, queues: new([protocol.Nodes]chan wired), logs: new([protocol.Nodes]atomic.Pointer[consensus.Log])},
+	}, noRole{}, Alone{})
+	check(err)
+	defer n.Registrar.consensusLog.Close()
+	f, err := Follow(n, Setup[*counter, uint64]{
+		Name:  "counter",
+		Build: func(machine.Records) *counter { return new(counter) },
+		Emit:  func(*counter, uint64, bool) {},
+	})
+	check(err)
+	instruction := func(number uint64) []byte {
+		items := [][]byte{{byte(number)}}
+		slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(g), Number: number}
+		return c.Entry(machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items})
+	}
+
+	// The log decides nothing here, so these blocks stand for those that it had before the entry was offered.
+	check(n.Orderer.log.Submit(instruction(2), false))
+	for i, block := range []struct {
+		number uint64
+		waits  bool
+	}{{2, true}, {1, true}, {2, false}} {
+		height := uint64(i + 1)
+		check(f.apply(t.Context(), consensus.Block{Height: height, Maker: consensus.NoMaker, Entries: [][]byte{instruction(block.number)}}))
+		if _, waits := n.Orderer.Proposed(); waits != block.waits {
+			t.Errorf("after block %d, with instruction %d, the second instruction waits in the pool: %v", height, block.number, waits)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type ownLog interface {
 	StartVoting()
 	Resubmit(entry []byte) error
 	Requeue(key [32]byte)
+	Withdraw(key [32]byte)
 	Hold(held bool)
 	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
@@ -45,6 +46,7 @@ func (m mirroredLog) Proposed() (uint64, bool) { return m.Height(), false }
 
 func (mirroredLog) UrgentOnlyFrom(time.Time) {}
 func (mirroredLog) Requeue([32]byte)         {}
+func (mirroredLog) Withdraw([32]byte)        {}
 func (mirroredLog) StartVoting()             {}
 func (mirroredLog) Hold(bool)                {}
 func (mirroredLog) Applied(uint64)           {}

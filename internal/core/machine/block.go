@@ -117,6 +117,16 @@ func (l *Loaded) Postponed() []protocol.Hash {
 	return keys
 }
 
+// Taken returns, after Apply, the keys that [Admit] gives to the entries that had an effect.
+func (l *Loaded) Taken() (keys []protocol.Hash) {
+	for _, e := range l.Entries {
+		if !e.effect.ignored {
+			keys = append(keys, e.effect.key)
+		}
+	}
+	return keys
+}
+
 // Effective returns, after Apply, the entries that had an effect and the blobs that those need.
 // Each members' entry has only the rows that had one. A state machine that is given
 // only these entries ends in the same state, and says the same.

@@ -316,6 +316,10 @@ func (l *Log) Resubmit(entry []byte) error {
 // waiting here it waits again. Otherwise a proposer could keep any entry out, by ordering it behind a bad one.
 func (l *Log) Requeue(key [32]byte) { l.pool.requeue(key) }
 
+// Withdraw says that an entry with this key has had its effect, and drops any that is waiting. A state machine that is behind
+// submits what the log has long since ordered. Peers turn that down, so it would stay in all of this node's proposals.
+func (l *Log) Withdraw(key [32]byte) { l.pool.withdraw(key) }
+
 // Sweep drops the waiting entries that Admit now turns down.
 func (l *Log) Sweep() {
 	for _, entry := range l.pool.all() {

@@ -185,6 +185,12 @@ func (p *pool) discard(key [32]byte, entry []byte) {
 	}
 }
 
+func (p *pool) withdraw(key [32]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.remove(key)
+}
+
 func (p *pool) all() (entries [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
