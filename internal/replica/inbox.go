@@ -102,6 +102,14 @@ type content struct {
 	unattestedPayload []protocol.SignatureShare
 }
 
+// key returns the pool's key for the entry that is made of a claim and this content.
+func (c *content) key(s protocol.Claim) protocol.Hash {
+	if c.items == nil {
+		return machine.AttestedKey(s, c.stored)
+	}
+	return machine.AttestedKey(s)
+}
+
 // Inbox starts to gather a stream for the state machine that keeps these records.
 func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
 	in := &Inbox{
@@ -191,7 +199,12 @@ func (in *Inbox) Taken(number uint64) {
 	in.taken = number
 	in.offered = max(in.offered, number)
 	in.moved = time.Now()
-	maps.DeleteFunc(in.contents, func(s protocol.Claim, _ *content) bool { return s.Number <= number })
+	for s, c := range in.contents {
+		if s.Number <= number {
+			in.orderer.log.Withdraw(c.key(s)) // After a restore, no block will do that.
+			delete(in.contents, s)
+		}
+	}
 	maps.DeleteFunc(in.storing, func(stored uint64, _ longClaim) bool { return stored <= number })
 	in.forwarded.forgetUpTo(number)
 	in.mu.Unlock()

@@ -130,20 +130,15 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		}()
 	}
 
-	instruction := func(number uint64) machine.Bulletin {
-		items := [][]byte{{byte(number)}}
-		slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(g), Number: number}
-		return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
-	}
 	for _, in := range inboxes {
 		for !in.Ready() && idle.For(ctx, time.Millisecond) == nil {
 		}
 	}
-	check(inboxes[0].orderer.log.Submit(c.Entry(instruction(2)), true))
+	check(inboxes[0].orderer.log.Submit(c.Entry(shortInstruction(2)), true))
 	for _, f := range followers {
 		check(f.applied.Await(ctx, 1))
 	}
-	for _, b := range []machine.Bulletin{instruction(1), instruction(2)} {
+	for _, b := range []machine.Bulletin{shortInstruction(1), shortInstruction(2)} {
 		for signer := range protocol.Council.Quorum() {
 			for _, in := range inboxes {
 				in.receive(machine.Entry{Attestation: c.Attest(b.Claim, signer), Items: b.Items}, true)
@@ -155,47 +150,91 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 	}
 }
 
-// A state machine that is behind its log offers entries that were ordered long ago, and no peer takes those. If they stayed in
-// the pool, each proposal of this node would be longer than the last, until none got through its line in time.
-func TestAnEntryLeavesThePoolOnceTheStateMachineHasTakenIt(t *testing.T) {
-	const g = protocol.TitleNet
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	c, id := cast.New(), g.Node(0)
+// stoppedLog opens a ledger's node whose log decides nothing, so a test can give its state machine any block.
+func stoppedLog(t *testing.T, c *cast.Cast) (*Node, *Follower[*counter, uint64]) {
+	t.Helper()
+	id := protocol.TitleNet.Node(0)
 	seed := sha256.Sum256([]byte(id.String() + " vote"))
 	n, err := Open(Options{
 		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
 		Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
 		Links: logWires{self: id, queues: new([protocol.Nodes]chan wired), logs: new([protocol.Nodes]atomic.Pointer[consensus.Log])},
 	}, noRole{}, Alone{})
-	check(err)
-	defer n.Registrar.consensusLog.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		n.Registrar.consensusLog.Close()
+		n.Fetcher.Blobs.Close()
+		n.Fetcher.lasting.Close()
+	})
 	f, err := Follow(n, Setup[*counter, uint64]{
 		Name:  "counter",
 		Build: func(machine.Records) *counter { return new(counter) },
 		Emit:  func(*counter, uint64, bool) {},
 	})
-	check(err)
-	instruction := func(number uint64) []byte {
-		items := [][]byte{{byte(number)}}
-		slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(g), Number: number}
-		return c.Entry(machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items})
+	if err != nil {
+		t.Fatal(err)
 	}
+	return n, f
+}
 
-	// The log decides nothing here, so these blocks stand for those that it had before the entry was offered.
-	check(n.Orderer.log.Submit(instruction(2), false))
+func shortInstruction(number uint64) machine.Bulletin {
+	items := [][]byte{{byte(number)}}
+	slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.TitleNet), Number: number}
+	return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
+}
+
+// A state machine that is behind its log offers entries that were ordered long ago, and no peer takes those. If they stayed in
+// the pool, this node would keep sending them, and each of its proposals would be longer than the last.
+func TestAnEntryLeavesThePoolOnceTheStateMachineHasTakenIt(t *testing.T) {
+	c := cast.New()
+	n, f := stoppedLog(t, c)
+	if err := n.Orderer.log.Submit(c.Entry(shortInstruction(2)), false); err != nil {
+		t.Fatal(err)
+	}
+	// These blocks stand for those that the log had before the entry was offered.
 	for i, block := range []struct {
 		number uint64
 		waits  bool
 	}{{2, true}, {1, true}, {2, false}} {
-		height := uint64(i + 1)
-		check(f.apply(t.Context(), consensus.Block{Height: height, Maker: consensus.NoMaker, Entries: [][]byte{instruction(block.number)}}))
+		height, entries := uint64(i+1), [][]byte{c.Entry(shortInstruction(block.number))}
+		if err := f.apply(t.Context(), consensus.Block{Height: height, Maker: consensus.NoMaker, Entries: entries}); err != nil {
+			t.Fatal(err)
+		}
 		if _, waits := n.Orderer.Proposed(); waits != block.waits {
 			t.Errorf("after block %d, with instruction %d, the second instruction waits in the pool: %v", height, block.number, waits)
+		}
+	}
+}
+
+// A state machine that restores a checkpoint is never given the blocks that hold what its inbox has offered.
+func TestAnEntryLeavesThePoolOnceACheckpointHasPassedIt(t *testing.T) {
+	c := cast.New()
+	n, f := stoppedLog(t, c)
+	n.ready.Store(true)
+	in := n.Inbox(protocol.Instruction, protocol.TitleNet, f.Records())
+	attest := func(b machine.Bulletin) {
+		for signer := range protocol.Council.Quorum() {
+			in.receive(machine.Entry{Attestation: c.Attest(b.Claim, signer), Items: b.Items}, true)
+		}
+	}
+	attest(shortInstruction(1))
+	attest(shortInstruction(2))
+
+	// The third is too long for the log, so its entry names a blob.
+	long := shortInstruction(3).Claim
+	stored := machine.StoredClaim(protocol.TitleNet, long.Slot, protocol.Hash{1})
+	attest(machine.Bulletin{Claim: long})
+	in.keep(long, &content{stored: stored})
+	for signer := range protocol.TitleNet.Quorum() {
+		n.Attester.count(c.Attest(stored, signer))
+	}
+
+	for _, taken := range []uint64{0, 2, 3} {
+		in.Taken(taken)
+		if _, waits := n.Orderer.Proposed(); waits != (taken < 3) {
+			t.Errorf("with %d of 3 instructions taken, one waits in the pool: %v", taken, waits)
 		}
 	}
 }

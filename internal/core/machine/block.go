@@ -266,9 +266,17 @@ func (e *Entry) key(encoded []byte) protocol.Hash {
 	if e.Claim.Kind == 0 || e.Claim.Kind == protocol.Mandates {
 		return sha256.Sum256(encoded)
 	}
-	meaning := e.Claim.Append(nil)
 	if e.Stored != nil {
-		meaning = e.Stored.Claim.Append(meaning)
+		return AttestedKey(e.Claim, e.Stored.Claim)
+	}
+	return AttestedKey(e.Claim)
+}
+
+// AttestedKey returns the key that [Admit] gives to an entry with these claims: its own, and then any that its items are stored.
+func AttestedKey(claims ...protocol.Claim) protocol.Hash {
+	var meaning []byte
+	for _, claim := range claims {
+		meaning = claim.Append(meaning)
 	}
 	return sha256.Sum256(meaning)
 }
