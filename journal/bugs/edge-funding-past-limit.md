@@ -38,7 +38,25 @@ In test/office, `TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved`
 ## Cost
 
 The API has one more call, and `GetLastBatch` also gives a height. No signed bytes or stored formats change.
-A member that has new dated trades, or new trades from a venue, needs answers from five authorities that have all their shards running. Before, only the latter did. Each answer waits for an outlook. While netting takes over 2 s, such a member is asked for more than it will need, and never for more than `worst`.
+A member that has new dated trades, or new trades from a venue, needs answers from five authorities. Before, only the latter did. Each answer waits for an outlook. While netting takes over 2 s, such a member is asked for more than it will need, and never for more than `worst`. So it may be while three authorities each lack a shard.
+
+## The attempt to break it
+
+A second reader found two faults by test, on real processes. In each, the funding of a member with a new dated trade was never answered. Neither had been released.
+
+- **More than 16 shards.** The authority asks each shard twice in the member's name. The limiter counted each of those calls against the member until the outer response was sent, and allows 32. So every answer was `RETRY_LATER`, and with fewer shards the 50 pauses were cut short.
+  Such a call now counts only while it runs (`apiserver.Inner`). `TestFundingIsAnsweredHoweverManyShardsThereAre` has 17 shards.
+- **Three authorities that each lack a worker.** Every shard still had five holders, but only four authorities could answer. One that lacks a shard now waits 2 s, so that others may answer first, and then leaves every new trade in doubt.
+  That can only raise `short`. The test is `TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker`.
+
+The rest was by reading.
+
+- No way was found to make `short` too low. An outlook that stops at a mandate or a name which its council lacks stops only beyond the height of the read's batches.
+- The call takes the same auth token as `GetUnsettled`, answers members only, and names only the caller's own limits or a full total. It changes nothing, so a replay is one more read.
+- Netting works on copies of the sums that an outlook copies, so the two do not race.
+- A caller can keep its place in the read limiter for a few seconds at little cost, by naming a batch that does not exist or by asking during netting. At most 32 such calls are in at once. Small reads have their reserve, and large ones take turns.
+  So if hundreds of members read their funding during a long netting, some wait tens of seconds.
+- The SDK reads again at once after a commit. If the ledgers take longer over that commit than two more reads do, that cycle's new trades stay in doubt, and `short` is too high.
 
 ## Cures that were weighed
 

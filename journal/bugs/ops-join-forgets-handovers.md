@@ -27,3 +27,6 @@ A second reader tried by test a copy with another handover for the same epoch, w
 A copy that could not be read was replaced without a word by the genesis of epoch 0. `TestJoiningReplacesNoCopyThatItCannotRead` failed, and `join` now refuses and leaves the file.
 By reading, `korvane roster --save` and `korvane genesis` could also write over a file of the same network that had later handovers. The first would need retired keys to hide those from it.
 All three commands now write with `SaveGenesis`, which only the tests of `join` try on such a file.
+
+A third reader checked that change by reading, and found no fault. `SaveGenesis` writes the original genesis whatever amendments its caller knows, verifies each handover that it keeps, and replaces the file in one step.
+Only `join` refuses a file that is damaged or of another network. The other two commands replace it, as they do any file that is named for their output, and `roster --save` is the way to get a damaged copy back.

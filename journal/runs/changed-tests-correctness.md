@@ -242,11 +242,15 @@ No race was found in the other users of `harness.BeforeALock`. In `TestEveryAler
 `TestStatusSaysWhatCyclesWaitFor` has one more fault that falls at any moment, after which it demands "the oldest lock is". That holds between a commit and its receipt too, since a lock's age runs until the receipt.
 Nor was a race found in the new tests of rows that wait for a lock, of an expired side, of a statement's CSV and of the README's first trade.
 
-The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) changed two tests of the SDK, and no second reader has checked that. Both gave the forecast the answers of `GetMandates`, which it no longer reads.
+The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) changed two tests of the SDK. Both gave the forecast the answers of `GetMandates`, which it no longer reads.
 `TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits` now gives it those of `GetOverruns`, and the edges of the limits are left to `TestAnOutlookForetellsWhatTheLimitsReject`.
 `TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved` is no longer expected to fail, and runs on real processes.
-The same fix changed the oracle of `TestManyDaysWithEveryFeature`, which also awaits a second reader. It demanded that funding count on trades that were over the member's own mandate, which is the wrong answer.
+The same fix changed the oracle of `TestManyDaysWithEveryFeature`. It demanded that funding count on trades that were over the member's own mandate, which is the wrong answer.
 It still demands exact sums, with the same seed and workload.
+
+A second reader checked all three by reading. The old oracle was wrong: it counted proceeds that the member's own mandate was to reject, against B3 and the guide. The new one is as strict.
+It works out from its own books whose mandate each part passes, and leaves out that member's new trades from the venue and nothing else. So it fails a forecast that doubts too much, as for a counterparty's mandate, and one that doubts too little.
+The SDK's table lost the cases at the edges of the limits with the sums that they tested. The council's test holds those judgements against real outcomes in both directions.
 
 ## Standbys that follow the log
 
@@ -257,9 +261,9 @@ See [sync-batch-on-stopped-workers](../bugs/sync-batch-on-stopped-workers.md).
 | The known-bug test of the stopped workers is replaced by one with standbys | Yes. It left two holders, and progress was promised only with five. | Yes, within that promise. It adds pruning and retries. It waits for each standby's copy where the old one slept for 10 s, so it does not hold the copy to the 6 s. A reader's forms that slept for 6 s passed. |
 | `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` turns its standbys on at the power cut | No, but its standbys would no longer be older than their logs. | Yes. The new form was run on bfd13bc, where four logs were emptied and an acknowledged trade became unknown. |
 | `FuzzRoutes` allows three links for a shard, and not two | No. A shard now has a third process. | Yes. Three is the exact bound. |
-| The judge's `barred` allows `KEY_REPLACED` for a venue's old key if the new one had the trade saved | Yes. It demanded an answer that G3 forbids. | Yes, for the key that had it saved, as a new test shows. |
-| The first test of log-6 has a new name, and a new test has its old one | No, but it had stopped needing that fix. | Its steps and its 12 s are the same. The new test fails without the fix. The reader made this change. |
-| The judge of B4 allows for a [correction of the host's clock](../bugs/check-host-clock-corrected.md) | Yes. It took the checker's clock for the replicas'. | Yes, unless the host's clock moves by 10 ms or more. The reader made this change, and nobody else has checked it yet. |
+| The judge's `barred` allows `KEY_REPLACED` for a venue's old key if the new one had the trade saved | Yes. It demanded an answer that G3 forbids. | Yes, for the key that had it saved, as a new test shows. Another reader has read that test. |
+| The first test of log-6 has a new name, and a new test has its old one | No, but it had stopped needing that fix. | Its steps and its 12 s are the same. The new test fails without the fix. The reader made this change, and another has read it. That one also read its later form, which takes the settled cycle and the unserved shard from one answer. It still cannot pass unless the cycle settles while the standby is behind. |
+| The judge of B4 allows for a [correction of the host's clock](../bugs/check-host-clock-corrected.md) | Yes. It took the checker's clock for the replicas'. | Yes, unless the host's clock moves by 10 ms or more. The reader made this change, and another has read it. The allowance comes from the host's clocks alone, so no node can widen it. Nor can load, for a reading that took over 1 ms is made again. |
 
 ## Tests that failed now and then
 

@@ -223,3 +223,42 @@ func TestFundingCountsOnNoPurchaseThatATotalHasNoRoomFor(t *testing.T) {
 	m.fundAndSell()
 	m.want("the purchase", m.reach(m.bob, purchase, client.Rejected).Reason, "DATED_LIMIT")
 }
+
+// buyForLaterInAHalt saves a dated purchase of Bob's, which stays new because no cycle settles.
+func (m *market) buyForLaterInAHalt() {
+	m.Helper()
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	o := m.oneScarceUnit("purchase", m.bob, m.cyd)
+	o.SettlementDate = m.today.AddDays(3)
+	m.must(errors.Join(m.bob.SignObligation(&o), m.cyd.SignObligation(&o)))
+	m.submit(m.bob, o)
+}
+
+// wantThePurchaseFunded reads Bob's funding, which must ask him for the price of that purchase.
+func (m *market) wantThePurchaseFunded() {
+	m.Helper()
+	f, err := m.bob.Funding(m.ctx, nil)
+	m.must(err)
+	m.want("the later dates", len(f.Later), "1")
+	need := f.Later[0].Needs[0]
+	m.want("what goes out, and what is short", []any{need.Asset, need.Out, need.Short}, "["+cash+" 10 10]")
+}
+
+// An authority asks each of its shards twice in the member's name. A member may have only 32 such calls under way.
+func TestFundingIsAnsweredHoweverManyShardsThereAre(t *testing.T) {
+	m := openWithShards(t, 0, 17)
+	m.buyForLaterInAHalt()
+	m.wantThePurchaseFunded()
+}
+
+// Each shard keeps five holders or more, so the service goes on (promise 21). But only four authorities have both shards.
+func TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker(t *testing.T) {
+	m := open(t, 2)
+	m.buyForLaterInAHalt()
+	for seat := range 3 {
+		worker, err := m.Process(m.Processes(protocol.Council.Node(seat))[1+seat%2])
+		m.must(err)
+		m.must(worker.Kill())
+	}
+	m.wantThePurchaseFunded()
+}

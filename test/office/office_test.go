@@ -47,11 +47,13 @@ type market struct {
 }
 
 // open starts a network in which nothing is carried for so long that it is rejected.
-func open(t *testing.T, workers int) *market {
+func open(t *testing.T, workers int) *market { return openWithShards(t, workers, 2) }
+
+func openWithShards(t *testing.T, workers, shards int) *market {
 	t.Parallel()
 	g := protocol.DefaultGenesis("office")
 	g.RaiseLimits(1_000_000)
-	g.CycleMS, g.CarryCycles, g.Shards, g.Securities = 400, 1000, 2, []string{plentiful, scarce}
+	g.CycleMS, g.CarryCycles, g.Shards, g.Securities = 400, 1000, shards, []string{plentiful, scarce}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "cyd"}}
 	local := harness.Cluster(t, g, localnet.Options{Workers: workers})
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)

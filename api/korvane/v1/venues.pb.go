@@ -481,7 +481,7 @@ func (x *GetOverrunsRequest) GetToBatches() []uint64 {
 type GetOverrunsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answer says nothing of trades whose first cycle is this or an earlier one. It is the last cycle that
-	// has a commit, or 2^64-1 if the council is busy netting, or millions of obligations behind the shards.
+	// has a commit, or 2^64-1 if a shard is away, or the council is netting or millions of obligations behind the shards.
 	AfterCycle uint64 `protobuf:"varint,1,opt,name=after_cycle,json=afterCycle,proto3" json:"after_cycle,omitempty"`
 	// At most one for each venue, and one for what the caller has signed itself.
 	Overruns      []*Overrun `protobuf:"bytes,2,rep,name=overruns,proto3" json:"overruns,omitempty"`

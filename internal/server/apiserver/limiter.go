@@ -134,6 +134,17 @@ func (v *visit) responseSent() {
 	}
 }
 
+// Inner makes a call that a handler makes for itself, in its caller's name. Such a call has no response
+// to send, so it counts against the caller only until it returns. A handler may make one at a time.
+func Inner(ctx context.Context, call func()) {
+	v := visitOf(ctx)
+	outer := v.admissions
+	v.admissions = nil
+	call()
+	v.responseSent()
+	v.admissions = outer
+}
+
 // An admission is one call's stay inside a limiter. Its work and its response may end in either order.
 type admission struct {
 	caller string

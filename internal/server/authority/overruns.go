@@ -7,7 +7,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/server/apiserver"
@@ -20,8 +19,12 @@ const (
 	shardPause  = 20 * time.Millisecond
 )
 
-// nettingPatience is how long a call waits for a council that is netting. It is then answered with every new trade in doubt.
-const nettingPatience = 2 * time.Second
+// overrunPatience is how long a call waits for a council that is netting, or for a shard that no process serves.
+// It is then answered with every new trade in doubt.
+const overrunPatience = 2 * time.Second
+
+// A lastBatchCall asks one of the authority's shards how far it has come.
+type lastBatchCall func(context.Context, *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error)
 
 func (s *mandateService) GetOverruns(ctx context.Context, request *pb.GetOverrunsRequest) (*pb.GetOverrunsResponse, error) {
 	leave, err := s.Reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
@@ -37,11 +40,11 @@ func (s *mandateService) GetOverruns(ctx context.Context, request *pb.GetOverrun
 	if len(request.ToBatches) != net.Shards {
 		return nil, api.Error(protocol.Malformed)
 	}
-	height, err := awaitShards(ctx, s.feeds, request)
-	if err != nil {
+	height, err := awaitShards(ctx, s.lastBatch, request)
+	if err != nil && !s.staysWithoutAShard(ctx) {
 		return nil, err
 	}
-	if !s.awaitCouncil(ctx, height) {
+	if err != nil || !s.awaitCouncil(ctx, height) {
 		return &pb.GetOverrunsResponse{AfterCycle: math.MaxUint64}, ctx.Err()
 	}
 	seen, err := s.outlooks.next(ctx)
@@ -57,11 +60,24 @@ func (s *mandateService) GetOverruns(ctx context.Context, request *pb.GetOverrun
 	return response, nil
 }
 
+// lastBatch is a [lastBatchCall] that goes to wherever the shard is held.
+func (s *mandateService) lastBatch(ctx context.Context, request *pb.GetLastBatchRequest) (response *pb.GetLastBatchResponse, err error) {
+	apiserver.Inner(ctx, func() { response, err = s.feeds.GetLastBatch(ctx, request) })
+	return response, err
+}
+
+// staysWithoutAShard reports whether the authority lacks a shard, and still does after a pause in which others may answer.
+// It must then answer too, since every shard can have five holders though fewer authorities have them all.
+func (s *mandateService) staysWithoutAShard(ctx context.Context) bool {
+	lacks := func() bool { return len(s.scheduler.staffing().Unserved) > 0 }
+	return lacks() && idle.For(ctx, overrunPatience) == nil && lacks()
+}
+
 // awaitCouncil reports whether the council has reached a height, and so knows the mandates, rules and commits up to there.
 // It gives up on one that is still netting, because no read may depend on the end of that.
 func (s *mandateService) awaitCouncil(ctx context.Context, height uint64) (reached bool) {
 	for ctx.Err() == nil {
-		patient, cancel := context.WithTimeout(ctx, nettingPatience)
+		patient, cancel := context.WithTimeout(ctx, overrunPatience)
 		reached = s.council.Reach(patient, height) == nil
 		cancel()
 		if reached || s.lookahead.councilBusy.Load() {
@@ -73,11 +89,11 @@ func (s *mandateService) awaitCouncil(ctx context.Context, height uint64) (reach
 
 // awaitShards returns a height of the log by which all the request's batches were saved, once every shard has reached it.
 // A trade is judged by all the older ones, and those may lie beyond the batch that the request names for their shard.
-func awaitShards(ctx context.Context, feeds rpc.FeedServiceHandler, request *pb.GetOverrunsRequest) (height uint64, _ error) {
+func awaitShards(ctx context.Context, lastBatch lastBatchCall, request *pb.GetOverrunsRequest) (height uint64, _ error) {
 	pauses := 0
 	await := func(shard int, wanted uint64) (reached uint64, _ error) {
 		for {
-			last, err := feeds.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: request.Pass, Shard: uint32(shard)})
+			last, err := lastBatch(ctx, &pb.GetLastBatchRequest{Pass: request.Pass, Shard: uint32(shard)})
 			if err != nil || last.Batch >= request.ToBatches[shard] && last.Height >= wanted {
 				return last.GetHeight(), err
 			}

@@ -7,17 +7,13 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/protocol"
 )
 
 // climbingShards take one more block, with one more batch, each time that they are asked.
-type climbingShards struct {
-	rpc.FeedServiceHandler
-	heights []uint64
-}
+type climbingShards struct{ heights []uint64 }
 
-func (s climbingShards) GetLastBatch(_ context.Context, request *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
+func (s climbingShards) lastBatch(_ context.Context, request *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
 	s.heights[request.Shard]++
 	return &pb.GetLastBatchResponse{Batch: s.heights[request.Shard], Height: s.heights[request.Shard]}, nil
 }
@@ -26,11 +22,11 @@ func (s climbingShards) GetLastBatch(_ context.Context, request *pb.GetLastBatch
 func TestOverrunsWaitUntilEveryShardHasAllThatIsOlder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shards := climbingShards{heights: []uint64{0, 10}}
-		height, err := awaitShards(t.Context(), shards, &pb.GetOverrunsRequest{ToBatches: []uint64{1, 20}})
+		height, err := awaitShards(t.Context(), shards.lastBatch, &pb.GetOverrunsRequest{ToBatches: []uint64{1, 20}})
 		if err != nil || height != 20 || shards.heights[0] != 20 {
 			t.Errorf("the wait ended at height %d with the shards at %v: %v", height, shards.heights, err)
 		}
-		_, err = awaitShards(t.Context(), shards, &pb.GetOverrunsRequest{ToBatches: []uint64{1, 1 << 60}})
+		_, err = awaitShards(t.Context(), shards.lastBatch, &pb.GetOverrunsRequest{ToBatches: []uint64{1, 1 << 60}})
 		if err == nil || err.Error() != api.Error(protocol.NotReady).Error() {
 			t.Errorf("the wait for a batch that never comes ended with %v", err)
 		}
