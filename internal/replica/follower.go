@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/watermark"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/consensus"
@@ -76,7 +77,8 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 
 	since    stretch
 	auditLog *auditlog.Log
-	stalled  time.Time // since when it has looked for a checkpoint without saying so, or zero
+	recorded watermark.Height // the last block whose effects are in the audit log
+	stalled  time.Time        // since when it has looked for a checkpoint without saying so, or zero
 
 	restoring sync.RWMutex // A read of history holds this, and so holds up no block.
 
@@ -175,14 +177,23 @@ func (f *Follower[M, Out]) Reach(ctx context.Context, height uint64) error {
 // was called. Any process of the node may have signed that much, so only then is it safe to say
 // that something is not there.
 func (f *Follower[M, Out]) AwaitCaughtUp(ctx context.Context) error {
+	return f.awaitEndOfLog(ctx, &f.applied)
+}
+
+// AwaitRecorded is AwaitCaughtUp for the audit log, which takes each block a moment after the state machine.
+func (f *Follower[M, Out]) AwaitRecorded(ctx context.Context) error {
+	return f.awaitEndOfLog(ctx, &f.recorded)
+}
+
+func (f *Follower[M, Out]) awaitEndOfLog(ctx context.Context, reached *watermark.Height) error {
 	if f.node.mirror == nil {
-		return f.applied.Await(ctx, f.node.Orderer.log.Height())
+		return reached.Await(ctx, f.node.Orderer.log.Height())
 	}
 	height, err := f.node.mirror.Head(ctx)
 	if err != nil {
 		return err
 	}
-	return f.applied.Await(ctx, height)
+	return reached.Await(ctx, height)
 }
 
 func (f *Follower[M, Out]) run(ctx context.Context) error {
@@ -391,6 +402,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	}
 	effective, blobs := loaded.Effective()
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
+	f.recorded.Raise(block.Height)
 	n.forwarders.repay(effective)
 	n.forwarders.noteBlock(entries, effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
@@ -471,6 +483,7 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.restoring.Unlock()
 	f.since = f.stretch()
 	f.applied.Raise(c.height)
+	f.recorded.Raise(c.height)
 	var nothing Out
 	f.setup.Emit(f.stateMachine, nothing, true)
 	return nil

@@ -32,6 +32,7 @@ const (
 type Audited interface {
 	AuditLog() *auditlog.Log
 	History() machine.Records
+	AwaitRecorded(context.Context) error
 }
 
 // AuditLogs returns the follower of a shard, or for nil the node's main one. It returns nil if there is none.
@@ -71,11 +72,16 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 		return nil, err
 	}
 	defer leave()
+	lagging, cancel := context.WithTimeout(ctx, auditLogTimeout)
+	defer cancel()
+	// The length of a shard's audit log, or a ledger's, must explain all that this node has signed. An authority may have netted
+	// a cycle with its peers' terms, before its own shard had the cut. The council's own audit log is sound at any length.
+	if explains := request.Shard != nil || h.node.Group.IsLedger(); explains && request.Frames == nil && t.AwaitRecorded(lagging) != nil {
+		return nil, api.Error(protocol.NotReady)
+	}
 	log := t.AuditLog()
 	head, reached := log.Head(), true
 	if request.Frames != nil {
-		lagging, cancel := context.WithTimeout(ctx, auditLogTimeout)
-		defer cancel()
 		for log.Head().AuditRecords < *request.Frames && idle.For(lagging, replica.RetryInterval/10) == nil {
 		}
 		if replica.Recall(ctx, replica.ArchivePatience, t.History(), func(records machine.Records) { head, reached = log.In(records).HeadAt(*request.Frames) }) != nil {
