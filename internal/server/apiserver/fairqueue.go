@@ -25,6 +25,8 @@ const (
 	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of maxWindow.
 	lightRows = 16
 	lightRoom = 2 << 10
+	// maxAhead is the most rows that may have gone ahead. It leaves room for the largest call, however many members there are.
+	maxAhead = maxWindow - lightRoom - api.MaxRows
 
 	// maxCredit is how far behind the others a member that has sent less than its share may stand. Without it such
 	// a member would wait, after each call, for every member of a league to have one full call served.
@@ -145,7 +147,7 @@ func (q *fairQueue) last() (last *flow) {
 }
 
 func (q *fairQueue) isLight(f *flow, rows int) bool {
-	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.inProgress+rows <= maxWindow
+	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.ahead+rows <= maxAhead && q.inProgress+rows <= maxWindow
 }
 
 // windowOpen reports whether a call that waits may begin. Light callers take up at most half of the

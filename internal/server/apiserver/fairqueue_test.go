@@ -250,6 +250,31 @@ func TestALeagueOfLightCallersCannotKeepOutTheOthers(t *testing.T) {
 	}
 }
 
+// A large network has enough light callers to fill all the room that a process has, whatever its window is.
+func TestThousandsOfLightCallersLeaveRoomForALargerCall(t *testing.T) {
+	const league = maxWindow / lightRows
+	q, now := newFairQueue(), time.Unix(1, 0)
+	calls := make([]*queuedCall, league)
+	callAgain := func() {
+		for i, c := range calls {
+			if c != nil && !c.began.IsZero() {
+				q.finish(c, 0, now)
+			}
+			if c == nil || !c.began.IsZero() || c.retryAfter > 0 {
+				calls[i] = q.join(fmt.Sprint("light", i), lightRows, now)
+			}
+		}
+	}
+	callAgain()
+	dealer := q.join("dealer", 512, now)
+	for range 512 / lightRows {
+		callAgain()
+	}
+	if dealer.began.IsZero() {
+		t.Errorf("the dealer's call has not begun, and %d rows of light callers are in progress", q.inProgress)
+	}
+}
+
 // A caller can read a response and call again before the server has noted that the response is sent.
 func TestALightCallerNeedNotWaitForItsLastResponseToBeNoted(t *testing.T) {
 	q, now := shrunkenByAFlood(t)
