@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // Five authorities certify both verdicts on one digest, and end their own audit log before either.
@@ -19,7 +20,7 @@ func TestLedgersThatWereGivenDifferentVerdictsAreFoundPastTheCouncilsEnd(t *test
 		w.Cut()
 		w.Instruct(protocol.Ledgers[:]...)
 		for i, g := range protocol.Ledgers {
-			w.Block(g, w.Entry(cast.Instruction(g, w.Ledgers[g].Taken()+1, protocol.Certificate{Digest: w.Undecided(), Verdict: verdicts[i]})))
+			instruct(w, g, protocol.Certificate{Digest: w.Undecided(), Verdict: verdicts[i]})
 		}
 		exportOf(t, w).fails(auditlog.Ledger(protocol.TitleNet), "the two ledgers are given different certificates")
 	}
@@ -31,9 +32,74 @@ func TestACommitThatALedgerHadRefusedIsFoundPastTheCouncilsEnd(t *testing.T) {
 	w.Withdraw("ada", "CASH", 1)
 	w.Cut()
 	w.Instruct(protocol.Ledgers[:]...)
-	w.Block(bonds, w.Entry(cast.Instruction(bonds, w.Ledgers[bonds].Taken()+1, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Commit})))
+	instruct(w, bonds, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Commit})
 	w.Holds("ada", "GILT", 11, 0)
 	exportOf(t, w).fails(auditlog.Ledger(bonds), "is committed, though reserve had refused to lock it")
+}
+
+// instruct has five authorities give a ledger an instruction that is not on their audit log.
+func instruct(w *story.World, g protocol.Group, steps ...protocol.Step) {
+	w.Block(g, w.Entry(cast.Instruction(g, w.Ledgers[g].Taken()+1, steps...)))
+}
+
+// A ledger takes an abort of any digest, even of one that it has yet to hear of, or has committed.
+func TestASecondCertificateIsFoundPastTheCouncilsEnd(t *testing.T) {
+	bonds, cash := protocol.TitleNet, protocol.ReserveLedger
+	t.Run("an abort at a ledger that was never asked to lock", func(t *testing.T) {
+		w := small(t)
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		older := file(t, w, auditlog.Council)
+		w.Cut()
+		w.Instruct(bonds)
+		instruct(w, bonds, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Commit})
+		instruct(w, cash, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Abort})
+		e := exportOf(t, w)
+		e.put(auditlog.Council, older)
+		e.fails(auditlog.Ledger(bonds), "the two ledgers are given different certificates")
+	})
+	t.Run("an abort after the commit", func(t *testing.T) {
+		w := small(t)
+		instruct(w, cash, protocol.Certificate{Digest: w.Council.Cycle(1).Attempts[0].Digest, Verdict: protocol.Abort})
+		exportOf(t, w).fails(auditlog.Ledger(cash), "has a second certificate")
+	})
+	t.Run("a reservation that is drawn twice", func(t *testing.T) {
+		w := small(t)
+		q := w.Reserve("ada", "eve", "CASH", 5)
+		w.Run()
+		w.End(protocol.Draw, q)
+		w.Run()
+		instruct(w, cash, protocol.Reserve{Request: q}, protocol.Certificate{Digest: w.Net.ReservationDigest(&q), Verdict: protocol.Commit})
+		w.Holds("eve", "CASH", 10, 0)
+		exportOf(t, w).fails(auditlog.Ledger(cash), "has a second certificate")
+	})
+}
+
+func TestAReservationThatItsMemberDidNotSignIsFoundPastTheCouncilsEnd(t *testing.T) {
+	for _, signature := range []edsig.Signature{{}, cast.New().SignAs("ada", protocol.Hash{1})} {
+		w, cash := small(t), protocol.ReserveLedger
+		q := protocol.Request{Action: protocol.Margin, ID: "forged", Member: "ada", Beneficiary: "eve", Asset: "CASH", Amount: 5, Signature: signature}
+		instruct(w, cash, protocol.Reserve{Request: q})
+		exportOf(t, w).fails(auditlog.Ledger(cash), `reservation "forged", which "ada" did not sign`)
+	}
+}
+
+// The council took the request under a key that is no longer the member's when the ledger comes to it.
+func TestAReservationMayBeMadeAfterItsKeyWasReplaced(t *testing.T) {
+	w := small(t)
+	w.Reserve("ada", "eve", "CASH", 5)
+	for _, name := range []string{"ada again", "ada once more", "ada at last"} {
+		w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key(name)})
+	}
+	var backlog [][]byte
+	for _, b := range w.Instructions[protocol.ReserveLedger][w.Ledgers[protocol.ReserveLedger].Taken():] {
+		backlog = append(backlog, w.Entry(b))
+	}
+	w.Block(protocol.ReserveLedger, backlog...)
+	w.Run()
+	w.Holds("ada", "CASH", 895, 5)
+	if r := exportOf(t, w).audit(); !r.Passed {
+		t.Fatal(r)
+	}
 }
 
 func TestOneLedgerMayHaveAVerdictThatTheOtherHasYetToTake(t *testing.T) {

@@ -33,6 +33,8 @@ type ledgerAudit struct {
 	offered map[protocol.Hash]bool
 	// verdicts has the certificates on those proposals, in order.
 	verdicts []verdict
+	// certified has the verdict of every certificate that the ledger took, whatever its digest is of.
+	certified map[protocol.Hash]protocol.Verdict
 	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
 	waiting []protocol.Transaction
 
@@ -58,7 +60,7 @@ func newLedger(r *replayedLog) *ledgerAudit {
 	return &ledgerAudit{
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
-		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{},
+		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: map[protocol.Hash]protocol.Verdict{},
 	}
 }
 
@@ -174,6 +176,9 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 			_, l.offered[digest] = l.locks[digest]
 		case protocol.Reserve:
 			q := &step.Request
+			if results[protocol.Result{Digest: net.ReservationDigest(q), Outcome: protocol.Locked}] && !signed(net, q) {
+				return fmt.Errorf("five authorities asked for the reservation %q, which %q did not sign", q.ID, q.Member)
+			}
 			offer(net.ReservationDigest(q), lock{legs: []protocol.Leg{
 				{Account: l.account(q.Member, q.Asset), Amount: -int64(q.Amount)},
 				{Account: l.account(q.Beneficiary, q.Asset), Amount: int64(q.Amount)},
@@ -210,6 +215,13 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 	return nil
 }
 
+// signed reports whether any key that a member has had signed its request. A ledger takes the council's word
+// for that, and the council's audit log may end before the request. The key may have been replaced since.
+func signed(net *protocol.Network, q *protocol.Request) bool {
+	reason := net.CheckRequests([]protocol.Request{*q})[0]
+	return reason != protocol.BadSignature && reason != protocol.MissingSignature
+}
+
 // reserve counts a reservation as made, with a sign of 1, or as ended, with -1. It ignores a cycle's lock.
 func (l *ledgerAudit) reserve(what lock, sign int64) {
 	if what.cycle == 0 && len(what.legs) > 0 {
@@ -218,6 +230,10 @@ func (l *ledgerAudit) reserve(what lock, sign int64) {
 }
 
 func (l *ledgerAudit) obey(c protocol.Certificate) error {
+	if _, again := l.certified[c.Digest]; again {
+		return fmt.Errorf("digest %x has a second certificate", c.Digest)
+	}
+	l.certified[c.Digest] = c.Verdict
 	held, locked := l.locks[c.Digest]
 	delete(l.locks, c.Digest)
 	l.reserve(held, -1)
@@ -248,8 +264,9 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 	for i, v := range l.verdicts {
 		var wrong string
+		theirs, certified := other.certified[v.Digest]
 		switch locked, offered := other.offered[v.Digest]; {
-		case i < len(other.verdicts) && v.Certificate != other.verdicts[i].Certificate:
+		case certified && theirs != v.Verdict, i < len(other.verdicts) && v.Certificate != other.verdicts[i].Certificate:
 			wrong = "the two ledgers are given different certificates"
 		case v.Verdict == protocol.Commit && offered && !locked:
 			wrong = fmt.Sprintf("%x is committed, though %s had refused to lock it", v.Digest, other.name.Group)
