@@ -20,3 +20,7 @@ apiserver: `TestALeagueOfLightCallersCannotKeepOutTheOthers` printed `dealer was
 ## Cost
 
 While light callers have more than half a window in progress, up to half a window more is in progress beside them, and one call that overfills it. The bound of 32,768 rows is as it was.
+
+## The attempt to break it
+
+By reading, the count of rows that went ahead is given back once for each call. By test, the fix did not reach a large network: [api-light-callers-fill-the-process](api-light-callers-fill-the-process.md).

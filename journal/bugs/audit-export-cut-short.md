@@ -13,8 +13,7 @@ When no quorum signed the longest length that a quorum had reported, the export 
 
 It has only a length signed that a quorum's reports do not exceed. If that fails, it asks all nodes for their lengths, and tries again.
 
-A shard is different in one way: a council process may net with other authorities' terms. With two liars, and four honest holders of a shard that all lack a cut which was netted, that shard's part can still end too early.
-The audit then says that part of the export is missing. That was found by reading, and has no test.
+That left a case of shards, which is [audit-lagging-shard-shortens-export](audit-lagging-shard-shortens-export.md).
 
 ## Tests
 
@@ -23,3 +22,8 @@ client: `TestALiarAndALaggardCannotShortenAnExport`, which is long, printed `the
 ## Cost
 
 After a false length, an export waits up to ten seconds more for nodes that are down. It now needs a quorum that does not overstate its length, where a liar's signature could complete one before.
+
+## The attempt to break it
+
+A second reader went through the loop by reading, with liars who overstate or understate, nodes that are down, and a seat that changes hands between two calls. With an honest quorum running, the second try has a length that the quorum has.
+The case of shards could fail a sound history, so it was fixed. Exports were then run on real processes, beside liars, a corrupt ledger and Byzantine workers, after handovers and with forgotten dates. All passed their audits as before.

@@ -20,3 +20,8 @@ audit: both cases of `TestAnAuditRecordCannotChooseItsRoster` printed `PASSED: t
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, the log and the council count a handover by the same test, which is that it comes first in its block, has the next number and is genuine. Its own block is of the old epoch for both. So no proposer can make an honest audit record's epoch differ from the council's.
+`TestSeatsChangeHandsAndReservationsSurvive` passed again on real processes.

@@ -19,3 +19,7 @@ audit: `TestAReportOfADamagedCopyDoesNotFailAnAuditLogThatIsWhole` printed that 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a report without a signed head ends in a finding or in no verdict, whether the audit log beside it is missing, damaged, whole or signed by retired keys. It never lets a history pass. Nothing was found.

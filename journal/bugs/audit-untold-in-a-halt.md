@@ -20,3 +20,8 @@ audit: `TestAShardThatWasNotToldOfAnAmendmentIsFoundDuringAHalt` printed `PASSED
 ## Cost
 
 A shard's report has format 3, with 67 bytes for each cycle in place of 36, and an older one is refused. The last step holds 32 bytes for each cycle and shard.
+
+## The attempt to break it
+
+By reading, both sides take the hash at the same entry of one log, also for a cut that closes several cycles, and a shard that ends early is compared only as far as it goes. So no honest history fails.
+Cuts that only shards have, past the council's end, are compared with nothing. What they saved is counted as open, and a later export has those cuts.

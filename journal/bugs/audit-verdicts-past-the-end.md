@@ -21,3 +21,7 @@ audit: `TestLedgersThatWereGivenDifferentVerdictsAreFoundPastTheCouncilsEnd` and
 ## Cost
 
 The audit keeps about 250 more bytes for each attempt.
+
+## The attempt to break it
+
+By reading, an honest council gives both ledgers every lock and every verdict in one order, so one list always begins the other. Forgeries by test got past the fix: [audit-second-certificate-past-the-end](audit-second-certificate-past-the-end.md).

@@ -170,3 +170,31 @@ The API's admission filter, listener, limiters and their line, streams, the pool
 A light call can begin before an earlier one of its own caller that waits. PROTOCOL.md already says that rows may be saved in another order.
 
 **Not reached.** Forged statements, and forgeries of histories with venues, sides, holds or dates. The starving by light callers was shown only in the queue's model, and not on real processes.
+
+### The second reviewer of forged histories
+
+Another reviewer tried to break those six fixes, and then forged what had not been reached.
+
+| id | what was found |
+| --- | --- |
+| [audit-second-certificate-past-the-end](../bugs/audit-second-certificate-past-the-end.md) | Past the council's end, a second certificate on a digest passed, and so did a reservation that its member had not signed. |
+| [audit-lagging-shard-shortens-export](../bugs/audit-lagging-shard-shortens-export.md) | Shards that lagged, and two liars, could end an export before a cut that was netted. |
+| [api-light-callers-fill-the-process](../bugs/api-light-callers-fill-the-process.md) | Some two thousand light callers could still keep every larger call out. |
+
+Each has a test that failed before its fix. Nobody else had tried to break those fixes when this was written.
+
+**Forged with good signed heads, in tests that were not kept.** The audit failed each of these.
+
+| what | forgeries |
+| --- | --- |
+| sides | another tolerance or reference, a side turned into a withdrawal, the other party's signature, and two sides' signatures on one whole trade |
+| holds | a hold turned into a release, made urgent, given another version, or put in the other party's name |
+| dates | another trade date, settlement date, last day, time for acceptance, leave to hold or shape, each in a signed trade and in a venue's |
+| venues | a bundle signed by a member's key, and a row with neither signatures nor a bundle |
+| mandates | one that was raised, replayed or signed by a replaced key, each in the council's audit log and in a shard's |
+| shards | a batch that five authorities vouched for as another shard's |
+| the times in statements | a clock reading that was changed, signed by another replica, or out of turn |
+
+A statement's files are not signed and are no part of an export, so the audit promises nothing of them but their times and closing balances. By reading, the SDK takes balances, movements and times only from two replicas that agree.
+
+**Not reached.** No run had replicas that lie about statements. Past the council's end, a draw or a proposal that five node keys made up still passes as "not recomputed", as AUDIT.md says.

@@ -1,0 +1,28 @@
+# audit-second-certificate-past-the-end: past the council's end, a second certificate and an unsigned reservation passed
+
+## How it showed
+
+Five authorities' node keys ended the council's audit log early, and then instructed the ledgers. Each of these passed the audit.
+
+- One ledger committed a cycle, and the other took an abort of the same digest without having been asked to lock it.
+- A ledger took an abort of a digest before its commit, or after it.
+- A reservation was made again and drawn twice.
+- A reservation that its member had never signed was made and drawn.
+
+## Cause
+
+The fix of [audit-verdicts-past-the-end](audit-verdicts-past-the-end.md) compared only verdicts on proposals that a ledger had been offered. Only the audit of the council counted a digest's certificates, or verified a request.
+
+## Fix
+
+Each ledger's audit notes every certificate. A second on one digest is a finding, and so is one that differs from the other ledger's verdict on that proposal.
+Each reservation that a ledger makes must be signed by a key that its member has had.
+
+## Tests
+
+audit: all three cases of `TestASecondCertificateIsFoundPastTheCouncilsEnd`, and `TestAReservationThatItsMemberDidNotSignIsFoundPastTheCouncilsEnd`, printed `PASSED: the history is sound`.
+`TestAReservationMayBeMadeAfterItsKeyWasReplaced` is the honest case beside them.
+
+## Cost
+
+The audit keeps a digest for each certificate at each ledger, and checks each reservation's signature once more.
