@@ -198,3 +198,6 @@ Each has a test that failed before its fix. Nobody else had tried to break those
 A statement's files are not signed and are no part of an export, so the audit promises nothing of them but their times and closing balances. By reading, the SDK takes balances, movements and times only from two replicas that agree.
 
 **Not reached.** No run had replicas that lie about statements. Past the council's end, a draw or a proposal that five node keys made up still passes as "not recomputed", as AUDIT.md says.
+
+**A run that failed.** `TestBugsThatAllNodesShareAreCaught` could not plant two of its bugs, because the fix of edge-funding-past-limit had rewritten those lines.
+The same two bugs, which ignore the buyer's mandate and the members' portions of the dated total, are now planted in the code as it is, and the audit finds both in the same words.

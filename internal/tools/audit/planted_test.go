@@ -39,7 +39,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/venue.go", "case bundled && !s.mandated(row):", "case false:"},
 		},
 		"are over every mandate that it had": {
-			{"../../core/council/exposure.go", "!bought.within(buyer.limits.Cash) || ", ""},
+			{"../../core/council/exposure.go", "buyerOver := !bought.within(buyer.limits.Cash)", "buyerOver := false"},
 		},
 		"is matched from a side that was withdrawn or matched before": {
 			{"../../core/intake/matching.go", "s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
@@ -64,7 +64,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
 		},
 		"more dated obligations are admitted than the total has room for": {
-			{"../../core/council/dates.go", "min(buyer, seller)) > 0", "0) > 0"},
+			{"../../core/council/dates.go", "d.totalHasRoom(venue, min(buyer, seller))", "d.totalHasRoom(venue, 0)"},
 		},
 		"is carried beyond its last day": {
 			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
