@@ -49,6 +49,9 @@ A second reader found two faults by test, on real processes. In each, the fundin
 - **Three authorities that each lack a worker.** Every shard still had five holders, but only four authorities could answer. One that lacks a shard now waits 2 s, so that others may answer first, and then leaves every new trade in doubt.
   That can only raise `short`. The test is `TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker`.
 
+Both tests passed five times, and once with the race detector in every node. An earlier run with the detector reached the reader's own time limit before either had ended.
+Its logs show a host so loaded that an empty cycle took 34 s, and workers that had been killed only seconds before the limit.
+
 The rest was by reading.
 
 - No way was found to make `short` too low. An outlook that stops at a mandate or a name which its council lacks stops only beyond the height of the read's batches.
