@@ -72,6 +72,7 @@ func newOutbound(d *dialer, socket *corked, secure *overhead.TLS) *outbound {
 	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
 	context.AfterFunc(o.ctx, o.end)
 	if o.lane == Bulk {
+		socket.heard = o.heard
 		o.streams = o.newStreams()
 	} else {
 		_ = o.push(frame{kind: kindHeartbeat}, 1)

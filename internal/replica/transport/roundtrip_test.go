@@ -242,3 +242,16 @@ func TestCallsGoOnWhileOnlyBulkArrives(t *testing.T) {
 		}
 	}
 }
+
+// Six peers that share 0.3 Mbit/s each need over 2 s for a TLS record, and a silent connection is replaced sooner than that.
+func TestPartOfARecordEndsTheSilenceOfTheBulkLane(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	socket := &corked{Conn: near}
+	out := newOutbound(&unstarted(t, 0).peer(1).out[Bulk], socket, nil)
+	out.silence.Store(out.timeout())
+	go far.Write([]byte{23})
+	if _, err := socket.Read(make([]byte, recordSize)); err != nil || out.silent() {
+		t.Errorf("the lane is still silent after a byte has come: %v", err)
+	}
+}

@@ -96,6 +96,16 @@ type corked struct {
 	mu      sync.Mutex // TLS may write an alert or a key update while it reads.
 	holding bool
 	held    []byte
+	// heard, unless nil, is told whenever bytes arrive. TLS would tell only of whole records, which a thin line takes seconds to carry.
+	heard func()
+}
+
+func (c *corked) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 && c.heard != nil {
+		c.heard()
+	}
+	return n, err
 }
 
 func (c *corked) Write(b []byte) (int, error) {
