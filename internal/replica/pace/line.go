@@ -9,8 +9,10 @@ const (
 	// A reply crawls if it is still arriving after crawlTime. It says something of the line from its leastChunks on.
 	crawlTime   = 4 * time.Second
 	leastChunks = 3
-	// lineMemory is how long that counts.
-	lineMemory = 5 * time.Minute
+	// That counts for lineMemory, or for as long as the line needs for rememberedChunks. They are ten long replies, among
+	// which there will be enough peers' to show again that it is thin.
+	lineMemory       = 5 * time.Minute
+	rememberedChunks = 10 * thinChunks
 	// thinChunks is how many chunks a thin line carries in the shortest timeout. So much may still be on its way from
 	// calls that were cancelled, and a new reply waits behind it.
 	thinChunks = 64
@@ -23,10 +25,24 @@ type Group struct{ ID, Faults int }
 type crossing struct {
 	group Group
 	// perChunk is how long the line took for each chunk, from whichever peer, while the last of them was arriving.
-	perChunk sample
+	perChunk reading
 	// crawl is how long each chunk took in the last of them that crawled, leaving out its longest wait. A stall
 	// is one such wait, and says nothing of the line. A thin line is slow with the other chunks too.
-	crawl sample
+	crawl reading
+}
+
+// A reading is a time for each chunk, which counts until some moment.
+type reading struct {
+	took  time.Duration
+	until time.Time
+}
+
+func (r reading) counts() bool { return time.Now().Before(r.until) }
+
+func (r *reading) forgetBy(latest time.Time) {
+	if r.until.After(latest) {
+		r.until = latest
+	}
 }
 
 // noteCrossing needs m.mu.
@@ -36,12 +52,20 @@ func (d *Download) noteCrossing() {
 	}
 	m := d.meter
 	took := d.last.Sub(d.began)
+	perChunk := took / time.Duration(m.fullChunks-d.fullBefore)
+	until := d.last.Add(max(lineMemory, rememberedChunks*perChunk))
+	// No older reading may outlast this one, or a line that has become fast would seem thin again.
+	for peer, older := range m.crossings {
+		older.perChunk.forgetBy(until)
+		older.crawl.forgetBy(until)
+		m.crossings[peer] = older
+	}
 	c := m.crossings[d.Peer]
 	c.group = d.group
-	c.perChunk = sample{took: took / time.Duration(m.fullChunks-d.fullBefore), at: d.last}
+	c.perChunk = reading{took: perChunk, until: until}
 	if took >= crawlTime {
 		// Neither the chunk that ended that wait counts, nor the last, which may be short.
-		c.crawl = sample{took: (took - d.longestWait) / time.Duration(d.chunks-2), at: d.last}
+		c.crawl = reading{took: (took - d.longestWait) / time.Duration(d.chunks-2), until: until}
 	}
 	m.crossings[d.Peer] = c
 }
@@ -59,10 +83,10 @@ func (m *Meter) patience() time.Duration {
 	crawls := map[Group][]time.Duration{}
 	best := time.Hour
 	for _, c := range m.crossings {
-		if time.Since(c.perChunk.at) < lineMemory {
+		if c.perChunk.counts() {
 			best = min(best, c.perChunk.took)
 		}
-		if time.Since(c.crawl.at) < lineMemory {
+		if c.crawl.counts() {
 			crawls[c.group] = append(crawls[c.group], c.crawl.took)
 		}
 	}
@@ -89,7 +113,7 @@ func (m *Meter) excuseFor(downloads []*Download) excuse {
 	patience := m.patience()
 	began := downloads[0].began
 	switch {
-	case includeHonest(downloads):
+	case IncludeHonest(downloads):
 		return excuse{timeout: patience}
 	case began.Sub(m.won) >= memory: // The line may be fast again, and only another peer can show that.
 		return excuse{}
@@ -98,12 +122,14 @@ func (m *Meter) excuseFor(downloads []*Download) excuse {
 	return excuse{perChunk: patience / thinChunks, behind: patience - drained}
 }
 
-// includeHonest reports whether more peers of some group have been asked than can be Byzantine.
-func includeHonest(downloads []*Download) bool {
-	asked := map[Group]int{}
+// IncludeHonest reports whether more peers of some group have been asked than can be Byzantine.
+func IncludeHonest(downloads []*Download) bool {
+	asked := map[Group][]int{}
 	for _, d := range downloads {
-		asked[d.group]++
-		if asked[d.group] > d.group.Faults {
+		if !slices.Contains(asked[d.group], d.Peer) {
+			asked[d.group] = append(asked[d.group], d.Peer)
+		}
+		if len(asked[d.group]) > d.group.Faults {
 			return true
 		}
 	}

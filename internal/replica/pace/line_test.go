@@ -211,3 +211,50 @@ func TestALiarCannotHideBehindACancelledReply(t *testing.T) {
 		})
 	})
 }
+
+// Were it forgotten, all the peers would be asked for everything again.
+func TestAThinLineIsRememberedThoughFewRepliesFitInFiveMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perChunk = 3 * time.Second
+		var m Meter
+		council := Group{Faults: 2}
+		for peer := range 6 {
+			reply(&m, peer, council, thinChunks, evenly(perChunk)).Won()
+			if got := m.Patience(); peer >= council.Faults && got < thinChunks*perChunk {
+				t.Errorf("after %d replies, no timeout is under %v", peer+1, got)
+			}
+		}
+	})
+}
+
+// Copies of a reply that share a thin line bring their chunks together, with long gaps between.
+func TestAGapBetweenChunksIsNoRoomOnAThinLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := thinLine(Group{Faults: 2})
+		time.Sleep(lately)
+		if m.HasRoom(1, time.Hour) {
+			t.Errorf("there is room after %v with no chunk", lately)
+		}
+		time.Sleep(2 * aReplyTook)
+		if !m.HasRoom(1, time.Hour) {
+			t.Error("a silent peer keeps others off the line")
+		}
+	})
+}
+
+// A slow reply is remembered for longer than a quick one, and must not count again once that is forgotten.
+func TestALineThatHasBecomeFastDoesNotSeemThinAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		council := Group{Faults: 2}
+		for peer := range council.Faults + 1 {
+			reply(&m, peer, council, leastChunks, evenly(crawlTime)).Won()
+		}
+		reply(&m, council.Faults+1, council, thinChunks, evenly(time.Millisecond)).Won()
+		for began := time.Now(); time.Since(began) < time.Hour; time.Sleep(time.Minute) {
+			if got := m.Patience(); got > timeoutOfABatch {
+				t.Fatalf("%v after a quick reply, no timeout is under %v", time.Since(began), got)
+			}
+		}
+	})
+}

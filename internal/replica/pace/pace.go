@@ -116,7 +116,8 @@ func (m *Meter) HasRoom(downloads int, newest time.Duration) bool {
 	if needed == 0 || m.chunks >= needed && time.Since(m.arrivals[(m.chunks+1-needed)%len(m.arrivals)]) < lately {
 		return true
 	}
-	return time.Since(m.flowed) >= lately && newest >= max(time.Duration(downloads)*stagger, m.patience())
+	patience := m.patience()
+	return time.Since(m.flowed) >= max(lately, patience) && newest >= max(time.Duration(downloads)*stagger, patience)
 }
 
 // Silence returns how long it is since the last chunk, or else since the request.
