@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"sync"
@@ -402,12 +403,30 @@ func (in *Inbox) fetchLong(ctx context.Context) error {
 	}
 }
 
+// needs reports whether a claim's items are still to be fetched.
+func (in *Inbox) needs(s protocol.Claim) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return s.Number > in.taken && in.contents[s] == nil && !in.isRefused(s)
+}
+
+// whileNeeded returns a context that ends soon after a claim's items are no longer needed. Honest peers may not
+// have them by then, and Byzantine ones could keep the fetch going for ever, while all later claims wait.
+func (in *Inbox) whileNeeded(ctx context.Context, s protocol.Claim) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && in.needs(s) {
+			idle.For(ctx, RetryInterval)
+		}
+	}()
+	return ctx, cancel
+}
+
 func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
-	needed := func() bool {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		return s.Number > in.taken && in.contents[s] == nil && !in.isRefused(s) && ctx.Err() == nil
-	}
+	ctx, done := in.whileNeeded(ctx, s)
+	defer done()
+	needed := func() bool { return ctx.Err() == nil && in.needs(s) }
 	var manifests machine.Manifests
 	var blob []byte
 	calls := transport.WithMaxReply(ctx, in.longestManifests(s))
@@ -449,7 +468,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 			return nil
 		}
 		var err error
-		if all, err = in.fetcher.storeChunks(ctx, s, manifests); err != nil {
+		if all, err = in.fetcher.storeChunks(ctx, s, manifests); err != nil && !errors.Is(err, context.Canceled) {
 			return err
 		}
 	}
