@@ -119,6 +119,22 @@ func (h *haul) longestSilence() time.Duration {
 	return max(chunkSilence, silentTimeouts*h.timeout, h.meter.Patience())
 }
 
+// giveUpIfSilent leaves a call to the transport while an honest peer is among those being asked. Its reply
+// may then be waiting behind the others on a thin line, and giving it up would only add to what is in the way.
+func (h *haul) giveUpIfSilent(call context.Context, download *pace.Download, cancel context.CancelFunc) {
+	for idle.For(call, h.timeout) == nil {
+		if download.Silence() >= h.longestSilence() && !h.asksAnHonestPeer() {
+			cancel()
+		}
+	}
+}
+
+func (h *haul) asksAnHonestPeer() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return pace.IncludeHonest(slices.Concat(h.open...))
+}
+
 // call asks one peer for chunk after chunk, until the haul is over.
 func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) {
 	for misses := 0; !h.over(0) && ctx.Err() == nil; {
@@ -129,12 +145,8 @@ func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) 
 			idle.For(ctx, h.timeout/10)
 			continue
 		}
-		silence := time.AfterFunc(h.longestSilence(), cancel)
-		got := get(transport.WithProgress(call, func() {
-			download.Progress()
-			silence.Reset(h.longestSilence())
-		}), peer, i)
-		silence.Stop()
+		go h.giveUpIfSilent(call, download, cancel)
+		got := get(transport.WithProgress(call, download.Progress), peer, i)
 		cancel()
 		switch had := h.finish(i, download, got); {
 		case got && misses >= maxMisses:

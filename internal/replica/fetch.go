@@ -100,7 +100,8 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 	dripping := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout/2 }
 	review := time.NewTicker(timeout / 4)
 	defer review.Stop()
-	for len(unasked) > 0 || slices.ContainsFunc(open, moving) {
+	// An honest peer's reply may be waiting behind others on a thin line, and giving it up would only add to those.
+	for len(unasked) > 0 || slices.ContainsFunc(open, moving) || pace.IncludeHonest(open) {
 		switch {
 		case !f.pace.AllSlow(timeout, open...):
 		case len(unasked) > 0:
@@ -111,7 +112,7 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 				reply, _ := f.Links.Call(transport.WithProgress(calls, download.Progress), download.Peer, topic, request)
 				answers <- answer{download: download, reply: reply}
 			}()
-		case time.Now().After(askAgainAt) && slices.ContainsFunc(open, dripping):
+		case time.Now().After(askAgainAt) && (slices.ContainsFunc(open, dripping) || pace.IncludeHonest(open)):
 			// A peer that drips its reply must not keep us from those who had nothing a while ago, or were out of reach.
 			unasked = slices.DeleteFunc(f.inOrderOfAsking(g), func(peer int) bool {
 				return slices.ContainsFunc(open, func(d *pace.Download) bool { return d.Peer == peer })

@@ -83,17 +83,24 @@ func (l *sharedLine) Call(ctx context.Context, peer int, _ transport.Topic, _ []
 	return wire.AppendChunks(nil, [][]byte{{1}}), nil
 }
 
-// fetchHistoryOver fetches four replies over a line that needs so long for each chunk.
-func fetchHistoryOver(t *testing.T, perChunk time.Duration) {
+// fetchOver fetches four replies over a line that needs so long for each chunk.
+func fetchOver(t *testing.T, perChunk time.Duration, what string, fetch func(context.Context, *Fetcher, []protocol.Hash) bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const replies, leeway = 4, 8
 		ctx, cancel := context.WithTimeout(t.Context(), leeway*replies*chunksOfAReply*perChunk)
 		defer cancel()
 		f := &Fetcher{Self: &Self{Options: Options{Links: newSharedLine(ctx, perChunk)}, ID: 6, Group: protocol.Council}, siblings: Alone{}}
-		hashes := slices.Repeat([]protocol.Hash{sha256.Sum256([]byte{1})}, replies)
-		if f.gatherInto(ctx, func(...[]byte) error { return nil }, hashes, 1) != nil {
-			t.Errorf("history had not come after %d times what the line needs", leeway)
+		if !fetch(ctx, f, slices.Repeat([]protocol.Hash{sha256.Sum256([]byte{1})}, replies)) {
+			t.Errorf("%s had not come after %d times what the line needs", what, leeway)
 		}
+	})
+}
+
+func discardBlobs(...[]byte) error { return nil }
+
+func fetchHistoryOver(t *testing.T, perChunk time.Duration) {
+	fetchOver(t, perChunk, "history", func(ctx context.Context, f *Fetcher, hashes []protocol.Hash) bool {
+		return f.gatherInto(ctx, discardBlobs, hashes, 1) == nil
 	})
 }
 
@@ -102,7 +109,29 @@ func TestHistoryComesThoughSendBuffersHoldCancelledReplies(t *testing.T) {
 	fetchHistoryOver(t, time.Second/2)
 }
 
-// The line carries under 0.1 Mbit/s.
+// The line carries under 0.1 Mbit/s. The peers are asked in a random order, which is lucky in a few runs of a hundred.
 func TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits(t *testing.T) {
-	knownbug.Expect(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 3*time.Second) })
+	knownbug.Sometimes(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 3*time.Second) })
+}
+
+// The line carries 0.26 Mbit/s, so no first chunk comes within the timeouts of what a cycle waits for.
+func TestBatchesComeThoughEveryReplyIsLongSilent(t *testing.T) {
+	fetchOver(t, time.Second, "the batches", func(ctx context.Context, f *Fetcher, missing []protocol.Hash) bool {
+		for len(missing) > 0 && ctx.Err() == nil {
+			if lacking, _ := f.fetchBlobs(ctx, discardBlobs, missing[:1], RetryInterval); len(lacking) == 0 {
+				missing = missing[1:]
+			}
+		}
+		return len(missing) == 0
+	})
+}
+
+// The line carries 0.22 Mbit/s.
+func TestChunksComeThoughEveryReplyIsLongSilent(t *testing.T) {
+	fetchOver(t, 1200*time.Millisecond, "the chunks", func(ctx context.Context, f *Fetcher, hashes []protocol.Hash) bool {
+		return f.pull(ctx, f.Peers(f.Group), len(hashes), chunkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+			_, err := f.Links.Call(ctx, int(peer), TopicChunk, nil)
+			return err == nil
+		})
+	})
 }
