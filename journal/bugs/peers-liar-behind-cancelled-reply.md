@@ -37,3 +37,7 @@ On a thin line, an honest reply that is held up by anything but an overtaken one
 ## Cures that failed
 
 Allowing no wait behind cancelled replies closes the bug, and passes those models, in which all replies share the line evenly. With uneven shares it took 2.8 times what the line needs at 0.5 Mbit/s, against 1.2. A node would then fall behind on a link that is faster than its log grows, which is worse than this delay.
+
+A second attempt took that wait out again. It fails `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne`, with `3 peers were asked for a reply that waits behind others, and not 1`.
+That test and the one of this bug bring the meter to the same state, an overtaken reply and then silence, and demand opposite things. So no rule passes both unless it sees the bytes of cancelled replies.
+The transport now counts each connection's bytes, but they were not passed on. By reading, they would not close the bug for authorities. One of two liars can let itself be overtaken and go on sending, while the other is asked and withholds.

@@ -24,7 +24,7 @@ The 10 s begin anew once TLS has shown the key of a peer. A stranger has no more
 A peer can keep a connection waiting for up to 20 s, where it had 10 s. The connection is still one of the 512 that may wait, and can be closed to make room. No format changed.
 
 A round trip must still be under 5 s, because showing a key takes two of them and a stranger has 10 s. A distant peer cannot be told from a stranger until then,
-so any bound on a stranger's time is a bound on distance too. A node beyond it counts as down.
+so any bound on a stranger's time is a bound on distance too. A node beyond it counts as down, which is [peers-beyond-five-seconds](peers-beyond-five-seconds.md).
 
 ## The attempt to break it
 

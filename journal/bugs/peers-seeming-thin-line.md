@@ -40,3 +40,7 @@ In the minute after a long reply over a line that was really thin, a liar could 
 
 By test, a liar that sent nothing held the fetch of a batch for 16.8 s on a line of 1 Mbit/s that was idle. A sentence had been added under "Not promised" in PROMISES.md that excused this, and it has been taken out.
 By reading, liars still cannot make a line seem thin without an honest peer, and one stall of that peer is no longer enough. The tests run on a fake clock.
+
+A further reader tried the form that replaced that allowance, in the model with send buffers. Below about 0.17 Mbit/s, the replies of three peers did not fit into the five minutes for which they counted.
+The line was then forgotten to be thin again and again, and sixty replies took 5.1 times what it needs. That is mended under [sync-thinnest-line](sync-thinnest-line.md).
+By reading, a liar can renew the wait behind cancelled replies only through a reply that is found good, and no hold was found beyond the one that is still open.

@@ -196,7 +196,6 @@ These were checked by reading, and the first two by test, as [ci-fault-before-a-
 | `TestStatusSaysWhatCyclesWaitFor`, `TestTheConsoleOfARealNetwork` and `TestEveryAlertIsRaisedByItsFault` do the same | Yes. Each demanded a sentence or an alert about a lock. | Yes. Every phrase and alert is that of bfd13bc. They depend only on what the council and TitleNet have. |
 
 ## Round trips and thin lines
-## What members and operators touch
 
 These were checked by reading.
 
@@ -208,6 +207,21 @@ These were checked by reading.
 The reader then changed three more. `TestADistantPeerIsLinkedAndAnswersCalls` set that same counter, and an echo could have cleared it before it was read. It now checks the round trip that the handshake measured,
 and `TestCallsFailOnceThePeerNoLongerHearsUs` has a case for what follows from it. `TestALiarCannotHideBehindALineThatWasThin` and `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne` now begin with an overtaken reply.
 That is the liar's best case in the first, and what the second speaks of and had left out. Their limits are the same.
+
+Another reader checked those three, and ran them.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestADistantPeerIsLinkedAndAnswersCalls` checks the measured round trip | Yes. It raced the link's reader. | Yes. The call over 2.8 s is unchanged, and the new case demands the exact tick at which calls fail, where the old one tried two. |
+| `TestALiarCannotHideBehindALineThatWasThin` begins with an overtaken reply | No, but its state was no longer the liar's best. | Yes. `TestAThinLineExcusesALiarOnlyForTheChunksThatItSends` has the old state, with a lower limit. |
+| `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne` does the same | Yes. It demanded that one silent peer be waited for alone for 16 s on an idle line, which PROMISES.md forbids. | Yes, for a reply that waits behind others. The counts and times are the same. |
+
+## What members and operators touch
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
 | `TestScripts/sides` demands `too late` of the first request to cancel a settled trade | Yes. It demanded the false answer that the trade stays due. | Stricter. `requested` is now demanded of an open trade, and then `cancelled`. The request is repeated only while it exits with 0, and the second party's `too late` is unchanged. |
 | The fake nodes of the SDK's tests no longer refuse a one-sided row for having no quantity | Yes. A request to cancel has none, and a real node takes it. | Yes. A trade without a quantity is refused as before. |
 | `TestAForgottenDateIsNoRefusalAtATerminal` runs three more commands | No. | Stricter. Nothing was removed. |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func carryLate(to, from net.Conn, roundTrip time.Duration) {
@@ -89,6 +90,18 @@ func TestAPeerThatShowsItsKeyInTimeIsAdmitted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPeerIsAdmittedHoweverDistant(t *testing.T) {
+	knownbug.Expect(t, "peers-beyond-five-seconds", `i/o timeout`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			raw, admitted := knockFrom(t, 6*time.Second)
+			_, err := shakeHands(t, raw).Write(make([]byte, headerSize))
+			if err != nil || !<-admitted {
+				t.Errorf("it was not admitted: %v", err)
+			}
+		})
+	})
 }
 
 func TestAConnectionThatIsNotTakenIntoUseIsGivenUp(t *testing.T) {
