@@ -30,5 +30,5 @@ A silence in which the connection is lost or replaced still ends its calls. That
 ## The attempt to break it
 
 By test, over TCP with six peers behind one thin line. Bytes on the bulk lane counted only once a whole TLS record of 16 KiB had come, so a busy lane still seemed silent.
-At 0.2 Mbit/s, 135 calls failed with `the link to the peer is down` in 170 s, and none ended well. That is mended under [sync-thinnest-line](sync-thinnest-line.md), and `TestPartOfARecordEndsTheSilenceOfTheBulkLane` keeps it.
+At 0.2 Mbit/s, 135 calls failed with `the link to the peer is down` in 170 s, and none ended well. That silence is mended under [sync-thinnest-line](sync-thinnest-line.md), and `TestPartOfARecordEndsTheSilenceOfTheBulkLane` keeps it.
 By reading, a liar that sends one chunk and falls silent gains nothing, since it could already keep a call open for 20 s. The two tests of the fix pass their ticks by hand, so no timing decides them.

@@ -42,5 +42,5 @@ By test, a liar that sent nothing held the fetch of a batch for 16.8 s on a line
 By reading, liars still cannot make a line seem thin without an honest peer, and one stall of that peer is no longer enough. The tests run on a fake clock.
 
 A further reader tried the form that replaced that allowance, in the model with send buffers. Below about 0.17 Mbit/s, the replies of three peers did not fit into the five minutes for which they counted.
-The line was then forgotten to be thin again and again, and sixty replies took 5.1 times what it needs. That is mended under [sync-thinnest-line](sync-thinnest-line.md).
+The line was then forgotten to be thin again and again, and sixty replies took 5.1 times what it needs. A thin line is now remembered for longer, under [sync-thinnest-line](sync-thinnest-line.md), but one so thin still fails for the cause that is open there.
 By reading, a liar can renew the wait behind cancelled replies only through a reply that is found good, and no hold was found beyond the one that is still open.

@@ -1,29 +1,74 @@
 # sync-thinnest-line: a node may never catch up over a line of 0.2 Mbit/s or less
 
-**This bug is open. Such a node stays behind, and nothing is lost. It has been seen only in a model.**
+**Part of this bug is open. Such a node stays behind, and nothing is lost. It has not been tried on whole nodes.**
 
 ## How it showed
 
 A second reader of [peers-seeming-thin-line](peers-seeming-thin-line.md) gave the model of a line a send buffer for each peer, and the transport's rule that a call fails after 20 s with no chunk. The models of [known-5](known-5.md) have neither.
-From 0.3 Mbit/s up, every fetch ended within 1.5 times what the line needs. At 0.2 Mbit/s, seven of twelve had not ended after eight times that, and at 0.1 Mbit/s none had. Promise 17 says that a slow link only makes catching up slower.
+From 0.3 Mbit/s up, every fetch of history ended within 1.5 times what the line needs. At 0.2 Mbit/s, seven of twelve had not ended after eight times that, and at 0.1 Mbit/s none had. Promise 17 says that a slow link only makes catching up slower.
+
+What a cycle waits for has shorter timeouts, and proved to fail sooner. At 0.3 Mbit/s, none of six fetches of batches ended.
 
 ## Cause
 
 Until the line is known to be thin, all six peers are asked. A call that is given up leaves 128 KiB or more in its peer's send buffer, and six such buffers take over 20 s to cross the line.
 The next call to each peer waits behind that, is given up before its first chunk, and has filled the buffer again. No reply brings the three chunks that would show the line to be thin.
 
+Four things made it worse:
+
+- A fetch gave up its silent calls before the transport did, after 2 s for a batch and 6.7 s for a chunk.
+- A thin line was forgotten after five minutes, in which it may not carry the three replies that show it.
+- A gap of 4 s between chunks was taken for room for a further download.
+- The bulk lane counted as silent until a whole TLS record had come, and its connection was replaced meanwhile.
+
 ## Fix
 
-None has been kept. What is left to try is to have the transport report the bytes of cancelled replies, as [peers-liar-behind-cancelled-reply](peers-liar-behind-cancelled-reply.md) also needs.
-Some floor will remain for as long as a call waits only 20 s for a chunk, which is a bound on what a peer can cost. One chunk takes that long at 0.013 Mbit/s.
+Those four are mended. While more peers are being asked than can be Byzantine, only the transport gives up a silent call. A thin line is remembered for as long as it needs for ten long replies, and a gap is room only
+if it is as long as the line needs for 2 MiB. Any byte ends the silence of the bulk lane.
+
+## What is still open
+
+The cause itself. This is how many fetches of eight replies had not ended, in the model, after eight times what the line needs:
+
+| Mbit/s | history | batches | chunks that a cycle waits for |
+| --- | --- | --- | --- |
+| 0.52, 0.30 and 0.26 | none of 36 | none of 36 | none of 36 |
+| 0.20 | 2 of 12 | none of 12 | none of 12 |
+| 0.15 | 12 of 12 | none of 12 | 12 of 12 |
+
+From 0.26 Mbit/s up, each took under twice what the line needs. The log's own fetch of blocks is not in that model.
 
 ## Tests
 
-- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and prints `history had not come`.
-- `TestHistoryComesThoughSendBuffersHoldCancelledReplies` passes in the same model at 0.5 Mbit/s.
+- `TestBatchesComeThoughEveryReplyIsLongSilent` printed `the batches had not come`, and `TestChunksComeThoughEveryReplyIsLongSilent` printed `the chunks had not come`.
+- `TestAThinLineIsRememberedThoughFewRepliesFitInFiveMinutes` printed `after 3 replies, no timeout is under 0s`.
+- `TestAGapBetweenChunksIsNoRoomOnAThinLine` printed `there is room after 4s with no chunk`.
+- `TestPartOfARecordEndsTheSilenceOfTheBulkLane` printed `the lane is still silent`.
+- `TestHistoryComesThoughSendBuffersHoldCancelledReplies` passes at 0.5 Mbit/s, as it did before.
+- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` shows the open part, and prints `history had not come`.
+
+## Cost
+
+While an honest peer is among those being asked, a silent call stays open for the transport's 20 s. Other peers are asked as soon as before.
+On a thin line, a silent peer keeps a further long download waiting for as long as the line needs for 2 MiB, where that was 4 s. No format changed.
 
 ## Cures that failed
 
 - Counting a call that was given up for its silence as a sign of a thin line ended most fetches at 0.2 Mbit/s, but no fetch of history at 0.1.
 - Asking nobody after such a call, until the line has had the time to carry 2 MiB, also ended them at 0.1 Mbit/s if the buffers were small. With larger buffers, or at 0.05 Mbit/s, it did not.
   It would also let two liars and one stalled honest peer stop all fetches on a fast line for 80 s, which is the worse bug.
+- Letting a chunk wait behind 2 MiB of its peer's other replies, while 16 KiB of them came in each 20 s, ended every fetch at 0.044 Mbit/s, and none at 0.033. But the transport cannot tell those bytes from padding.
+  A liar could keep a call open for 43 minutes with no chunk, where docs/PROMISES.md allows 20 s. It broke that promise and still left a floor, so it was undone.
+
+## The attempt to break it
+
+By test:
+
+- The last of those cures kept a call open for 25,800 ticks, as its own test showed.
+- A slow reply was remembered for longer than a quick one that came after it. Five minutes after a line had proved fast, it seemed thin again, with `no timeout is under 6m24s`.
+  No reading now outlasts a later one, and `TestALineThatHasBecomeFastDoesNotSeemThinAgain` keeps that.
+- A corrupt ledger could hold an inbox by silence alone, once its calls were no longer given up. Liars that drip could do so already. Both are [peers-inbox-held](peers-inbox-held.md).
+- The test of the open part was marked as always failing, but the random order of asking let it pass in 1 run of 100 before the fix, and in 6 of at most 150 after it. Each of those would have failed CI. It is now marked as failing sometimes.
+- The two new tests in the model passed 300 runs each.
+
+By reading, a peer that is dead or cut off loses its calls as soon as before, since the transport ends them. Each watcher of a silent call ends with its call, and the socket is given its listener before anything reads it again after the handshake.
