@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +22,9 @@ import (
 type Funding struct {
 	// After is the last cycle that had settled. What it left open counts, and all that was saved since.
 	After uint64
-	// Day is that of the next cut-off, and Obligations counts those that are due by then.
+	// Cutoff is the one that was next when the read began.
+	Cutoff time.Time
+	// Day is that of the cut-off, and Obligations counts those that are due by then.
 	Day         protocol.Date
 	Obligations int
 	// OnHold counts the unsettled obligations that a party holds. One that the member holds is in no need. Of one that
@@ -97,7 +100,8 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 	}
 	f.After = held.Cycle
 	net := h.client.Network()
-	f.Day = net.Day(max(f.After, net.Due(h.client.now())) + 1)
+	f.Cutoff = net.Cutoff(max(f.After, net.Due(h.client.now())) + 1)
+	f.Day = protocol.DateOf(f.Cutoff)
 
 	var mu sync.Mutex
 	forecast := newForecast(h.name, net, f)
@@ -182,12 +186,21 @@ func (f *forecast) barred(o *Outcome) bool {
 }
 
 // nextTry returns the first cycle that has yet to settle, and in which the obligation is due.
-func (f *forecast) nextTry(o *Outcome) uint64 {
-	return f.net.FirstCycleFrom(max(o.FirstCycle, f.After+1), o.SettlementDate)
+func (f *Funding) nextTry(net *protocol.Network, o *Outcome) uint64 {
+	return net.FirstCycleFrom(max(o.FirstCycle, f.After+1), o.SettlementDate)
+}
+
+// dueBy returns the day by which the obligation must be funded, which is no earlier than [Funding.Day]. That is its settlement
+// date, unless a cycle that was cut too early has yet to try it. Such a cycle keeps its day through a repair of the schedule.
+func (f *Funding) dueBy(net *protocol.Network, o *Outcome) protocol.Date {
+	if o.SettlementDate <= f.Day {
+		return f.Day
+	}
+	return max(f.Day, min(o.SettlementDate, protocol.DateOf(net.FallsDue(f.nextTry(net, o)))))
 }
 
 func (f *forecast) count(o *Outcome) {
-	day, cycle := max(o.SettlementDate, f.Day), f.nextTry(o)
+	day, cycle := f.dueBy(f.net, o), f.nextTry(f.net, o)
 	f.counts[day]++
 	if o.OnHoldBy != 0 {
 		f.OnHold++
@@ -313,7 +326,8 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 			anyShort = need.Asset
 		}
 	}
-	if f.handle.client.Network().Exclusion != protocol.ExcludeMember {
+	net := f.handle.client.Network()
+	if net.Exclusion != protocol.ExcludeMember {
 		anyShort = ""
 	}
 	return func(yield func(Risk, error) bool) {
@@ -329,7 +343,7 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 					if short[owed] {
 						risk.ShortOf = owed
 					}
-					if risk.SettlementDate <= f.Day && (risk.ShortOf != "" || risk.State == Carried || risk.OnHoldBy != 0) {
+					if f.dueBy(net, &risk.Outcome) == f.Day && (risk.ShortOf != "" || risk.State == Carried || risk.OnHoldBy != 0) {
 						more = yield(risk, nil)
 					}
 				}

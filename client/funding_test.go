@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
@@ -55,6 +56,49 @@ func TestFundingTakesWaitingCyclesInOrder(t *testing.T) {
 		f.finish(net, nil)
 		if need := f.Needs[1]; fmt.Sprint(need.Short, need.Worst) != test.want {
 			t.Errorf("%s: got %+v, want %s", name, need, test.want)
+		}
+	}
+}
+
+// Cycle 3 has settled. Wrong clocks then cut six days of cycles during a halt, and the schedule has been repaired.
+// Those cycles keep their days, so they will try a trade for tomorrow before the open cycle tries anything.
+func TestFundingCountsWhatAnEarlyCycleHasYetToTry(t *testing.T) {
+	start := time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
+	signers := cast.New(func(g *protocol.Genesis) {
+		g.Origin = start.UnixMilli()
+		g.CycleMS = 300_000
+	})
+	const open = 2001
+	repair, _ := signers.Net.RepairAt(open, start.Add(time.Hour))
+	a := protocol.Amendment{ConfigVersion: 1, Cycle: open, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{repair}}}
+	for authority := range protocol.Council.Quorum() {
+		a.Approvals = append(a.Approvals, signers.Ballot(a.Motion, authority).Approval)
+	}
+	net, err := signers.Net.Amend(a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	terms := protocol.Terms{ISIN: bond, Quantity: 10, Cash: 1}
+	purchase := Outcome{Identity: protocol.Identity{Buyer: "ada", Seller: "bob"}, Terms: terms, Status: Status{FirstCycle: open}}
+
+	for name, test := range map[string]struct {
+		after, first uint64
+		date         protocol.Date
+		want         string // the obligations that are due, the bonds that are short, and the later days
+	}{
+		"an early cycle tries the sale": {after: 3, first: 2, date: 2027_01_05, want: "2 10 0"},
+		"its date is after them all":    {after: 3, first: 2, date: 2027_01_20, want: "1 0 1"},
+		"it was saved after them all":   {after: 3, first: open, date: 2027_01_05, want: "1 0 1"},
+		"they have all settled":         {after: open - 1, first: 2, date: 2027_01_05, want: "1 0 1"},
+	} {
+		sale := Outcome{Identity: protocol.Identity{Buyer: "bob", Seller: "ada"}, Terms: terms, Status: Status{FirstCycle: test.first}}
+		sale.SettlementDate = test.date
+		f := newForecast("ada", net, &Funding{After: test.after, Day: net.Day(open)})
+		f.count(&sale)
+		f.count(&purchase)
+		f.finish(net, nil)
+		if got := fmt.Sprint(f.Obligations, f.Needs[1].Short, len(f.Later)); got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
 		}
 	}
 }
