@@ -84,6 +84,14 @@ func printNeedRows(w io.Writer, needs []client.Need) {
 	}
 }
 
+func describeCutoff(cutoff time.Time) string {
+	at, wait := cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff)
+	if wait < 0 {
+		return fmt.Sprintf("The cut-off at %s UTC passed during the read.", at)
+	}
+	return fmt.Sprintf("The next cut-off is at %s UTC, in %v.", at, wait.Round(time.Second))
+}
+
 func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 	shown := func(needs []client.Need) []client.Need {
 		return slices.DeleteFunc(append([]client.Need{}, needs...), func(n client.Need) bool {
@@ -95,8 +103,6 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 		later[i].Needs = shown(later[i].Needs)
 	}
 	funded := !slices.ContainsFunc(needs, func(n client.Need) bool { return n.Short.Sign() > 0 })
-	net := c.connections.Network()
-	cutoff := net.Cutoff(net.Due(time.Now()) + 1)
 	return c.print(struct {
 		Member      string            `json:"member"`
 		After       uint64            `json:"after_cycle"`
@@ -107,9 +113,8 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 		Needs       []client.Need     `json:"needs"`
 		Later       []client.LaterDay `json:"later,omitzero"`
 		Unmatched   int               `json:"unmatched_sides,omitzero"`
-	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, OnHold: f.OnHold, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
-			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
+	}{Member: c.member, After: f.After, CutoffMS: f.Cutoff.UnixMilli(), Obligations: f.Obligations, OnHold: f.OnHold, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. %s\n", c.member, f.After, f.Obligations, describeCutoff(f.Cutoff))
 		printNeedRows(w, needs)
 		if f.OnHold > 0 {
 			fmt.Fprintf(w, "On hold: %d. Nothing is counted as coming in from those, nor as going out if you held them before their next cycle was cut.\n", f.OnHold)
