@@ -329,7 +329,7 @@ func (m motionView) text(w io.Writer) {
 		fmt.Fprintf(w, "  It is open. The fifth approval enacts it at once, and it lapses if cycle %d is cut first.\n", m.repair.Cycle)
 		fmt.Fprintf(w, "  Check that cut-off against a clock that you trust. By this computer's, the time is %s.\n", time.Now().UTC().Format(time.RFC3339))
 	case len(m.Approvers) >= protocol.Council.Quorum():
-		fmt.Fprintln(w, "  It is open, and will be enacted at the next cut.")
+		fmt.Fprintln(w, "  It is open. The next cut enacts it, unless an older motion goes first and makes it void or replaces one of its approvers.")
 	default:
 		fmt.Fprintf(w, "  It is open, and lapses at the first cut from %s.\n", m.Lapses.Format(time.RFC3339))
 	}
