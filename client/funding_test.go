@@ -102,3 +102,13 @@ func TestFundingCountsWhatAnEarlyCycleHasYetToTry(t *testing.T) {
 		}
 	}
 }
+
+func TestFundingIsForACutoffThatIsStillToSettle(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	f, err := w.alice.Funding(w.ctx, nil)
+	w.must(err)
+	if settled := w.alice.client.Network().Cutoff(f.After); !f.Cutoff.After(settled) || protocol.DateOf(f.Cutoff) != f.Day {
+		t.Errorf("the read is for %v on %d, and the cut-off at %v has settled", f.Cutoff, f.Day, settled)
+	}
+}
