@@ -134,7 +134,7 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 	}
 	cmd.Flags().StringVar(&m.Note, "note", "", "your reasons, in a line; once the motion is enacted, anybody can read it")
 	annotate(cmd, mayBeEmpty, "note")
-	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open")
+	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open; a repair of the schedule stays open until its cycle is cut")
 	v.waitFlag(cmd)
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
 		if _, ok := m.Repair(); ok {
@@ -273,7 +273,7 @@ type motionView struct {
 	FromCycle     uint64       `json:"from_cycle,omitzero"`
 	Mover         uint8        `json:"mover"`
 	Approvers     []int        `json:"approvers"`
-	Lapses        time.Time    `json:"lapses"`
+	Lapses        time.Time    `json:"lapses,omitzero"`
 	Note          string       `json:"note,omitzero"`
 	Changes       []string     `json:"changes"`
 	// Obstacle says why an open motion would be void if it were enacted now.
@@ -284,14 +284,15 @@ type motionView struct {
 
 func (v *voter) printMotionStatus(d client.MotionStatus) error {
 	view := motionView{
-		Motion: hex.EncodeToString(d.Digest[:]), State: d.State, Mover: d.Motion.Mover, Approvers: d.Approvers,
-		Lapses: time.UnixMilli(d.Motion.Lapses).UTC(), Note: d.Motion.Note,
+		Motion: hex.EncodeToString(d.Digest[:]), State: d.State, Mover: d.Motion.Mover, Approvers: d.Approvers, Note: d.Motion.Note,
 	}
 	for _, change := range d.Motion.Changes {
 		view.Changes = append(view.Changes, change.String())
 	}
 	if repair, ok := d.Motion.Repair(); ok {
 		view.repair = &repair
+	} else {
+		view.Lapses = time.UnixMilli(d.Motion.Lapses).UTC()
 	}
 	net := v.connections.Network()
 	switch d.State {

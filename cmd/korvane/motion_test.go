@@ -4,7 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
 )
 
 // An older motion can get its fifth approval at any moment before the cut. It goes first, and may void this one or drop one of its approvals.
@@ -13,5 +17,19 @@ func TestAMotionWithFiveApprovalsIsNotCalledCertain(t *testing.T) {
 	motionView{State: client.Open, Approvers: []int{0, 1, 2, 3, 4}}.text(&text)
 	if strings.Contains(text.String(), "will be enacted") || !strings.Contains(text.String(), "unless an older motion") {
 		t.Errorf("it is shown as:\n%s", &text)
+	}
+}
+
+func TestARepairIsPrintedWithNoTimeAtWhichItLapses(t *testing.T) {
+	connections := client.New(cast.New().Net)
+	defer connections.Close()
+	for change, timed := range map[protocol.Change]bool{protocol.Halt{}: true, protocol.RepairSchedule{Cycle: 2, CutoffMS: 1}: false} {
+		var out strings.Builder
+		v := voter{caller: caller{cmd: new(cobra.Command), json: true, connections: connections}}
+		v.cmd.SetOut(&out)
+		err := v.printMotionStatus(client.MotionStatus{State: client.Open, Motion: protocol.Motion{Lapses: 1000, Changes: []protocol.Change{change}}})
+		if err != nil || strings.Contains(out.String(), `"lapses"`) != timed {
+			t.Errorf("%q is printed as %s (%v)", change, &out, err)
+		}
 	}
 }

@@ -716,8 +716,9 @@ type OpenMotion struct {
 	Note    string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	Changes []string               `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The authorities whose operators have approved it.
-	Approvals     []uint32 `protobuf:"varint,5,rep,packed,name=approvals,proto3" json:"approvals,omitempty"`
-	LapsesMs      float64  `protobuf:"fixed64,6,opt,name=lapses_ms,json=lapsesMs,proto3" json:"lapses_ms,omitempty"`
+	Approvals []uint32 `protobuf:"varint,5,rep,packed,name=approvals,proto3" json:"approvals,omitempty"`
+	// This is zero for a repair of the schedule, which lapses when its cycle is cut.
+	LapsesMs      float64 `protobuf:"fixed64,6,opt,name=lapses_ms,json=lapsesMs,proto3" json:"lapses_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -149,7 +149,10 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 }
 
 func describeMotion(d governance.MotionStatus) *pb.OpenMotion {
-	m := &pb.OpenMotion{Digest: d.Digest[:], Mover: uint32(d.Motion.Mover), Note: d.Motion.Note, LapsesMs: float64(d.Motion.Lapses)}
+	m := &pb.OpenMotion{Digest: d.Digest[:], Mover: uint32(d.Motion.Mover), Note: d.Motion.Note}
+	if _, isRepair := d.Motion.Repair(); !isRepair {
+		m.LapsesMs = float64(d.Motion.Lapses)
+	}
 	for _, change := range d.Motion.Changes {
 		m.Changes = append(m.Changes, change.String())
 	}
