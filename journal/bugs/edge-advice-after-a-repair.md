@@ -26,4 +26,10 @@ None.
 
 ## The attempt to break it
 
-Nobody else had tried when this was written.
+A second reader saw the test fail without the fix. It uses no clock, so it cannot lose a race.
+
+A test that was not kept made 300 random schedules, with 2,192 changes of the cycle's length and 1,647 repairs, some of them of one cycle twice. After every step, each closed cycle's next day was what it had been at that cycle's cut.
+That was 130,500 comparisons, of which the old rule would have failed 14,828.
+
+By reading, the command refreshes after it has learnt what has settled, so it knows of a length that was enacted at that cut.
+The search for the same mistake elsewhere found [edge-funding-early-cycles](edge-funding-early-cycles.md).

@@ -32,3 +32,24 @@ Where nothing was urgent and the budget did not bind, it also tried every exchan
 ## Not reached
 
 The search's auction, relaxation, dive and annealing were tested only through their results. No book was large enough for the default limits to divide it. Handovers with restarts, and releases beyond one instruction, were only read.
+
+## What members and operators are told in unusual states
+
+Another reviewer first tried to break the fix above, and then looked for other answers about the past that go by the present schedule, rules or keys. It then asked of the commands' sentences and exit codes, and of the SDK's methods, whether they can be false.
+Most of it was reading.
+
+| id | what was found |
+| --- | --- |
+| [edge-funding-early-cycles](../bugs/edge-funding-early-cycles.md) | After a repair, funding left out dated trades that the waiting early cycles would try. The command could also name a cut-off that its figures were not for. |
+| [edge-motion-told-wrongly](../bugs/edge-motion-told-wrongly.md) | A motion with five approvals was called certain, and a repair was given a time at which it lapses. |
+
+Each has a test that failed before its fix. Nothing was found in which data is lost, or a command acts twice.
+
+**Read, with nothing else found.**
+
+- **The past against the present:** each use of a cycle's cut-off or day in the SDK, the commands, the tools and the servers. Days' statements against repairs, halts and changes of length. Feeds, and sides that expired before a repair.
+- **Commands:** those for trades, sides, holds, mandates, holdings, reservations, outcomes, statements, cycles, proofs and motions. Also `status`, `evidence`, `roster`, `may-destroy`, the exit codes of `export` and `audit`, and files of trades.
+- **The SDK:** submitting, cancelling, sides, holds, mandates, statuses, feeds, positions, movements, reservations, proofs, motions, refreshing, and how a poll counts.
+- **The console:** its server and its panels.
+
+**Not reached.** The SDK's outbox, bundles, export, roster and watchers. `keygen`, `genesis`, `join`, `consent`, `console`, `up`, `demo` and the commands that measure. The audit's own checks, and the Node example. No new fault was run on real processes.
