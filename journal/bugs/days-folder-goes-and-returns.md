@@ -38,4 +38,5 @@ Within an archive folder, `segments` and `large` cannot be symbolic links to ano
 ## The attempt to break it
 
 By test, a third reader had a move overtake the saving of a list, which is [days-list-overtaken-by-move](days-list-overtaken-by-move.md).
+A mount that came while the store was indexing, which still goes by path, gave [days-stray-index-run](days-stray-index-run.md).
 By reading, every handle is closed on every path, the lock of the token is always taken before that of the folder, and only the mover and the keepers of lists take it. So today's business waits for nothing new.

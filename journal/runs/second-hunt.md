@@ -141,6 +141,18 @@ and through the blob store's segments, large files and moves. An audit log has n
 
 **Not reached by these two.** The log's rescue and backfill of damaged files, the index's reading of a run, the loading of volumes, and an export's files. No run used a real mount.
 
+A third reviewer attacked the second's fixes, and a fourth attacked the third's. Nobody else has tried to break the last two of these.
+
+| id | what was found |
+| --- | --- |
+| [days-backlog-rebuild-waits](../bugs/days-backlog-rebuild-waits.md) | A rebuild waited for days that the peers had archived meanwhile. |
+| [days-folder-goes-and-returns](../bugs/days-folder-goes-and-returns.md) | A mount that went and returned still deceived the checks on it. |
+| [days-list-overtaken-by-move](../bugs/days-list-overtaken-by-move.md) | A list that was saved late paired the mount point again. |
+| [days-stray-index-run](../bugs/days-stray-index-run.md) | A mount point's index run hid the storage's blobs. |
+
+**Read by the fourth, with nothing found.** The log's rescue, excision and backfill, with a crash after each file that they write. The index's loading, reading and merging of runs. The loading of volumes into an index that is behind, ahead or lost.
+No fault was injected in these. An export's files were not reached, and again no run used a real mount.
+
 ## Forged histories, and the API's queues
 
 One reviewer, who had written none of it, forged a history for each promise of the audit that a quorum's node keys might get past, and then read the API server's queues and limiters.

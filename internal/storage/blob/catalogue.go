@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -10,6 +11,9 @@ import (
 
 // catalogue is the index of finished segments. Its count is the number of the
 // first segment that it does not cover. It rebuilds itself when damaged.
+//
+// It also has the name of each segment that it has read, which no other folder shares. Files go by their paths, so
+// when a mount comes or goes, a sound run can land in the wrong folder, where it would hide the segments of those numbers.
 type catalogue struct {
 	dir      string // Of the segments.
 	failure  *failure
@@ -43,7 +47,10 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	}
 	if err == nil && len(all) > 0 {
 		end := int(all[len(all)-1].number) + 1
-		if err = c.catchUp(end); errors.Is(err, index.ErrDamaged) {
+		if err = c.check(all); err == nil {
+			err = c.catchUp(end)
+		}
+		if errors.Is(err, index.ErrDamaged) {
 			err = c.rebuild(end)
 		}
 	}
@@ -53,6 +60,26 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	return c, nil
 }
 
+// check fails with index.ErrDamaged if the index counts one of these segments without having read it.
+func (c *catalogue) check(segments []segment) error {
+	for _, s := range segments {
+		if int(s.number) >= c.index.Count() {
+			continue
+		}
+		_, read, err := c.index.Get([]byte(s.name()))
+		if err != nil {
+			return err
+		}
+		if !read {
+			return fmt.Errorf("%w: it was not made from %s", index.ErrDamaged, s.name())
+		}
+	}
+	return nil
+}
+
+// appendName adds the record by which the index shows that it has read the segment. A name is shorter than a hash.
+func (s segment) appendName(batch []byte) []byte { return index.Append(batch, []byte(s.name()), nil) }
+
 // catchUp reads and indexes the segments before end that are not indexed yet.
 func (c *catalogue) catchUp(end int) error {
 	all, err := listSegments(c.dir)
@@ -60,26 +87,33 @@ func (c *catalogue) catchUp(end int) error {
 		return err
 	}
 	first, found := c.index.Count(), make(locations)
+	var names []byte
 	for _, s := range all {
 		number := int(s.number)
 		if number < first || number >= end {
 			continue
 		}
 		if len(found) >= segmentBlobs && number > first {
-			if err := c.index.Add(first, number, found.batch()); err != nil {
+			if err := c.index.Add(first, number, found.batch(), names); err != nil {
 				return err
 			}
 			first = number
 			found = make(locations)
+			names = nil
 		}
-		if err := s.recover(c.dir, found); err != nil {
+		contents, unreadable, err := s.contents(c.dir)
+		if err != nil {
 			return err
+		}
+		s.scan(contents, found)
+		if contents != nil || unreadable { // A file that was absent may come back with its mount.
+			names = s.appendName(names)
 		}
 	}
 	if first >= end {
 		return nil
 	}
-	return c.index.Add(first, end, found.batch())
+	return c.index.Add(first, end, found.batch(), names)
 }
 
 func (c *catalogue) rebuild(end int) error {
@@ -126,5 +160,5 @@ func (c *catalogue) find(hash [32]byte) (location, bool) {
 // add indexes the next segment.
 func (c *catalogue) add(s segment, blobs locations) error {
 	batch := blobs.batch()
-	return c.repairing(func() error { return c.index.Add(int(s.number), int(s.number)+1, batch) })
+	return c.repairing(func() error { return c.index.Add(int(s.number), int(s.number)+1, batch, s.appendName(nil)) })
 }

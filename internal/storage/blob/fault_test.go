@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -234,5 +235,37 @@ func TestKilledWriterLosesNothingAcknowledged(t *testing.T) {
 	defer s.Close()
 	for id := range acknowledged {
 		holdsAll(t, s, blob(id))
+	}
+}
+
+// Files are named by their paths, so a store whose folder is mounted over while it is indexing writes its run into the other folder's index.
+func TestARunThatStrayedFromAnotherFolderHidesNoBlob(t *testing.T) {
+	for name, reopen := range map[string]func(string) (*Store, error){"to write": Open, "only to read": OpenReadOnly} {
+		t.Run(name, func(t *testing.T) {
+			dir, history := filepath.Join(t.TempDir(), "archive"), sample(1, 100)
+			for folder, data := range map[string][]byte{dir + ".storage": history, dir: sample(2, 100)} {
+				s := open(t, folder)
+				put(t, s, data)
+				must(t, s.Close())
+			}
+			sound, opened := openSegment, 0
+			defer func() { openSegment = sound }()
+			openSegment = func(path string) (segmentFile, error) {
+				file, err := sound(path)
+				opened++
+				if opened == 2 { // The first time is to write its last round again.
+					must(t, errors.Join(os.Rename(dir, dir+".mount-point"), os.Rename(dir+".storage", dir)))
+				}
+				return file, err
+			}
+			must(t, open(t, dir).Close())
+
+			s, err := reopen(dir)
+			must(t, err)
+			defer s.Close()
+			if !holds(t, s, history) {
+				t.Error("the storage's blob is hidden by the mount point's run")
+			}
+		})
 	}
 }

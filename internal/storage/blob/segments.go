@@ -80,8 +80,12 @@ func readSegments(dir, indexDir string, f *failure) (*segments, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	indexed := x.Count()
+	if c.check(all) != nil {
+		indexed = 0 // The index counts as lost.
+	}
 	for _, segment := range all[max(0, len(all)-maxUnindexed):] {
-		if err == nil && int(segment.number) >= x.Count() {
+		if err == nil && int(segment.number) >= indexed {
 			err = segment.recover(dir, s.current)
 		}
 	}
