@@ -153,6 +153,8 @@ A third reviewer attacked the second's fixes, and a fourth attacked the third's.
 **Read by the fourth, with nothing found.** The log's rescue, excision and backfill, with a crash after each file that they write. The index's loading, reading and merging of runs. The loading of volumes into an index that is behind, ahead or lost.
 No fault was injected in these. An export's files were not reached, and again no run used a real mount.
 
+**Run on real processes after the last fix.** Ten tests of damaged files, failed writes, archive folders and rebuilds passed. They took turns for one set of cores, and a limit of 580 s on the command ended it before two had finished. Those two then passed in a command of their own.
+
 ## Forged histories, and the API's queues
 
 One reviewer, who had written none of it, forged a history for each promise of the audit that a quorum's node keys might get past, and then read the API server's queues and limiters.
