@@ -30,3 +30,10 @@ So such a line is still slow with the longer blocks, for every peer sends one co
 ## Cost
 
 If a copy is lost with its link, the next comes later. No format changed.
+
+## The attempt to break it
+
+A second reader saw the test fail without the pause. It runs on a false clock, so it cannot lose a race. The rest was by reading, and found nothing.
+
+- The count of copies goes by the sender's own height and round, so a hostile peer cannot reset it with its statuses.
+- A peer that restarts in the middle of a round may wait up to 37 s for a further copy. It does not hold the log up for so long: it prevotes nil when its wait ends, and the next round begins a new count. If the block is decided, it fetches it.
