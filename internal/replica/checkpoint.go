@@ -29,6 +29,9 @@ const keptCheckpoints = 3
 // stalledAfter is how long a state machine waits for the peers before it says so, and then again.
 const stalledAfter = 30 * time.Second
 
+// firstForsakenWait is how long a download may go on before it is given up for having too few holders left.
+const firstForsakenWait = 10 * time.Minute
+
 // A checkpoint is a state machine as of one block. Its hash vouches for the whole history: it names
 // the volumes of records, and they name the blobs.
 type checkpoint struct {
@@ -99,6 +102,7 @@ type checkpoints struct {
 
 	inventory inventory
 	poll      poll
+	forsaken  atomic.Int32 // how many downloads in a row untilForsaken has ended
 
 	loans     loans
 	manifests sync.Map // of the checkpoints on offer, encoded, by height
@@ -290,6 +294,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	if data == nil {
 		return checkpoint{}, errNoCheckpoint
 	}
+	c.forsaken.Store(0)
 	next, err := wire.Parse(data, readCheckpoint)
 	if err != nil {
 		return next, fmt.Errorf("the group's checkpoint: %w", err)
@@ -340,11 +345,38 @@ func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protoco
 	return archive.Kept(data)
 }
 
+// untilForsaken returns a context for the download of a checkpoint. It ends if that takes long, all the holders that still serve it may be
+// Byzantine, and the peers agree on one that is no older. One of those holders may be honest and slow, so the next download has twice as long.
+func (c *checkpoints) untilForsaken(ctx context.Context, o offer, serving func() int) (_ context.Context, done func()) {
+	downloading, giveUp := context.WithCancel(ctx)
+	wait := firstForsakenWait << c.forsaken.Load()
+	go func() {
+		for idle.For(downloading, wait) == nil {
+			if serving() > c.self.Group.Faults() {
+				continue
+			}
+			if other, holders := c.agreed(ctx); len(holders) > 0 && other.height >= o.height {
+				c.forsaken.Add(1)
+				giveUp()
+			}
+		}
+	}()
+	return downloading, giveUp
+}
+
 // download gets a checkpoint's manifest, and then its chunks from all the holders at once.
 func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
+	var failing [protocol.Nodes]atomic.Bool // whether each peer's last call failed, unless that was cancelled
+	ctx, done := c.untilForsaken(ctx, o, func() int {
+		return len(slices.DeleteFunc(slices.Clone(holders), func(peer protocol.NodeID) bool { return failing[peer].Load() }))
+	})
+	defer done()
 	ask := func(ctx context.Context, peer protocol.NodeID, part int) []byte {
 		request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), part)
-		reply, _ := c.self.Links.Call(ctx, int(peer), TopicCheckpoint, request)
+		reply, err := c.self.Links.Call(ctx, int(peer), TopicCheckpoint, request)
+		if ctx.Err() == nil {
+			failing[peer].Store(err != nil)
+		}
 		return reply
 	}
 	// A manifest is a short checkpoint itself, or else a hash for each chunk.
