@@ -26,4 +26,8 @@ One goroutine looks every 100 ms while a fetch is under way. No format changed.
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+By reading, nothing that is still needed is given up. A claim that is needed again after its fetch was cancelled is queued by the next `pump`, which follows each fetch and also runs every 100 ms.
+Chunks that were stored are kept, and a claim is called stored only once all of them are. A failed write that coincides with the cancellation is not reported, but the store then refuses the next one.
+
+The same mistake was in the download of a checkpoint, and a test showed it: [peers-checkpoint-held](peers-checkpoint-held.md).
+By reading, the calls for offers and handovers have timeouts, the log cancels its fetches once it has those blocks, and the fetch of a checkpoint's history ends when that is outdated.

@@ -216,7 +216,9 @@ Another reader checked those three, and ran them.
 | `TestALiarCannotHideBehindALineThatWasThin` begins with an overtaken reply | No, but its state was no longer the liar's best. | Yes. `TestAThinLineExcusesALiarOnlyForTheChunksThatItSends` has the old state, with a lower limit. |
 | `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne` does the same | Yes. It demanded that one silent peer be waited for alone for 16 s on an idle line, which PROMISES.md forbids. | Yes, for a reply that waits behind others. The counts and times are the same. |
 
-`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is now marked as failing sometimes, and not always. It had passed by luck in 1 run of 100, which fails CI. Its line and its limit are the same. That change has had no second reader.
+`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is now marked as failing sometimes, and not always. It had passed by luck in 1 run of 100, which fails CI. Its line and its limit are the same.
+A second reader checked that. The old mark was wrong: the order of asking is random, so the bug need not show. The body is unchanged, so the test is as strict about the system.
+The new mark cannot fail CI, so it will not say when the bug is fixed, nor when the test fails in another way. Three tests that must pass use the same model, and would show a fault in it.
 
 ## What members and operators touch
 
