@@ -28,7 +28,12 @@ func (f *fakeGovernance) GetAmendments(_ context.Context, r *pb.GetAmendmentsReq
 
 // admitCarol returns the first amendment with so many approvals, and a true seal.
 func (w *world) admitCarol(approvals int) *pb.SealedAmendment {
-	a := protocol.Amendment{ConfigVersion: 1, Cycle: 2, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.Admit{Member: "carol", Key: key("carol").Public()}}}}
+	return w.amendment(2, protocol.Admit{Member: "carol", Key: key("carol").Public()}, approvals)
+}
+
+// amendment is admitCarol for any change and cycle.
+func (w *world) amendment(cycle uint64, change protocol.Change, approvals int) *pb.SealedAmendment {
+	a := protocol.Amendment{ConfigVersion: 1, Cycle: cycle, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}}
 	for id := range protocol.NodeID(approvals) {
 		signature, _ := key(id.String() + " operator").Sign(w.Network().MotionDigest(a.Motion))
 		a.Approvals = append(a.Approvals, protocol.SignatureShare{Signer: uint8(id), Signature: signature})

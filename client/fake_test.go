@@ -75,6 +75,8 @@ type fake struct {
 	rows    atomic.Int64
 	// A replica's version v includes cycle v/10, and shows v units available.
 	oldest, version atomic.Uint64
+	// An authority says that it has cut so many cycles.
+	closed atomic.Uint64
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
 	governance  fakeGovernance
@@ -382,7 +384,7 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 }
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
-	return &pb.GetInfoResponse{GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load()}, nil
+	return &pb.GetInfoResponse{GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load(), ClosedCycle: f.closed.Load()}, nil
 }
 
 // GetEvidence gives rubbish, a false accusation, and a true one that names the wrong node.

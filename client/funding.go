@@ -39,6 +39,7 @@ type Funding struct {
 	handle   *Handle
 	progress func(int)
 	batches  []uint64 // by shard
+	closed   uint64   // the last cycle that had been cut
 	// overtaken says that a cycle was committed during the read, and that its new trades are therefore in doubt.
 	overtaken bool
 }
@@ -99,6 +100,10 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 		return nil, err
 	}
 	f.After = held.Cycle
+	f.closed, err = h.client.councilReached(ctx, (*pb.GetInfoResponse).GetClosedCycle)
+	if err != nil {
+		return nil, err
+	}
 	net := h.client.Network()
 	f.Cutoff = net.Cutoff(max(f.After, net.Due(h.client.now())) + 1)
 	f.Day = protocol.DateOf(f.Cutoff)
@@ -191,9 +196,9 @@ func (f *Funding) nextTry(net *protocol.Network, o *Outcome) uint64 {
 }
 
 // dueBy returns the day by which the obligation must be funded, which is no earlier than [Funding.Day]. That is its settlement
-// date, unless a cycle that was cut too early has yet to try it. Such a cycle keeps its day through a repair of the schedule.
+// date, unless a cycle that was cut too early has yet to try it. Such a cycle keeps its day, with or without a repair of the schedule.
 func (f *Funding) dueBy(net *protocol.Network, o *Outcome) protocol.Date {
-	if o.SettlementDate <= f.Day {
+	if o.SettlementDate <= f.Day || f.nextTry(net, o) <= f.closed {
 		return f.Day
 	}
 	return max(f.Day, min(o.SettlementDate, protocol.DateOf(net.FallsDue(f.nextTry(net, o)))))

@@ -2,9 +2,11 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
 )
@@ -110,5 +112,57 @@ func TestFundingIsForACutoffThatIsStillToSettle(t *testing.T) {
 	w.must(err)
 	if settled := w.alice.client.Network().Cutoff(f.After); !f.Cutoff.After(settled) || protocol.DateOf(f.Cutoff) != f.Day {
 		t.Errorf("the read is for %v on %d, and the cut-off at %v has settled", f.Cutoff, f.Day, settled)
+	}
+}
+
+// Wrong clocks have cut six days of cycles during a halt. With a repair or without one, those try
+// a sale that is dated within them before the open cycle tries the purchase that would fund it.
+func TestFundingListsWhatEarlyCyclesPutAtRisk(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	for name, test := range map[string]struct {
+		early, repaired bool
+		lie             uint64 // what two authorities say has been cut
+		want            string // the obligations that are due, the later days, and the trades that lack bonds
+	}{
+		"before a repair":            {early: true, want: "2 0 [sale]"},
+		"after a repair":             {early: true, repaired: true, want: "2 0 [sale]"},
+		"two liars feign early cuts": {lie: math.MaxUint64, want: "1 1 []"},
+	} {
+		w := newWorld(t)
+		closed := w.Network().Due(now)
+		if test.early {
+			closed = w.Network().Due(now.AddDate(0, 0, 6))
+		}
+		for i, f := range w.fakes[:protocol.Authorities] {
+			f.closed.Store(closed)
+			if i < protocol.Council.Faults() {
+				f.closed.Store(test.lie)
+			}
+		}
+		if test.repaired {
+			repair, _ := w.Network().RepairAt(closed+1, now)
+			w.tell(1, w.amendment(closed+1, repair, 5), 0, 1, 2, 3, 4, 5, 6)
+		}
+		w.give(byzantineIn(func(m *pb.GetUnsettledResponse) {
+			sale, bought := m.Outcomes[0].Obligation, m.Outcomes[1]
+			sale.Buyer, sale.Seller, sale.TradeId = "bob", "alice", "sale"
+			sale.Quantity, sale.Cash, sale.SettlementDate = 100, 1, uint32(protocol.DateOf(now).AddDays(3))
+			bought.Obligation.Quantity, bought.Obligation.Cash = 100, 1
+			m.Outcomes[0].Status.FirstCycle = 2
+			bought.Status.FirstCycle = closed + 1
+			m.Outcomes = m.Outcomes[:2]
+		}), protocol.Council, 0, 1, 2, 3, 4, 5, 6)
+
+		f, err := w.alice.Funding(w.ctx, nil)
+		w.must(err)
+		var short []string
+		for risk, err := range f.AtRisk(w.ctx) {
+			w.must(err)
+			short = append(short, risk.TradeID)
+		}
+		if got := fmt.Sprint(f.Obligations, len(f.Later), short); got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
 	}
 }
