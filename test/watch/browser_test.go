@@ -234,6 +234,20 @@ func TestThePageDescribesEveryStateOfATrade(t *testing.T) {
 	}
 }
 
+// The API gives a repair no time at which it lapses, which the page must not take for 1970.
+func TestThePageSaysWhenEachMotionLapses(t *testing.T) {
+	t.Parallel()
+	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/tools/console/web")))
+	t.Cleanup(files.Close)
+	p := open(t, chromium, files.URL+"/panels.js")
+	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => {
+		const motions = [0, 1798761600000].map((lapses_ms, mover) => ({ digest: "", approvals: [], changes: [], mover, lapses_ms }));
+		document.body.replaceChildren(...panels.governance({ state: { exposure: { motions } } }));
+	})`))
+	check(t, err)
+	p.shows("body", "authority/0, and lapses when that cycle is cut.", "authority/1, and lapses 2027-01-01 00:00 UTC.")
+}
+
 func TestTheDemoLetsANewcomerBreakIt(t *testing.T) {
 	t.Parallel()
 	chromium, program := need(t, "chromium"), harness.Korvane(t)
