@@ -334,6 +334,9 @@ func (m motionView) text(w io.Writer) {
 	default:
 		fmt.Fprintf(w, "  It is open, and lapses at the first cut from %s.\n", m.Lapses.Format(time.RFC3339))
 	}
+	if m.State == client.Open && time.Until(m.Lapses) > protocol.MaxMotionLife {
+		fmt.Fprintln(w, "  By this computer's clock it has over 30 days to run, so a repair of the schedule can make it lapse at once.")
+	}
 	if m.Obstacle != "" {
 		fmt.Fprintf(w, "  As things stand it would be void: %s.\n", m.Obstacle)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,19 @@ func TestAMotionWithFiveApprovalsIsNotCalledCertain(t *testing.T) {
 	motionView{State: client.Open, Approvers: []int{0, 1, 2, 3, 4}}.text(&text)
 	if strings.Contains(text.String(), "will be enacted") || !strings.Contains(text.String(), "unless an older motion") {
 		t.Errorf("it is shown as:\n%s", &text)
+	}
+}
+
+// A repair waits for no cut, and lets any motion lapse that would then have too long to run, however many have approved it.
+func TestAMotionThatARepairWouldLetLapseSaysSo(t *testing.T) {
+	for _, approvers := range [][]int{{0}, {0, 1, 2, 3, 4}} {
+		for life, warned := range map[time.Duration]bool{protocol.MaxMotionLife - time.Hour: false, protocol.MaxMotionLife + time.Hour: true} {
+			var text strings.Builder
+			motionView{State: client.Open, Approvers: approvers, Lapses: time.Now().Add(life)}.text(&text)
+			if strings.Contains(text.String(), "repair of the schedule") != warned {
+				t.Errorf("with %v to run, it is shown as:\n%s", life, &text)
+			}
+		}
 	}
 }
 
