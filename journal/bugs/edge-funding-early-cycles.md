@@ -21,18 +21,24 @@ Without a repair, nothing changes.
 
 `Funding` has the `Cutoff` that it is for. The command prints that, and says so if it has passed.
 
-Before the repair, an early cycle that has yet to settle is not told from one that is still to come, and the trade is listed under its date.
-Such cycles either settle at once, or wait in a halt that only a cut can end.
+Before a repair, the schedule does not tell an early cycle from one that is still to come. So the read also asks five authorities which cycle they last cut, and takes the third highest answer.
+A trade is due if a cycle up to that one has yet to try it. `Cutoff` still goes by the clock then. That is sooner than the schedule's next cut-off, and close to the one that a repair would set.
 
 ## Tests
 
 `TestFundingCountsWhatAnEarlyCycleHasYetToTry` printed `got 1 0 1, want 2 10 0`. `TestFundingNamesTheCutoffThatItsNeedsAreFor` failed for as long as the command went by its clock.
-`TestFundingIsForACutoffThatIsStillToSettle` holds the new field. The case was not run on real processes, and no test has the list of what is at risk after a repair.
+`TestFundingIsForACutoffThatIsStillToSettle` holds the new field.
+`TestFundingListsWhatEarlyCyclesPutAtRisk` makes whole reads, before and after a repair, with two authorities that lie about the last cut. The case was not run on real processes.
 
 ## Cost
 
-One more field in the SDK.
+One more field in the SDK, and one more round of `GetInfo` in each read. It needs five authorities, as the read already did.
 
 ## The attempt to break it
 
-Nobody else had tried when this was written.
+**By test, the first fix was incomplete.** It did nothing until the repair. A read made during the halt still set the open cycle's purchase against the dated sale, and asked for nothing.
+The early cycles try the sale first whether or not a repair comes, so that broke B3. The new test printed `before a repair: got 1 1 [], want 2 0 [sale]`, and the question about the last cut mends it. The list of what is at risk after a repair was right.
+
+A cure that was not taken is to move `Day` to that of the open cycle. It would net the open cycle's undated trades against its dated ones, which a repair then puts back to wait.
+
+The tests of funding in test/office, and the guide, pass on real processes. By reading, no other test relies on the changed sentence or on `next_cutoff_ms`. Nobody else has tried to break the second part of the fix.

@@ -21,7 +21,8 @@ A repair is shown with no time, and the console says that it lapses when its cyc
 
 ## Tests
 
-`TestAMotionWithFiveApprovalsIsNotCalledCertain`, `TestARepairIsPrintedWithNoTimeAtWhichItLapses` and `TestARepairIsShownWithNoTimeAtWhichItLapses` each failed before the fix. No test has the page's words for a repair.
+`TestAMotionWithFiveApprovalsIsNotCalledCertain`, `TestARepairIsPrintedWithNoTimeAtWhichItLapses` and `TestARepairIsShownWithNoTimeAtWhichItLapses` each failed before the fix.
+`TestThePageSaysWhenEachMotionLapses` has the page's words, in a real browser.
 
 ## Cost
 
@@ -29,4 +30,8 @@ For a repair, the command's JSON has no `lapses`, and the operator's API has a `
 
 ## The attempt to break it
 
-Nobody else had tried when this was written.
+**One more case was found, by reading and then by test.** A repair waits for no cut, and lets every motion lapse that would then have over 30 days to run, even one with five approvals.
+Both sentences about an open motion left that out. The command now adds it for such a motion, and `TestAMotionThatARepairWouldLetLapseSaysSo` failed before it did.
+
+By reading, nothing else stops a motion with five approvals: a cut enacts before it lets anything lapse, and has no limit on how many. No test reads the old sentence or the JSON's `lapses`, and test/independent takes that time from the motion's bytes.
+The console's browser tests pass, on a real network too. The demo's was not run.

@@ -53,3 +53,20 @@ Each has a test that failed before its fix. Nothing was found in which data is l
 - **The console:** its server and its panels.
 
 **Not reached.** The SDK's outbox, bundles, export, roster and watchers. `keygen`, `genesis`, `join`, `consent`, `console`, `up`, `demo` and the commands that measure. The audit's own checks, and the Node example. No new fault was run on real processes.
+
+## The rest of the SDK, setting up, and the Node example
+
+A third reviewer first tried to break the two fixes above. Each had left out one case, which now has a test that failed before its fix: a [funding read before the repair](../bugs/edge-funding-early-cycles.md), and a [motion that a repair lets lapse](../bugs/edge-motion-told-wrongly.md).
+The hunt that followed was short, and all of it was reading. It found nothing.
+
+- **The outbox:** calls that several submissions share, withdrawal and failure, and when an error may say that nothing was sent. Also its window, and the poll beneath it.
+- **Rows that the SDK answers itself,** because no call can carry them. For obligations, sides, bundles, transactions, reservations and mandates, each such field leads to a refusal, and never to an acknowledgement.
+- **Bundles:** signing, division among shards, and proofs of ranges.
+- **Export:** the choice of a length, downloads that share a file, vouching, and the naming of the files.
+- **The roster and watchers:** learning handovers, forgetting retired nodes' words, gaps and repeats in a stream of verdicts, and the operator's reads.
+- **Commands:** `keygen`, `genesis`, `join`, `consent`, `init`, `up` and `console`, chiefly for a key or a file that they might replace.
+- **The Node example:** what it believes of answers, statuses, certificates and handovers.
+
+**Not reached.** `demo`, the commands that measure, and the audit's own checks. No new fault was run on real processes.
+
+One run failed. A first draft of the funding test made the read ask for overruns, which the SDK's fake authorities do not serve, and so it timed out.
