@@ -42,15 +42,18 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	}
 	c := &catalogue{dir: dir, failure: f, index: x}
 	all, err := listSegments(dir)
+	if err == nil {
+		err = c.check(all)
+	}
+	if errors.Is(err, index.ErrDamaged) {
+		err = x.Reset() // It comes first, since the last segment is taken to be synced if the index counts it.
+	}
 	if err == nil && len(all) > 0 && int(all[len(all)-1].number) >= x.Count() {
 		err = all[len(all)-1].rewriteLastRound(dir)
 	}
 	if err == nil && len(all) > 0 {
 		end := int(all[len(all)-1].number) + 1
-		if err = c.check(all); err == nil {
-			err = c.catchUp(end)
-		}
-		if errors.Is(err, index.ErrDamaged) {
+		if err = c.catchUp(end); errors.Is(err, index.ErrDamaged) {
 			err = c.rebuild(end)
 		}
 	}

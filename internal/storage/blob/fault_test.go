@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -266,6 +267,73 @@ func TestARunThatStrayedFromAnotherFolderHidesNoBlob(t *testing.T) {
 			if !holds(t, s, history) {
 				t.Error("the storage's blob is hidden by the mount point's run")
 			}
+		})
+	}
+}
+
+// A full folder's index cannot be rebuilt, and only the latest segments are read in its place.
+func TestDamageToTheNamesOfSegmentsHidesNoOtherBlobFromAReader(t *testing.T) {
+	dir, blobs := t.TempDir(), samples(0, 200, 100)
+	s := open(t, dir)
+	put(t, s, blobs...)
+	must(t, s.Close())
+	for number := range uint32(maxUnindexed) {
+		must(t, os.WriteFile(filepath.Join(dir, "segments", segment{number: number + 1}.name()), nil, 0o600))
+	}
+	must(t, open(t, dir).Close())
+	path := files(t, dir, "index/*")[0]
+	run, err := os.ReadFile(path)
+	must(t, err)
+	run[bytes.Index(run, []byte("00000000-"))] ^= 0x10
+	must(t, os.WriteFile(path, run, 0o600))
+
+	s, err = OpenReadOnly(dir)
+	must(t, err)
+	defer s.Close()
+	// The highest hash is several blocks away from the names.
+	holdsAll(t, s, slices.MaxFunc(blobs, func(a, b []byte) int {
+		x, y := sha256.Sum256(a), sha256.Sum256(b)
+		return bytes.Compare(x[:], y[:])
+	}))
+}
+
+// To read years of history takes days.
+func TestASoundIndexIsNotRebuilt(t *testing.T) {
+	for name, change := range map[string]func(path string) error{
+		"an empty segment":   func(path string) error { return os.Truncate(path, 0) },
+		"a torn segment":     func(path string) error { return os.Truncate(path, headerSize+1) },
+		"a segment has gone": os.Remove,
+		"two have one number": func(path string) error {
+			return os.WriteFile(filepath.Join(filepath.Dir(path), segment{}.name()), nil, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, blobs := t.TempDir(), samples(0, 12, 100)
+			s := open(t, dir)
+			for _, data := range blobs {
+				s.Divide()
+				put(t, s, data)
+			}
+			must(t, s.Close())
+			sound, segments := openSegment, files(t, dir, "segments/*")
+			defer func() { openSegment = sound }()
+			openWithoutRebuilding := func() {
+				openSegment = func(path string) (segmentFile, error) {
+					if path != segments[len(segments)-1] {
+						t.Errorf("%s was read again", filepath.Base(path))
+					}
+					return sound(path)
+				}
+				s := open(t, dir)
+				holdsAll(t, s, blobs[1:]...)
+				must(t, s.Close())
+				openSegment = sound
+			}
+			openWithoutRebuilding()
+
+			must(t, errors.Join(change(segments[0]), os.RemoveAll(filepath.Join(dir, "index"))))
+			must(t, open(t, dir).Close())
+			openWithoutRebuilding()
 		})
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// maxRound is the very most. A round may be just short of roundSize before its last request, and so may that
 	// request before its last blob.
 	maxRound = 2*roundSize + headerSize + smallSize
+	// maxUnindexed is the most segments that a store reads in place of an index that it may not write.
+	maxUnindexed = 64
 )
 
 // segments holds the small blobs. One goroutine writes them, in rounds that end
@@ -69,7 +71,6 @@ func openSegments(dir, indexDir string, f *failure) (*segments, error) {
 // readSegments opens the segments without a writer. It holds in memory what the index lacks, which is the last
 // segment or two, unless the index is lost. Of a long history it then finds only the last maxUnindexed segments.
 func readSegments(dir, indexDir string, f *failure) (*segments, error) {
-	const maxUnindexed = 64
 	x, err := index.OpenReadOnly(indexDir)
 	if err != nil {
 		return nil, err
@@ -81,8 +82,14 @@ func readSegments(dir, indexDir string, f *failure) (*segments, error) {
 		err = nil
 	}
 	indexed := x.Count()
-	if c.check(all) != nil {
-		indexed = 0 // The index counts as lost.
+	if err == nil && c.check(all) != nil {
+		// The index counts as lost, yet it is the only way to older blobs. One that has met damage answers nothing until it is opened again.
+		indexed = 0
+		_ = x.Close() // Nothing was written.
+		if x, err = index.OpenReadOnly(indexDir); err != nil {
+			return nil, err
+		}
+		c.index = x
 	}
 	for _, segment := range all[max(0, len(all)-maxUnindexed):] {
 		if err == nil && int(segment.number) >= indexed {

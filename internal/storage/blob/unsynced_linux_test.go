@@ -53,6 +53,23 @@ func TestOpenWritesTheLastRoundAgainAndNoHistory(t *testing.T) {
 	must(t, s.Close())
 }
 
+func TestARunOfAnotherFolderDoesNotVouchForTheLastRound(t *testing.T) {
+	dir, other := t.TempDir(), t.TempDir()
+	for _, folder := range []string{dir, other} {
+		s := open(t, folder)
+		put(t, s, sample(1, roundSize))
+		must(t, s.Close())
+	}
+	must(t, open(t, other).Close())
+	must(t, os.CopyFS(filepath.Join(dir, "index"), os.DirFS(filepath.Join(other, "index"))))
+
+	var s *Store
+	if written := bytesWrittenBy(t, func() { s = open(t, dir) }); written < roundSize {
+		t.Errorf("the last round has %d bytes, and Open wrote %d", roundSize, written)
+	}
+	must(t, s.Close())
+}
+
 // A faultyFile fails so many reads of its second page.
 type faultyFile struct {
 	segmentFile
