@@ -21,3 +21,11 @@ replica: `TestAListThatAMoveHasOvertakenIsNotSaved`. Before the fix both of its 
 ## Cost
 
 A move may wait for one list to be written. No format changed.
+
+## The attempt to break it
+
+Nothing was found. By test, both cases fail without the new condition, and pass 40 times under the race detector. The test starts none of the node's tasks, so it has no race to lose.
+
+By reading, a move takes `pairing` and then `changing`, and whoever saves a list never takes `changing` while it holds `pairing`, so there is no deadlock.
+Only the move, the scrub of archived days and the keeper of the list take `pairing`. Each has a goroutine of its own, and holds no lock then that today's business needs.
+A folder that hangs under that lock holds up moves, as it already did while its token was read.

@@ -13,7 +13,7 @@ The index goes by paths, and a run said only which numbers of segments it covere
 ## Fix
 
 A run also has the name of each segment that was read for it, and that name has the segment's random mark. A store that opens looks up each of its segments that the index counts.
-If one is lacking it rebuilds the index, or, if it may only read, does as it would with a lost one.
+If one is lacking it rebuilds the index. If it may only read, it reads the latest segments as it would for a lost index, and still asks the index for the rest.
 
 To write the index through a handle was considered first. That would have changed every index in the data folder too, and would not have mended an index that is restored beside other segments.
 
@@ -24,3 +24,24 @@ blob: `TestARunThatStrayedFromAnotherFolderHidesNoBlob`. Before the fix both of 
 ## Cost
 
 Opening a store takes one lookup for each segment, and the names lie together in each run. The index of blobs has one more short record for each segment, and one that was written before is rebuilt once.
+A segment that strays into a folder, under a number that the index counts, also has the whole index rebuilt. That reads every segment, and the folder's history is out of reach meanwhile.
+
+## The attempt to break it
+
+Two faults were found by test, and fixed.
+
+- **The check could hide sound blobs.** An index that meets damage answers nothing more. So one damaged byte among the names hid, at every opening of a full folder, all blobs before the last 64 segments.
+  A reader now opens the index again after a failed check. blob: `TestDamageToTheNamesOfSegmentsHidesNoOtherBlobFromAReader` printed `blob 0, of 100 bytes, is missing`.
+- **A stray run still vouched that the last segment was synced,** so its last round was not written again before the rebuild. The check now comes first.
+  blob: `TestARunOfAnotherFolderDoesNotVouchForTheLastRound` printed `the last round has 1048576 bytes, and Open wrote 20733`.
+
+By test, an empty, torn or removed segment, or two with one number, do not have the index rebuilt at each start: `TestASoundIndexIsNotRebuilt`. It fails if either way of indexing leaves out a name.
+The fix's own test fails without the fix. It swaps the folders on the goroutine that opens the store, so it has no race to lose.
+
+By reading:
+
+- A name has 31 bytes and a hash 32, so they cannot collide.
+- Names and locations share a run, which appears by one rename, and a merge keeps every key. A reset condemns the runs first. So a crash at any step leaves an index that is true, or one that is rebuilt.
+- A start opens only the data folder's two stores. The archive folder is opened in the background, and no tool opens a store. No document gives the index's records.
+- A segment that is listed and cannot be found, such as a dangling link, has the index rebuilt at every start. The node makes no such file.
+- A copy of a folder has the same names. So an index made from a copy with a shorter last segment would pass the check beside the original. That was left as it was before the fix.
