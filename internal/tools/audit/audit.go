@@ -194,6 +194,9 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		ledgers[0].compareVerdicts(ledgers[1])
 		ledgers[1].compareVerdicts(ledgers[0])
 	}
+	if a.first() == nil {
+		a.compareShards()
+	}
 	report.Figures = figures(c, ledgers)
 	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
 		report.Figures.Balances = notedBalances(ledgers)
@@ -218,6 +221,20 @@ func (a *Audit) completeReports(ctx context.Context, dir string) (err error) {
 		s.attestations = s.report.Attestations
 	}
 	return nil
+}
+
+// compareShards holds each shard's cuts against those of the shard that goes furthest. The audit of the council
+// compares them with its own, but whoever kept an amendment from a shard can also end the council's audit log before it.
+func (a *Audit) compareShards() {
+	furthest := slices.MaxFunc(a.shards, func(x, y *shardPart) int { return cmp.Compare(len(x.report.Governed), len(y.report.Governed)) })
+	for _, s := range a.shards {
+		for i, governed := range s.report.Governed {
+			if governed != furthest.report.Governed[i] {
+				s.note(&Finding{Cycle: uint64(i + 1), What: "by this cycle's cut it has other amendments or mandates than " + furthest.name.File()})
+				break
+			}
+		}
+	}
 }
 
 // A hearing is a claim that one group took from another.

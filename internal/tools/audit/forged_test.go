@@ -142,6 +142,25 @@ func TestAShardThatWasNotToldOfAnAmendmentIsFoundDuringAHalt(t *testing.T) {
 	e.fails(auditlog.Council, "by the cut of cycle 5, "+shard.File()+" has other amendments or mandates")
 }
 
+// Whoever kept an amendment from one shard can also end the council's audit log before it.
+func TestShardsThatWereToldDifferentThingsAreFoundPastTheCouncilsEnd(t *testing.T) {
+	untold, w := small(t), small(t)
+	older := file(t, w, auditlog.Council)
+	w.Enact(protocol.ReplaceKey{Member: "bob", Key: cast.Key("bob again")})
+	w.Settle()
+	untold.Cut()
+	stolen := untold.Trade("ada", "bob", "GILT", 1, 10)
+	untold.Cut()
+
+	e, shard := exportOf(t, w), auditlog.Shard(w.Net.Shard(&stolen.Identity))
+	e.put(auditlog.Council, older)
+	if r := e.audit(); !r.Passed {
+		t.Fatal(r)
+	}
+	e.put(shard, file(t, untold, shard))
+	e.fails(auditlog.Shard(1), "has other amendments or mandates than shard-0.tape")
+}
+
 // Until a cycle is netted, the council may be ahead of a shard or behind it.
 func TestAShardMayEndAtAnyCutThatIsNotNetted(t *testing.T) {
 	w := withVenue(t)

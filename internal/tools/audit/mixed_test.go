@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	mixedSeeds     = flag.Uint64("mixed", 8, "how many seeds TestEveryKindOfRowAndChangeMixed runs")
+	mixedSeeds     = flag.Uint64("mixed", 8, "how many seeds each test of random histories runs")
 	firstMixedSeed = flag.Uint64("mixed-from", 0, "the first of those seeds")
 )
 
