@@ -19,3 +19,10 @@ apiserver: `TestThousandsOfLightCallersLeaveRoomForALargerCall` printed `the dea
 ## Cost
 
 A light caller may wait once 1,664 others have gone ahead, where that took 2,048.
+
+## The attempt to break it
+
+The test fails without the fix, and has no clock and no goroutine. The queue was also run for 600 rounds with 600 to 3,000 light callers in a random order, beside calls of 512 or 4,096 rows, with quick answers and with slow ones.
+The larger caller was never a whole call behind the light callers that had to wait. With 2,048 of those or more and the smallest window, that can mean no turn in 600 rounds.
+
+A light caller that calls again the moment it is answered keeps its place among the 1,664 that go ahead. In the worst run those were served 9,584 rows each, and one that waited 112. Those who wait still get equal rows, and a network of 600 has no light caller that waits for this bound.

@@ -21,3 +21,12 @@ test/faults: `TestAShardThatIsBehindItsLogGivesNoLengthForAnExport` printed `a s
 ## Cost
 
 While three authorities' holders of one shard stay more than 5 s behind their logs, an export of that shard fails and leaves the last one in place. So it does while they all wait for a batch that is on no running process, where an export could end before that batch until now.
+
+## The attempt to break it
+
+By test, no honest export failed. A network with workers, four shards and a cycle each second was exported and audited 16 times under a steady load, in at most 1.5 s each. That was with all nodes up, with two authorities and a replica of each ledger down,
+just after two had come back and two others had gone, and in a halt. Six more passed without workers, while 24 callers sent all that four cores would take.
+That run reached its own limit of 160 s in the offline audit of a seventh export, which had succeeded. Each audit began again from the genesis, on the same cores, and there were over 600,000 obligations by then.
+
+By reading, a busy node can catch up, because the height to be reached is fixed when the call arrives. Every block raises the mark, even an empty one, and so does a restored checkpoint.
+Only the council's state machine has jobs, and its length does not wait, so a long netting delays nothing here. The client keeps the lengths that it has, and asks the other nodes again until its timeout.

@@ -26,3 +26,12 @@ audit: all three cases of `TestASecondCertificateIsFoundPastTheCouncilsEnd`, and
 ## Cost
 
 The audit keeps a digest for each certificate at each ledger, and checks each reservation's signature once more.
+
+## The attempt to break it
+
+By test, no honest history failed. `TestAnHonestHistoryPassesWhereverItsAuditLogsEnd` ends the council's audit log after each block of a random history with aborts, blocked and released reservations, replaced keys, halts and a handover.
+It ends the others anywhere from the first moment that explains it. Forty seeds passed, and so did twelve longer histories. The tests of the two findings fail without the fix.
+
+By reading, the council certifies a reservation only once it is held, and asks again only for one that was never locked. So no honest digest has two certificates. No former key is ever forgotten.
+
+The same mistake was found among the shards: see [audit-shards-differ-past-the-end](audit-shards-differ-past-the-end.md).

@@ -24,4 +24,4 @@ A shard's report has format 3, with 67 bytes for each cycle in place of 36, and 
 ## The attempt to break it
 
 By reading, both sides take the hash at the same entry of one log, also for a cut that closes several cycles, and a shard that ends early is compared only as far as it goes. So no honest history fails.
-Cuts that only shards have, past the council's end, are compared with nothing. What they saved is counted as open, and a later export has those cuts.
+Cuts that only shards had, past the council's end, were compared with nothing. That is [audit-shards-differ-past-the-end](audit-shards-differ-past-the-end.md).
