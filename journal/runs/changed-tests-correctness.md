@@ -295,3 +295,9 @@ These were checked by reading. See [the runs](tests-that-fail-now-and-then.md).
 | `cancel_waiting` lets the last short cycle settle first | Yes. A cancellation rightly waits for earlier cycles. | Yes. It keeps the 30 s, the trade's status still names an old cycle, and the wait of at most two minutes ends well before the next cut-off. |
 | `TestChangesOfRules` stops a ledger between cycles | Yes. It waited for the abort of an attempt that could not be made. | Yes. Both probes still meet an attempt with the ledger away. The version is read again after the first probe, but a motion that was enacted early still fails the check of the fifth approval. |
 | `lockCash` has a margin held before it stops TitleNet | Yes. It waited for a lock that rightly is not issued while a commit is unanswered. | Yes. The lock and the assertions are the same, and the margin is of other members' bonds. |
+
+## The audit's planted bugs
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestBugsThatAllNodesShareAreCaught` plants the bugs of a mandate and of the dated total in other words | Yes. The text that it replaced was no longer in the council. | Yes. The first still drops only the buyer's cash limit, and the second still gives the total's rule a count of 0 for both parties. The findings that they must cause are the same, and a reader's run had both. |
