@@ -44,7 +44,9 @@ func (a *authority) Timely(mandates []protocol.Mandate) bool {
 type mandateService struct {
 	*service
 	// writes is a limiter of its own, so that no flood of trades or requests can keep a member from revoking.
-	writes   *apiserver.Limiter
+	writes *apiserver.Limiter
+	// overruns is another, because those calls do little but wait, and must not keep other reads or each other out meanwhile.
+	overruns *apiserver.Limiter
 	cores    *apiserver.Cores
 	inFlight *apiserver.InFlight[protocol.Mandate]
 	outlooks *outlooks
@@ -55,6 +57,7 @@ func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService
 	return &mandateService{
 		service:  s,
 		writes:   apiserver.NewLimiter(s.node, waitingRows).Share(memberRows),
+		overruns: apiserver.NewLimiter(s.node, overrunCalls*overrunRows).Share(memberOverrunCalls * overrunRows),
 		cores:    apiserver.NewCores(0.5),
 		inFlight: &apiserver.InFlight[protocol.Mandate]{ID: func(m *protocol.Mandate) string { return m.Venue }},
 		outlooks: newOutlooks(s.authority),
