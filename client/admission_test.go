@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -71,5 +73,29 @@ func TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits(t *testing.T) {
 		if got := proceeds(test.said, test.outcomes...); got != test.want {
 			t.Errorf("%s: the cash, the units and whether to read again are %s, want %s", name, got, test.want)
 		}
+	}
+}
+
+// The council has committed cycle 4, and so has forgotten its overruns. A read takes 50 ms, and begins at the ledgers' cycle.
+func TestFundingGivesTheLedgersTimeToApplyACommit(t *testing.T) {
+	for lag, want := range map[time.Duration]string{
+		0:                     "4 false 50ms",
+		20 * time.Millisecond: "4 false 100ms",
+		time.Second:           "4 false 2.15s",
+		time.Hour:             "3 true 2.15s",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			committed := time.Now()
+			f, err := outrunCommits(t.Context(), func() (*Funding, error) {
+				defer time.Sleep(50 * time.Millisecond)
+				if time.Since(committed) < lag {
+					return &Funding{After: 3, overtaken: true}, nil
+				}
+				return &Funding{After: 4}, nil
+			})
+			if got := fmt.Sprint(f.After, f.overtaken, time.Since(committed)); err != nil || got != want {
+				t.Errorf("with a lag of %v, the cycle, the doubt and the time taken are %s, want %s: %v", lag, got, want, err)
+			}
+		})
 	}
 }

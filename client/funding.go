@@ -75,13 +75,27 @@ type Need struct {
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
 func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
+	return outrunCommits(ctx, func() (*Funding, error) { return h.readFunding(ctx, progress) })
+}
+
+// outrunCommits reads again when a commit has overtaken a read. That helps only once the ledgers have applied the commit.
+func outrunCommits(ctx context.Context, read func() (*Funding, error)) (*Funding, error) {
+	var former *Funding
 	for reads := 1; ; reads++ {
-		f, err := h.readFunding(ctx, progress)
+		f, err := read()
 		if err != nil || !f.overtaken || reads == maxFundingReads {
 			return f, err
 		}
+		ledgersLag := former != nil && former.After == f.After
+		if ledgersLag && idle.For(ctx, ledgerPatience) != nil {
+			return f, nil // It asks for enough, if perhaps for too much.
+		}
+		former = f
 	}
 }
+
+// ledgerPatience is how long the ledgers are given to apply a commit that has overtaken two reads. No read may depend on their doing so.
+const ledgerPatience = 2 * time.Second
 
 // maxFundingReads bounds the reads that commits can make [Handle.Funding] begin. The last may ask for more than is needed.
 const maxFundingReads = 3
