@@ -57,9 +57,20 @@ The rest was by reading.
 - No way was found to make `short` too low. An outlook that stops at a mandate or a name which its council lacks stops only beyond the height of the read's batches.
 - The call takes the same auth token as `GetUnsettled`, answers members only, and names only the caller's own limits or a full total. It changes nothing, so a replay is one more read.
 - Netting works on copies of the sums that an outlook copies, so the two do not race.
-- A caller can keep its place in the read limiter for a few seconds at little cost, by naming a batch that does not exist or by asking during netting. At most 32 such calls are in at once. Small reads have their reserve, and large ones take turns.
-  So if hundreds of members read their funding during a long netting, some wait tens of seconds.
-- The SDK reads again at once after a commit. If the ledgers take longer over that commit than two more reads do, that cycle's new trades stay in doubt, and `short` is too high.
+
+A third reader tried those two fixes, and settled two matters that the second had left. It found no way to make `short` too low.
+
+- **Waiting calls kept other reads out** (by test). A call took a 32nd of the read limiter while it waited: 1 s for a batch that does not exist, and 2 s for netting or for a shard that is away.
+  So a few members could fill that limiter at little cost, and 600 honest ones would have taken turns for tens of seconds. The call now has a limiter of its own, for 1,024 calls, so all wait together.
+  In test/hostile, `TestCallsThatWaitForOverrunsKeepNobodyOut` makes 64 such calls. Without the fix, 26 got `RETRY_LATER`.
+  A member may have 8 calls in, as before. A league of over a hundred can fill the new limiter, and keeps only this call waiting. Each of its calls asks a shard 50 times a second, which is less than it could ask for itself.
+- **Ledgers that lag a commit** (by reading). The SDK's three reads could all be over before the ledgers had applied the commit, and `short` was then too high.
+  If two overtaken reads begin at the same cycle, it now waits 2 s before the third (`TestFundingGivesTheLedgersTimeToApplyACommit`, which fails without the pause). A liar can cause that pause, but only for a member with a trade in doubt.
+  A stalled ledger must not stop the read, so after a longer lag `short` is still too high. B3 holds, since that is enough, and the guide now says when it happens.
+- **Two faulty authorities, in a halt** (by test). In test/office, `TestFundingAsksForEnoughWhileTwoAuthoritiesAreSilentDownOrLying` freezes two, kills them, and then has two of the other five hide an overrun. It fails if the SDK wants four doubts.
+  In runs that were not kept as tests, two liars could not raise `short` with a false commit, a false overrun or a doubt of everything. With a frozen worker at each of three authorities, the read took 12 s and was right.
+- **`apiserver.Inner`** (by reading). No request can reach it but through this call. Each inner call takes room like any other, one at a time, and the outer call keeps its place and its memory throughout.
+- **Races.** The second reader's two tests expect the same whether or not the trade is in doubt, and wait for nothing but the answer. They and the two new tests on real processes passed twice on four cores, beside eight busy loops.
 
 ## Cures that were weighed
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,8 +29,8 @@ import (
 // A tampering returns the response to a request. It may call the real node, which gives nothing if it fails.
 type tampering func(request []byte, honest func([]byte) []byte) []byte
 
-// throughByzantine returns a maker of handles for Ada, each on a new client, for which one node tampers with one procedure.
-func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper tampering) func() *client.Handle {
+// tamperingProxy stands in for a node and tampers with one procedure. It returns its address.
+func (m *market) tamperingProxy(id protocol.NodeID, procedure string, tamper tampering) string {
 	nodeKeys, err := config.ReadNodeKeys(filepath.Join(filepath.Dir(m.ConfigPath(id)), "node.key"))
 	m.must(err)
 	node := m.Network().Node(id)
@@ -66,11 +67,24 @@ func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper t
 	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(nodeKeys.Link)}
 	go server.ServeTLS(listener, "", "")
 	m.Cleanup(func() { server.Close() })
+	return listener.Addr().String()
+}
 
+// networkThrough returns the network as a client has it for which some nodes tamper with one procedure.
+func (m *market) networkThrough(procedure string, tamper tampering, ids ...protocol.NodeID) *protocol.Network {
 	genesis, err := os.ReadFile(m.GenesisPath())
 	m.must(err)
-	network, err := protocol.ParseGenesis(bytes.Replace(genesis, []byte(`"`+node.APIAddress+`"`), []byte(`"`+listener.Addr().String()+`"`), 1))
+	for _, id := range ids {
+		genesis = bytes.Replace(genesis, []byte(`"`+m.Network().Node(id).APIAddress+`"`), []byte(`"`+m.tamperingProxy(id, procedure, tamper)+`"`), 1)
+	}
+	network, err := protocol.ParseGenesis(genesis)
 	m.must(err)
+	return network
+}
+
+// throughByzantine returns a maker of handles for Ada, each on a new client, for which one node tampers with one procedure.
+func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper tampering) func() *client.Handle {
+	network := m.networkThrough(procedure, tamper, id)
 	keys, err := m.MemberKeys()
 	m.must(err)
 	return func() *client.Handle {
@@ -149,4 +163,40 @@ func TestAReplicaCannotChangeAPositionAsOfAPastCycle(t *testing.T) {
 			t.Errorf("asking replica %d first gave %+v, and the cycle ended with %+v", first, got, end)
 		}
 	}
+}
+
+// Bob has sold on a purchase that is over his mandate. With two authorities away, the client must hear all the others, and so both liars.
+func TestFundingAsksForEnoughWhileTwoAuthoritiesAreSilentDownOrLying(t *testing.T) {
+	m := open(t, 0)
+	m.overMandate(m.haltWithMandates())
+	m.submit(m.bob, m.oneScarceUnit("sale", m.ada, m.bob))
+	wantShort := func(while string, bob *client.Handle) {
+		t.Helper()
+		f, err := bob.Funding(m.ctx, nil)
+		m.must(err)
+		need := f.Needs[len(f.Needs)-1]
+		m.want("what comes in, and what is short while "+while, []any{need.Asset, need.In, need.Short}, "["+scarce+" 0 1]")
+	}
+	away := []protocol.NodeID{protocol.Council.Node(0), protocol.Council.Node(1)}
+	for _, id := range away {
+		m.must(m.Pause(id))
+	}
+	wantShort("two are silent", m.bob)
+	for _, id := range away {
+		m.must(m.Kill(id))
+	}
+	wantShort("two are down", m.bob)
+
+	// The five have now all reached Bob's batches, so a new handle counts them too. An empty answer says that nothing is over a limit.
+	var lies atomic.Int64
+	hide := func([]byte, func([]byte) []byte) []byte {
+		lies.Add(1)
+		return []byte{}
+	}
+	c := client.New(m.networkThrough(rpc.MandateServiceGetOverrunsProcedure, hide, protocol.Council.Node(2), protocol.Council.Node(3)))
+	t.Cleanup(c.Close)
+	keys, err := m.MemberKeys()
+	m.must(err)
+	wantShort("two hide the overrun", c.As("bob", keys[1]))
+	m.want("both liars were heard", lies.Load() >= 2, "true")
 }
