@@ -71,6 +71,7 @@ A third reader tried those two fixes, and settled two matters that the second ha
   In runs that were not kept as tests, two liars could not raise `short` with a false commit, a false overrun or a doubt of everything. With a frozen worker at each of three authorities, the read took 12 s and was right.
 - **`apiserver.Inner`** (by reading). No request can reach it but through this call. Each inner call takes room like any other, one at a time, and the outer call keeps its place and its memory throughout.
 - **Races.** The second reader's two tests expect the same whether or not the trade is in doubt, and wait for nothing but the answer. They and the two new tests on real processes passed twice on four cores, beside eight busy loops.
+  One later run of 18 cluster tests, on cores shared with the linters and another suite, reached the reader's own limit of 200 s and left no output, so its cause is not shown. The same tests then passed in 100 s.
 
 ## Cures that were weighed
 
