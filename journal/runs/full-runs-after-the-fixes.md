@@ -44,3 +44,10 @@ The lint and `go test ./...` passed. Two of the long tests failed, so the race d
 
 It shared 32 cores with other jobs, at a load average of 240 to 290. The lint and `go test ./...` passed. The host was shut down during the long suites, which had printed no failure by then.
 The logs of this run, and of the runs that [tests-that-fail-now-and-then.md](tests-that-fail-now-and-then.md) describes, were lost with the host.
+
+## The tests that mount file systems, on 02cd28e and c170f56
+
+All 13 passed on each commit at the first try, and none was skipped. They ran as root on four cores, in 7 and 6 minutes, and left nothing mounted.
+The second run followed a change to how a blob store opens ([days-stray-index-run](../bugs/days-stray-index-run.md)).
+
+`go test -tags long ./test/faults -run 'BlackOut|FullDisks|FailedSync|FailedToSync|MakesDurable' -v -timeout 1h -mains 20s`
