@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -98,4 +99,21 @@ func TestFundingGivesTheLedgersTimeToApplyACommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The second read asks for enough, so a caller who cannot wait for a third is given that.
+func TestFundingWaitsForTheLedgersNoLongerThanItsContextLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = ledgerPatience / 4
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		began, reads := time.Now(), 0
+		f, err := outrunCommits(ctx, func() (*Funding, error) {
+			reads++
+			return &Funding{After: 3, overtaken: true}, nil
+		})
+		if took := time.Since(began); err != nil || f == nil || reads != 2 || took != patience {
+			t.Errorf("after %d reads and %v, the result is %v: %v", reads, took, f, err)
+		}
+	})
 }
