@@ -24,3 +24,14 @@ None. The shards' reports had the hashes already.
 ## What it cannot find
 
 If every shard that has a cut lacks the same amendment, and the council's audit log ends before that cut, there is no cut to compare it with. Nothing that such a cut closed is counted as settled, and an export whose council reaches the cut fails.
+
+## The attempt to break it
+
+A second reader found no honest history that now fails.
+
+- **The divided audit** (by test). `TestAnHonestHistoryPassesWhereverItsAuditLogsEnd` leaves it out, so its eight seeds were run once with it. Both audits gave the same passing report at every end. The test of the fix runs both already.
+- **Honest shards** (by reading). Two that each agree with the whole council's audit log agree with each other, so the new check asks no more of them than the old one. It runs only when nothing else was found, and so when every shard has a report.
+- **The documents** (by reading). A1 holds "as far as it goes", and AUDIT.md says that an export need not be recent. But its third check said that each cut is held against the council's, with no mention of the council's end. It now says what is compared.
+- **Not compared** (by reading, and not tried). A ledger's audit log may have an amendment past the council's end, and the shards are not held against that. The five authorities whom this attack needs could keep the amendment from the ledgers too.
+
+The package passed with `-race -short`.

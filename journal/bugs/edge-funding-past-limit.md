@@ -73,6 +73,15 @@ A third reader tried those two fixes, and settled two matters that the second ha
 - **Races.** The second reader's two tests expect the same whether or not the trade is in doubt, and wait for nothing but the answer. They and the two new tests on real processes passed twice on four cores, beside eight busy loops.
   One later run of 18 cluster tests, on cores shared with the linters and another suite, reached the reader's own limit of 200 s and left no output, so its cause is not shown. The same tests then passed in 100 s.
 
+A fourth reader tried the new limiter and the pause, and broke neither.
+
+- **A flood** (by a test that was not kept). On four shared cores, 200 members each kept 8 calls for a batch that does not exist at one authority, which overfills the limiter.
+  For 7 s, honest calls of `GetOverruns`, `GetLastBatch` and `Submit` were never refused, the slowest took 0.35 s, and no cut-off was missed. When the same league called `GetLastBatch` itself, the slowest took 0.64 s.
+  The shards were in the council's process. A flood that is relayed to workers was not tried.
+- **The limits in PROMISES.md** (by reading). They are the code's. As in every limiter, small calls may add half to the 1,024.
+- **The pause** (by test). It ends with its context, and the caller then gets the second read, which asks for enough. `TestFundingWaitsForTheLedgersNoLongerThanItsContextLasts` fails if the pause ignores the context.
+- **Races.** The SDK's and the authority's packages passed with `-race -short`, and `TestCallsThatWaitForOverrunsKeepNobodyOut` with the detector in every node.
+
 ## Cures that were weighed
 
 The SDK could suspect a venue whenever its own sum is above what the authorities have admitted. But the two are read at different moments, so a new trade would hide the difference, and a commit would feign one.

@@ -301,3 +301,12 @@ These were checked by reading. See [the runs](tests-that-fail-now-and-then.md).
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `TestBugsThatAllNodesShareAreCaught` plants the bugs of a mandate and of the dated total in other words | Yes. The text that it replaced was no longer in the council. | Yes. The first still drops only the buyer's cash limit, and the second still gives the total's rule a count of 0 for both parties. The findings that they must cause are the same, and a reader's run had both. |
+
+## Funding beside faulty authorities
+
+See [edge-funding-past-limit](../bugs/edge-funding-past-limit.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `throughByzantine` in test/office is split, so that several nodes can tamper | No. It could stand in for only one node. | Yes. For one node the proxy, the replaced address and the handles are the same, and no caller has changed. The tests in its file passed in a reader's run. |
+| The guide says when `short` is too high | It did not say so. | No promise of the list is weaker. B3 asks that everything unsettled is counted and that the deposit is enough. Only proceeds are left out, so `short` can only rise, and never past `worst`. It does qualify the guide's own "what to deposit if every counterparty performs", which is recorded as a cost of that fix. The reader made clear that only proceeds are meant. |
