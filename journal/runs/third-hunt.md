@@ -70,3 +70,4 @@ The hunt that followed was short, and all of it was reading. It found nothing.
 **Not reached.** `demo`, the commands that measure, and the audit's own checks. No new fault was run on real processes.
 
 One run failed. A first draft of the funding test made the read ask for overruns, which the SDK's fake authorities do not serve, and so it timed out.
+Another was cut off by its own time limit while it shared one place for clusters. Its last test, `TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime`, passed when it was given more time.
