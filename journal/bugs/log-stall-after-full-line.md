@@ -44,7 +44,7 @@ One look into the pool for each entry that had an effect. No format changed.
 
 ## The attempt to break it
 
-By test, a second reader found that the first half of the fix missed a state machine that skips blocks by restoring a checkpoint. Up to 64 entries of each stream then stayed in the pool. That is the second half, which no third reader has tried.
+By test, a second reader found that the first half of the fix missed a state machine that skips blocks by restoring a checkpoint. Up to 64 entries of each stream then stayed in the pool. That is the second half.
 
 The rest was by reading, and found nothing.
 
@@ -52,3 +52,13 @@ The rest was by reading, and found nothing.
 - If only some rows of a members' entry are taken, the rest are submitted again, as they were before.
 - The state machines do not know of the pool. The pool's lock is taken last, as it is when an entry is offered.
 - A vote for a cut that a lagging clock repeats, or closing balances that the council ignored, can still wait for the node's next block. The first are under 400 bytes each, and of the second a ledger has at most four in a cycle.
+
+A third reader tried both halves, and found no needed entry that is dropped for good.
+By test, each of the two replica tests fails without its half, and the second also fails if an inbox withdraws a number that is not yet taken. Their log decides nothing, so they cannot lose a race. They pass under the race detector.
+The rest was by reading.
+
+- Every state machine marks each entry that it passes over. Apart from members' rows and ballots, a key names a claim that can have its effect only once, so a shard that lags cannot withdraw what the council still needs.
+- A withdrawal leaves no mark that would keep the key out. Batches, rows, ballots, readings and votes of the clock are all submitted until their effect shows, and an inbox offers again when its stream stands still.
+- An inbox's key holds the stream and the number, and no epoch. A checkpoint, however old, withdraws only numbers that it has taken.
+- An inbox's lock comes before the pool's, and the pool calls nothing while it holds its own.
+- A worker withdraws nothing from its node's pool, and a checkpoint withdraws only what the inbox itself still holds. What stays goes with the node's next block, as it did before.

@@ -310,3 +310,26 @@ See [edge-funding-past-limit](../bugs/edge-funding-past-limit.md).
 | --- | --- | --- |
 | `throughByzantine` in test/office is split, so that several nodes can tamper | No. It could stand in for only one node. | Yes. For one node the proxy, the replaced address and the handles are the same, and no caller has changed. The tests in its file passed in a reader's run. |
 | The guide says when `short` is too high | It did not say so. | No promise of the list is weaker. B3 asks that everything unsettled is counted and that the deposit is enough. Only proceeds are left out, so `short` can only rise, and never past `worst`. It does qualify the guide's own "what to deposit if every counterparty performs", which is recorded as a cost of that fix. The reader made clear that only proceeds are meant. |
+
+## The stall after a full line
+
+See [log-stall-after-full-line](../bugs/log-stall-after-full-line.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestCyclesSettleOnceAThinLineIsNoLongerFull` is no longer expected to fail | No. Its bug is fixed. | Stricter. The steps, the workload, the line and the limits are the same, and a stall now fails it. It can pass without the fix, so the two tests in replica are what hold that. |
+
+Its set-up waits at most two minutes for a rebuild that the line limits, and the reader measured how near that comes. There was one run of each kind, on a host with several times more work than cores.
+
+| run | a peer's blobs | received | the rebuild took |
+| --- | --- | --- | --- |
+| 4 cores, as the long suites demand | 20.2 MB | 47.8 MB | 77 s |
+| 4 cores, and no standby | 20.3 MB | 23.3 MB | 38 s |
+| 2 cores | 22.2 MB | 57.2 MB | 92 s |
+| 1 core | 26.5 MB | | The run failed before it, for only 10 of 21 cycles had settled in two minutes. |
+
+The history is not fixed. It grows on a slow host, probably because members send late rows again, and those are stored in further batches. The standby doubles what crosses the line, which is [a known cost](../bugs/sync-batch-on-stopped-workers.md).
+By these figures the wait would run out at about 26 MB. That was reached only on a quarter of the cores that are demanded, where an earlier wait failed first. So the test was left as it is.
+
+If that wait ever fails, the set-up is at fault, since the wait is meant to tell a hang from a slow host. A form as strict would measure the history, and set the line for the rebuild so that it is full for the same time on any host.
+It would go back to 5 Mbit/s before the two authorities are killed, and keep every limit. That form has not been tried.
