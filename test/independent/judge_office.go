@@ -132,6 +132,7 @@ func (j *judge) feeds() {
 			slices.EqualFunc(got, want, func(o *pb.Outcome, l line) bool { return j.says(o, l.trade, l.cycle) }), member, "has", len(got), "of", len(want))
 	}
 	j.previews(trades)
+	j.overruns(trades)
 }
 
 // previews checks the lists from which a member works out what to fund.
@@ -165,6 +166,33 @@ func (j *judge) previews(trades map[feed][]*trade) {
 		}
 		if !x.r.Early {
 			j.hold(previewsTrue, "what is unsettled is all that was saved and has no outcome, less what is sure to be cancelled", right && len(listed) == 0, x.entry, "after cycle", after, wrong, len(listed))
+		}
+	}
+}
+
+// overruns holds what authorities left in doubt against what the members' mandates then rejected.
+func (j *judge) overruns(trades map[feed][]*trade) {
+	for x := range answered[*pb.GetOverrunsRequest, *pb.GetOverrunsResponse](j) {
+		member, doubts := x.q.Pass.GetMember(), map[string]uint64{}
+		for _, o := range x.r.Overruns {
+			doubts[o.Venue] = o.MandateCycle
+		}
+		founded := map[string]bool{}
+		for shard, batch := range x.q.ToBatches {
+			for _, t := range trades[feed{member: member, shard: uint64(shard)}] {
+				o := t.saved
+				founded[o.Venue] = founded[o.Venue] || t.first == doubts[o.Venue] && !within(t)
+				// Only beside a party without limits is it certain whose mandate a trade was over.
+				own := !slices.Contains(trusting, member) && (slices.Contains(trusting, o.Buyer) || slices.Contains(trusting, o.Seller))
+				if own && over(t) && t.batch <= batch && t.first > x.r.AfterCycle {
+					j.hold(previewsTrue, "a new trade that is over the caller's mandate is left in doubt", t.first <= doubts[o.Venue], x.entry, member, o, "of cycle", t.first, x.r)
+				}
+			}
+		}
+		for venue, cycle := range doubts {
+			if cycle != 0 {
+				j.hold(previewsTrue, "an overrun is of a trade that can have been over the caller's own mandate", founded[venue] && !slices.Contains(trusting, member), x.entry, member, x.r)
+			}
 		}
 	}
 }

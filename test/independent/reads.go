@@ -30,6 +30,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
 			r.every(ctx, readers, name+" shapes", r.paced(200*ms), func(dice *rand.Rand) { r.readShaped(ctx, dice, node) })
 			r.every(ctx, readers, name+" venues", r.paced(200*ms), func(dice *rand.Rand) { r.readAsVenue(ctx, dice, node) })
+			r.every(ctx, readers, name+" overruns", r.paced(300*ms), func(dice *rand.Rand) { r.readOverruns(ctx, dice, node) })
 			r.every(ctx, readers, name+" sides", r.paced(200*ms), func(dice *rand.Rand) { r.readSides(ctx, dice, node) })
 			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
 				r.listReservations(ctx, dice, node)

@@ -118,6 +118,7 @@ var methods = map[string]struct {
 	"SubmitMandates":   {"MandateService", &pb.SubmitMandatesRequest{}, &pb.SubmitMandatesResponse{}},
 	"GetSides":         {"MatchingService", &pb.GetSidesRequest{}, &pb.GetSidesResponse{}},
 	"GetMandates":      {"MandateService", &pb.GetMandatesRequest{}, &pb.GetMandatesResponse{}},
+	"GetOverruns":      {"MandateService", &pb.GetOverrunsRequest{}, &pb.GetOverrunsResponse{}},
 	sdkFeed:            {"", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{}},
 	sdkPositions:       {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
 }

@@ -308,6 +308,19 @@ func (r *run) readAsVenue(ctx context.Context, dice *rand.Rand, node int) {
 	}
 }
 
+// readOverruns asks an authority which of a member's new trades are in doubt, as a funding read does.
+func (r *run) readOverruns(ctx context.Context, dice *rand.Rand, node int) {
+	request := &pb.GetOverrunsRequest{Pass: r.authToken(pick(dice, slices.Concat(limited, trusting[:1])), council)}
+	for shard := range r.net.Shards {
+		last, ok := r.call(ctx, node, &pb.GetLastBatchRequest{Pass: request.Pass, Shard: shard}).(*pb.GetLastBatchResponse)
+		if !ok {
+			return
+		}
+		request.ToBatches = append(request.ToBatches, last.Batch)
+	}
+	r.call(ctx, node, request)
+}
+
 func (r *run) exceptions(reader string, shard uint32, cycle uint64) *pb.GetOutcomesRequest {
 	return &pb.GetOutcomesRequest{Pass: r.authToken(reader, council), Shard: shard, From: &pb.Cursor{Cycle: cycle}, ToCycle: cycle, ExceptionsOnly: true}
 }

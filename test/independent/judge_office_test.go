@@ -1,0 +1,36 @@
+package main
+
+import (
+	"testing"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// A trade is saved in batch 10 for cycle 5, between a member that has limits and one that has none.
+func TestAnOverrunIsNeitherHiddenNorMadeUp(t *testing.T) {
+	settled := &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 5}
+	rejected := &pb.Status{State: pb.Status_STATE_REJECTED, Cycle: 5, Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}
+	for _, c := range []struct {
+		name, caller          string
+		final                 *pb.Status
+		toBatch, after, doubt uint64
+		breaksAPromise        bool
+	}{
+		{"it is left in doubt", limited[0], rejected, 10, 4, 5, false},
+		{"it is hidden", limited[0], rejected, 10, 4, 0, true},
+		{"it is in a later batch", limited[0], rejected, 9, 4, 0, false},
+		{"a commit has overtaken the read", limited[0], rejected, 10, 5, 0, false},
+		{"it is made up", limited[0], settled, 10, 4, 5, true},
+		{"it is the counterparty's", trusting[0], rejected, 10, 4, 5, true},
+	} {
+		saved := &trade{saved: &pb.Obligation{Venue: oldVenue, Buyer: limited[0], Seller: trusting[0]}, first: 5, batch: 10, final: c.final}
+		j := &judge{entries: []*entry{{
+			request:  &pb.GetOverrunsRequest{Pass: &pb.Pass{Member: c.caller}, ToBatches: []uint64{c.toBatch}},
+			response: &pb.GetOverrunsResponse{AfterCycle: c.after, Overruns: []*pb.Overrun{{Venue: oldVenue, MandateCycle: c.doubt}}},
+		}}}
+		j.overruns(map[feed][]*trade{{member: c.caller}: {saved}})
+		if broken := len(j.broken()) > 0; broken != c.breaksAPromise {
+			t.Errorf("%s, and the judge says:%s", c.name, &j.report)
+		}
+	}
+}
