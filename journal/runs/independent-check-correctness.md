@@ -93,6 +93,36 @@ The check changed in two ways after the first four. A liar that passes on an aut
 Before, any token in the same name was excused. And the storm of margins now has 3,200 of them, a lock that no deadline ends, and a stream of trades while they are tried again.
 The run at the brief's scale was not repeated.
 
+## The check again, on 4bddbec and after
+
+A reader who wrote none of the service made these runs, each once, and one cluster at a time on four cores of a busy host. **No promise was broken and no run stalled.**
+The service changed between the runs, so each speaks only for its own commit.
+
+| commit of the service | flags | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| 4bddbec | `-play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 598 commands | Passed. |
+| 4bddbec | `-play days -days 36 -workers 1` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
+| 4bddbec | `-play clerks -duration 1s` | 23, with 3 handovers | 1,084 commands | Passed. |
+| 4bddbec | `-faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 45 power cuts | 6,875 obligations in 63 cycles | Passed. |
+| 34cd6b1 | `-faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 11,819 obligations in 89 cycles | Passed. |
+| 69068c4 | `-faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 9 | 7,213 obligations in 57 cycles | Passed. |
+| 69068c4 | `-seed 2 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 152,418 obligations in 557 cycles | Passed. |
+| 62271f3 | `TestShortRun` | 9, with 3 handovers | 13,428 obligations in 120 cycles | Passed, and all 122 doctored records were caught. |
+
+The run with every fault needed 557 cycles, where the same flags needed 181 on c7bdd79 with eight cores. Its four cores were 99% busy in the three seconds that were measured, with 43 to 70 threads ready to run.
+That is the likely cause, but no run on eight cores has ruled out a slower service. The run at the brief's scale was not repeated.
+
+**The check did not call `GetOverruns`, and every market above now does.** A new trade that is over the caller's own mandate must be left in doubt, and an overrun must be of a trade that can have been over.
+The first rule was applied 29,076 times in the first five markets, and the second 2,137 times. `TestAnOverrunIsNeitherHiddenNorMadeUp` shows that the judge notices either wrong.
+
+A reading of the judges of clerks, days, feeds and audits found these rows to be judged less than their labels suggest.
+
+| row | what is not judged |
+| --- | --- |
+| B3 | `dated_cycle`, and a trade between two members who both have limits. Nor is the SDK's use of the overruns, since the clerk who funds has no dated trade and none at a venue. An authority that left everything in doubt would pass. |
+| A1 | Each market changes one bit of one audit log, which a hash catches. No history is forged with a quorum's keys, so the audit's other rules are shown only to pass true histories. Clerks and days do not compare the audit's figures, so an export that ended early would pass there. |
+| C1 | `korvane status` may exit with any code of its table, whatever the fault. No clerk is led to exit code 6. |
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
