@@ -108,6 +108,8 @@ The service changed between the runs, so each speaks only for its own commit.
 | 69068c4 | `-faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 9 | 7,213 obligations in 57 cycles | Passed. |
 | 69068c4 | `-seed 2 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 152,418 obligations in 557 cycles | Passed. |
 | 62271f3 | `TestShortRun` | 9, with 3 handovers | 13,428 obligations in 120 cycles | Passed, and all 122 doctored records were caught. |
+| e53255e | `-seed 61 -faults liars -duration 1s -rate 60 -cycle 2s -workers 1` | 7, with 22 nodes corrupted | 13,625 obligations in 111 cycles | Passed. |
+| e53255e | `-seed 62 -play days -days 36 -workers 2` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
 
 The run with every fault needed 557 cycles, where the same flags needed 181 on c7bdd79 with eight cores. Its four cores were 99% busy in the three seconds that were measured, with 43 to 70 threads ready to run.
 That is the likely cause, but no run on eight cores has ruled out a slower service. The run at the brief's scale was not repeated.
