@@ -1,8 +1,11 @@
 package blob
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -63,17 +66,17 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	return c, nil
 }
 
-// check fails with index.ErrDamaged if the index counts one of these segments without having read it.
+// check fails with index.ErrDamaged if the index counts one of these segments without having read all of it.
 func (c *catalogue) check(segments []segment) error {
 	for _, s := range segments {
 		if int(s.number) >= c.index.Count() {
 			continue
 		}
-		_, read, err := c.index.Get([]byte(s.name()))
+		length, read, err := c.index.Get([]byte(s.name()))
 		if err != nil {
 			return err
 		}
-		if !read {
+		if !read || s.isLongerThan(length, c.dir) {
 			return fmt.Errorf("%w: it was not made from %s", index.ErrDamaged, s.name())
 		}
 	}
@@ -81,7 +84,25 @@ func (c *catalogue) check(segments []segment) error {
 }
 
 // appendName adds the record by which the index shows that it has read the segment. A name is shorter than a hash.
-func (s segment) appendName(batch []byte) []byte { return index.Append(batch, []byte(s.name()), nil) }
+//
+// A copy of the folder has the same names, and may have only the start of a segment. So the record also says how many bytes were read.
+// It says nothing if there are no contents: the file could not be opened, or this store has written all of it, and no copy is longer.
+func (s segment) appendName(batch, contents []byte) []byte {
+	var length []byte
+	if contents != nil {
+		length = binary.BigEndian.AppendUint32(nil, uint32(len(contents)))
+	}
+	return index.Append(batch, []byte(s.name()), length)
+}
+
+// isLongerThan reports whether the segment can be seen to have more to read than its record in the index says.
+func (s segment) isLongerThan(length []byte, dir string) bool {
+	if len(length) != 4 {
+		return false
+	}
+	info, err := os.Stat(filepath.Join(dir, s.name()))
+	return err == nil && min(info.Size(), maxContents) > int64(binary.BigEndian.Uint32(length))
+}
 
 // catchUp reads and indexes the segments before end that are not indexed yet.
 func (c *catalogue) catchUp(end int) error {
@@ -110,7 +131,7 @@ func (c *catalogue) catchUp(end int) error {
 		}
 		s.scan(contents, found)
 		if contents != nil || unreadable { // A file that was absent may come back with its mount.
-			names = s.appendName(names)
+			names = s.appendName(names, contents)
 		}
 	}
 	if first >= end {
@@ -163,5 +184,5 @@ func (c *catalogue) find(hash [32]byte) (location, bool) {
 // add indexes the next segment.
 func (c *catalogue) add(s segment, blobs locations) error {
 	batch := blobs.batch()
-	return c.repairing(func() error { return c.index.Add(int(s.number), int(s.number)+1, batch, s.appendName(nil)) })
+	return c.repairing(func() error { return c.index.Add(int(s.number), int(s.number)+1, batch, s.appendName(nil, nil)) })
 }

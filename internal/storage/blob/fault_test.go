@@ -271,6 +271,51 @@ func TestARunThatStrayedFromAnotherFolderHidesNoBlob(t *testing.T) {
 	}
 }
 
+// A copy of a folder has the same names, but the segment that was being written may be shorter in it.
+func TestAnIndexOfAShorterCopyHidesNoBlob(t *testing.T) {
+	for name, reopen := range map[string]func(string) (*Store, error){"to write": Open, "only to read": OpenReadOnly} {
+		t.Run(name, func(t *testing.T) {
+			dir, backup, blobs := t.TempDir(), t.TempDir(), samples(0, 2, 100)
+			s := open(t, dir)
+			put(t, s, blobs[0])
+			must(t, os.CopyFS(backup, os.DirFS(dir)))
+			put(t, s, blobs[1])
+			must(t, s.Close())
+			must(t, open(t, backup).Close())
+			must(t, os.CopyFS(filepath.Join(dir, "index"), os.DirFS(filepath.Join(backup, "index"))))
+
+			s, err := reopen(dir)
+			must(t, err)
+			defer s.Close()
+			holdsAll(t, s, blobs...)
+		})
+	}
+}
+
+func TestASegmentThatIsListedButAwayHidesNoBlob(t *testing.T) {
+	dir, elsewhere, blobs := t.TempDir(), filepath.Join(t.TempDir(), "segment"), samples(0, 3, 100)
+	s := open(t, dir)
+	for _, data := range blobs {
+		s.Divide()
+		put(t, s, data)
+	}
+	must(t, s.Close())
+	link := files(t, dir, "segments/*")[0]
+	must(t, errors.Join(os.Rename(link, elsewhere+".away"), os.Symlink(elsewhere, link), os.RemoveAll(filepath.Join(dir, "index"))))
+	finds := func(blobs ...[]byte) {
+		for _, reopen := range []func(string) (*Store, error){OpenReadOnly, Open} {
+			s, err := reopen(dir)
+			must(t, err)
+			holdsAll(t, s, blobs...)
+			must(t, s.Close())
+		}
+	}
+	finds(blobs[1:]...)
+	finds(blobs[1:]...) // The index now counts the segment, and lacks its name.
+	must(t, os.Rename(elsewhere+".away", elsewhere))
+	finds(blobs...)
+}
+
 // A full folder's index cannot be rebuilt, and only the latest segments are read in its place.
 func TestDamageToTheNamesOfSegmentsHidesNoOtherBlobFromAReader(t *testing.T) {
 	dir, blobs := t.TempDir(), samples(0, 200, 100)
@@ -300,9 +345,10 @@ func TestDamageToTheNamesOfSegmentsHidesNoOtherBlobFromAReader(t *testing.T) {
 // To read years of history takes days.
 func TestASoundIndexIsNotRebuilt(t *testing.T) {
 	for name, change := range map[string]func(path string) error{
-		"an empty segment":   func(path string) error { return os.Truncate(path, 0) },
-		"a torn segment":     func(path string) error { return os.Truncate(path, headerSize+1) },
-		"a segment has gone": os.Remove,
+		"an empty segment":    func(path string) error { return os.Truncate(path, 0) },
+		"a torn segment":      func(path string) error { return os.Truncate(path, headerSize+1) },
+		"an overlong segment": func(path string) error { return os.Truncate(path, maxContents+1) },
+		"a segment has gone":  os.Remove,
 		"two have one number": func(path string) error {
 			return os.WriteFile(filepath.Join(filepath.Dir(path), segment{}.name()), nil, 0o600)
 		},

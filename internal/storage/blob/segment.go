@@ -31,6 +31,8 @@ const (
 	markSize   = 8
 	headerSize = markSize + 4 + 4 + sha256.Size
 	nameFormat = "%010d-%016x.seg"
+	// maxContents is the most that is read of a segment. Only damage makes one so long.
+	maxContents = 2 * segmentSize
 )
 
 func (s segment) name() string { return fmt.Sprintf(nameFormat, s.number, s.mark) }
@@ -146,7 +148,7 @@ func (s segment) contents(dir string) (contents []byte, unreadable bool, _ error
 	if err != nil {
 		return nil, false, err
 	}
-	contents = make([]byte, min(info.Size(), 2*segmentSize))
+	contents = make([]byte, min(info.Size(), maxContents))
 	_, err = disk.Insist(func() (int, error) { return file.ReadAt(contents, 0) })
 	switch {
 	case disk.IsUnreadable(err):
