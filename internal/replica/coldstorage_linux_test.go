@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -345,4 +347,31 @@ func TestAListIsSavedInItsOwnFolderThoughThatHasJustLostThePath(t *testing.T) {
 	if swap(); p.missingAtStart() != 0 {
 		t.Error("the storage was not given its list")
 	}
+}
+
+// To open a folder takes days if its index has to be rebuilt, and whoever keeps the list waits for that before saving it.
+func TestNoDayIsClaimedWhileAnotherArchiveFolderIsBeingOpened(t *testing.T) {
+	p := newPast(t)
+	cold := p.fetcher.coldStorage
+	must(0, cold.look())
+	p.followFolder()
+	p.inventory.set(1, true)
+	// A pipe cannot be opened for reading until it has a writer.
+	slow := filepath.Join(cold.dir, "segments", "0000000000-0000000000000000.seg")
+	must(0, errors.Join(os.Rename(cold.dir, cold.dir+".away"), os.MkdirAll(filepath.Dir(slow), 0o700), syscall.Mkfifo(slow, 0o600)))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var keeper sync.WaitGroup
+	keeper.Go(func() { p.keepInventory(ctx) })
+	for cold.folder.Load() != nil {
+		time.Sleep(time.Millisecond)
+	}
+	if p.MissingDays() == 0 {
+		t.Error("the node says that it has a day that is on the lost storage")
+	}
+
+	writer := must(os.OpenFile(slow, os.O_RDWR, 0))
+	cancel()
+	keeper.Wait()
+	must(0, errors.Join(writer.Close(), cold.folder.Load().store.Close()))
 }

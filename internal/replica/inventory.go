@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -42,7 +43,7 @@ type inventory struct {
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 	// departures is the cold storage's count as of that folder. Another may come, take a move and go between two looks.
-	departures uint64
+	departures atomic.Uint64
 }
 
 func (v *inventory) set(date uint32, whole bool) {
@@ -206,7 +207,7 @@ func (c *checkpoints) followFolder() {
 	if folder := c.fetcher.coldStorage.folder.Load(); folder != nil {
 		now = folder.identity
 	}
-	departed := departures != v.departures
+	departed := departures != v.departures.Load()
 	if !departed && (now == nil && v.folder == nil || os.SameFile(now, v.folder)) {
 		return
 	}
@@ -218,7 +219,7 @@ func (c *checkpoints) followFolder() {
 		v.mu.Unlock()
 	}
 	v.folder = now
-	v.departures = departures
+	v.departures.Store(departures)
 	if now != nil {
 		c.loadInventory()
 	}
@@ -303,17 +304,23 @@ func (c *checkpoints) saveInArchiveFolder(list []byte) error {
 		return err
 	}
 	defer folder.Close()
-	return c.fetcher.saveList(folder, c.inventory.departures, c.name, list)
+	return c.fetcher.saveList(folder, c.inventory.departures.Load(), c.name, list)
 }
 
 // MissingDays counts the archived days of this state machine that the node is not known to have in full.
 func (c *checkpoints) MissingDays() (missing uint32) {
 	for _, day := range archivedDays(c.loaded()) {
-		if !c.inventory.has(day.Date) {
+		if c.listIsStale() || !c.inventory.has(day.Date) {
 			missing++
 		}
 	}
 	return missing
+}
+
+// listIsStale reports whether a folder has gone since the list last followed one. Whoever keeps the list may be waiting
+// for the next folder to open, which takes days if its index has to be rebuilt.
+func (c *checkpoints) listIsStale() bool {
+	return c.inventory.departures.Load() != c.fetcher.coldStorage.departures.Load()
 }
 
 // doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it, even after a crash.

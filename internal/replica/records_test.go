@@ -483,6 +483,7 @@ func TestADayIsNotClaimedIfPartOfItIsLostWhileItIsScrubbed(t *testing.T) {
 // missingAtStart returns what the node would report if it were started now.
 func (p past) missingAtStart() uint32 {
 	next := &checkpoints{self: p.self, fetcher: p.fetcher, name: p.name, dir: p.dir, contents: p.loaded()}
+	next.inventory.departures.Store(p.fetcher.coldStorage.departures.Load())
 	next.loadInventory()
 	return next.MissingDays()
 }
