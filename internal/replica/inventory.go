@@ -310,17 +310,21 @@ func (c *checkpoints) saveInArchiveFolder(list []byte) error {
 // MissingDays counts the archived days of this state machine that the node is not known to have in full.
 func (c *checkpoints) MissingDays() (missing uint32) {
 	for _, day := range archivedDays(c.loaded()) {
-		if c.listIsStale() || !c.inventory.has(day.Date) {
+		if !c.listHolds() || !c.inventory.has(day.Date) {
 			missing++
 		}
 	}
 	return missing
 }
 
-// listIsStale reports whether a folder has gone since the list last followed one. Whoever keeps the list may be waiting
-// for the next folder to open, which takes days if its index has to be rebuilt.
-func (c *checkpoints) listIsStale() bool {
-	return c.inventory.departures.Load() != c.fetcher.coldStorage.departures.Load()
+// listHolds reports whether the list is about the folder that is open, and all of that folder can be read. Whoever keeps
+// the list may not know that a folder has gone: it waits for the next to open, which takes days if the index has to be rebuilt.
+func (c *checkpoints) listHolds() bool {
+	cold := c.fetcher.coldStorage
+	if folder := cold.folder.Load(); folder != nil && folder.store.Partial() {
+		return false
+	}
+	return c.inventory.departures.Load() == cold.departures.Load()
 }
 
 // doubtArchivedDays is for a blob that is lost, of nobody knows which day. No day counts again until the scrub has read it, even after a crash.

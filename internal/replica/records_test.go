@@ -402,6 +402,34 @@ func TestWhatWasKnownOfALostArchiveFolderIsVoid(t *testing.T) {
 	}
 }
 
+// A full folder cannot rebuild its index, and only its latest segments are read in place of that.
+func TestNoDayIsClaimedWhileAFullArchiveFolderLacksItsIndex(t *testing.T) {
+	p := newPast(t)
+	cold, batch := p.fetcher.coldStorage, protocol.Hash(sha256.Sum256(batchOfDay(1)))
+	for number := range 100 {
+		must(0, os.WriteFile(filepath.Join(cold.dir, "segments", fmt.Sprintf("%010d-%016x.seg", 10+number, 0)), nil, 0o600))
+	}
+	must(0, cold.look())
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	p.followFolder()
+	p.inventory.set(1, true)
+	must(0, p.saveInventory())
+	want := func(held bool, when string) {
+		t.Helper()
+		_, found := cold.get(t.Context(), batch)
+		if claimed := p.MissingDays() == 0; found != held || claimed != held {
+			t.Errorf("%s, the day's batch is found: %v, and the node says that it has the day: %v", when, found, claimed)
+		}
+	}
+
+	must(0, cold.open(blob.OpenReadOnly))
+	want(true, "with the index")
+	must(0, errors.Join(os.RemoveAll(filepath.Join(cold.dir, "index")), cold.open(blob.OpenReadOnly)))
+	want(false, "without the index")
+	must(0, cold.put([]byte("the next day")))
+	want(true, "once there is room")
+}
+
 // A move that has waited for the archive folder may be the first to find it back, and the list is read from it only afterwards.
 func TestAListFromBeforeALossIsNotReadBack(t *testing.T) {
 	p := newPast(t)

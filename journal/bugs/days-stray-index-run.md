@@ -23,7 +23,7 @@ blob: `TestARunThatStrayedFromAnotherFolderHidesNoBlob`. Before the fix both of 
 
 ## Cost
 
-Opening a store takes one lookup for each segment, and the names lie together in each run. The index of blobs has one more short record for each segment, and one that was written before is rebuilt once.
+Opening a store takes one lookup for each segment, and the names lie together in each run. It also takes one `stat` for each segment that was indexed from its file: one for each restart, or all of them after a rebuild. The index of blobs has one more short record for each segment, and one that was written before is rebuilt once.
 A segment that strays into a folder, under a number that the index counts, also has the whole index rebuilt. That reads every segment, and the folder's history is out of reach meanwhile.
 
 ## The attempt to break it
@@ -43,5 +43,18 @@ By reading:
 - A name has 31 bytes and a hash 32, so they cannot collide.
 - Names and locations share a run, which appears by one rename, and a merge keeps every key. A reset condemns the runs first. So a crash at any step leaves an index that is true, or one that is rebuilt.
 - A start opens only the data folder's two stores. The archive folder is opened in the background, and no tool opens a store. No document gives the index's records.
-- A segment that is listed and cannot be found, such as a dangling link, has the index rebuilt at every start. The node makes no such file.
-- A copy of a folder has the same names. So an index made from a copy with a shorter last segment would pass the check beside the original. That was left as it was before the fix.
+
+### A second attempt
+
+It began from three cases that the first had left.
+
+- **An index made from a shorter copy of the folder hid blobs.** A copy has the same names, so that index passed the check beside the original, and the node claimed days that it could not serve (R6).
+  The record of a name now says how many bytes were read, and a segment that is longer fails the check. A segment that the store itself has finished needs no length, for no copy of it is longer.
+  blob: `TestAnIndexOfAShorterCopyHidesNoBlob` printed `blob 1, of 100 bytes, is missing` in both cases. `TestASoundIndexIsNotRebuilt` has a new case, for a file that is longer than is ever read.
+- **A stray segment has the whole index rebuilt.** That is kept, for the store cannot tell a stray segment from a stray run. By reading, it loses nothing: no segment is removed, and the data folder's stores are rebuilt before the node answers.
+  A blob that cannot be read meanwhile is asked of the peers until the caller's time ends, which gives an error and never "no such record".
+  But the node could claim the days of a lost folder for as long as the rebuild took. That is [days-claim-while-unreadable](days-claim-while-unreadable.md), and is fixed.
+- **A dangling link that is named as a segment has the index rebuilt at every start.** That is kept too. It costs time until the link is removed, breaks no promise, and the node makes no such file.
+  To count the link as read would hide its blobs when its target came back. blob: `TestASegmentThatIsListedButAwayHidesNoBlob` passed without any change.
+
+By reading, a copy of full length with damaged bytes still passes the check. Its index lacks only the damaged blobs, which is the same as rot: the scrub finds them missing and asks the peers.

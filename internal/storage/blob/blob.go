@@ -109,6 +109,9 @@ func HasAny(dir string) bool {
 // ReadOnly reports whether the store was opened by OpenReadOnly.
 func (s *Store) ReadOnly() bool { return s.readOnly }
 
+// Partial reports whether the store may have blobs that it cannot find, because it may only read and has lost the index of a long history.
+func (s *Store) Partial() bool { return s.segments.partial }
+
 // Err returns the store's first failure. After one, it may find fewer blobs than it would if it were opened again.
 func (s *Store) Err() error { return s.failure.err() }
 

@@ -39,6 +39,7 @@ type segments struct {
 	writer    sync.WaitGroup
 	indexer   sync.WaitGroup
 	divide    atomic.Bool
+	partial   bool // Some segments were neither read nor known to be indexed.
 
 	// These belong to the writing goroutine.
 	file   *os.File
@@ -91,7 +92,9 @@ func readSegments(dir, indexDir string, f *failure) (*segments, error) {
 		}
 		c.index = x
 	}
-	for _, segment := range all[max(0, len(all)-maxUnindexed):] {
+	skipped := max(0, len(all)-maxUnindexed)
+	s.partial = skipped > 0 && int(all[skipped-1].number) >= indexed
+	for _, segment := range all[skipped:] {
 		if err == nil && int(segment.number) >= indexed {
 			err = segment.recover(dir, s.current)
 		}
