@@ -149,6 +149,7 @@ A third reviewer attacked the second's fixes, and a fourth attacked the third's.
 | [days-folder-goes-and-returns](../bugs/days-folder-goes-and-returns.md) | A mount that went and returned still deceived the checks on it. |
 | [days-list-overtaken-by-move](../bugs/days-list-overtaken-by-move.md) | A list that was saved late paired the mount point again. |
 | [days-stray-index-run](../bugs/days-stray-index-run.md) | A mount point's index run hid the storage's blobs. |
+| [days-claim-while-unreadable](../bugs/days-claim-while-unreadable.md) | A node claimed archived days while it knew that it could not read them. |
 
 **Read by the fourth, with nothing found.** The log's rescue, excision and backfill, with a crash after each file that they write. The index's loading, reading and merging of runs. The loading of volumes into an index that is behind, ahead or lost.
 No fault was injected in these. An export's files were not reached, and again no run used a real mount.
