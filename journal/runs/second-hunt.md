@@ -141,7 +141,7 @@ and through the blob store's segments, large files and moves. An audit log has n
 
 **Not reached by these two.** The log's rescue and backfill of damaged files, the index's reading of a run, the loading of volumes, and an export's files. No run used a real mount.
 
-A third reviewer attacked the second's fixes, and a fourth attacked the third's. Nobody else has tried to break the last two of these.
+A third reviewer attacked the second's fixes, and a fourth attacked the third's. A fifth attacked the fix of days-stray-index-run, and found the last bug below. Each bug's file says who has tried to break its fix.
 
 | id | what was found |
 | --- | --- |
