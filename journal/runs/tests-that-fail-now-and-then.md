@@ -36,6 +36,14 @@ The long tests of the simulator and the planted bugs were not run here.
 
 The measurements are far from their limits, or steady. The closest is the council's live heap, at 596 to 603 MiB of the 768 allowed, in seven runs. Key updates took 0.8 s of processor time where 2.6 s are allowed, and a decoy held 24 blocks up for 5.6 s at most, where 15 s are.
 
+## Tests on a fake clock, and their kin
+
+A test of a thin line had passed by luck where it was expected to fail. So the 89 quick tests of client and internal that had been added or changed since 3704da1 were repeated, with `GOMAXPROCS` of 1, 3 and 32.
+Of those, 77 ran at least 200 times, and the slowest 30 times. They also ran under the race detector, as did the older tests of fetching. The models of thin lines ran from 1,100 to 6,000 times each, and each `knownbug.Expect` over 1,400 times.
+`TestAnOutlookForetellsWhatTheLimitsReject` takes seconds and ran once, and the long tests were left out.
+
+No assertion failed, and no race was reported. Seven batches of repeats ran into the 100 s that the whole batch had been given. In each, the runs that had passed added up to over 99 s, so none had hung.
+
 ## The cluster tests
 
 Every run here was made on four cores of a shared host, one cluster at a time. Unless it says otherwise, it was of 3704da1 and the two changes below.
