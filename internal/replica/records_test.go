@@ -548,6 +548,7 @@ func TestAListFromBeforeAMoveNamesNoDay(t *testing.T) {
 			}
 			// A list that one state machine saves there must not revive another's.
 			other := &checkpoints{self: p.self, fetcher: p.fetcher, name: "other", dir: filepath.Join(p.self.Config.DataDir, "other", "checkpoints")}
+			other.inventory.departures.Store(cold.departures.Load()) // A list that is behind is not saved at all.
 			other.inventory.set(1, true)
 			if must(0, other.saveInventory()); p.missingAtStart() == 0 {
 				t.Error("the old list counts again")
