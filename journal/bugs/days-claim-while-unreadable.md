@@ -31,4 +31,13 @@ A full folder of more than 64 segments whose index fails its check counts as lac
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+It found no fault. By test, both tests fail if `MissingDays` does not ask `listHolds`. With the fix each passed 110 times, 30 of them under the race detector.
+A store that was restarted 150 times, and opened only to read after each, was never partial.
+
+By reading:
+
+- The two counts of departures differ only after a folder has lost the path, which voided the list before this fix too. Every state machine has a keeper for as long as the process runs, so they agree again at its next beat.
+- A list is voided before its count is raised, and a departure is counted before its folder is let go. So a caller that finds the counts equal reads no day of a folder that had been let go.
+- `listHolds` takes no lock and reads no disk. `partial` is set before the store is shared.
+- Only a store that may not write can be partial. The scrub goes by the list itself, and a move does not ask, so a partial store has nothing fetched that can be found, and nothing discarded.
+- Making room does not by itself end the alert. The next write does: a repair within seconds if a blob cannot be found, and otherwise the next move. That is the cost above.

@@ -58,3 +58,13 @@ It began from three cases that the first had left.
   To count the link as read would hide its blobs when its target came back. blob: `TestASegmentThatIsListedButAwayHidesNoBlob` passed without any change.
 
 By reading, a copy of full length with damaged bytes still passes the check. Its index lacks only the damaged blobs, which is the same as rot: the scrub finds them missing and asks the peers.
+
+### A third attempt
+
+It looked for harm from the recorded lengths in ordinary running, and found none.
+
+By a test that was not kept, a store was written to and restarted 150 times, with bytes added to its last segment before about four starts in ten, as a torn write leaves.
+In five runs no segment was read at more than one start, and every blob was found. The second attempt's tests each passed 100 times, some under the race detector.
+
+By reading, a length is recorded only for a segment that is never written to again: a restart begins a new one, and a rebuild in a running store ends before the active one.
+A power cut can only shorten the file, and a salvaged read has the file's full length. The added `stat` of an archive folder's segments is made in the background, with the rest of its opening.

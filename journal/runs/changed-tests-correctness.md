@@ -333,3 +333,12 @@ By these figures the wait would run out at about 26 MB. That was reached only on
 
 If that wait ever fails, the set-up is at fault, since the wait is meant to tell a hang from a slow host. A form as strict would measure the history, and set the line for the rebuild so that it is full for the same time on any host.
 It would go back to 5 Mbit/s before the two authorities are killed, and keep every limit. That form has not been tried.
+
+## Days that cannot be read
+
+See [days-claim-while-unreadable](../bugs/days-claim-while-unreadable.md) and [days-stale-list](../bugs/days-stale-list.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `missingAtStart` gives its new list the count of departures | It became so. A real start has both counts at zero, but this list shares a cold storage that has seen folders go, so it would lack every day whatever the disks said. | Yes. With equal counts it returns what it did before, and none of its callers has a partial store. When the check of the pairing was taken out, its callers failed in two tests. |
+| The other state machine in `TestAListFromBeforeAMoveNamesNoDay` gets that count too | Yes. Since 34cd6b11 its list was refused as overtaken, so the step saved nothing. With the call of `removeLists` taken out, the package's short tests all passed. | Stricter. It adds one line to the set-up, and both cases now fail without that call. It passed 100 times, 20 of them under the race detector. The reader of the row above made this change. |
