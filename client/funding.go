@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"sync"
@@ -75,7 +76,7 @@ type Need struct {
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
 func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
-	return outrunCommits(ctx, func() (*Funding, error) { return h.readFunding(ctx, progress) })
+	return outrunCommits(ctx, func() (*Funding, error) { return h.readFunding(ctx, progress, 0) })
 }
 
 // outrunCommits reads again when a commit has overtaken a read. That helps only once the ledgers have applied the commit.
@@ -100,7 +101,8 @@ const ledgerPatience = 2 * time.Second
 // maxFundingReads bounds the reads that commits can make [Handle.Funding] begin. The last may ask for more than is needed.
 const maxFundingReads = 3
 
-func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
+// readFunding makes one read, given a cycle that is known to have been cut.
+func (h *Handle) readFunding(ctx context.Context, progress func(obligations int), cut uint64) (*Funding, error) {
 	f := &Funding{handle: h, progress: progress, batches: make([]uint64, h.client.Network().Shards)}
 	// What is at risk depends on the rule of exclusion.
 	if err := h.client.Refresh(ctx); err != nil {
@@ -118,6 +120,7 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 	if err != nil {
 		return nil, err
 	}
+	f.closed = max(f.closed, cut)
 	net := h.client.Network()
 	f.Cutoff = net.Cutoff(max(f.After, net.Due(h.client.now())) + 1)
 	f.Day = protocol.DateOf(f.Cutoff)
@@ -147,6 +150,10 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 		return nil, err
 	}
 
+	// The council's answer can be older than the obligations, and must not put off one that a cycle before their own will try.
+	if forecast.firstPutOff < forecast.lastSaved {
+		return h.readFunding(ctx, progress, forecast.lastSaved-1)
+	}
 	if len(forecast.unjudged) > 0 {
 		over, err := h.overruns(ctx, f.batches)
 		if err != nil {
@@ -178,7 +185,10 @@ type forecast struct {
 	bars map[protocol.Change]uint64
 	// unjudged has the proceeds that a mandate or a limit of dated obligations may yet take away.
 	unjudged map[newTrades]flows
-	amount   big.Int // scratch
+	// lastSaved is the last cycle in which an obligation was saved, and firstPutOff the first that will try one of a later day.
+	lastSaved, firstPutOff uint64
+
+	amount big.Int // scratch
 }
 
 func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
@@ -193,7 +203,7 @@ func newForecast(member string, net *protocol.Network, f *Funding) *forecast {
 	}
 	return &forecast{
 		Funding: f, member: member, net: net, cycles: map[uint64]flows{}, days: map[protocol.Date]flows{}, counts: map[protocol.Date]int{},
-		bars: bars, unjudged: map[newTrades]flows{},
+		bars: bars, unjudged: map[newTrades]flows{}, firstPutOff: math.MaxUint64,
 	}
 }
 
@@ -221,6 +231,10 @@ func (f *Funding) dueBy(net *protocol.Network, o *Outcome) protocol.Date {
 func (f *forecast) count(o *Outcome) {
 	day, cycle := f.dueBy(f.net, o), f.nextTry(f.net, o)
 	f.counts[day]++
+	f.lastSaved = max(f.lastSaved, o.FirstCycle)
+	if day > f.Day {
+		f.firstPutOff = min(f.firstPutOff, cycle)
+	}
 	if o.OnHoldBy != 0 {
 		f.OnHold++
 	}

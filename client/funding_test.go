@@ -122,12 +122,14 @@ func TestFundingListsWhatEarlyCyclesPutAtRisk(t *testing.T) {
 	now := time.Now()
 	for name, test := range map[string]struct {
 		early, repaired bool
+		lags            bool   // whether three more have seen no early cut, so that no five answers show one
 		lie             uint64 // what two authorities say has been cut
 		want            string // the obligations that are due, the later days, and the trades that lack bonds
 	}{
 		"before a repair":            {early: true, want: "2 0 [sale]"},
 		"after a repair":             {early: true, repaired: true, want: "2 0 [sale]"},
 		"two liars feign early cuts": {lie: math.MaxUint64, want: "1 1 []"},
+		"two liars and laggards":     {early: true, lags: true, want: "2 0 [sale]"},
 	} {
 		w := newWorld(t)
 		closed := w.Network().Due(now)
@@ -138,6 +140,11 @@ func TestFundingListsWhatEarlyCyclesPutAtRisk(t *testing.T) {
 			f.closed.Store(closed)
 			if i < protocol.Council.Faults() {
 				f.closed.Store(test.lie)
+			}
+		}
+		if test.lags {
+			for _, f := range w.fakes[2:5] {
+				f.closed.Store(w.Network().Due(now))
 			}
 		}
 		if test.repaired {

@@ -33,6 +33,7 @@ A trade is due if a cycle up to that one has yet to try it. `Cutoff` still goes 
 ## Cost
 
 One more field in the SDK, and one more round of `GetInfo` in each read. It needs five authorities, as the read already did.
+A read begins again if its obligations show a cut that the answers did not, and that cut has yet to try a trade of a later day.
 
 ## The attempt to break it
 
@@ -41,4 +42,14 @@ The early cycles try the sale first whether or not a repair comes, so that broke
 
 A cure that was not taken is to move `Day` to that of the open cycle. It would net the open cycle's undated trades against its dated ones, which a repair then puts back to wait.
 
-The tests of funding in test/office, and the guide, pass on real processes. By reading, no other test relies on the changed sentence or on `next_cutoff_ms`. Nobody else has tried to break the second part of the fix.
+The tests of funding in test/office, and the guide, pass on real processes. By reading, no other test relies on the changed sentence or on `next_cutoff_ms`.
+
+**By test, the second part was incomplete too.** Two liars and one lagging authority can hide the early cuts, and the liars can still give the newest batches. Cuts made during the read have the same effect.
+The read then set the open cycle's purchase against the dated sale again: `two liars and laggards: got 1 1 [], want 2 0 [sale]`.
+An obligation that was saved for a cycle proves that the cycles before it were cut. So if one of those will try a trade that the read put under a later day, the read begins again with that knowledge.
+No liar can cause that, since an honest authority vouches for each page. Without such an obligation, the read is true of a moment before the cuts, which B3 allows.
+
+The rest was by reading.
+
+- No read that was answered now fails. `GetLastBatch` already needed five authorities that are ready, and `GetInfo` waits for no state machine, so a halt or a netting does not delay it. A silent authority can delay one more round.
+- With right clocks, a cycle that has been cut has a day no later than that of the next cut-off. So no member is asked for more near a cut-off, or while cycles wait.
