@@ -241,11 +241,12 @@ func TestThePageSaysWhenEachMotionLapses(t *testing.T) {
 	t.Cleanup(files.Close)
 	p := open(t, chromium, files.URL+"/panels.js")
 	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => {
-		const motions = [0, 1798761600000].map((lapses_ms, mover) => ({ digest: "", approvals: [], changes: [], mover, lapses_ms }));
+		const motions = [0, 1798761600000, Date.UTC(9000, 0)].map((lapses_ms, mover) => ({ digest: "", approvals: [], changes: [], mover, lapses_ms }));
 		document.body.replaceChildren(...panels.governance({ state: { exposure: { motions } } }));
 	})`))
 	check(t, err)
-	p.shows("body", "authority/0, and lapses when that cycle is cut.", "authority/1, and lapses 2027-01-01 00:00 UTC.")
+	p.shows("body", "authority/0, and lapses when that cycle is cut.", "authority/1, and lapses 2027-01-01 00:00 UTC.",
+		"authority/2, and lapses 9000-01-01 00:00 UTC. A repair of the schedule can make it lapse at once.")
 }
 
 func TestTheDemoLetsANewcomerBreakIt(t *testing.T) {

@@ -131,12 +131,14 @@ export function exposure({ state: { exposure: e, status: { council } } }) {
 }
 
 const lapse = m => m.lapses_ms ? `${new Date(m.lapses_ms).toISOString().slice(0, 16).replace("T", " ")} UTC` : "when that cycle is cut";
+const maxMotionLife = 30 * 24 * 60 * 60 * 1000;
+const repairRisk = m => m.lapses_ms > Date.now() + maxMotionLife ? "A repair of the schedule can make it lapse at once. " : "";
 
 export function governance({ state: { exposure: e } }) {
   return [heading("Pending governance"), !e?.motions.length ? none(e ? "No motion is open." : "Not known.") : h("div.scroll", e.motions.map(m => h("div.motion",
     h("h3", h("code", hex(m.digest)), h("span.pill.risk", `${m.approvals.length} of 5 approvals`), h("span.spacer"), signers(m.approvals, 7)),
     h("ul", m.changes.map(change => h("li", change))),
-    h("p.muted", `Moved by authority/${m.mover}, and lapses ${lapse(m)}. `, m.note && h("q", m.note)))))];
+    h("p.muted", `Moved by authority/${m.mover}, and lapses ${lapse(m)}. ${repairRisk(m)}`, m.note && h("q", m.note)))))];
 }
 
 export function found({ found: f }) {
