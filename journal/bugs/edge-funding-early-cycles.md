@@ -49,7 +49,7 @@ The read then set the open cycle's purchase against the dated sale again: `two l
 An obligation that was saved for a cycle proves that the cycles before it were cut. So if one of those will try a trade that the read put under a later day, the read begins again with that knowledge.
 No liar can cause that, since an honest authority vouches for each page. Without such an obligation, the read is true of a moment before the cuts, which B3 allows.
 
-The rest was by reading.
+The tests of funding in test/office, the guide, and a run of the clerks in test/independent pass with this. The rest was by reading.
 
 - No read that was answered now fails. `GetLastBatch` already needed five authorities that are ready, and `GetInfo` waits for no state machine, so a halt or a netting does not delay it. A silent authority can delay one more round.
 - With right clocks, a cycle that has been cut has a day no later than that of the next cut-off. So no member is asked for more near a cut-off, or while cycles wait.

@@ -32,7 +32,7 @@ For a repair, the command's JSON has no `lapses`, and the operator's API has a `
 
 **One more case was found, by reading and then by test.** A repair waits for no cut, and lets every motion lapse that would then have over 30 days to run, even one with five approvals.
 Both sentences about an open motion left that out. The command now adds it for such a motion, and `TestAMotionThatARepairWouldLetLapseSaysSo` failed before it did.
-The console still gave such a motion's time with no condition. It now adds the warning, by the browser's clock, and `TestThePageSaysWhenEachMotionLapses` has a third motion for it.
+The console still gave such a motion's time with no condition. It now adds the warning, by the browser's clock, and `TestThePageSaysWhenEachMotionLapses` has a third motion for it, which failed without the warning.
 
 By reading, nothing else stops a motion with five approvals: a cut enacts before it lets anything lapse, and has no limit on how many. No test reads the old sentence or the JSON's `lapses`, and test/independent takes that time from the motion's bytes.
 The console's browser tests pass, on a real network too. The demo's was not run.
