@@ -181,7 +181,7 @@ func TestATallyWaitsForTheMandatesThatItLacks(t *testing.T) {
 
 	early.Add(0, w.Intake(1)[0])
 	story.Want(t, "what waits", []any{early.Queued(0), early.Complete()}, []any{2, false})
-	open, complete := early.Outlook().Finish(w.Net, w.Council.MandateLog())
+	open, complete := early.Outlook().Finish(w.Net, w.Council.MandateLog(), w.Height(protocol.Council))
 	cash, face := open.Open(1, 1)
 	story.Want(t, "what an outlook says that Bob has open", []any{cash, face, complete}, []any{uint64(150), uint64(300), true})
 	early.Learn(w.Council.MandateLog())

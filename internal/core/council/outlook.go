@@ -18,6 +18,8 @@ type Outlook struct {
 	cycle     uint64
 	had       []int // by shard: how many obligations of the tally's cycle it has
 	runs      []outlookRun
+	// overMandate is the exposures' lastOver, without the obligations for which a commit that the council lacks may have made room.
+	overMandate *byVenue[uint64]
 }
 
 type outlookRun struct {
@@ -60,9 +62,9 @@ func (o *Outlook) Add(shard int, cycle uint64, p intake.Chunk) {
 	}
 }
 
-// Finish counts what was added, given the council's latest configuration version and mandates. The council must not
+// Finish counts what was added, given the council's configuration version and mandates at a height. The council must not
 // have committed the tally's cycle. Finish reports whether it counted everything, which it cannot if a shard is ahead of the council.
-func (o *Outlook) Finish(net *protocol.Network, log MandateLog) (_ *Exposures, complete bool) {
+func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (_ *Exposures, complete bool) {
 	x := o.exposures
 	x.net = net
 	if log.taken > x.log.taken {
@@ -77,6 +79,7 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog) (_ *Exposures, c
 	complete = true
 	var over []uint32
 	ruled := o.cycle
+	o.overMandate = &x.lastOver
 	for _, r := range o.runs {
 		if r.Mandates > x.log.taken || int(r.Venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
 			complete = false
@@ -85,6 +88,10 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog) (_ *Exposures, c
 		if r.cycle > ruled {
 			o.dates.rules = net.ForCycle(r.cycle, o.dates.rules)
 			ruled = r.cycle
+		}
+		if r.cycle > o.cycle && r.Height > height && o.overMandate == &x.lastOver {
+			certain := x.lastOver.clone()
+			o.overMandate = &certain
 		}
 		over = over[:0]
 		if r.Venue != 0 {
@@ -123,5 +130,5 @@ type Overrun struct {
 
 // Overrun tells of the cycles that have no commit, once the outlook is finished. The venue 0 stands for what the member has signed.
 func (o *Outlook) Overrun(venue protocol.Venue, member protocol.Member) Overrun {
-	return Overrun{Mandate: o.exposures.lastOver.get(venue, member), Dated: o.dates.lastOver.get(venue, member)}
+	return Overrun{Mandate: o.overMandate.get(venue, member), Dated: o.dates.lastOver.get(venue, member)}
 }

@@ -31,7 +31,7 @@ func finishedOutlook(w *story.World, tallied int) *council.Outlook {
 			outlook.Add(shard, cycle, savedSoFar(w, shard, cycle, from))
 		}
 	}
-	outlook.Finish(w.Council.Network(), w.Council.MandateLog())
+	outlook.Finish(w.Council.Network(), w.Council.MandateLog(), w.Height(protocol.Council))
 	return outlook
 }
 
@@ -167,4 +167,25 @@ func TestAnOutlookForetellsWhatTheLimitsReject(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A shard may be ahead of the council, which then lacks a commit that made room for the shard's newest trades.
+func TestAnOutlookMakesUpNoOverrunWhileTheCouncilLacksACommit(t *testing.T) {
+	w := exchange(t)
+	w.Give(w.NextMandate("ada", xams, 100, 0), w.NextMandate("ada", xetr, 100, 0))
+	first := w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100)
+	w.Cut()
+	over := w.VenueTrade(xetr, "ada", "bob", "GILT", 1, 101)
+	outlook, log, height := w.Council.NewTally().Outlook(), w.Council.MandateLog(), w.Height(protocol.Council)
+	w.Run()
+	later := w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100)
+
+	for shard := range w.Shards {
+		outlook.Add(shard, 1, savedSoFar(w, shard, 1, 0))
+		outlook.Add(shard, 2, savedSoFar(w, shard, 2, 0))
+	}
+	outlook.Finish(w.Net, log, height)
+	w.Settle()
+	ends(t, w, []protocol.Obligation{first, over, later}, protocol.OK, protocol.OverMandate, protocol.OK)
+	story.Want(t, "Ada's overruns at the two venues", []council.Overrun{outlook.Overrun(1, 0), outlook.Overrun(2, 0)}, []council.Overrun{{}, {Mandate: 2}})
 }

@@ -120,7 +120,7 @@ func (w *weeks) check() (open int) {
 		}
 	}
 	if w.Council.Settled() == w.Council.Closed() {
-		exposures, _ := w.Council.NewTally().Outlook().Finish(net, w.Council.MandateLog())
+		exposures, _ := w.Council.NewTally().Outlook().Finish(net, w.Council.MandateLog(), w.Height(protocol.Council))
 		for member, name := range cast.Members {
 			got, _ := exposures.Open(1, protocol.Member(member))
 			story.Want(w.t, "the cash that is open under the mandate of "+name, got, cash[name])

@@ -123,9 +123,10 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	}
 
 	var net *protocol.Network
-	var settled uint64
+	var settled, height uint64
 	var log council.MandateLog
-	o.council.View(func(c *council.Council) {
+	o.council.ViewAt(func(c *council.Council, at uint64) {
+		height = at
 		net = c.Network()
 		settled = c.Settled()
 		log = c.MandateLog()
@@ -133,7 +134,7 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	if settled+1 != current.cycle {
 		return outlook{}, api.Error(protocol.RetryLater) // A commit has overtaken the outlook.
 	}
-	exposures, complete := view.Finish(net, log)
+	exposures, complete := view.Finish(net, log, height)
 	after := settled
 	if room <= 0 {
 		after = math.MaxUint64
