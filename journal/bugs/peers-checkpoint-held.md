@@ -24,8 +24,16 @@ Both run on a fake clock.
 
 ## Cost
 
-Nothing changes for a download of under ten minutes. A longer one that has too few holders left loses its chunks, and can take up to three times as long in all. Liars can still waste those ten minutes. No format changed.
+Nothing changes for a download of under ten minutes. A longer one that has too few holders left loses its chunks, and takes up to three times as long in all, or longer if liars time their refusals, as described below. Liars can still waste those ten minutes. No format changed.
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A second reader changed no code. Both tests passed three times with the race detector, and the rest was by reading.
+
+- **Liars cannot restart a download for ever.** Each time that one is given up the wait doubles, and only a whole checkpoint or a restart of the node takes it back. So it comes to outlast any download, also on a slow link whose honest calls fail now and then.
+- **They can cost more than three times the download,** which was the bound first given here. The holders are counted after every wait, so liars can seem to serve until the last count before the end.
+  A download of 100 minutes from one honest holder is then given up after 90, 80, 80 and 80 minutes, and takes 430 in all. That is less than one whole download for each doubling.
+- **The ledgers.** The count is held against the faults of the node's own group, which is one there, and the table of failures has a place for every node.
+- **Overflow.** The wait passes 63 bits at its 24th doubling, and those before it last over 300 years.
+- **Leaks and races.** The watcher ends with the download, and its calls for offers within 20 s. If a download succeeds while the watcher is asking, the count may be left at one, so that the next begins with 20 minutes.
+- **The promises.** The fix only added a sentence and a test to the row of `TopicCheckpoint`. No bound in it was raised or removed.

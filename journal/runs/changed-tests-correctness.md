@@ -342,3 +342,17 @@ See [days-claim-while-unreadable](../bugs/days-claim-while-unreadable.md) and [d
 | --- | --- | --- |
 | `missingAtStart` gives its new list the count of departures | It became so. A real start has both counts at zero, but this list shares a cold storage that has seen folders go, so it would lack every day whatever the disks said. | Yes. With equal counts it returns what it did before, and none of its callers has a partial store. When the check of the pairing was taken out, its callers failed in two tests. |
 | The other state machine in `TestAListFromBeforeAMoveNamesNoDay` gets that count too | Yes. Since 34cd6b11 its list was refused as overtaken, so the step saved nothing. With the call of `removeLists` taken out, the package's short tests all passed. | Stricter. It adds one line to the set-up, and both cases now fail without that call. It passed 100 times, 20 of them under the race detector. The reader of the row above made this change. |
+## The independent check's rules for overruns
+
+The check now calls `GetOverruns`, and has two rules for the answers. No older rule was changed. A second reader asked whether either can raise a false alarm, by reading them against the load and the authority's code.
+
+| case | can a true answer break a rule? |
+| --- | --- |
+| A mandate is changed meanwhile. | No. The outlook and the cycle both judge a trade by the mandates at its own place in the log. |
+| A trade is over both parties' mandates. | No. Both are told. The first rule applies only beside a party without limits, and the second accepts any trade that its first cycle struck. |
+| A trade's outcome was never read. | No. The rules are applied only once every saved trade has a final status from every authority. |
+| A trade is cancelled or barred, or a cancellation saves it without a mandate. | No. One that is over still ends in its first cycle, and the second rule accepts each of those reasons. |
+| A retry was acknowledged in a later batch than the one that saved it. | No. The first rule then asks for less. |
+| A commit overtakes the read, or the council is netting. | No. The first rule leaves out the cycles up to `after_cycle`. |
+| Cycles wait, and the council is level with the shards. | No. A commit makes room only for trades in later blocks. |
+| A shard has passed a commit that the council lacks. | The second rule could fail now and then, but rightly, since the answer was false. The authority was fixed and the rule kept: [edge-overrun-made-up](../bugs/edge-overrun-made-up.md). |
