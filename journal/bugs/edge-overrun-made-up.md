@@ -19,6 +19,7 @@ The request's batches are all at or below that height, so nothing that an answer
 
 `TestAnOutlookMakesUpNoOverrunWhileTheCouncilLacksACommit` printed `got [{Mandate:2 Dated:0} {Mandate:2 Dated:0}], want [{Mandate:0 Dated:0} {Mandate:2 Dated:0}]`.
 Its second venue has a true overrun of the later cycle at the council's very height, which must still be reported. Three other tests now give their outlooks the height, and expect what they did.
+With the fix `TestShortRun` passed once, and applied its rule against a hidden overrun 438 times, and that against a false one 101 times.
 
 ## Cost
 
