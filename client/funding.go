@@ -101,7 +101,7 @@ const ledgerPatience = 2 * time.Second
 // maxFundingReads bounds the reads that commits can make [Handle.Funding] begin. The last may ask for more than is needed.
 const maxFundingReads = 3
 
-// readFunding makes one read, given a cycle that is known to have been cut.
+// readFunding makes one read, given a cycle that an earlier read has shown to be cut, or 0.
 func (h *Handle) readFunding(ctx context.Context, progress func(obligations int), cut uint64) (*Funding, error) {
 	f := &Funding{handle: h, progress: progress, batches: make([]uint64, h.client.Network().Shards)}
 	// What is at risk depends on the rule of exclusion.
@@ -152,7 +152,18 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 
 	// The council's answer can be older than the obligations, and must not put off one that a cycle before their own will try.
 	if forecast.firstPutOff < forecast.lastSaved {
-		return h.readFunding(ctx, progress, forecast.lastSaved-1)
+		f.closed = forecast.lastSaved - 1
+		if cut == 0 {
+			return h.readFunding(ctx, progress, f.closed)
+		}
+		// Cuts could overtake every new read. The same batches can show no further one, so they are counted again.
+		f.OnHold = 0
+		forecast = newForecast(h.name, net, f)
+		for shard := range uint32(len(f.batches)) {
+			if err := f.unsettled(ctx, shard, count); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if len(forecast.unjudged) > 0 {
 		over, err := h.overruns(ctx, f.batches)

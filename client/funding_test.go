@@ -3,8 +3,11 @@ package client
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -171,5 +174,33 @@ func TestFundingListsWhatEarlyCyclesPutAtRisk(t *testing.T) {
 		if got := fmt.Sprint(f.Obligations, len(f.Later), short); got != test.want {
 			t.Errorf("%s: got %s, want %s", name, got, test.want)
 		}
+	}
+}
+
+// Wrong clocks go on cutting during a halt. Each page takes a cycle to read, and each cycle has a new trade that is dated for its day.
+func TestFundingEndsThoughEarlyCutsOvertakeEveryRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	first := w.Network().Due(time.Now().AddDate(0, 0, 6))
+	var pages atomic.Uint64
+	w.give(byzantineIn(func(m proto.Message) {
+		switch m := m.(type) {
+		case *pb.GetLastBatchResponse:
+			m.Batch = min(pages.Load()+1, lastBatch)
+		case *pb.GetUnsettledResponse:
+			m.Outcomes = append(m.Outcomes, purchase("newest", new(pb.Status), uint32(len(m.Outcomes))))
+			for i, o := range m.Outcomes {
+				o.Status.FirstCycle = first + uint64(i)
+				o.Status.OnHoldBy = pb.Party_PARTY_SELLER // So no proceeds count, and no limit is asked about.
+				o.Obligation.SettlementDate = uint32(w.Network().Day(o.Status.FirstCycle))
+			}
+		}
+	}), protocol.Council, 0, 1, 2, 3, 4, 5, 6)
+
+	f, err := w.alice.Funding(w.ctx, func(int) { pages.Add(1) })
+	w.must(err)
+	// The second read has three trades, and the last of them proves that the cycles of the other two were cut.
+	if got, want := fmt.Sprint(pages.Load(), f.Obligations, f.OnHold), "3 2 3"; got != want {
+		t.Errorf("the pages, the obligations that are due and those on hold are %s, want %s", got, want)
 	}
 }

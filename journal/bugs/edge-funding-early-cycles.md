@@ -33,7 +33,7 @@ A trade is due if a cycle up to that one has yet to try it. `Cutoff` still goes 
 ## Cost
 
 One more field in the SDK, and one more round of `GetInfo` in each read. It needs five authorities, as the read already did.
-A read begins again if its obligations show a cut that the answers did not, and that cut has yet to try a trade of a later day.
+A read begins again if its obligations show a cut that the answers did not, and that cut has yet to try a trade of a later day. If that happens twice, the second read's pages are fetched once more.
 
 ## The attempt to break it
 
@@ -53,3 +53,10 @@ The tests of funding in test/office, the guide, and a run of the clerks in test/
 
 - No read that was answered now fails. `GetLastBatch` already needed five authorities that are ready, and `GetInfo` waits for no state machine, so a halt or a netting does not delay it. A silent authority can delay one more round.
 - With right clocks, a cycle that has been cut has a day no later than that of the next cut-off. So no member is asked for more near a cut-off, or while cycles wait.
+
+**By test, beginning again had no bound.** If wrong clocks go on cutting during a halt, a member has dated trades in every cycle, and each read takes longer than a cycle, every read shows a newer cut.
+Only its context ended it, and `korvane funding` waits for as long as pages arrive. Now a read begins again once. After that it counts the same batches again, which can show no further cut.
+`TestFundingEndsThoughEarlyCutsOvertakeEveryRead` printed `4 3 4, want 3 2 3` before that, for the read went on until the test had no more batches.
+A draft of that test timed out, because its proceeds made the SDK ask about limits, which the fake authorities do not serve. Its trades are now on hold. Nobody else has tried to break the bound.
+
+By reading, no other way was found to make `short` too low. A later hold, release or cancellation only takes proceeds away. With right clocks, a read begins again only if it lasts past the next day's first cut.
