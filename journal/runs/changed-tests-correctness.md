@@ -356,3 +356,14 @@ The check now calls `GetOverruns`, and has two rules for the answers. No older r
 | A commit overtakes the read, or the council is netting. | No. The first rule leaves out the cycles up to `after_cycle`. |
 | Cycles wait, and the council is level with the shards. | No. A commit makes room only for trades in later blocks. |
 | A shard has passed a commit that the council lacks. | The second rule could fail now and then, but rightly, since the answer was false. The authority was fixed and the rule kept: [edge-overrun-made-up](../bugs/edge-overrun-made-up.md). |
+
+A further reader checked that last row. With the call of `removeLists` taken out, both cases failed with "the old list counts again". With it, the test passed 10 times.
+
+## Early cuts, and when a motion lapses
+
+See [edge-funding-early-cycles](../bugs/edge-funding-early-cycles.md) and [edge-motion-told-wrongly](../bugs/edge-motion-told-wrongly.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestFundingListsWhatEarlyCyclesPutAtRisk` has a case with liars and laggards | No. It lacked the case. | Stricter. The other cases are the same. Only two of the seven show the early cuts, so the order of the answers cannot matter. It failed when the second read was taken out, and passed 40 times with it. |
+| `TestThePageSaysWhenEachMotionLapses` has a third motion | No. It lacked the case. | Stricter. The two old phrases remain, and match whatever the browser's date is. It does not check that the other motions have no warning. This was by reading alone. |
