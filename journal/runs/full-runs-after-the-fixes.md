@@ -51,3 +51,11 @@ All 13 passed on each commit at the first try, and none was skipped. They ran as
 The second run followed a change to how a blob store opens ([days-stray-index-run](../bugs/days-stray-index-run.md)).
 
 `go test -tags long ./test/faults -run 'BlackOut|FullDisks|FailedSync|FailedToSync|MakesDurable' -v -timeout 1h -mains 20s`
+
+## All of CI on 445a905
+
+It ran on 16 cores, and other jobs had the other 16. The lint, `go test ./...` and the race detector passed, and so did all the long tests but one.
+
+| failed | cause |
+| --- | --- |
+| Two planted bugs of `TestBugsThatAllNodesShareAreCaught` | The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) had rewritten the lines that they replace. The same bugs are now planted in the new lines (9f9e2f3). |
