@@ -57,6 +57,13 @@ The tests of funding in test/office, the guide, and a run of the clerks in test/
 **By test, beginning again had no bound.** If wrong clocks go on cutting during a halt, a member has dated trades in every cycle, and each read takes longer than a cycle, every read shows a newer cut.
 Only its context ended it, and `korvane funding` waits for as long as pages arrive. Now a read begins again once. After that it counts the same batches again, which can show no further cut.
 `TestFundingEndsThoughEarlyCutsOvertakeEveryRead` printed `4 3 4, want 3 2 3` before that, for the read went on until the test had no more batches.
-A draft of that test timed out, because its proceeds made the SDK ask about limits, which the fake authorities do not serve. Its trades are now on hold. Nobody else has tried to break the bound.
+A draft of that test timed out, because its proceeds made the SDK ask about limits, which the fake authorities do not serve. Its trades are now on hold.
 
 By reading, no other way was found to make `short` too low. A later hold, release or cancellation only takes proceeds away. With right clocks, a read begins again only if it lasts past the next day's first cut.
+
+**A further reader found no fault in the bound.** By test, the new test fails if the bound, the second count or the reset of `OnHold` is taken out. It passed 30 times under the race detector. The rest was by reading.
+
+- The cycle that a second read is given is at least 1, so it cannot be taken for a first read. The last cut that a read knows of only rises.
+- A page depends on the settled cycle and the batch alone, holds and cancellations included. So the second count sees the same obligations, and can show no further cut.
+- `OnHold` is the only sum that counting keeps outside the forecast, and the question about overruns comes after the second count.
+- With the reads that commits can begin, the pages are fetched nine times at most. The second count takes the shards one by one, so it is slower than the first.

@@ -27,4 +27,13 @@ At most one more copy of a small table in each outlook. No format changed.
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A second reader found no fault.
+
+By test, the new test fails without the rule. It also fails if the rule begins at the council's own height, or ignores the height, and so does `TestAnOutlookForetellsWhatTheLimitsReject`. So a rule that hides a true overrun in either way is caught.
+
+The rest was by reading.
+
+- No overrun that a funding read needs is hidden. The read counts only what its batches saved, and the authority waits until its council has passed the blocks of those. An authority that cannot wait leaves every trade in doubt.
+  The outlook begins after that wait, and reads the height under the same lock as the mandates and the last commit.
+- Runs are counted by cycle and then by height, and all shards cut at one place in the log. So no run at or below the council's height is counted after the table has been copied.
+- The council decides as it did. An outlook works on copies of the tally's tables, only `GetOverruns` reads the new one, and every run is still judged and counted as before. So the open amounts and `dated_cycle` are the same too.

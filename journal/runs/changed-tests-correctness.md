@@ -367,3 +367,13 @@ See [edge-funding-early-cycles](../bugs/edge-funding-early-cycles.md) and [edge-
 | --- | --- | --- |
 | `TestFundingListsWhatEarlyCyclesPutAtRisk` has a case with liars and laggards | No. It lacked the case. | Stricter. The other cases are the same. Only two of the seven show the early cuts, so the order of the answers cannot matter. It failed when the second read was taken out, and passed 40 times with it. |
 | `TestThePageSaysWhenEachMotionLapses` has a third motion | No. It lacked the case. | Stricter. The two old phrases remain, and match whatever the browser's date is. It does not check that the other motions have no warning. This was by reading alone. |
+
+## An outlook is given the council's height
+
+See [edge-overrun-made-up](../bugs/edge-overrun-made-up.md). Each of the three tests passes `Finish` the height of the council whose mandates it passes. No expectation, seed or workload changed.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `finishedOutlook`, for `TestAnOutlookForetellsWhatTheLimitsReject` | No. `Finish` has a new parameter. | Yes. The council is level with the shards, so no overrun is left out. The test failed when the rule began one block sooner, and when it ignored the height. |
+| `TestATallyWaitsForTheMandatesThatItLacks` | No, likewise. | Yes, by reading. It checks the open amounts and whether all was counted, and the height affects neither. |
+| `check` in `weeks_test.go` | No, likewise. | Yes, by reading. Its outlook is given no runs, so the height is never looked at. |
