@@ -1,0 +1,15 @@
+# A fourth hunt
+
+## The SDK, the commands and the tools
+
+One reviewer, who had written none of it, read every change to these since 3704da1, and then the code around those changes. The hunt was short, and all of it was reading: no test was written or run. It found nothing.
+
+- **The audit's newest checks,** for an honest history that they would fail, and a forged one that they would pass. An amendment reaches a ledger before any reservation that is signed by its new key.
+  A ledger locks no request whose terms are bad, so none escapes the check of its signature that way. No block commits two cycles, so `--balances` misses none. Also the comparison of cuts and verdicts, and shards' reports.
+- **An export's files:** the choice of a length beside liars and laggards, shared downloads, the reader's checks of the chain and the epochs, and how files are staged, added and replaced.
+- **Funding,** where its fixes meet: overruns, early cycles, holds, bars, the second count and the reads that a commit begins.
+- **The rest of the SDK's answers:** polls, statuses, cancellations and requests to cancel, holds, lists of sides, feeds, positions, reservations, mandates, cycles and proofs.
+- **Commands:** those for trades, holds, payments, reservations, outcomes, statements, funding, evidence, export and audit, with their exit codes and files of trades.
+- **Statements** in every format, the saving of a genesis with its handovers, and the console's server with its caches.
+
+**Not reached.** The SDK's outbox, bundles and roster. `demo`, `up`, `replay`, `status` and `may-destroy`. The console's login and most of its page, and the audit's books of dates, holds, sides and mandates.
