@@ -67,8 +67,8 @@ func (all *Followers) moveHistory(ctx context.Context, f *Fetcher) error {
 // move empties the files of blobs from before a time. A file's age does not prove that its blobs are of archived
 // days: a rebuild writes many days at once, and the state machines of a process may be days apart.
 func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) error {
-	for !all.Ready() { // Until then a state machine may not know its contents.
-		if err := idle.For(ctx, firstScrub); err != nil {
+	for _, c := range all.byName {
+		if err := c.awaitContents(ctx); err != nil {
 			return err
 		}
 	}

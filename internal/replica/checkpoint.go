@@ -96,6 +96,7 @@ type checkpoints struct {
 	applied   watermark.Height
 	resting   atomic.Bool
 	standby   atomic.Bool
+	starting  atomic.Bool // until the first contents are loaded
 	scrubSoon chan struct{}
 	saving    sync.WaitGroup
 	hurry     context.CancelFunc // ends the wait before the last save
@@ -115,6 +116,7 @@ type checkpoints struct {
 func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name string) (*checkpoints, error) {
 	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, scrubSoon: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
 	c.about = func(ctx context.Context) context.Context { return ctx }
+	c.starting.Store(true)
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}
@@ -241,8 +243,19 @@ func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error
 	c.mu.Lock()
 	c.contents = contents
 	c.mu.Unlock()
+	c.starting.Store(false)
 	if !archivedAt.IsZero() {
 		c.fetcher.coldStorage.archive(archivedAt)
+	}
+	return nil
+}
+
+// awaitContents waits until the node is ready, and the state machine knows what history it has. The node does not wait for one that rests or stands by.
+func (c *checkpoints) awaitContents(ctx context.Context) error {
+	for !c.self.Ready() || c.starting.Load() {
+		if err := idle.For(ctx, firstScrub); err != nil {
+			return err
+		}
 	}
 	return nil
 }

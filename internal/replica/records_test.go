@@ -658,6 +658,62 @@ func TestAKnownLossInARecentDayOutlastsARestart(t *testing.T) {
 	}
 }
 
+// restarted returns the state machine as a start finds it, before it has restored its checkpoint.
+func (p past) restarted() *checkpoints {
+	must(0, p.archive.Close())
+	next := must(openCheckpoints(p.self, p.fetcher, p.followers, p.name))
+	next.archive.Series = p.archive.Series
+	p.archive = next.archive
+	return next
+}
+
+// A node does not wait for a standby, and so may be ready while that is still rebuilding its index.
+func TestAKnownLossOutlastsAStandbysSlowStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newUnmovedPast(t, "")
+		must(0, p.followers.doubtArchivedDays())
+		standby := p.restarted()
+		var scrubbing sync.WaitGroup
+		defer scrubbing.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		scrubbing.Go(func() { must(0, standby.scrub(ctx)) })
+		claimsSecondDay := func() bool {
+			after := p.loaded()
+			after.From = 3
+			standby.noteArchived(p.loaded(), after)
+			return standby.inventory.has(2)
+		}
+
+		time.Sleep(time.Minute + time.Second)
+		if claimsSecondDay() {
+			t.Error("the node says that it has a day that it has not read since the loss")
+		}
+		must(0, standby.load(ctx, p.loaded()))
+		time.Sleep(time.Minute)
+		if !claimsSecondDay() {
+			t.Error("the day is not claimed, though the scrub has had time to read it")
+		}
+	})
+}
+
+func TestNothingIsMovedUntilAStandbyKnowsWhatItNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newUnmovedPast(t, "")
+		standby := p.restarted()
+		moved := make(chan error)
+		go func() { moved <- p.followers.move(t.Context(), p.fetcher, time.Now().AddDate(1000, 0, 0)) }() // The files have the host's time.
+		time.Sleep(time.Minute + time.Second)
+		must(0, errors.Join(standby.load(t.Context(), p.loaded()), <-moved))
+		defer func() { must(0, p.fetcher.coldStorage.folder.Load().store.Close()) }()
+		for day := uint64(1); day <= 3; day++ {
+			if stayed := p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(day))); stayed != (day > 1) {
+				t.Errorf("the batch of day %d has stayed: %v", day, stayed)
+			}
+		}
+	})
+}
+
 // garble damages a blob in the data folder.
 func (p past) garble(data []byte) {
 	for _, path := range must(filepath.Glob(filepath.Join(p.self.Config.DataDir, "blobs", "segments", "*"))) {

@@ -103,16 +103,14 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	return nil
 }
 
-// untilScrub waits so long, or until it is told to begin sooner, and then until the node is ready.
+// untilScrub waits so long, or until it is told to begin sooner, and then until there are contents to read.
 func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner <-chan struct{}) bool {
 	select {
 	case <-time.After(wait):
 	case <-sooner:
 	case <-ctx.Done():
 	}
-	for !c.self.Ready() && idle.For(ctx, firstScrub) == nil {
-	}
-	return ctx.Err() == nil
+	return c.awaitContents(ctx) == nil && ctx.Err() == nil
 }
 
 // scrubArchivedSoon has the archived days looked over now.

@@ -1,0 +1,30 @@
+# days-standby-not-loaded: the scrub and the move took a standby that was still starting for one with no history
+
+## How it showed
+
+By reading, and then by two tests. A node is ready without waiting for a shard that stands by or rests. Such a shard may still be restoring its checkpoint, which takes long if its index has to be rebuilt.
+
+- The scrub made its first round over no days at all, and then dropped the note of a known loss ([days-loss-forgotten](days-loss-forgotten.md)). A day that was archived in the next hour was claimed, though a blob of it might be lost.
+  If the standby then took over, `may-destroy disk` counted on that claim (R6).
+- A move found nothing that the shard needs. Blobs of days that were not archived left for the archive folder, if their files were old enough, so the shard came to depend on that folder or on its peers.
+
+## Cause
+
+Both took the node's readiness as proof that every state machine had loaded its contents. That is true only of those that the node waits for.
+
+## Fix
+
+The scrubs wait until their own state machine has loaded its contents for the first time, and a move waits for every state machine of the process.
+
+## Tests
+
+replica: `TestAKnownLossOutlastsAStandbysSlowStart` and `TestNothingIsMovedUntilAStandbyKnowsWhatItNeeds`, both on a fake clock. Before the fix they printed
+`the node says that it has a day that it has not read since the loss` and `the batch of day 2 has stayed: false`. The case was not run on real processes.
+
+## Cost
+
+A process moves no history while any of its state machines is still restoring its first checkpoint. If that waits for a blob that no peer can give, the data folder keeps the archived days meanwhile.
+
+## The attempt to break it
+
+Nobody else had tried when this was written. Its author read the other uses of the contents: an authority reports missing days only of a shard's holder, and calls a shard unserved until some process has caught up with it.
