@@ -13,3 +13,19 @@ One reviewer, who had written none of it, read every change to these since 3704d
 - **Statements** in every format, the saving of a genesis with its handovers, and the console's server with its caches.
 
 **Not reached.** The SDK's outbox, bundles and roster. `demo`, `up`, `replay`, `status` and `may-destroy`. The console's login and most of its page, and the audit's books of dates, holds, sides and mandates.
+
+## The replica: checkpoints, archives and standbys
+
+One reviewer, who had written none of it, looked for lost data and wrong answers in internal/replica and internal/base, chiefly where the latest fixes meet. It was a short hunt, and all but the two tests below was reading.
+
+| id | what was found |
+| --- | --- |
+| [days-standby-not-loaded](../bugs/days-standby-not-loaded.md) | While a standby was still restoring its checkpoint, the scrub forgot a known loss, and a move took recent days to the archive folder. |
+
+It has two tests that failed before its fix.
+
+**Read, with nothing else found.** Taking, offering, lending and restoring checkpoints, and work that is given up as outdated. The lists of archived days, pairing, cold storage and the fetching of blobs.
+The signer, the WAL, the block store, the driver and the fetching of blocks. The attester and its tally, the registrar, readiness, both answers of `may-destroy`, and how shards are given to holders and standbys.
+In internal/base: wire, watermark, steadyclock, wary, tlspin and parallel.
+
+**Not reached.** The transport, package pace, the configuration, the inbox beyond its latest changes, the log's engine, pool, periods, rescue and backfill, and the rest of internal/base. Nothing was run on real processes.
