@@ -83,6 +83,12 @@ func (set *Set) Contribution(ctx context.Context, q ChunkRequest) (contribution 
 
 // Chunk returns the encoded chunk of a shard that this process runs, or nothing.
 func (set *Set) Chunk(q ChunkRequest) (data []byte) {
+	// A whole chunk is the same wherever it is read. But what a new holder has so far may be less than the authority has acknowledged.
+	if q.SoFar {
+		if _, err := set.batcher(q.Shard); err != nil {
+			return nil
+		}
+	}
 	contribution, ready := set.Contribution(context.Background(), q)
 	if !ready {
 		return nil

@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,9 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/placement"
 )
 
 func TestAFloodOfArchivedCyclesTakesOneCoreAndDelaysNoRecentCycle(t *testing.T) {
@@ -35,4 +38,41 @@ func TestAFloodOfArchivedCyclesTakesOneCoreAndDelaysNoRecentCycle(t *testing.T) 
 		synctest.Wait()
 		story.Want(t, "archived cycles served in the end", archived.Load(), calls)
 	})
+}
+
+// A fixedProcess is as sure of its shards as a test says.
+type fixedProcess struct {
+	Process
+	trusted bool
+}
+
+func (p fixedProcess) Trusted() bool { return p.trusted }
+
+type noLinks struct{ transport.Network }
+
+func (noLinks) Handle(transport.Topic, func(int, []byte))                {}
+func (noLinks) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
+
+func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T) {
+	options := replica.Options{
+		Config: &config.Node{Network: cast.New().Net, DataDir: t.TempDir()},
+		Log:    slog.New(slog.DiscardHandler), Links: noLinks{},
+	}
+	node, err := replica.OpenMirror(options, nil, replica.Alone{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	d, err := newBatcher(node, 0, nil) // The node is never run, so the shard stays at height 0.
+	if err != nil {
+		t.Fatal(err)
+	}
+	answers := func(trusted bool, handedOverAt uint64) bool {
+		set := &Set{node: node, process: fixedProcess{trusted: trusted}, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewCores(0)}
+		d.obey(placement.Post{Holder: 1, Successor: 1}, 0)
+		d.obey(placement.Post{}, handedOverAt)
+		return len(set.Chunk(ChunkRequest{Cycle: 1, Count: MaxChunk, SoFar: true})) > 0
+	}
+	story.Want(t, "a holder that is level answers", answers(true, 0), true)
+	story.Want(t, "one that is a block behind answers", answers(true, 1), false)
+	story.Want(t, "one that may have been taken for dead answers", answers(false, 0), false)
 }
