@@ -29,3 +29,18 @@ The signer, the WAL, the block store, the driver and the fetching of blocks. The
 In internal/base: wire, watermark, steadyclock, wary, tlspin and parallel.
 
 **Not reached.** The transport, package pace, the configuration, the inbox beyond its latest changes, the log's engine, pool, periods, rescue and backfill, and the rest of internal/base. Nothing was run on real processes.
+
+## The state machines and what the API answers
+
+One reviewer, who had written none of it, read the latest fixes in the protocol, the state machines and the servers, and the code in which they meet. It was a short hunt, and nothing was run on real processes.
+
+| id | what was found |
+| --- | --- |
+| [edge-outlook-from-a-new-holder](../bugs/edge-outlook-from-a-new-holder.md) | Open amounts and overruns were read from a shard that was still catching up with its last holder. |
+
+It has a test that failed before its fix. Nothing was found in which data is lost or nodes diverge.
+
+**Read, with nothing else found.** Outlooks against the tally, the dated limits and the mandates. Replaced keys against waiting transfers, blocked reservations and releases by motion.
+The council's attempts, both ledgers' locks and snapshots, and the counting of ballots and mandates. Standbys and leases, the gathering of terms, statuses and proofs of rows.
+
+**Not reached.** The protocol's encodings and checks, netting, matching of sides, the ledgers' journal and the indexes of feeds.
