@@ -24,4 +24,18 @@ An authority gives no open amounts while one of its shards catches up. It alread
 
 ## The attempt to break it
 
-Nobody else had tried when this was written.
+Somebody who did not write the fix found no fault in it.
+
+By reading:
+
+- Only an outlook sets `SoFar`. The collectors never do, and a peer's request has it cleared. So the refusal cannot reach netting, the tally or anything else that settlement waits for. An empty reply does not parse as a chunk, so it is not taken for an empty shard.
+- A holder waits only for a height that its authority's log already had, and a worker reports even while the network rests. So no new block is needed to end the refusal.
+- `GetOverruns` already passed the same check in each `GetLastBatch`, so it is newly refused only if a shard changes hands during the call. An authority whose shard is far behind still answers after 2 s, with every new trade in doubt.
+- Statuses, sides, proofs, feeds and audit logs all pass that check too.
+
+By test:
+
+- The fix's test starts no node and reads no clock. It passed 200 times under the race detector.
+- In runs that were not kept as tests, on real processes and in a halt, open amounts were exact and funding was answered, each within 0.6 s. The cases were five authorities after 8 s of quiet, a worker frozen for 3 s at three of those, their council processes restarted, and a worker restarted at three of seven authorities, with and without its disk. The shards were small, so they caught up in moments.
+  The first of those runs failed by its own mistake: it expected a shortfall that the member's sales covered.
+- One run found an older bug, [edge-open-amounts-without-a-shard](edge-open-amounts-without-a-shard.md). With this fix, that lasts until the shard has caught up, and not just until it has a live holder.

@@ -255,10 +255,16 @@ func TestFundingIsAnsweredHoweverManyShardsThereAre(t *testing.T) {
 func TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker(t *testing.T) {
 	m := open(t, 2)
 	m.buyForLaterInAHalt()
+	m.killAWorkerAtThreeAuthorities()
+	m.wantThePurchaseFunded()
+}
+
+// killAWorkerAtThreeAuthorities leaves one shard with five holders, and the other with six.
+func (m *market) killAWorkerAtThreeAuthorities() {
+	m.Helper()
 	for seat := range 3 {
 		worker, err := m.Process(m.Processes(protocol.Council.Node(seat))[1+seat%2])
 		m.must(err)
 		m.must(worker.Kill())
 	}
-	m.wantThePurchaseFunded()
 }

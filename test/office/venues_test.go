@@ -3,14 +3,17 @@
 package office
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
+	"korvane.example/korvane/test/knownbug"
 )
 
 const exchange = "XAMS"
@@ -198,4 +201,22 @@ func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 	m.reach(venue, within, client.Settled)
 	m.reach(venue, raised, client.Settled)
 	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
+}
+
+// Each shard keeps five holders or more, so the service goes on (promise 21). But only four authorities have both shards.
+func TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "edge-open-amounts-without-a-shard", `the open amounts were not read`, func(t *testing.T) {
+		t.Run("market", func(t *testing.T) { // A market makes its test parallel, which can be done only once.
+			m := open(t, 2)
+			m.admitVenue(100_000)
+			m.mandate(m.ada, 1000, 0)
+			m.killAWorkerAtThreeAuthorities()
+			ctx, cancel := context.WithTimeout(m.ctx, 10*time.Second)
+			defer cancel()
+			if _, err := m.ada.Mandates(ctx, exchange); err != nil {
+				t.Fatalf("the open amounts were not read: %v", err)
+			}
+		})
+	})
 }
