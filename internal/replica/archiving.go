@@ -150,10 +150,13 @@ func (s hashSet) has(hash protocol.Hash) bool {
 }
 
 // listAtHand adds the blobs that a start or a rebuild of the state machine needs. The lasting ones are the days' lists and the volumes of
-// lasting records, which it always will. The current ones are all the rest of the days that are not archived.
+// lasting records, which it always will. The current ones are all the rest of the days that are not archived, and what a state sync is gathering.
 func (c *checkpoints) listAtHand(ctx context.Context, lasting, current *hashSet) error {
 	current.add(c.archive.KeptInMemory()...) // Memory comes first: a hash leaves it only after the contents have it.
-	contents := c.loaded()
+	c.mu.Lock()
+	*current = append(*current, c.incoming...)
+	contents := c.contents
+	c.mu.Unlock()
 	ctx = c.about(ctx)
 	for _, shelf := range contents.Days() {
 		day, err := contents.Day(shelf, c.fetch(ctx))

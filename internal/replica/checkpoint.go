@@ -111,6 +111,7 @@ type checkpoints struct {
 	mu       sync.Mutex
 	offers   []offer          // oldest first
 	contents archive.Contents // as the archive has loaded them
+	incoming hashSet          // what the last state sync has asked for, until contents are next loaded
 }
 
 func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name string) (*checkpoints, error) {
@@ -242,6 +243,7 @@ func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error
 	}
 	c.mu.Lock()
 	c.contents = contents
+	c.incoming = nil
 	c.mu.Unlock()
 	c.starting.Store(false)
 	if !archivedAt.IsZero() {
@@ -327,12 +329,15 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 
 // gatherHistory gets all that this disk lacks of some contents, except what is archived.
 func (c *checkpoints) gatherHistory(ctx context.Context, contents archive.Contents) error {
+	c.mu.Lock()
+	c.incoming = nil
+	c.mu.Unlock()
 	lasting, byDay, err := c.archive.Lacks(contents, c.fetch(ctx))
 	if err != nil {
 		return err
 	}
 	fresh := slices.Concat(slices.Collect(maps.Values(byDay))...)
-	if err := errors.Join(c.fetcher.gather(ctx, lasting, blobsPerCall), c.fetcher.gather(ctx, fresh, 4)); err != nil {
+	if err := errors.Join(c.gather(ctx, lasting, blobsPerCall), c.gather(ctx, fresh, 4)); err != nil {
 		return err
 	}
 	var kept []protocol.Hash
@@ -340,7 +345,7 @@ func (c *checkpoints) gatherHistory(ctx context.Context, contents archive.Conten
 		more, err := c.kept(ctx, hash)
 		kept = append(kept, more...)
 		if err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
-			err = c.fetcher.gather(ctx, kept, blobsPerCall)
+			err = c.gather(ctx, kept, blobsPerCall)
 			kept = nil
 		}
 		if err != nil {
@@ -348,6 +353,14 @@ func (c *checkpoints) gatherHistory(ctx context.Context, contents archive.Conten
 		}
 	}
 	return nil
+}
+
+// gather gets blobs for a state sync. The contents do not name them yet, so it notes them, or a move would take them for archived.
+func (c *checkpoints) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
+	c.mu.Lock()
+	c.incoming.add(hashes...)
+	c.mu.Unlock()
+	return c.fetcher.gather(ctx, hashes, perCall)
 }
 
 func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protocol.Hash, error) {

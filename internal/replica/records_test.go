@@ -22,6 +22,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
@@ -712,6 +713,32 @@ func TestNothingIsMovedUntilAStandbyKnowsWhatItNeeds(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A state sync may take hours, and another state machine of the process may archive a day meanwhile.
+func TestWhatAStateSyncHasGatheredIsNotMoved(t *testing.T) {
+	p := newUnmovedPast(t, "")
+	standby := p.restarted()
+	must(0, standby.load(t.Context(), archive.Contents{})) // It has no checkpoint of its own.
+	must(0, standby.gatherHistory(t.Context(), p.loaded()))
+	move := func() { must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour))) }
+	move()
+	defer func() { must(0, p.fetcher.coldStorage.folder.Load().store.Close()) }()
+	must(0, standby.load(t.Context(), p.loaded()))
+	hasStayed := func(day uint64) bool { return p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(day))) }
+	for day := uint64(2); day <= 3; day++ {
+		if !hasStayed(day) {
+			t.Errorf("the batch of day %d has left the data folder, though that day is not archived", day)
+		}
+	}
+
+	later := p.loaded()
+	later.From = 3
+	must(0, standby.load(t.Context(), later))
+	move()
+	if hasStayed(2) {
+		t.Error("the batch of day 2 has stayed, though that day is now archived")
+	}
 }
 
 // garble damages a blob in the data folder.
