@@ -27,4 +27,12 @@ A process moves no history while any of its state machines is still restoring it
 
 ## The attempt to break it
 
-Nobody else had tried when this was written. Its author read the other uses of the contents: an authority reports missing days only of a shard's holder, and calls a shard unserved until some process has caught up with it.
+Its author read the other uses of the contents: an authority reports missing days only of a shard's holder, and calls a shard unserved until some process has caught up with it.
+
+A second reviewer found no fault in the fix, and found the same mistake in a state sync: [days-moved-during-sync](days-moved-during-sync.md).
+
+- **A state machine that never loads,** by reading. There is none in ordinary running. Each restores its own newest checkpoint, or the empty one of the genesis, before it looks whether it rests, and before it asks for any
+  checkpoint of the peers. That covers a fresh node, a shard that the process has never held, and a long state sync. A shard that is not in the configuration is not waited for, and a restore that fails stops the process.
+- **The wait under "Cost"** needs a volume or a day's list that is lost here and that no peer can give. No log line says so. A move already waited in the same way for the lists and recent volumes of contents that were loaded.
+- **Deadlock and shutdown,** by reading. The first load fetches what it lacks itself, from the archive folder or the peers, and needs no scrub or move. The waits hold no lock, and end with the context.
+- **By test.** The two tests passed 30 times under the race detector. With both fixes, 24 tests of test/faults that archive days, rebuild nodes or have standbys passed on real processes, in one run.
