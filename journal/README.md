@@ -97,6 +97,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A hunt in the code around the state machines](runs/hunt-in-the-nodes.md) | A search, mostly by reading, for lost data, wrong answers and stalls in what the simulator does not run |
 | [A second hunt](runs/second-hunt.md) | A fresh search for lost data and wrong answers, with what it did not reach |
 | [A third hunt](runs/third-hunt.md) | Netting with the largest amounts, enquiries, archived days and statements |
+| [A fourth hunt](runs/fourth-hunt.md) | The same in the newest fixes, and where they meet |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |

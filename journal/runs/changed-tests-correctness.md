@@ -377,3 +377,11 @@ See [edge-overrun-made-up](../bugs/edge-overrun-made-up.md). Each of the three t
 | `finishedOutlook`, for `TestAnOutlookForetellsWhatTheLimitsReject` | No. `Finish` has a new parameter. | Yes. The council is level with the shards, so no overrun is left out. The test failed when the rule began one block sooner, and when it ignored the height. |
 | `TestATallyWaitsForTheMandatesThatItLacks` | No, likewise. | Yes, by reading. It checks the open amounts and whether all was counted, and the height affects neither. |
 | `check` in `weeks_test.go` | No, likewise. | Yes, by reading. Its outlook is given no runs, so the height is never looked at. |
+
+## Three authorities that each lack a worker
+
+See [edge-open-amounts-without-a-shard](../bugs/edge-open-amounts-without-a-shard.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker` shares its kills with the test of that bug | No. | Yes. The same workers are killed at the same step. The new test failed for its stated reason in 12 runs of 12. |

@@ -59,3 +59,7 @@ It ran on 16 cores, and other jobs had the other 16. The lint, `go test ./...` a
 | failed | cause |
 | --- | --- |
 | Two planted bugs of `TestBugsThatAllNodesShareAreCaught` | The fix of [edge-funding-past-limit](../bugs/edge-funding-past-limit.md) had rewritten the lines that they replace. The same bugs are now planted in the new lines (9f9e2f3). |
+
+## All of CI on bb5a070
+
+It passed at the first try, in 27 minutes on 32 cores.
