@@ -36,3 +36,14 @@ A second reviewer found no fault in the fix, and found the same mistake in a sta
 - **The wait under "Cost"** needs a volume or a day's list that is lost here and that no peer can give. No log line says so. A move already waited in the same way for the lists and recent volumes of contents that were loaded.
 - **Deadlock and shutdown,** by reading. The first load fetches what it lacks itself, from the archive folder or the peers, and needs no scrub or move. The waits hold no lock, and end with the context.
 - **By test.** The two tests passed 30 times under the race detector. With both fixes, 24 tests of test/faults that archive days, rebuild nodes or have standbys passed on real processes, in one run.
+
+A third reviewer asked whether the silent wait under "Cost" breaks a promise, and found by reading that **it breaks none.** So it has no line among the known issues.
+
+- **Repair (17).** Every honest node makes the same volumes and lists, deletes none, and serves them from either folder. So the wait lasts only while every honest copy is out of reach, and it ends unaided when one is back.
+  To lose them all is beyond the fault budget.
+- **If the node waits for that state machine,** it is not ready (W1). `/readyz` answers 503, and `KorvaneNotReady` is raised, though neither names the blob.
+- **If it stands by or rests, nothing says why.** The warnings `cannot catch up yet` and `still waiting for the peers to give what a block names` do not cover a restore, and `cannot move history` needs a move that has failed.
+  No promise says that a standby's progress is reported, or by when a day is moved. Such a standby does not count as caught up, so `KorvaneShardUnserved` is raised if the holder goes.
+- **The days that are not moved** are whole and can be read, so the count of missing days stays true (W2, R6). The data folder grows, and `KorvaneDiskLow` is raised before it is full. A node that cannot write stops (18).
+
+A warning that names the blob for which a restore is waiting would still help an operator.
