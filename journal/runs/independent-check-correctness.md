@@ -112,7 +112,7 @@ The service changed between the runs, so each speaks only for its own commit.
 | e53255e | `-seed 62 -play days -days 36 -workers 2` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
 
 The run with every fault needed 557 cycles, where the same flags needed 181 on c7bdd79 with eight cores. Its four cores were 99% busy in the three seconds that were measured, with 43 to 70 threads ready to run.
-That is the likely cause, but no run on eight cores has ruled out a slower service. The run at the brief's scale was not repeated.
+That is the likely cause, and the next section bears it out on eight cores. The run at the brief's scale was not repeated.
 
 **The check did not call `GetOverruns`, and every market above now does.** A new trade that is over the caller's own mandate must be left in doubt, and an overrun must be of a trade that can have been over.
 The first rule was applied 29,076 times in the first five markets, and the second 2,137 times. `TestAnOverrunIsNeitherHiddenNorMadeUp` shows that the judge notices either wrong.
@@ -124,6 +124,33 @@ A reading of the judges of clerks, days, feeds and audits found these rows to be
 | B3 | `dated_cycle`, and a trade between two members who both have limits. Nor is the SDK's use of the overruns, since the clerk who funds has no dated trade and none at a venue. An authority that left everything in doubt would pass. |
 | A1 | Each market changes one bit of one audit log, which a hash catches. No history is forged with a quorum's keys, so the audit's other rules are shown only to pass true histories. Clerks and days do not compare the audit's figures, so an export that ended early would pass there. |
 | C1 | `korvane status` may exit with any code of its table, whatever the fault. No clerk is led to exit code 6. |
+
+## The full check, on bb4dc4f
+
+A reader who wrote none of the service made these runs, each once. **No promise was broken and no run stalled,** in 107 faults.
+Up to six ran side by side, and no two shared a core: eight cores for the scale, eight for the market with every fault, and four for each other run.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-play scale` | two authorities down | 11,520,000 obligations in 288 cycles | Passed. |
+| `-seed 2 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 72,849 obligations in 195 cycles | Passed. |
+| `-faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 11,533 obligations in 89 cycles | Passed. |
+| `-faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 45 power cuts | 6,541 obligations in 57 cycles | Passed. |
+| `-faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 9 | 6,398 obligations in 56 cycles | Passed. |
+| `-play clerks -duration 1s` | 23, with 3 handovers | 1,100 commands | Passed. |
+| `-play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 597 commands | Passed. |
+| `-play days -days 36 -workers 1` | 27, with 3 handovers | 168 beliefs about trades | Passed. |
+
+**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 63, 58, 57 and 59 ms in the four quarters, and the worst was 209, 106, 100 and 166 ms.
+A cycle had 12,274 legs on average. The medians on c7bdd79 were 52 to 58 ms, with twelve cores where this run had eight.
+
+**The market with every fault shows no slowing since c7bdd79.** That commit, with its own check, was run again with the same flags on the same eight cores, and passed with 72,795 obligations in 192 cycles, against 195 here.
+Its last fault began after 295 s, and here after 297 s, although the storm of margins has grown since. On four cores it had begun after 833 s, so the 557 cycles above are put down to the cores.
+This is one run of each commit, and much of a run is fixed waiting, so a small slowing would not show.
+
+**K2 is again shown only in part,** since every cycle at the brief's size committed at its first attempt. An abort for a shortfall was seen only in small cycles: 37 times in the market with every fault.
+Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
+B3, A1 and C1 are judged no further than the last table of the section before says.
 
 ## On bfd13bc
 
