@@ -63,3 +63,11 @@ It ran on 16 cores, and other jobs had the other 16. The lint, `go test ./...` a
 ## All of CI on bb5a070
 
 It passed at the first try, in 27 minutes on 32 cores.
+
+## Outside CI, on a6a4baf
+
+All of these passed at the first try.
+
+- The README's two commands on a fresh clone and two cores. `go test ./...` took under 10 minutes with an empty build cache, and the demo 55 s.
+- The 13 tests that mount file systems, in 5 minutes. None was skipped, and nothing was left mounted.
+- The first case of [intake-2](../bugs/intake-2.md).
