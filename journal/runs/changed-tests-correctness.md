@@ -385,3 +385,11 @@ See [edge-open-amounts-without-a-shard](../bugs/edge-open-amounts-without-a-shar
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `TestFundingIsAnsweredWhileThreeAuthoritiesEachLackAWorker` shares its kills with the test of that bug | No. | Yes. The same workers are killed at the same step. The new test failed for its stated reason in 12 runs of 12. |
+
+## Days that are skipped
+
+See [ci-days-lost-in-a-kill](../bugs/ci-days-lost-in-a-kill.md). This was checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `skipTo` waits until the authorities have saved their running dates | Yes. It counted on days that a kill may lose. | Yes. It only adds waits. |

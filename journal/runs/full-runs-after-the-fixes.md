@@ -71,3 +71,11 @@ All of these passed at the first try.
 - The README's two commands on a fresh clone and two cores. `go test ./...` took under 10 minutes with an empty build cache, and the demo 55 s.
 - The 13 tests that mount file systems, in 5 minutes. None was skipped, and nothing was left mounted.
 - The first case of [intake-2](../bugs/intake-2.md).
+
+## CI on 942b312, on a host of its own
+
+The lint and `go test ./...` passed. One of the long tests failed, so the race detector was not run.
+
+| failed | cause |
+| --- | --- |
+| `TestHoldsOutliveRestartsRebuildsAndRetention` | It killed the authorities before they had saved two days that it had skipped: [ci-days-lost-in-a-kill](../bugs/ci-days-lost-in-a-kill.md). |

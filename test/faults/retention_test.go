@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -89,10 +90,42 @@ func (s *story) passTime(offset time.Duration) {
 func (s *story) skipTo(cycles uint64) {
 	s.kill(everyone...)
 	s.start(everyone...)
+	before := map[protocol.NodeID]time.Time{}
+	for _, id := range authorities {
+		s.await("a running date to be saved", func() bool { return !s.runningDate(id).IsZero() })
+		before[id] = s.runningDate(id)
+	}
 	s.passTime(time.Duration(cycles) * day)
 	s.await("the days to pass", func() bool {
 		return !slices.ContainsFunc(s.infos(everyone), func(info client.Info) bool { return info.SettledCycle < cycles })
 	})
+	s.awaitRunningDates(before)
+}
+
+// awaitRunningDates waits until the authorities have saved the days that passed. A kill loses the running time
+// since the last save, which is a minute at most unless days pass in an instant.
+func (s *story) awaitRunningDates(before map[protocol.NodeID]time.Time) {
+	saved := func() (n int) {
+		for id, at := range before {
+			if s.runningDate(id).Sub(at) > day/2 {
+				n++
+			}
+		}
+		return n
+	}
+	s.await("the running dates to be saved", func() bool { return saved() >= protocol.Council.Quorum() })
+	// One that read its wall clock just before the skip, and its running time just after, never counts those days.
+	s.within(5*time.Second, func() bool { return saved() == len(before) })
+}
+
+// runningDate returns the one that an authority has saved, or the zero time.
+func (s *story) runningDate(id protocol.NodeID) time.Time {
+	for _, path := range s.files(id, "running-date") {
+		if data, err := os.ReadFile(path); err == nil && len(data) >= 8 {
+			return time.UnixMilli(int64(binary.BigEndian.Uint64(data)))
+		}
+	}
+	return time.Time{}
 }
 
 func (s *story) trade(id string, date protocol.Date, cash uint64) protocol.Obligation {
