@@ -393,3 +393,12 @@ See [ci-days-lost-in-a-kill](../bugs/ci-days-lost-in-a-kill.md). This was checke
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `skipTo` waits until the authorities have saved their running dates | Yes. It counted on days that a kill may lose. | Yes. It only adds waits. |
+
+## Two pages, and a dismissed worker's port
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestACycleSettlesWhenItsReceiptTakesTwoPages` waits until 32 cuts are overdue | Yes. It forbade an abort that promises 8 and 10 call for. | Yes. The receipt still takes two pages, and the assertion is the same. The reader noted that a stall of half a second at the start could still let one balance check in. |
+| `TestCallsFollowAShardFromWorkerToWorker` keeps its dead workers' ports | Yes. Another test's node could answer there. | Yes. The assertions are the same. |

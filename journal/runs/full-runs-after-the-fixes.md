@@ -79,3 +79,12 @@ The lint and `go test ./...` passed. One of the long tests failed, so the race d
 | failed | cause |
 | --- | --- |
 | `TestHoldsOutliveRestartsRebuildsAndRetention` | It killed the authorities before they had saved two days that it had skipped: [ci-days-lost-in-a-kill](../bugs/ci-days-lost-in-a-kill.md). |
+
+## CI on 9ae1b1a, on a host of its own
+
+The lint and `go test ./...` passed. Two tests failed in the long suites. Neither had changed since bfd13bc.
+
+| failed | cause |
+| --- | --- |
+| `TestACycleSettlesWhenItsReceiptTakesTwoPages` | [ci-balance-check-before-the-first-cut](../bugs/ci-balance-check-before-the-first-cut.md) |
+| `TestCallsFollowAShardFromWorkerToWorker` | [ci-port-of-a-dismissed-worker](../bugs/ci-port-of-a-dismissed-worker.md) |

@@ -18,7 +18,7 @@ import (
 // that first meets them all, and how long that took from its first attempt to its commit.
 func settleAfterMinting(t testing.TB, accounts int, relays bool) (cycle client.Cycle, took time.Duration) {
 	w := spread(2, 3000)
-	w.CycleMs *= int64(1 + accounts/1_000_000) // so that few cycles are overdue once the minting is done
+	w.CycleMs *= int64(1 + accounts/1_000_000) // so that the cycles that are overdue do not grow with the minting
 	outsiders := accounts/len(w.Securities) + 1
 	// No cycle closes while the accounts are minted, so each million of them is given a minute.
 	timeout := 2*hung + time.Duration(accounts/1_000_000)*time.Minute
@@ -40,6 +40,10 @@ func settleAfterMinting(t testing.TB, accounts int, relays bool) (cycle client.C
 			}
 		}
 		first := s.closed() + 1
+		// A balance check that came just before the first cut would have the council fit the cycle to figures from before
+		// the minting. No authority votes for one while so many cuts are overdue.
+		const overdue = 32
+		s.sleep(time.Until(s.Network.Cutoff(first + overdue)))
 		s.setClocks(0, authorities[0])
 		s.await("the first cut", func() bool { return s.closed() >= first })
 		began := time.Now()
