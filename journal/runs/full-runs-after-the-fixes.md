@@ -88,3 +88,9 @@ The lint and `go test ./...` passed. Two tests failed in the long suites. Neithe
 | --- | --- |
 | `TestACycleSettlesWhenItsReceiptTakesTwoPages` | [ci-balance-check-before-the-first-cut](../bugs/ci-balance-check-before-the-first-cut.md) |
 | `TestCallsFollowAShardFromWorkerToWorker` | [ci-port-of-a-dismissed-worker](../bugs/ci-port-of-a-dismissed-worker.md) |
+
+The race detector was then run by itself on that commit, and passed.
+
+## CI on 5d364da
+
+In a run by hand, the lint, `go test ./...` and the long suites passed. That run was stopped for lack of time during the race detector's stage, in which nothing had failed. The CI service then passed all of it, in 27 minutes.
