@@ -135,6 +135,7 @@ func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
 		rpc.RegisterGovernanceServiceHandler(services, &f.governance)
 		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
 		rpc.RegisterRouteServiceHandler(services, f)
+		rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)
 		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -21,7 +23,7 @@ type MandateStatus struct {
 	// Open has the sums that the limits bound, over the obligations that have no outcome yet.
 	// They may be above limits that have since been lowered.
 	Open protocol.Limits
-	// Incomplete says that Open may be too low, because the council is millions of obligations behind the shards.
+	// Incomplete says that Open may be too low, because some authorities' councils are behind their shards.
 	Incomplete bool
 }
 
@@ -229,34 +231,55 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 	var mu sync.Mutex
 	said := map[protocol.NodeID]mandatePage{}
 	quorum := protocol.Council.Quorum()
-	p := poll[mandatePage]{
-		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms,
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
-			page, err := h.mandatePageAt(ctx, n, query)
-			if err != nil {
-				return nil, err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			said[n.id] = page
-			return []ballot[mandatePage]{{value: page, need: quorum}}, nil
-		},
+	ask := func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
+		page, err := h.mandatePageAt(ctx, n, query)
+		if err != nil {
+			return nil, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		said[n.id] = page
+		return []ballot[mandatePage]{{value: page, need: quorum}}, nil
 	}
+	heard := func() map[protocol.NodeID]mandatePage {
+		mu.Lock()
+		defer mu.Unlock()
+		return maps.Clone(said)
+	}
+	p := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms, ask: ask}
 	got, err := p.run(ctx)
 	if err != nil {
 		return nil, false, err
 	}
 	// At least five have answered, so the third highest of all their figures lies between two honest ones.
-	mu.Lock()
-	defer mu.Unlock()
-	return withMiddleFigures(got[0].mandates, said), got[0].more, nil
+	first := heard()
+	mandates := withMiddleFigures(got[0].mandates, first)
+	if query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete }) {
+		return mandates, got[0].more, nil
+	}
+	// Two of five can call a whole count incomplete, but not two of seven.
+	others := slices.DeleteFunc(h.client.ranked(protocol.Council), func(n *node) bool {
+		_, answered := first[n.id]
+		return answered
+	})
+	if len(others) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, lastFiguresPatience)
+		defer cancel()
+		rest := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: len(others), same: mandatePage.sameTerms, ask: ask, nodes: others, once: true}
+		_, _ = rest.gather(ctx) // They are too few to agree on anything, and only add their figures.
+	}
+	return withMiddleFigures(got[0].mandates, heard()), got[0].more, nil
 }
 
+// lastFiguresPatience is how long the last two authorities are given, if the figures of the first five are incomplete.
+const lastFiguresPatience = time.Second
+
 // withMiddleFigures returns the agreed mandates with the third highest of the open amounts that the authorities gave for each.
+// Those are complete only if three authorities have counted everything and found no more, since two of them may have lied.
 func withMiddleFigures(agreed []MandateStatus, said map[protocol.NodeID]mandatePage) []MandateStatus {
 	type figures struct {
 		cash, face []uint64
-		complete   int
+		complete   []protocol.Limits
 	}
 	byPair := map[[2]string]*figures{}
 	for _, m := range agreed {
@@ -273,7 +296,7 @@ func withMiddleFigures(agreed []MandateStatus, said map[protocol.NodeID]mandateP
 			f.cash = append(f.cash, m.Open.Cash)
 			f.face = append(f.face, m.Open.Face)
 			if !m.Incomplete {
-				f.complete++
+				f.complete = append(f.complete, m.Open)
 			}
 		}
 	}
@@ -286,7 +309,16 @@ func withMiddleFigures(agreed []MandateStatus, said map[protocol.NodeID]mandateP
 		m := &mandates[i]
 		f := byPair[[2]string{m.Member, m.Venue}]
 		m.Open = protocol.Limits{Cash: thirdHighest(f.cash), Face: thirdHighest(f.face)}
-		m.Incomplete = f.complete < believed(protocol.Council)
+		cash, face := 0, 0
+		for _, open := range f.complete {
+			if open.Cash <= m.Open.Cash {
+				cash++
+			}
+			if open.Face <= m.Open.Face {
+				face++
+			}
+		}
+		m.Incomplete = min(cash, face) < believed(protocol.Council)
 	}
 	return mandates
 }

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/protocol"
+)
+
+// fakeMandates lists one mandate of alice's. Each authority has counted a little more than the one before it.
+type fakeMandates struct {
+	rpc.UnimplementedMandateServiceHandler
+	node *fake
+}
+
+func (f fakeMandates) GetMandates(ctx context.Context, r *pb.GetMandatesRequest) (*pb.GetMandatesResponse, error) {
+	return respond(ctx, f.node, r.Pass, &pb.GetMandatesResponse{Mandates: []*pb.MandateStatus{
+		{Mandate: &pb.Mandate{Member: "alice", Venue: "XAMS", Number: 1}, Live: true, OpenCash: 100 + uint64(f.node.id)},
+	}})
+}
+
+func TestAnOpenAmountThatIsTooLowIsNotCalledComplete(t *testing.T) {
+	whole := func(cash, face uint64) MandateStatus {
+		return MandateStatus{Open: protocol.Limits{Cash: cash, Face: face}}
+	}
+	part := func(cash, face uint64) MandateStatus {
+		return MandateStatus{Open: protocol.Limits{Cash: cash, Face: face}, Incomplete: true}
+	}
+	for name, test := range map[string]struct {
+		answers []MandateStatus
+		want    string
+	}{
+		"trades flow":                       {answers: []MandateStatus{whole(1, 5), whole(2, 4), whole(3, 3), whole(4, 2), whole(5, 1)}, want: "{3 3} false"},
+		"two lag":                           {answers: []MandateStatus{whole(9, 9), whole(9, 9), whole(9, 9), part(5, 5), part(5, 5)}, want: "{9 9} false"},
+		"two lag, and two hide the cash":    {answers: []MandateStatus{whole(9, 9), whole(0, 9), whole(0, 9), part(5, 9), part(5, 9)}, want: "{5 9} true"},
+		"two lag, and two hide face amount": {answers: []MandateStatus{whole(9, 9), whole(9, 0), whole(9, 0), part(9, 5), part(9, 5)}, want: "{9 5} true"},
+		"three lag, and two deny it":        {answers: []MandateStatus{whole(5, 5), whole(5, 5), part(5, 5), part(5, 5), part(5, 5)}, want: "{5 5} true"},
+	} {
+		said := map[protocol.NodeID]mandatePage{}
+		for id, answer := range test.answers {
+			said[protocol.NodeID(id)] = mandatePage{mandates: []MandateStatus{answer}}
+		}
+		m := withMiddleFigures([]MandateStatus{{}}, said)[0]
+		if got := fmt.Sprint(m.Open, m.Incomplete); got != test.want {
+			t.Errorf("%s: the amounts and whether they are incomplete are %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestTwoLiarsCannotHaveOpenAmountsCalledIncomplete(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.give(byzantine(func(m *pb.GetMandatesResponse) {
+		m.Mandates[0].OpenCash = 0
+		m.Incomplete = true
+	}), council, 2, 3)
+	// On a busy host the last two authorities may be too late for one read.
+	for tries := 1; ; tries++ {
+		w.turns[council].Store(0)
+		mandates, err := w.alice.Mandates(w.ctx, "")
+		w.must(err)
+		if !mandates[0].Incomplete && mandates[0].Open.Cash >= 100 {
+			return
+		}
+		if tries == 30 {
+			t.Fatalf("alice sees %+v", mandates[0])
+		}
+	}
+}
