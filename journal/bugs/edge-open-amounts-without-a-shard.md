@@ -1,24 +1,34 @@
-# edge-open-amounts-without-a-shard: open amounts cannot be read while three authorities each lack a shard
-
-This bug is open.
+# edge-open-amounts-without-a-shard: open amounts could not be read while three authorities each lacked a shard
 
 ## How it showed
 
 On real processes, one worker was killed at each of three authorities, so that one shard kept five holders and the other six. A member's read of its mandate got `NOT_READY` from those three until it gave up, after 15 s.
-A funding read and a revocation were answered. Promise 21 says that the service goes on, and V7 that the open amounts can be read. Nothing is lost, and no answer is wrong.
+A funding read and a revocation were answered. Promise 21 says that the service goes on, and V7 that the open amounts can be read. Nothing was lost, and no answer was wrong.
 
 ## Cause
 
-The SDK needs five answers to `GetMandates`. An authority counts the open amounts from all of its own shards, and only four authorities had them all.
+The SDK needs five answers to `GetMandates`. An authority counted the open amounts from all of its own shards, and only four authorities had them all.
 
-## Why it is not fixed
+## Fix
 
-No cure was tried. `GetOverruns` had the same fault, and now answers with every new trade in doubt, which errs on the safe side. Open amounts have no such answer.
-If an authority gave what it has and called that incomplete, then beside two liars the SDK would take a figure that is too low for a complete one.
-Nor can it fetch the missing shard as netting does, on the hash of three peers, because what each has saved so far differs while trades flow.
+An authority that lacks a shard takes it from its peers, on the hash of three, as netting does. Their shards are at different heights, so it asks for what was saved up to the end of its own log (`ChunkRequest.UpTo`).
+A holder answers only once it has come so far, and leaves out all that is later, so honest answers are equal. The authority's own log says which cycles to ask for.
+Two liars cannot make three hashes, and they do not choose the height. The count therefore includes all that the authority has acknowledged, and the SDK's rule is as it was.
 
-Until it is fixed, the read is answered again as soon as one of the three has a holder that has caught up.
+The other reads that need five answers were checked. Statuses, sides, `GetLastBatch` and exports ask the holders of one shard, and a proof needs only its obligation's shard. Ballots, motions, amendments and reservations need no shard.
+`GetOverruns` is answered without a shard, with every new trade in doubt: see [edge-funding-doubt-untold](edge-funding-doubt-untold.md).
 
-## Test
+## Tests
 
-In test/office, `TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker` is expected to fail. It fails in the same way without the fix of [edge-outlook-from-a-new-holder](edge-outlook-from-a-new-holder.md).
+In test/office, `TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker` printed `the open amounts were not read`. It now also has trades in both shards over several cycles, and one that is over the mandate, and demands the exact sum.
+It then reads statuses, proofs and sides. In intake, `TestWhatWasSavedUpToAHeightIsTheSameWheneverItIsTaken` takes the same chunks before and after further blocks and cuts.
+`TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar` has a holder that is below the height. That liars' chunks are not believed is tested only for netting, which uses the same function.
+
+## Cost
+
+A request on `TopicTerms` has one more number, so nodes of earlier builds cannot ask those of this one for chunks. No signed bytes or stored formats change.
+Without a shard, a count takes two round trips to the peers for each cycle that has no commit, two cycles at a time. So it is slow late in a long halt: by arithmetic, 9 s after a day at 30 ms between sites.
+
+## Cures that were weighed
+
+Answers could give a figure for each shard. But a trade counts only if it was within both parties' mandates, and that follows from the older trades of all shards. So an authority that lacks one shard has no true figure for any.

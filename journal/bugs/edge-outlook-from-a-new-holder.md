@@ -38,4 +38,4 @@ By test:
 - The fix's test starts no node and reads no clock. It passed 200 times under the race detector.
 - In runs that were not kept as tests, on real processes and in a halt, open amounts were exact and funding was answered, each within 0.6 s. The cases were five authorities after 8 s of quiet, a worker frozen for 3 s at three of those, their council processes restarted, and a worker restarted at three of seven authorities, with and without its disk. The shards were small, so they caught up in moments.
   The first of those runs failed by its own mistake: it expected a shortfall that the member's sales covered.
-- One run found an older bug, [edge-open-amounts-without-a-shard](edge-open-amounts-without-a-shard.md). With this fix, that lasts until the shard has caught up, and not just until it has a live holder.
+- One run found an older bug, [edge-open-amounts-without-a-shard](edge-open-amounts-without-a-shard.md). Since that was fixed, an authority whose shard is catching up takes the open amounts from its peers.

@@ -263,7 +263,7 @@ func FuzzPeerTopics(f *testing.F) {
 		routes := placement.Routes{Places: []placement.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []placement.Post{{Holder: 1, Successor: 2, Floor: 9}}}
 		f.Add(uint8(i), uint8(replica.TopicRoutes), routes.Append(nil))
 		f.Add(uint8(i), uint8(replica.TopicReport), placement.Report{Place: routes.Places[0], Shards: []placement.ShardProgress{{CaughtUp: true}}}.Append(nil))
-		f.Add(uint8(i), uint8(replica.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
+		f.Add(uint8(i), uint8(replica.TopicTerms), []byte{0, 1, 0, 1, 0, 0, 0, 1})
 		f.Add(uint8(i), uint8(replica.TopicOutcomes), []byte{0, 0, 0})
 		f.Add(uint8(i), uint8(replica.TopicTail), []byte{1, 0})
 		for _, name := range []string{"council", "ledger"} {

@@ -13,7 +13,6 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
-	"korvane.example/korvane/test/knownbug"
 )
 
 const exchange = "XAMS"
@@ -204,19 +203,57 @@ func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 }
 
 // Each shard keeps five holders or more, so the service goes on (promise 21). But only four authorities have both shards.
+// In a halt, each shard gets trades in two cycles. The last is over the mandate, which follows only from all the others together.
 func TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "edge-open-amounts-without-a-shard", `the open amounts were not read`, func(t *testing.T) {
-		t.Run("market", func(t *testing.T) { // A market makes its test parallel, which can be done only once.
-			m := open(t, 2)
-			m.admitVenue(100_000)
-			m.mandate(m.ada, 1000, 0)
-			m.killAWorkerAtThreeAuthorities()
-			ctx, cancel := context.WithTimeout(m.ctx, 10*time.Second)
-			defer cancel()
-			if _, err := m.ada.Mandates(ctx, exchange); err != nil {
-				t.Fatalf("the open amounts were not read: %v", err)
+	m := open(t, 2)
+	venue := m.admitVenue(100_000)
+	m.mandate(m.ada, 1000, 0)
+	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	trades := 0
+	tradeIn := func(shard int, cents uint64) protocol.Obligation {
+		for {
+			trades++
+			o := m.venueTrade(fmt.Sprint("trade-", trades), plentiful, cents)
+			if m.client.Network().Shard(&o.Identity) == shard {
+				return o
 			}
-		})
-	})
+		}
+	}
+	buy := func(shard int, cents uint64) { m.submit(venue, tradeIn(shard, cents)) }
+	buy(0, 100)
+	buy(1, 200)
+	m.must(m.Enact(m.ctx, m.client, protocol.SetVenueLimit{Venue: exchange, Limit: 50_000})) // This takes a cut.
+	m.killAWorkerAtThreeAuthorities()
+	buy(0, 300)
+	buy(1, 350)
+	buy(0, 51)
+
+	ctx, cancel := context.WithTimeout(m.ctx, 10*time.Second)
+	defer cancel()
+	for {
+		mandates, err := m.ada.Mandates(ctx, exchange)
+		if err != nil {
+			t.Fatalf("the open amounts were not read: %v", err)
+		}
+		if !mandates[0].Incomplete && mandates[0].Open.Cash == 950 {
+			break
+		}
+		t.Logf("Ada sees %+v", mandates[0]) // A read may lag.
+	}
+
+	// The other reads that take five answers need only the five holders of one shard.
+	unsent := []protocol.Identity{tradeIn(0, 1).Identity, tradeIn(1, 1).Identity}
+	statuses, err := m.ada.Status(m.ctx, unsent...)
+	m.must(err)
+	for i, id := range unsent {
+		_, err := m.ada.Prove(m.ctx, id)
+		none, _ := errors.AsType[*client.NoOutcomeError](err)
+		if statuses[i].State != client.Unknown || none == nil {
+			t.Errorf("a trade that was never sent is %+v, and its proof ends with %v", statuses[i], err)
+		}
+	}
+	for _, err := range m.ada.UnmatchedSides(m.ctx, client.SideQuery{}) {
+		t.Errorf("Ada has a side, or cannot list them: %v", err)
+	}
 }

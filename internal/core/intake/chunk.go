@@ -42,6 +42,17 @@ type Run struct {
 // Len returns how much of the sequence the chunk covers.
 func (p Chunk) Len() int { return len(p.Terms) + len(p.Cancelled) + len(p.Modified) }
 
+// SavedUpTo returns only those of the chunk's obligations that the blocks up to a height saved.
+// It leaves out the cancellations, the modifications and the end, which a chunk has only once its cycle is cut.
+func (p Chunk) SavedUpTo(height uint64) Chunk {
+	runs, terms := 0, 0
+	for runs < len(p.Runs) && p.Runs[runs].Height <= height {
+		terms += p.Runs[runs].Count
+		runs++
+	}
+	return Chunk{Terms: p.Terms[:terms], Runs: p.Runs[:runs]}
+}
+
 // add appends some of the obligations of a run.
 func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	if len(terms) == 0 {

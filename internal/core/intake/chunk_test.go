@@ -66,6 +66,40 @@ func TestAChunkIsTheSameWheneverItIsTaken(t *testing.T) {
 	}
 }
 
+// An authority that lacks a shard compares what its peers have saved up to a height, though each has gone on by a different number of blocks.
+func TestWhatWasSavedUpToAHeightIsTheSameWheneverItIsTaken(t *testing.T) {
+	w := story.New(t)
+	shard, cancelled := w.Shards[0], w.NewTrade("ada", "bob", "GILT", 1, 1)
+	w.Submit(cancelled, w.NewTrade("ada", "bob", "GILT", 2, 1))
+	cancelled.Cancel = true
+	w.Submit(w.Obligation(cancelled))
+	w.Submit(w.NewTrade("ada", "bob", "GILT", 3, 1))
+	height := w.Height(protocol.Council)
+	saved := func(from, count int) intake.Chunk {
+		contribution := shard.Contribution(1)
+		p, _ := contribution.Chunk(shard.Records(), from, contribution.SoFar(from, count))
+		return p.SavedUpTo(height)
+	}
+	first := map[[2]int]string{}
+	for step := range 6 {
+		for count := 1; count < 7; count++ {
+			for from := range 7 {
+				p, key := saved(from, count), [2]int{from, count}
+				story.Want(t, "how many were saved", p.Len(), max(0, min(count, 3-from)))
+				if step == 0 {
+					first[key] = string(p.Encode())
+				} else if first[key] != string(p.Encode()) {
+					t.Fatalf("after %d steps, the %d from %d are %+v", step, count, from, p)
+				}
+			}
+		}
+		w.Submit(w.NewTrade("ada", "bob", "GILT", 4, 1))
+		if step > 0 {
+			w.Cut()
+		}
+	}
+}
+
 // heights returns the height of the block that saved each of a chunk's obligations.
 func heights(p intake.Chunk) (list []uint64) {
 	for _, run := range p.Runs {

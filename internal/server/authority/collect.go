@@ -154,14 +154,14 @@ func (c *collector) caughtUp(awaited time.Time) bool {
 }
 
 // fromPeers returns a chunk on whose hash more authorities agree than could be Byzantine, or nothing.
-func (c *collector) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk []byte) {
+func (f *scheduler) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk []byte) {
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	q.HashOnly = true
-	hash, ok := c.agreed(ctx, q.Encode())
+	hash, ok := f.agreed(ctx, q.Encode())
 	q.HashOnly = false
 	if ok {
-		c.node.Fetcher.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
+		f.node.Fetcher.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				chunk = reply
 			}
@@ -171,14 +171,14 @@ func (c *collector) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk
 	return chunk
 }
 
-func (c *collector) agreed(ctx context.Context, request []byte) (protocol.Hash, bool) {
+func (f *scheduler) agreed(ctx context.Context, request []byte) (protocol.Hash, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, faults := c.node.Peers(protocol.Council), protocol.Council.Faults()
+	peers, faults := f.node.Peers(protocol.Council), protocol.Council.Faults()
 	replies := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
-			reply, _ := c.node.Links.Call(transport.WithMaxReply(ctx, sha256.Size), int(peer), replica.TopicTerms, request)
+			reply, _ := f.node.Links.Call(transport.WithMaxReply(ctx, sha256.Size), int(peer), replica.TopicTerms, request)
 			replies <- reply
 		}()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,10 @@ const (
 	// However many callers ask, outlooks therefore run for a fifth of the time at most.
 	outlookRest    = 4
 	minOutlookRest = 50 * time.Millisecond
+	// An outlook asks the peers for so many chunks at once. A peer serves four such calls, and netting needs the others.
+	peerChunksAtOnce = 2
+	// It asks so often for one chunk, since the peers may be a block or two behind.
+	peerTries = 3
 )
 
 // An outlook is the members' open obligations from venues, and their dated ones, at one moment.
@@ -41,6 +46,8 @@ type outlook struct {
 type outlooks struct {
 	*authority
 	wake chan struct{}
+	// asking holds a token for each chunk for which the peers are being asked.
+	asking chan struct{}
 
 	mu     sync.Mutex
 	wanted *pendingOutlook
@@ -53,7 +60,7 @@ type pendingOutlook struct {
 }
 
 func newOutlooks(a *authority) *outlooks {
-	o := &outlooks{authority: a, wake: make(chan struct{}, 1)}
+	o := &outlooks{authority: a, wake: make(chan struct{}, 1), asking: make(chan struct{}, peerChunksAtOnce)}
 	a.node.Go(o.run)
 	return o
 }
@@ -142,14 +149,17 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	return outlook{exposures: exposures, complete: complete && room > 0, view: view, net: net, after: after}, nil
 }
 
+// A chunkTaker is given a shard's obligations of a cycle, and reports whether it has room for more. It may be called from several goroutines at once.
+type chunkTaker func(cycle uint64, p intake.Chunk) (more bool)
+
 // follow reads all that a shard has saved from a place on, through later cycles too, for as long as take has room.
-func (o *outlooks) follow(ctx context.Context, q shards.ChunkRequest, take func(cycle uint64, p intake.Chunk) (more bool)) error {
+func (o *outlooks) follow(ctx context.Context, q shards.ChunkRequest, take chunkTaker) error {
 	q.Count = maxChunk
 	q.SoFar = true
 	for {
 		data, err := o.scheduler.ownChunk(ctx, q)
-		if err != nil {
-			return err
+		if err != nil || len(data) == 0 {
+			return o.followAtPeers(ctx, q, take)
 		}
 		p, err := wire.Parse(data, intake.ReadChunk)
 		switch {
@@ -166,4 +176,55 @@ func (o *outlooks) follow(ctx context.Context, q shards.ChunkRequest, take func(
 			q.From += p.Len()
 		}
 	}
+}
+
+// followAtPeers is follow for a shard that none of the authority's processes serves. The peers' shards are at different heights,
+// so it asks them all for what was saved up to the end of this authority's log. That includes all that the authority has acknowledged.
+func (o *outlooks) followAtPeers(ctx context.Context, q shards.ChunkRequest, take chunkTaker) error {
+	var open uint64
+	height, err := o.lookahead.view(ctx, func(c *council.Lookahead) { open = c.Governance().Closed() + 1 })
+	if err != nil {
+		return err
+	}
+	q.SoFar = false
+	q.UpTo = height
+	var full atomic.Bool
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(peerChunksAtOnce)
+	for ; q.Cycle <= open; q.Cycle++ {
+		next := q
+		fetches.Go(func() error {
+			for !full.Load() {
+				p, err := o.peerChunk(ctx, next)
+				if err != nil {
+					return err
+				}
+				if !take(next.Cycle, p) {
+					full.Store(true)
+				}
+				if p.Len() < next.Count {
+					break
+				}
+				next.From += p.Len()
+			}
+			return nil
+		})
+		q.From = 0
+	}
+	return fetches.Wait()
+}
+
+// peerChunk returns a chunk for which an honest peer vouches.
+func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest) (intake.Chunk, error) {
+	o.asking <- struct{}{} // Whoever has a token gives it back soon after the context has ended.
+	defer func() { <-o.asking }()
+	for tries := 1; ctx.Err() == nil; tries++ {
+		if data := o.scheduler.fromPeers(ctx, q); data != nil {
+			return wire.Parse(data, intake.ReadChunk)
+		}
+		if tries == peerTries || idle.For(ctx, shardPause) != nil {
+			break
+		}
+	}
+	return intake.Chunk{}, shards.ErrNotHeld
 }

@@ -24,12 +24,15 @@ type ChunkRequest struct {
 	HashOnly    bool // between authorities
 	Wait        bool // inside one: give the chunk a moment to come
 	SoFar       bool // inside one: give what there is, even if that is less than Count
+	// UpTo, unless it is zero, asks only for the obligations that the blocks up to this height saved, even if those are fewer than Count.
+	// Every holder that has come so far gives the same reply.
+	UpTo uint64
 }
 
 // Encode returns the request as it is sent on [replica.TopicTerms].
 func (q ChunkRequest) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, q.Shard), q.Cycle), q.From), q.Count)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait), q.SoFar)
+	return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait), q.SoFar), q.UpTo)
 }
 
 // MaxReply allows each row nine numbers of the longest encoding, and the chunk its counts and its hash.
@@ -46,6 +49,7 @@ func (set *Set) ParseChunkRequest(data []byte) (ChunkRequest, error) {
 			HashOnly: r.Bool(),
 			Wait:     r.Bool(),
 			SoFar:    r.Bool(),
+			UpTo:     r.Uint(),
 		}
 	})
 }
@@ -75,7 +79,7 @@ func (set *Set) Contribution(ctx context.Context, q ChunkRequest) (contribution 
 	defer cancel()
 	_ = set.batchers[q.Shard].shard.Await(ctx, func(s *intake.Shard) bool { // ready says how it went
 		contribution = s.Contribution(q.Cycle)
-		ready = q.SoFar || contribution.Has(q.From, q.Count)
+		ready = q.SoFar || q.UpTo > 0 || contribution.Has(q.From, q.Count)
 		return ready
 	})
 	return contribution, ready
@@ -89,15 +93,21 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 			return nil
 		}
 	}
+	if q.UpTo > 0 && !set.hasReached(q.Shard, q.UpTo) {
+		return nil
+	}
 	contribution, ready := set.Contribution(context.Background(), q)
 	if !ready {
 		return nil
 	}
-	if q.SoFar {
+	if q.SoFar || q.UpTo > 0 {
 		q.Count = contribution.SoFar(q.From, q.Count)
 	}
 	encode := func(records machine.Records) {
 		p, ok := contribution.Chunk(records, q.From, q.Count)
+		if q.UpTo > 0 {
+			p = p.SavedUpTo(q.UpTo)
+		}
 		if ok {
 			data = p.Encode()
 		}
@@ -122,6 +132,12 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 		_ = set.archiveCore.Do(context.Background(), "", recall) // it fails only with its context
 	}
 	return data
+}
+
+// hasReached reports whether a shard that this process runs has taken the block of a height.
+func (set *Set) hasReached(shard int, height uint64) (reached bool) {
+	set.batchers[shard].shard.ViewAt(func(_ *intake.Shard, at uint64) { reached = at >= height })
+	return reached
 }
 
 // ReadForCouncil gives this authority's own council the records of a request's shard. It cuts the work short rather than wait long

@@ -75,4 +75,7 @@ func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T)
 	story.Want(t, "a holder that is level answers", answers(true, 0), true)
 	story.Want(t, "one that is a block behind answers", answers(true, 1), false)
 	story.Want(t, "one that may have been taken for dead answers", answers(false, 0), false)
+
+	set := &Set{node: node, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewCores(0)}
+	story.Want(t, "it says what was saved up to a block that it lacks", len(set.Chunk(ChunkRequest{Cycle: 1, Count: MaxChunk, UpTo: 1})) > 0, false)
 }

@@ -14,6 +14,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/shardrouter"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
 
@@ -102,7 +103,7 @@ func (l *adversary) catalogue() *catalogue {
 		c.add(replica.TopicOffers, true, []byte(stateMachine))
 	}
 	c.add(replica.TopicHandovers, true, wire.AppendUint(nil, 0))
-	c.add(replica.TopicTerms, true, append(wire.AppendUint([]byte{0, 1, 0}, 1<<16), 0, 0))
+	c.add(replica.TopicTerms, true, shards.ChunkRequest{Cycle: 1, Count: shards.MaxChunk}.Encode())
 	return c
 }
 

@@ -82,7 +82,7 @@ func sendNoise(l *adversary) {
 			replica.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
 			replica.TopicOffers:     []byte(name),
 			replica.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
-			replica.TopicTerms:      append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
+			replica.TopicTerms:      append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1, 0, byte(random.IntN(2))),
 			replica.TopicHandovers:  wire.AppendUint(nil, number()),
 			replica.TopicChunk:      append(slot.Append(nil), make([]byte, 32)...),
 			replica.TopicTail:       append(wire.AppendUint(nil, number()), 0),

@@ -19,15 +19,24 @@ func offerWrongShares(l *adversary) {
 	hash := sha256.Sum256(chunk)
 	l.replying = append(l.replying, func(topic transport.Topic, request, reply []byte) []byte {
 		switch {
-		case topic != replica.TopicTerms || len(request) < 2:
+		case topic != replica.TopicTerms || len(request) == 0:
 			return reply
-		case request[len(request)-2] == 1:
+		case asksForHash(request):
 			l.told("wrong-share-hash")
 			return hash[:]
 		}
 		l.told("wrong-share")
 		return chunk
 	})
+}
+
+// asksForHash reads the flag that follows the shard, the cycle and the stretch in a request for a chunk.
+func asksForHash(request []byte) bool {
+	r := wire.NewReader(request)
+	for range 4 {
+		r.Uint()
+	}
+	return r.Bool()
 }
 
 // misroute says that its shards are at other authorities' addresses, at ever new workers, with
