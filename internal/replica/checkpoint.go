@@ -237,7 +237,8 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 
 // load makes the archive hold exactly these contents, and sends the archived days to cold storage.
 func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error {
-	archivedAt, err := c.archive.Load(contents, c.fetch(ctx), func(hash protocol.Hash) ([]byte, error) { return c.fetcher.recall(ctx, hash, nil) })
+	recall := func(hash protocol.Hash) ([]byte, error) { return c.fetcher.recall(ctx, hash, nil) }
+	archivedAt, err := c.archive.Load(contents, c.fetch(ctx), c.warningOfWaits(recall))
 	if err != nil {
 		return err
 	}
@@ -269,7 +270,17 @@ func (c *checkpoints) loaded() archive.Contents {
 }
 
 func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
-	return func(hash protocol.Hash) ([]byte, error) { return c.fetcher.blob(ctx, hash, bulkTimeout) }
+	return c.warningOfWaits(func(hash protocol.Hash) ([]byte, error) { return c.fetcher.blob(ctx, hash, bulkTimeout) })
+}
+
+// warningOfWaits returns a fetch that names in the log each blob for which it has waited long.
+func (c *checkpoints) warningOfWaits(fetch archive.Fetch) archive.Fetch {
+	return func(hash protocol.Hash) ([]byte, error) {
+		defer time.AfterFunc(stalledAfter, func() {
+			c.self.Log.Warn("still waiting for the archive folder or the peers to give what a checkpoint names", "state_machine", c.name, "blob", fmt.Sprintf("%x", hash[:]))
+		}).Stop()
+		return fetch(hash)
+	}
 }
 
 func (c *checkpoints) write(next checkpoint) error {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -694,6 +695,43 @@ func TestAKnownLossOutlastsAStandbysSlowStart(t *testing.T) {
 		time.Sleep(time.Minute)
 		if !claimsSecondDay() {
 			t.Error("the day is not claimed, though the scrub has had time to read it")
+		}
+	})
+}
+
+// A warningLog passes on what is logged, a line at a time.
+type warningLog chan string
+
+func (l warningLog) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+// Nothing else tells of a standby that cannot start, since its node is ready without it.
+func TestARestoreNamesTheBlobThatItIsWaitingFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newUnmovedPast(t, "")
+		lines := make(warningLog, 16)
+		p.self.Log = slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		var lost protocol.Hash
+		p.archive.Put(serialKey(4), []byte("serial"))
+		contents := must(p.loaded().Extend(p.archive.Seal(), 3, 2, func(blobs ...[]byte) (hashes []protocol.Hash, _ error) {
+			for _, blob := range blobs {
+				lost = sha256.Sum256(blob)
+				hashes = append(hashes, lost)
+			}
+			return hashes, nil
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), stalledAfter+time.Second)
+		defer cancel()
+		if err := p.restarted().load(ctx, contents); err == nil {
+			t.Fatal("the contents were loaded without their last volume")
+		}
+		if len(lines) != 1 {
+			t.Fatalf("the restore has logged %d warnings, want 1", len(lines))
+		}
+		if line := <-lines; !strings.Contains(line, fmt.Sprintf("state_machine=machine blob=%x", lost[:])) {
+			t.Errorf("the warning is %s", line)
 		}
 	})
 }

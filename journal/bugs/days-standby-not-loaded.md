@@ -46,4 +46,4 @@ A third reviewer asked whether the silent wait under "Cost" breaks a promise, an
   No promise says that a standby's progress is reported, or by when a day is moved. Such a standby does not count as caught up, so `KorvaneShardUnserved` is raised if the holder goes.
 - **The days that are not moved** are whole and can be read, so the count of missing days stays true (W2, R6). The data folder grows, and `KorvaneDiskLow` is raised before it is full. A node that cannot write stops (18).
 
-A warning that names the blob for which a restore is waiting would still help an operator.
+The log now names the blob for which a restore is waiting: see [days-silent-restore](days-silent-restore.md).
