@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"math/big"
 	"slices"
 	"sync"
 
@@ -103,6 +104,9 @@ func (f *forecast) discount(all overruns) (overtaken bool) {
 		if !all.doubt(in) {
 			continue
 		}
+		if f.admitted == nil {
+			f.admitted = &forecast{Funding: new(Funding), cycles: cloneFlows(f.cycles), days: cloneFlows(f.days)}
+		}
 		overtaken = overtaken || all.overtaken(in)
 		sums := f.sumsOf(in.cycle, in.day)
 		for asset, need := range proceeds {
@@ -110,4 +114,24 @@ func (f *forecast) discount(all overruns) (overtaken bool) {
 		}
 	}
 	return overtaken
+}
+
+func cloneFlows[K comparable](all map[K]flows) map[K]flows {
+	clone := map[K]flows{}
+	for key, sums := range all {
+		copied := flowsAt(clone, key)
+		for asset, need := range sums {
+			copied[asset] = &Need{Asset: asset, Out: new(big.Int).Set(need.Out), In: new(big.Int).Set(need.In)}
+		}
+	}
+	return clone
+}
+
+// noteShortIfAdmitted marks the needs that doubts have raised, given the same needs without any doubt.
+func noteShortIfAdmitted(needs, admitted []Need) {
+	for i := range needs {
+		if admitted[i].Short.Cmp(needs[i].Short) < 0 {
+			needs[i].ShortIfAdmitted = admitted[i].Short
+		}
+	}
 }

@@ -77,6 +77,37 @@ func TestFundingCountsOnNothingNewBeyondTheMembersOwnLimits(t *testing.T) {
 	}
 }
 
+// Ada has bought a unit at a venue and sold it on. She will sell it again on a later date.
+func TestFundingSaysWhereADoubtHasRaisedWhatItAsksFor(t *testing.T) {
+	net := cast.New().Net
+	purchase, sale := boughtAt("XAMS", 4), boughtAt("", 4)
+	sale.Buyer = "bob"
+	sale.Seller = "ada"
+	later := sale
+	later.SettlementDate = net.Day(6).AddDays(2)
+	for name, test := range map[string]struct {
+		said  overruns
+		holds uint64
+		want  string
+	}{
+		"nothing is in doubt":      {said: fiveAnswers(5, 3), want: "0 <nil> 1 <nil>"},
+		"the council is netting":   {said: fiveAnswers(5, math.MaxUint64), want: "1 0 2 1"},
+		"the ledgers lag a commit": {said: fiveAnswers(5, 4), want: "1 0 2 1"},
+		"she has a unit to spare":  {said: fiveAnswers(5, math.MaxUint64), holds: 1, want: "0 <nil> 1 0"},
+	} {
+		f := newForecast("ada", net, &Funding{After: 3, Day: net.Day(6)})
+		for _, o := range []Outcome{purchase, sale, later} {
+			f.count(&o)
+		}
+		f.discount(test.said)
+		f.finish(net, map[string]uint64{bond: test.holds})
+		now, then := f.Needs[1], f.Later[0].Needs[1]
+		if got := fmt.Sprint(now.Short, now.ShortIfAdmitted, then.Short, then.ShortIfAdmitted); got != test.want {
+			t.Errorf("%s: she is short of %s, want %s", name, got, test.want)
+		}
+	}
+}
+
 // The council has committed cycle 4, and so has forgotten its overruns. A read takes 50 ms, and begins at the ledgers' cycle.
 func TestFundingGivesTheLedgersTimeToApplyACommit(t *testing.T) {
 	for lag, want := range map[time.Duration]string{

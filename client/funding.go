@@ -67,6 +67,9 @@ type Need struct {
 	// While cycles wait, Short is the most that is lacking in any of them, and so may be more than Out less In and Holds.
 	Short *big.Int `json:"short"`
 	Worst *big.Int `json:"worst"`
+	// ShortIfAdmitted is nil unless Short is higher because In leaves out new trades, which a mandate or a limit may reject or of which
+	// the authorities cannot yet tell. It is what Short would be if none of those were rejected. Only Short is sure to be enough.
+	ShortIfAdmitted *big.Int `json:"short_if_admitted,omitzero"`
 }
 
 // Funding works out what the member needs to fund. It counts all that was acknowledged through this
@@ -196,6 +199,8 @@ type forecast struct {
 	bars map[protocol.Change]uint64
 	// unjudged has the proceeds that a mandate or a limit of dated obligations may yet take away.
 	unjudged map[newTrades]flows
+	// admitted is a copy from before any of those were taken away, or nil if none was.
+	admitted *forecast
 	// lastSaved is the last cycle in which an obligation was saved, and firstPutOff the first that will try one of a later day.
 	lastSaved, firstPutOff uint64
 
@@ -306,6 +311,13 @@ func (f *forecast) finish(net *protocol.Network, holds map[string]uint64) {
 	}
 	for _, day := range slices.Sorted(maps.Keys(f.days)) {
 		f.Later = append(f.Later, LaterDay{Day: day, Obligations: f.counts[day], Needs: sums.add(net, f.days[day], holds)})
+	}
+	if f.admitted != nil {
+		f.admitted.finish(net, holds)
+		noteShortIfAdmitted(f.Needs, f.admitted.Needs)
+		for i := range f.Later {
+			noteShortIfAdmitted(f.Later[i].Needs, f.admitted.Later[i].Needs)
+		}
 	}
 }
 

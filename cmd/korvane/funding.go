@@ -26,7 +26,9 @@ cash and each security in which you are short. "short" is what to deposit if eve
 counterparty performs, and "worst" is what to deposit if none does. Trades that wait for
 a later settlement date are shown under that date, summed with all that is due before.
 If a new trade of yours is over your mandate, your dated limit or a total of dated trades,
-nothing counts as coming in from the new trades that this limit applies to.
+nothing counts as coming in from the new trades that this limit applies to. Nor does it
+while the authorities cannot yet tell. Wherever that raises "short", a line says so, and
+gives what you are short of if none of those trades is rejected.
 
 Then it lists the obligations at risk: those that take from an account that is short,
 and those that were carried. With --json the needs come first, and then each of those.`,
@@ -81,6 +83,12 @@ func printNeedRows(w io.Writer, needs []client.Need) {
 	}
 	for _, n := range needs {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", n.Asset, n.Holds, n.Out, n.In, n.Short, n.Worst)
+	}
+	for _, n := range needs {
+		if n.ShortIfAdmitted != nil {
+			fmt.Fprintf(w, "%s: %d is enough, but counts on nothing from new trades that a mandate or a limit may reject. If none is rejected, you are short of %d.\n",
+				n.Asset, n.Short, n.ShortIfAdmitted)
+		}
 	}
 }
 

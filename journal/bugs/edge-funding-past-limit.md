@@ -66,7 +66,7 @@ A third reader tried those two fixes, and settled two matters that the second ha
   A member may have 8 calls in, as before. A league of over a hundred can fill the new limiter, and keeps only this call waiting. Each of its calls asks a shard 50 times a second, which is less than it could ask for itself.
 - **Ledgers that lag a commit** (by reading). The SDK's three reads could all be over before the ledgers had applied the commit, and `short` was then too high.
   If two overtaken reads begin at the same cycle, it now waits 2 s before the third (`TestFundingGivesTheLedgersTimeToApplyACommit`, which fails without the pause). A liar can cause that pause, but only for a member with a trade in doubt.
-  A stalled ledger must not stop the read, so after a longer lag `short` is still too high. B3 holds, since that is enough, and the guide now says when it happens.
+  A stalled ledger must not stop the read, so after a longer lag `short` is still too high. B3 holds, since that is enough, and the answer now says so: see [edge-funding-doubt-untold](edge-funding-doubt-untold.md).
 - **Two faulty authorities, in a halt** (by test). In test/office, `TestFundingAsksForEnoughWhileTwoAuthoritiesAreSilentDownOrLying` freezes two, kills them, and then has two of the other five hide an overrun. It fails if the SDK wants four doubts.
   In runs that were not kept as tests, two liars could not raise `short` with a false commit, a false overrun or a doubt of everything. With a frozen worker at each of three authorities, the read took 12 s and was right.
 - **`apiserver.Inner`** (by reading). No request can reach it but through this call. Each inner call takes room like any other, one at a time, and the outer call keeps its place and its memory throughout.

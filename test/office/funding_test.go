@@ -176,6 +176,7 @@ func TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits(t *testing.T) {
 	needs, _ := m.funding(m.bob)
 	need := needs[len(needs)-1]
 	m.want("what comes in, what is short, and the worst", []any{need.Asset, need.In, need.Short, need.Worst}, "["+scarce+" 0 1 1]")
+	m.want("what would be short if the purchase were admitted", need.ShortIfAdmitted, "0")
 	m.transact(protocol.Mint, "what is short", nil, "bob", scarce, need.Short.Uint64())
 	m.resumeAndExpectSettled(m.bob, sale, last)
 	m.want("the dated purchase", m.reach(m.bob, overLimit, client.Rejected).Reason, "DATED_LIMIT")

@@ -319,10 +319,10 @@ func TestFundingWhatIsAskedForSettlesEverything(t *testing.T) {
 	m.submit(m.bob, fresh)
 
 	needs, risks := m.funding(m.ada)
-	m.want("Ada's needs", needs, "[{CASH 999900 1000011 0 111 111} {XS0000000009 0 0 1 0 0} {XS0000000017 0 0 2 0 0}]")
+	m.want("Ada's needs", needs, "[{CASH 999900 1000011 0 111 111 <nil>} {XS0000000009 0 0 1 0 0 <nil>} {XS0000000017 0 0 2 0 0 <nil>}]")
 	m.want("Ada's risks", risks, "[dear:CASH fresh:CASH short:CASH]")
 	needs, risks = m.funding(m.bob)
-	m.want("Bob's needs", needs, "[{CASH 0 0 1000011 0 0} {XS0000000009 1000000 1 0 0 0} {XS0000000017 0 2 0 2 2}]")
+	m.want("Bob's needs", needs, "[{CASH 0 0 1000011 0 0 <nil>} {XS0000000009 1000000 1 0 0 0 <nil>} {XS0000000017 0 2 0 2 2 <nil>}]")
 	m.want("Bob's risks", risks, "[dear: fresh:XS0000000017 short:XS0000000017]")
 	needs, risks = m.funding(m.cyd)
 	m.want("the bystander's", []int{len(needs), len(risks)}, "[0 0]")
