@@ -31,6 +31,8 @@ type view struct {
 	proposal *types.Proposal
 	parts    *types.PartSet
 	complete bool // The parts are all there.
+	// commitRound is the round in which a quorum has precommitted a block that is not here yet, or -1.
+	commitRound int32
 }
 
 func (v *view) hasBlock() bool { return v.proposal != nil && v.complete }
@@ -153,10 +155,30 @@ func (e *engine) addDecided(d *decided) {
 
 // The methods below run on the consensus goroutine, or before it starts.
 
-// beforeHandling makes CometBFT count a vote that is part of a majority even if its
+// beforeHandling is called before each message, and again when that is replayed.
+func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
+	e.releaseLock()
+	e.reportMajority(info)
+}
+
+// releaseLock gives up the lock if a quorum has prevoted for anything else in a later round that this node has reached.
+// CometBFT applies that rule only as it adds a vote of that round, or precommits in it. A node that gets the votes
+// ahead of their round and then skips it does neither, and would prevote for its old block for ever.
+func (e *engine) releaseLock() {
+	cs := e.cs
+	for round := cs.Round; cs.LockedBlock != nil && round > cs.LockedRound; round-- {
+		if id, ok := cs.Votes.Prevotes(round).TwoThirdsMajority(); ok && !cs.LockedBlock.HashesTo(id.Hash) {
+			cs.LockedRound = -1
+			cs.LockedBlock = nil
+			cs.LockedBlockParts = nil
+		}
+	}
+}
+
+// reportMajority makes CometBFT count a vote that is part of a majority even if its
 // signer has sent us another. CometBFT does not log such reports, so its replay could
 // miss a majority, and a lock with it. Tying them to logged votes closes that gap.
-func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
+func (e *engine) reportMajority(info *cmtcons.MsgInfo) {
 	if !strings.HasPrefix(info.PeerID, majority) {
 		return
 	}
@@ -218,6 +240,8 @@ func (e *engine) publish() {
 		proposal: cs.Proposal,
 		parts:    cs.ProposalBlockParts,
 		complete: cs.ProposalBlock != nil && cs.ProposalBlockParts.IsComplete(),
+
+		commitRound: cs.CommitRound,
 	}
 	old := e.log.view.Load()
 	if old != nil && *old == v {

@@ -72,9 +72,10 @@ func (d *driver) repair(to int, s status) {
 		return
 	}
 	// Beside the rounds that we and it are in, it may need the one that led us here,
-	// and those whose prevotes release its lock or justify the proposal.
+	// and those whose prevotes release its lock or justify the proposal. If we have a quorum's
+	// precommits and lack their block, we vote no more, so whoever has the block needs those too.
 	polka, _ := v.votes.POLInfo()
-	rounds := []int32{s.Round, v.round - 1, v.round, polka}
+	rounds := []int32{s.Round, v.round - 1, v.round, polka, v.commitRound}
 	if v.proposal != nil {
 		rounds = append(rounds, v.proposal.POLRound)
 	}

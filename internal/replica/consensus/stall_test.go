@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A script leads three honest nodes through the first height, while nothing that they send arrives.
+// It plays the fourth node, which proposes in every fourth round, and hands on the votes that the others have cast.
+type script struct {
+	*cluster
+	scripted int
+	// The honest nodes, in the order in which they propose.
+	first, second, third *node
+}
+
+func newScript(t *testing.T) script {
+	c := newCluster(t, 4)
+	c.setDrop(func(*node, *node, []byte) bool { return true })
+	proposer := func(round int32) *node { return c.nodes[c.chain.proposer(1, round)] }
+	for _, n := range c.nodes {
+		n.open() // The scripted node only seems alive.
+	}
+	return script{cluster: c, scripted: proposer(0).index, first: proposer(1), second: proposer(2), third: proposer(3)}
+}
+
+// give has a node take some messages one right after the other.
+func (s script) give(n *node, messages ...[]byte) {
+	l := n.log.Load()
+	for _, msg := range messages {
+		l.Receive(s.scripted, msg)
+	}
+	l.StartVoting()
+	synctest.Wait()
+}
+
+// relay is a message with the votes that some nodes cast at a step, and the scripted node's vote for a block.
+func (s script) relay(round int32, kind cmtproto.SignedMsgType, id types.BlockID, from ...*node) []byte {
+	ids := map[int]types.BlockID{s.scripted: id}
+	for _, n := range from {
+		ids[n.index] = n.sent(round, positionOf(&types.Vote{Type: kind}).Step)
+	}
+	var votes ballot
+	for _, index := range s.chain.at(1).nodes {
+		if id, voted := ids[index]; voted {
+			votes = append(votes, s.vote(index, 1, round, kind, id))
+		}
+	}
+	return encodeVotes(votes...)
+}
+
+// failRound ends a round for some nodes, by the votes of two honest nodes and the scripted one's for no block.
+func (s script) failRound(round int32, a, b *node, others ...*node) {
+	for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+		votes := s.relay(round, kind, types.BlockID{}, a, b)
+		for _, n := range append(others, a, b) {
+			s.give(n, votes)
+		}
+	}
+}
+
+// requireDecision stops the scripted node for good, and lets the others hear each other.
+func (s script) requireDecision() {
+	s.nodes[s.scripted].stop()
+	s.heal()
+	for _, n := range []*node{s.first, s.second, s.third} {
+		s.eventually("a decision", func() bool { return n.log.Load().Height() > 0 })
+	}
+}
+
+// One node locks on a block and is cut off. The others lock on another block in a later round, and one of them then stops.
+// The first node has to give up its lock, although it passes the round of that quorum without voting in it. No node is Byzantine.
+func TestALockIsReleasedByAQuorumInARoundThatIsSkipped(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t)
+		a, b, behind := s.first, s.second, s.third
+		early, late := s.propose(0, "early"), s.propose(4, "late")
+		s.give(behind, early.message())
+		s.give(a, early.message())
+		s.give(b)
+		s.give(behind, s.relay(0, cmtproto.PrevoteType, early.proposal.BlockID, a, behind))
+		if !behind.sent(0, stepPrecommit).Equals(early.proposal.BlockID) {
+			t.Fatal("it did not lock")
+		}
+		b.sent(0, stepPrevote)
+		for _, n := range []*node{a, b} {
+			s.give(n, late.message())
+		}
+		for round := range int32(4) {
+			s.failRound(round, a, b)
+		}
+		polka := s.relay(4, cmtproto.PrevoteType, late.proposal.BlockID, a, b)
+		s.give(a, polka)
+		s.give(b, polka)
+		s.failRound(4, a, b)
+		s.give(behind, polka, s.relay(5, cmtproto.PrevoteType, types.BlockID{}, a, b))
+		s.requireDecision()
+	})
+}
+
+// A Byzantine node completes a quorum's precommits some rounds late, and only at the node that lacks the block.
+// That node votes no more. So the others, who have the block, must be sent those precommits.
+func TestPrecommitsOfAnOldRoundReachThoseWhoHaveTheBlock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t)
+		blind, a, b := s.first, s.second, s.third
+		proposal := s.propose(0, "first")
+		id := proposal.proposal.BlockID
+		s.give(a, proposal.message())
+		s.give(b, proposal.message())
+		s.give(blind)
+		for round := range int32(4) {
+			polka := s.relay(round, cmtproto.PrevoteType, id, a, b)
+			for _, n := range []*node{a, b, blind} {
+				s.give(n, polka)
+			}
+			s.failRound(round, a, b, blind)
+		}
+		s.eventually("the scripted node's next round", func() bool { return blind.log.Load().Status().Round == 4 })
+		s.give(blind, s.relay(0, cmtproto.PrecommitType, id, a, b))
+		s.requireDecision()
+	})
+}
