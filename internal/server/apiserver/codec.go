@@ -117,7 +117,10 @@ func eachField(data []byte, more func(protowire.Number, []byte) bool) {
 	}
 }
 
-// jsonParts counts the objects and arrays of a request, or its values, of which a row has at most 24.
+// rowValues is the most values in a row. Many encoders write every field, and an obligation has the most.
+var rowValues = new(pb.Obligation).ProtoReflect().Descriptor().Fields().Len()
+
+// jsonParts counts the objects and arrays of a request, or else the rows that its values would fill.
 func jsonParts(data []byte, _ any) int {
 	opened := 0
 	commas := 0
@@ -136,7 +139,7 @@ func jsonParts(data []byte, _ any) int {
 			commas++
 		}
 	}
-	return max(opened, commas/24)
+	return max(opened, commas/rowValues)
 }
 
 // withReasons gives a request that cannot be read a reason code, like any other refusal.

@@ -2,10 +2,13 @@ package apiserver
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
@@ -26,5 +29,17 @@ func TestAMisspeltNameInJSONIsRefused(t *testing.T) {
 		if err := json.UnmarshalRead(t.Context(), bytes.NewBufferString(test.wrong), test.request); err == nil {
 			t.Errorf("%s is taken for {%v}", test.wrong, test.request)
 		}
+	}
+}
+
+// Many JSON encoders write a field even if it is zero.
+func TestAFullCallInJSONMaySpellOutEveryField(t *testing.T) {
+	request := &pb.SubmitRequest{Pass: new(pb.Pass), Bundle: new(pb.Bundle), Obligations: slices.Repeat([]*pb.Obligation{{}}, api.MaxRows)}
+	data, err := protojson.MarshalOptions{EmitUnpopulated: true}.Marshal(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if parts := jsonParts(data, request); parts > maxParts {
+		t.Errorf("%d rows count as %d parts, and a request may have %d", api.MaxRows, parts, maxParts)
 	}
 }
