@@ -92,8 +92,22 @@ func (c *callBundle) keep(rows []int) *protocol.Bundle {
 
 // message is keep for rows that are passed on to a worker.
 func (c *callBundle) message(rows []int) *pb.Bundle {
-	if b := c.keep(rows); b != nil {
-		return api.FromBundle(*b)
+	b := c.keep(rows)
+	if b == nil {
+		return nil
 	}
-	return nil
+	if !c.wellFormed() {
+		// Keep writes the omissions afresh, and may have put them right. One of no places fits no tree, so the worker refuses its rows too.
+		b.Omitted = []protocol.Omission{{}}
+	}
+	return api.FromBundle(*b)
+}
+
+// wellFormed reports whether the call's rows and the bundle's omissions make a tree.
+func (c *callBundle) wellFormed() bool {
+	if c.found.Reason == protocol.OK {
+		return true
+	}
+	_, wellFormed := c.net.BundleDigest(&c.bundle, c.leaves)
+	return wellFormed
 }
