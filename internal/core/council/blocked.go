@@ -1,6 +1,8 @@
 package council
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -9,6 +11,7 @@ import (
 // blocked and goes on with its instructions, and the council keeps it open and asks again after the next verdict on a
 // cycle. That is straight after a commit, but behind the lock that travels with an abort, so it cannot take the cover.
 // A blocked reservation counts towards its member's [protocol.MaxReservations], which bounds the queue.
+// It keeps its place there until it is answered or dropped, so that reservations are asked again in order of arrival.
 
 // maxAskedAgain is how many blocked reservations one instruction may carry, since a verdict travels in it too.
 // The rest follow in later instructions, which the receipts call for.
@@ -22,11 +25,19 @@ func (s *stream) latestVerdict() uint64 {
 	return s.lastVerdict
 }
 
-// block puts an open reservation at the end of its ledger's queue.
+// block takes a ledger's word that a lock is in a reservation's way. The first time, that puts it at the end of the queue.
 func (s *state) block(o *openRequest) {
-	stream := &s.streams[s.ledgerOf(&o.request)]
+	ledger := s.ledgerOf(&o.request)
 	o.blocked = true
-	stream.blocked = append(stream.blocked, o)
+	s.openAt[ledger]--
+	s.streams[ledger].enqueue(o)
+}
+
+func (s *stream) enqueue(o *openRequest) {
+	if !o.queued {
+		o.queued = true
+		s.queue = append(s.queue, o)
+	}
 }
 
 // askAgain adds to the cycle's steps those blocked reservations that a verdict has followed. It checks their keys and the bars
@@ -36,25 +47,40 @@ func (c *Council) askAgain(ledger protocol.Group) {
 	if !s.hasVerdict && !s.heard {
 		return // The block may have no entry with an effect, and then no audit would see it.
 	}
-	for asked := 0; len(s.blocked) > 0 && s.blocked[0].behind < s.latestVerdict() && asked < maxAskedAgain; {
-		o := s.blocked[0]
-		s.blocked[0] = nil
-		s.blocked = s.blocked[1:]
-		o.blocked = false
-		if c.mayBeDropped(o) {
-			c.forget(o) // Like anything else that such a key has signed, it leaves its id unused.
+	verdict, asked := s.latestVerdict(), 0
+	for _, o := range s.queue {
+		if !o.queued || o.behind >= verdict {
 			continue
 		}
-		if reason := c.barsRequest(&o.request); reason != protocol.OK {
-			c.answer(&o.request, reason)
-			c.forget(o)
-			continue
+		// One that the ledger takes ahead of the verdict may come back blocked, and must then go before those that follow.
+		mayComeBack := !o.blocked && s.received+1 < verdict
+		if mayComeBack || asked == maxAskedAgain {
+			break
 		}
-		o.behind = s.latestVerdict()
-		s.forCycle = append(s.forCycle, protocol.Reserve{Request: o.request}.Append(nil))
-		s.expectMove(c.accountOf(&o.request), -int64(o.request.Amount))
-		asked++
+		if o.blocked && c.unblock(o) {
+			o.behind = verdict
+			s.forCycle = append(s.forCycle, protocol.Reserve{Request: o.request}.Append(nil))
+			s.expectMove(c.accountOf(&o.request), -int64(o.request.Amount))
+			asked++
+		}
 	}
+	s.queue = slices.DeleteFunc(s.queue, func(o *openRequest) bool { return !o.queued })
+}
+
+// unblock ends a reservation's wait, and reports whether its ledger is to be asked again.
+func (c *Council) unblock(o *openRequest) (stillOpen bool) {
+	o.blocked = false
+	c.openAt[c.ledgerOf(&o.request)]++
+	if c.mayBeDropped(o) {
+		c.forget(o) // Like anything else that such a key has signed, it leaves its id unused.
+		return false
+	}
+	if reason := c.barsRequest(&o.request); reason != protocol.OK {
+		c.answer(&o.request, reason)
+		c.forget(o)
+		return false
+	}
+	return true
 }
 
 // Blocked reports whether the request with this id is a reservation that waits for a cycle's verdict.
@@ -63,18 +89,21 @@ func (c *Council) Blocked(q *protocol.Request) bool {
 	return o != nil && o.blocked
 }
 
-func (s *stream) appendBlocked(b []byte) []byte {
-	return wire.AppendList(b, s.blocked, func(o *openRequest, b []byte) []byte { return append(b, o.digest[:]...) })
+func (s *stream) appendQueue(b []byte) []byte {
+	return wire.AppendList(b, s.queue, func(o *openRequest, b []byte) []byte { return wire.AppendBool(append(b, o.digest[:]...), o.blocked) })
 }
 
-// readBlocked needs the open requests.
-func (s *state) readBlocked(r *wire.Reader, ledger protocol.Group) {
-	for _, digest := range wire.List(r, len(protocol.Hash{}), (*wire.Reader).Hash) {
-		o := s.awaiting[digest]
-		if o == nil || o.blocked || !o.request.Action.Reserves() || s.ledgerOf(&o.request) != ledger {
+// readQueue needs the open requests.
+func (s *state) readQueue(r *wire.Reader, ledger protocol.Group) {
+	for range r.Count(len(protocol.Hash{}) + 1) {
+		o := s.awaiting[r.Hash()]
+		if o == nil || o.queued || !o.request.Action.Reserves() || s.ledgerOf(&o.request) != ledger {
 			r.Require(false)
 			return
 		}
-		s.block(o)
+		s.streams[ledger].enqueue(o)
+		if r.Bool() {
+			s.block(o)
+		}
 	}
 }

@@ -129,6 +129,48 @@ func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
 	}
 }
 
+// The third attempt locks all that Eve has, so her reservations are blocked again behind the second abort.
+// She deposits 20 meanwhile, and after the commit those must go to the oldest.
+func TestBlockedReservationsKeepTheirOrder(t *testing.T) {
+	finish := func(t *testing.T, w *story.World, requests []protocol.Request, accepted int) {
+		t.Helper()
+		w.Instruct(titleNet, reserve)
+		w.Deposit("eve", cash, 20)
+		w.Report(titleNet, reserve)
+		w.Run()
+		wantAttempts(t, w, 1, "shortfall", "shortfall", "commit")
+		for _, q := range requests[:accepted] {
+			wantFinal(t, w, q, protocol.OK)
+		}
+		for _, q := range requests[accepted:] {
+			wantFinal(t, w, q, protocol.Shortfall)
+		}
+	}
+	t.Run("a newer one travels with the abort", func(t *testing.T) {
+		w := underCover(t)
+		older := reserveBlocked(t, w, "eve", 20, 1)[0]
+		newer := older
+		newer.ID = "newer"
+		newer = w.Request(newer)
+		w.Block(protocol.Council, cast.FromMembers(newer), w.Entry(w.Receipts[titleNet][w.Council.Received(titleNet)]))
+		finish(t, w, []protocol.Request{older, newer}, 1)
+	})
+	t.Run("an older one is on its way at the commit", func(t *testing.T) {
+		w := underCover(t)
+		older := w.Request(protocol.Request{Action: protocol.Margin, ID: "older", Member: "eve", Beneficiary: "cyd", Asset: cash, Amount: 20})
+		w.Report(reserve)
+		w.Block(protocol.Council, cast.FromMembers(older), w.Entry(w.Receipts[titleNet][w.Council.Received(titleNet)]))
+		newer := reserveBlocked(t, w, "eve", 20, 1)[0]
+		finish(t, w, []protocol.Request{older, newer}, 1)
+	})
+	t.Run("there are too many for one instruction", func(t *testing.T) {
+		w := underCover(t)
+		requests := reserveBlocked(t, w, "eve", 2, 260)
+		w.Report(titleNet)
+		finish(t, w, requests, 10)
+	})
+}
+
 func TestKeysAndSuspensionsAreCheckedAgainAfterAWait(t *testing.T) {
 	t.Run("suspended", func(t *testing.T) {
 		w := underCover(t)

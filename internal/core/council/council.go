@@ -84,7 +84,7 @@ type state struct {
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
 	locking  map[string]int                 // how many of them would make a reservation, by member
-	openAt   [len(protocol.Groups)]int      // how many of them there are, by ledger
+	openAt   [len(protocol.Groups)]int      // how many of them are not blocked, by ledger
 	held     holdings
 	usage    machine.Usage // of each member's quota of requests
 }
@@ -95,7 +95,7 @@ type stream struct {
 	expected         []expectation   // one for each instruction that has no receipt yet
 	lastCommit       uint64          // the instruction that carries the last commit
 	lastVerdict      uint64          // and the one that carries the last verdict on a cycle
-	blocked          []*openRequest  // reservations that wait for the next, oldest first
+	queue            []*openRequest  // the open reservations that a lock has blocked, oldest first
 	releases         []queuedRelease // by motions, oldest first
 	closing          closing
 	paging           paging

@@ -29,7 +29,8 @@ type openRequest struct {
 	// These are for a request that makes a reservation.
 	configVersion uint32 // by which its key was checked
 	behind        uint64 // the instruction with the last verdict on a cycle that the ledger takes before it
-	blocked       bool   // whether it is in its stream's queue
+	queued        bool   // whether it has a place in its stream's queue
+	blocked       bool   // whether it waits there to be asked again
 }
 
 // An answered request keeps its answer, even a refusal: a copy that arrives
@@ -211,8 +212,9 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 	c.forget(o)
 }
 
-// forget undoes await.
+// forget undoes await, for a request that is not blocked. The end of the block takes it out of the queue.
 func (s *state) forget(o *openRequest) {
+	o.queued = false
 	delete(s.awaiting, o.digest)
 	delete(s.open, keyOf(&o.request))
 	s.openAt[s.ledgerOf(&o.request)]--
@@ -249,9 +251,7 @@ func (c *Council) Took(q *protocol.Request) bool {
 func (c *Council) OpenRequests() int { return len(c.open) }
 
 // OpenRequestsAt returns how many requests await this ledger. Those that wait for a cycle are not counted.
-func (c *Council) OpenRequestsAt(ledger protocol.Group) int {
-	return c.openAt[ledger] - len(c.streams[ledger].blocked)
-}
+func (c *Council) OpenRequestsAt(ledger protocol.Group) int { return c.openAt[ledger] }
 
 // A Stage is how far a reservation has come.
 type Stage uint8

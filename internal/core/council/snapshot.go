@@ -44,7 +44,7 @@ func (c *Council) Snapshot() []byte {
 		return wire.AppendUint(wire.AppendUint(b, o.configVersion), o.behind)
 	})
 	for _, ledger := range protocol.Ledgers {
-		b = c.streams[ledger].appendBlocked(b)
+		b = c.streams[ledger].appendQueue(b)
 	}
 	b = c.usage.Append(c.held.append(b))
 	b = wire.AppendBool(b, c.settling != nil)
@@ -99,7 +99,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		last = o.digest
 	}
 	for _, ledger := range protocol.Ledgers {
-		s.readBlocked(r, ledger)
+		s.readQueue(r, ledger)
 	}
 	s.held = readHoldings(r)
 	s.usage = machine.ReadUsage(r)
