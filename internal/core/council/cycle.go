@@ -38,8 +38,10 @@ type settlement struct {
 	// These describe the last attempt.
 	configVersion uint32 // the latest when it was made
 	fit           netting.Fit
-	wanting       []protocol.Leg              // the accounts that held the fit back, with one more than their funds
 	replies       [len(protocol.Groups)]reply // by ledger
+	// limited has the accounts in which a deposit could change a first attempt, each with one more than it was fitted to.
+	// Once a ledger's reply is complete, only those of its accounts remain that had so much.
+	limited []protocol.Leg
 	// shortMembers are the root causes, under the rule that leaves members out whole.
 	shortMembers []protocol.Member
 
@@ -133,6 +135,7 @@ func (c *Council) propose() {
 		s.replies[ledger] = reply{to: stream.next()}
 		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
 	}
+	s.fit.Wanting = nil
 	s.cycleOutcomes = nil
 }
 
@@ -144,7 +147,7 @@ func (c *Council) salt(ledger protocol.Group) protocol.Salt {
 // fit chooses what the next attempt takes.
 func (c *Council) fit() {
 	s, book := c.settling, c.due().book
-	s.wanting = nil
+	s.limited = nil
 	s.shortMembers = nil
 	funds := c.funds
 	switch s.round {
@@ -170,26 +173,29 @@ func (c *Council) fit() {
 		s.shortMembers = shortMembers(book, funds)
 	}
 
-	// Later rounds rest on receipts from after the cut-off. This one does not, so
-	// it must not commit if it has missed a deposit that would have helped.
-	if s.round == optimistic {
-		s.wanting = oneMoreThan(funds, s.fit.Wanting)
+	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a
+	// deposit that could have changed its choice. One to an account that was never short may allow an exchange that is owed.
+	if s.round != optimistic {
+		s.fit.Wanting = nil
+	} else if len(s.fit.Excluded) > 0 {
+		s.limited = limitedAccounts(funds, book)
 	}
-	s.fit.Wanting = nil
 }
 
-// oneMoreThan lists some accounts, each with one more than its funds, but for those that can have no more.
-func oneMoreThan(held funds, accounts []protocol.Account) []protocol.Leg {
-	if len(accounts) == 0 {
-		return nil
-	}
-	legs := make([]protocol.Leg, len(accounts))
+// limitedAccounts lists the accounts that have less than their gross outflow, each with one more than its funds.
+// More in any other makes no difference to a fit.
+func limitedAccounts(held funds, book netting.Book) []protocol.Leg {
+	legs := book.Outflows()
 	parallel.Stretches(len(legs), leastStretch, func(start, end int) {
 		for i := start; i < end; i++ {
-			legs[i] = protocol.Leg{Account: accounts[i], Amount: held.of(accounts[i]) + 1}
+			if has := held.of(legs[i].Account); has < legs[i].Amount {
+				legs[i].Amount = has + 1
+			} else {
+				legs[i].Amount = 0
+			}
 		}
 	})
-	return slices.DeleteFunc(legs, func(l protocol.Leg) bool { return l.Amount <= 0 })
+	return slices.DeleteFunc(legs, func(l protocol.Leg) bool { return l.Amount == 0 })
 }
 
 // legsOf returns one ledger's part of sorted legs, in which cash comes first.
@@ -216,6 +222,11 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 		return
 	}
 	reply.complete = !report.More
+	if reply.complete {
+		s.limited = slices.DeleteFunc(s.limited, func(l protocol.Leg) bool {
+			return l.Account.Asset().Ledger() == ledger && c.funds.of(l.Account) < l.Amount
+		})
+	}
 	if stream.received == reply.to {
 		reply.outcome = protocol.Refused
 		if slices.Contains(report.Results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
@@ -231,7 +242,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	case bonds == 0 || cash == 0:
 	case bonds != protocol.Locked || cash != protocol.Locked:
 		c.retry(CauseShortfall)
-	case slices.ContainsFunc(s.wanting, func(w protocol.Leg) bool { return c.funds.of(w.Account) >= w.Amount }):
+	case len(s.limited) > 0:
 		c.retry(CauseDeposit)
 	default:
 		c.decide(protocol.Commit, NoCause)

@@ -96,6 +96,26 @@ func TestADepositAfterTheClosingBalancesStillCounts(t *testing.T) {
 	w.Holds("ada", "GILT", 7, 0)
 }
 
+// Bob can deliver to Ada or to Cyd, who sells on to Dee. The older sale is owed the place of the newer once Cyd can do
+// without that, so Cyd's deposit counts, although none of Cyd's own debits is left out.
+func TestALateDepositThatAllowsAnExchangeCounts(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("bob", "GILT", 10)
+	for _, buyer := range []string{"ada", "cyd", "dee"} {
+		w.Deposit(buyer, cash, 100)
+	}
+	older := w.Trade("ada", "bob", "GILT", 10, 100)
+	newer := w.Trade("cyd", "bob", "GILT", 10, 100)
+	onward := w.Trade("dee", "cyd", "GILT", 10, 100)
+	w.CheckBalances()
+	w.Run()
+	w.Deposit("cyd", "GILT", 10)
+	w.Settle()
+	wantStates(t, w, council.Settled, older, onward)
+	wantStates(t, w, council.Carried, newer)
+	wantAttempts(t, w, 1, "deposit", "commit")
+}
+
 // The false figure for Bob's bonds is not the cash ledger's to give, and has no effect.
 func TestFalseClosingBalancesCostOneAttempt(t *testing.T) {
 	for balance, cause := range map[int64]council.Cause{0: council.CauseDeposit, 100: council.CauseShortfall} {
@@ -125,4 +145,24 @@ func TestStaleOrSurplusClosingBalancesAreIgnored(t *testing.T) {
 	ignored("one too many", falseClosing(w, 99, taken, 0))
 	w.Settle()
 	wantAttempts(t, w, 1, "commit")
+}
+
+func TestMoneyThatCannotCountCostsNoAttempt(t *testing.T) {
+	t.Run("in an account that could meet all its debits", func(t *testing.T) {
+		w := checked(t)
+		w.Deposit("bob", "GILT", 10)
+		w.Settle()
+		wantAttempts(t, w, 1, "commit")
+	})
+	t.Run("after the lock, while the other ledger has yet to reply", func(t *testing.T) {
+		w := checked(t)
+		w.Cut()
+		w.Instruct(reserve)
+		w.Deposit("ada", cash, 10)
+		w.Reserve("eve", "dee", cash, 1)
+		w.Instruct(reserve)
+		w.Report(reserve)
+		w.Run()
+		wantAttempts(t, w, 1, "commit")
+	})
 }

@@ -16,7 +16,7 @@ type Cause string
 const (
 	NoCause        Cause = ""
 	CauseShortfall Cause = "shortfall" // a ledger refused the lock
-	CauseDeposit   Cause = "deposit"   // funds had arrived that let more settle
+	CauseDeposit   Cause = "deposit"   // funds had arrived that could change what settles
 	CauseDeadline  Cause = "deadline"  // a receipt did not come in time
 )
 

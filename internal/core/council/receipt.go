@@ -84,8 +84,10 @@ func (c *Council) inquireWithLock(ledger protocol.Group, accounts int) {
 	c.startPaging(ledger)
 	s.lockAccounts = accounts
 	s.inquiry.Salt = c.salt(ledger)
-	for _, leg := range legsOf(ledger, c.settling.wanting) {
-		s.inquiry.Accounts = append(s.inquiry.Accounts, leg.Account)
+	for _, account := range c.settling.fit.Wanting {
+		if account.Asset().Ledger() == ledger {
+			s.inquiry.Accounts = append(s.inquiry.Accounts, account)
+		}
 	}
 }
 
