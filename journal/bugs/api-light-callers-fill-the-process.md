@@ -26,3 +26,4 @@ The test fails without the fix, and has no clock and no goroutine. The queue was
 The larger caller was never a whole call behind the light callers that had to wait. With 2,048 of those or more and the smallest window, that can mean no turn in 600 rounds.
 
 A light caller that calls again the moment it is answered keeps its place among the 1,664 that go ahead. In the worst run those were served 9,584 rows each, and one that waited 112. Those who wait still get equal rows, and a network of 600 has no light caller that waits for this bound.
+Both findings were later fixed: see [api-light-callers-keep-their-places](api-light-callers-keep-their-places.md).

@@ -147,7 +147,11 @@ func (q *fairQueue) last() (last *flow) {
 }
 
 func (q *fairQueue) isLight(f *flow, rows int) bool {
-	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.ahead+rows <= maxAhead && q.inProgress+rows <= maxWindow
+	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.hasRoomAhead(rows)
+}
+
+func (q *fairQueue) hasRoomAhead(rows int) bool {
+	return q.ahead+rows <= maxAhead && q.inProgress+rows <= maxWindow
 }
 
 // windowOpen reports whether a call that waits may begin. Light callers take up at most half of the
@@ -197,9 +201,7 @@ func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 	}
 	f.position = q.start(f)
 	if q.isLight(f, rows) && (q.waiting > 0 || !q.hasRoom(rows)) {
-		c.wentAhead = true
-		q.ahead += rows
-		q.begin(c, now)
+		q.goAhead(c, now)
 		return c
 	}
 	if len(f.calls) == 0 {
@@ -233,6 +235,31 @@ func (q *fairQueue) serve(now time.Time) {
 		q.remove(c)
 		q.begin(c, now)
 	}
+}
+
+// serveLight gives the room of calls that went ahead to the light callers who found none, lowest position first.
+// Otherwise those who call again at once would keep it for good.
+func (q *fairQueue) serveLight(now time.Time) {
+	for {
+		var next *flow
+		for _, f := range q.backlogged {
+			if f.inProgress+f.waiting+f.unsent <= lightRows && (next == nil || f.position < next.position) {
+				next = f
+			}
+		}
+		if next == nil || !q.hasRoomAhead(next.calls[0].rows) {
+			return
+		}
+		c := next.calls[0]
+		q.remove(c)
+		q.goAhead(c, now)
+	}
+}
+
+func (q *fairQueue) goAhead(c *queuedCall, now time.Time) {
+	c.wentAhead = true
+	q.ahead += c.rows
+	q.begin(c, now)
 }
 
 func (q *fairQueue) begin(c *queuedCall, now time.Time) {
@@ -292,4 +319,7 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 		q.window = min(max(q.window+spare*float64(ordered), minWindow), maxWindow)
 	}
 	q.serve(now)
+	if c.wentAhead {
+		q.serveLight(now)
+	}
 }

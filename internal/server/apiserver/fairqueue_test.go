@@ -275,6 +275,27 @@ func TestThousandsOfLightCallersLeaveRoomForALargerCall(t *testing.T) {
 	}
 }
 
+// Only so many light callers can go ahead. One that calls again the moment that it is answered must not keep its place among those.
+func TestThousandsOfLightCallersGetEqualRows(t *testing.T) {
+	const callers, rounds = maxWindow / lightRows, 20
+	q, now := newFairQueue(), time.Unix(1, 0)
+	q.window = minWindow
+	callerOf, served := map[*queuedCall]int{}, make([]int, callers)
+	call := func(caller int) { callerOf[q.join(fmt.Sprint("light", caller), lightRows, now)] = caller }
+	for caller := range callers {
+		call(caller)
+	}
+	for range rounds * callers {
+		oldest := q.begun[0]
+		q.finish(oldest, 0, now)
+		served[callerOf[oldest]] += oldest.rows
+		call(callerOf[oldest])
+	}
+	if least, most := slices.Min(served), slices.Max(served); most-least > 2*lightRows {
+		t.Errorf("one light caller was served %d rows, and another %d", most, least)
+	}
+}
+
 // A caller can read a response and call again before the server has noted that the response is sent.
 func TestALightCallerNeedNotWaitForItsLastResponseToBeNoted(t *testing.T) {
 	q, now := shrunkenByAFlood(t)
