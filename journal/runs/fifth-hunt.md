@@ -23,3 +23,22 @@ The liars of test/byzantine had fallen behind the format of a request for a chun
 - A request to cancel that is made just after its trade has ended may be told only that it is kept. That is true, and claims no cancellation.
 - A move does not notice a file that was deleted, and a crash can lose the scrub's finding of the last second. The next scrub finds both, and PROMISES.md says that a loss is not noticed at once.
 - A crowd can keep a user of the console from logging in at a new address. That is the price of the bound on guesses, and OPERATING.md states it.
+
+## The log, the transport and the stores
+
+One reviewer read all the product code of the consensus, the transport, pace, config, quorum, the inbox, internal/storage and internal/base, and the rules of CometBFT that the engine relies on.
+
+| id | what was found |
+| --- | --- |
+| [log-lock-outlives-skipped-round](../bugs/log-lock-outlives-skipped-round.md) | A node that skipped a round kept an old lock for good, and a bare quorum decided nothing. |
+| [log-late-precommit-stops-height](../bugs/log-late-precommit-stops-height.md) | One Byzantine node could stop a log for good, with a precommit that it had held back. |
+
+**By test.** None of these exploratory tests is kept.
+
+- Byzantine nodes led groups of four and seven through up to six rounds, on a fake clock, with chosen quorums, skipped rounds, restarts and lost write-ahead logs. They then fell silent, and the others had to decide.
+  Without the two fixes 4 of 800 schedules stalled, in one of those two ways. With them none of 5,500 stalled, forked or signed twice. A cruder schedule of single messages found nothing in 3,000 runs with the fixes, or in 1,500 without.
+- The block store was compared with a map, over 150 sequences of 80 appends, backfills, prunings, damaged blocks, clearings and restarts. Nothing was found.
+- A process that used blob, index and archive together was killed, or given an I/O error, at a sync, a rename, a write or a removal, and then again after its restart. A fault fell in 566 runs, and every one ended with all that had been saved.
+  In four, an index's merge could not remove a file, and the store then called older blobs missing until it was opened again. That is what `Store.Err` describes. By reading, a node fetches such a blob, fails to store it, and stops.
+
+**Not reached.** The schedules of rounds were all of the first height, and had no handover. The faults in the stores did not include a power cut. The transport, pace, the configuration, the inbox, the audit log and internal/base were only read, and no cluster of real processes was run.
