@@ -197,6 +197,9 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 	if a.first() == nil {
 		a.compareShards()
 	}
+	if a.first() == nil {
+		a.compareAmendments(c, ledgers)
+	}
 	report.Figures = figures(c, ledgers)
 	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
 		report.Figures.Balances = notedBalances(ledgers)

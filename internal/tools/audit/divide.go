@@ -139,6 +139,7 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 		c.Header = auditlog.Header(s.audit.genesis, s.signedHead)
 		c.Cycles = played.cycles
 		c.Governed = played.governed
+		c.Amendments = marksOf(played.Network())
 		c.Saved = played.saved
 		c.Signatures = played.signatures
 		c.Attestations = s.attestations

@@ -161,6 +161,74 @@ func TestShardsThatWereToldDifferentThingsAreFoundPastTheCouncilsEnd(t *testing.
 	e.fails(auditlog.Shard(1), "has other amendments or mandates than shard-0.tape")
 }
 
+// Each audit log is sound in itself, and the council's ends before the amendment that only some of them have.
+func TestAnAmendmentThatOnlySomeWereToldIsFoundPastTheCouncilsEnd(t *testing.T) {
+	bonds, cash := protocol.TitleNet, protocol.ReserveLedger
+	replace := protocol.ReplaceKey{Member: "bob", Key: cast.Key("bob again")}
+	const lacks = "it lacks amendment 2"
+
+	t.Run("every shard lacks it", func(t *testing.T) {
+		untold, w := small(t), small(t)
+		w.Enact(replace)
+		w.Run()
+		older := file(t, untold, auditlog.Council)
+		untold.Cut()
+		untold.Trade("ada", "bob", "GILT", 1, 10)
+		e := exportOf(t, untold)
+		e.put(auditlog.Council, older)
+		e.put(auditlog.Ledger(cash), file(t, w, auditlog.Ledger(cash)))
+		e.put(auditlog.Ledger(bonds), file(t, w, auditlog.Ledger(bonds)))
+		e.fails(auditlog.Shard(0), lacks)
+	})
+	t.Run("a ledger is told when the council has gone on without it", func(t *testing.T) {
+		untold, w := small(t), small(t)
+		w.Enact(replace)
+		untold.Settle()
+		untold.Trade("ada", "bob", "GILT", 1, 10)
+		untold.Settle()
+		instruct(untold, cash, w.Council.Network().Amendments()[1])
+		exportOf(t, untold).fails(auditlog.Ledger(cash), "it is given amendment 2 only after a proposal for cycle 4")
+	})
+	t.Run("the ledgers lack it", func(t *testing.T) {
+		untold, w := small(t), small(t)
+		older := file(t, w, auditlog.Council)
+		w.Enact(replace)
+		untold.Settle()
+		story.Want(t, "a transfer by the old key", untold.Place(untold.NewTransaction(protocol.Transfer, "bob", "eve", "GILT", 5)), protocol.OK)
+		e := exportOf(t, w)
+		e.put(auditlog.Council, older)
+		e.put(auditlog.Ledger(cash), file(t, untold, auditlog.Ledger(cash)))
+		e.put(auditlog.Ledger(bonds), file(t, untold, auditlog.Ledger(bonds)))
+		e.fails(auditlog.Ledger(bonds), lacks)
+	})
+	t.Run("the ledgers have different ones", func(t *testing.T) {
+		w := small(t)
+		for g, change := range map[protocol.Group]protocol.Change{bonds: replace, cash: protocol.Suspend{Member: "bob"}} {
+			other := small(t)
+			other.Enact(change)
+			instruct(w, g, other.Council.Network().Amendments()[1])
+		}
+		exportOf(t, w).fails(auditlog.Ledger(cash), "its amendment 2 is not the one in titlenet.tape")
+	})
+}
+
+// A repair is enacted between two cuts, so an audit log may have the earlier cut and end before the repair.
+func TestAnAuditLogMayEndBetweenACutAndARepair(t *testing.T) {
+	w := small(t)
+	w.Settle()
+	older := exportOf(t, w)
+	open := w.Council.Closed() + 1
+	w.Approve(w.Motion(protocol.RepairSchedule{Cycle: open, CutoffMS: w.Net.Cutoff(open).UnixMilli() - 1}), 0, 1, 2, 3, 4)
+	w.Run()
+	story.Want(t, "repairs", w.Ledgers[protocol.TitleNet].Network().Repairs, 1)
+	for _, name := range []auditlog.Name{auditlog.Shard(1), auditlog.Ledger(protocol.TitleNet)} {
+		older.put(name, file(t, w, name))
+		if r := older.audit(); !r.Passed {
+			t.Fatal(r)
+		}
+	}
+}
+
 // Until a cycle is netted, the council may be ahead of a shard or behind it.
 func TestAShardMayEndAtAnyCutThatIsNotNetted(t *testing.T) {
 	w := withVenue(t)

@@ -31,6 +31,8 @@ type ledgerAudit struct {
 	locks map[protocol.Hash]lock
 	// offered has the digest of each proposal that the ledger was asked to lock, and says whether it did.
 	offered map[protocol.Hash]bool
+	// proposed is the latest cycle of those proposals.
+	proposed uint64
 	// verdicts has the certificates on those proposals, in order.
 	verdicts []verdict
 	// certified has the verdict of every certificate that the ledger took, whatever its digest is of.
@@ -174,6 +176,11 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, place
 			digest := net.ProposalDigest(&step.Proposal)
 			offer(digest, lock{legs: step.Part.Legs, cycle: step.Proposal.Cycle})
 			_, l.offered[digest] = l.locks[digest]
+			l.proposed = max(l.proposed, step.Proposal.Cycle)
+		case protocol.Amendment:
+			if markOf(step).EnactedBy <= l.proposed {
+				return fmt.Errorf("it is given amendment %d only after a proposal for cycle %d, by whose cut that had been enacted", step.ConfigVersion, l.proposed)
+			}
 		case protocol.Reserve:
 			q := &step.Request
 			if results[protocol.Result{Digest: net.ReservationDigest(q), Outcome: protocol.Locked}] && !signed(net, q) {

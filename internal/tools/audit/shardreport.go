@@ -24,7 +24,7 @@ import (
 // cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
 // offset in eight bytes, and the hash of all before the hash.
 const (
-	shardReportTitle = "korvane shard report 3\n"
+	shardReportTitle = "korvane shard report 4\n"
 	shardReportTail  = 8 + sha256.Size
 )
 
@@ -42,6 +42,8 @@ type conclusion struct {
 	Cycles []int64 `json:"cycles"`
 	// Governed has the hash of all amendments and mandates at each closed cycle's cut.
 	Governed []protocol.Key `json:"governed"`
+	// Amendments has all that the shard had where its audit log ends.
+	Amendments []amendmentMark `json:"amendments"`
 
 	Saved        uint64 `json:"saved"`
 	Signatures   uint64 `json:"signatures"`
