@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"maps"
 	"math"
 	"math/big"
 	"slices"
-	"sync"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
@@ -69,12 +67,10 @@ func (all overruns) overtaken(in newTrades) bool {
 
 // overruns asks which of the member's trades are over a limit, among all that each shard had saved by a batch.
 func (h *Handle) overruns(ctx context.Context, batches []uint64) (overruns, error) {
-	var mu sync.Mutex
-	said := map[protocol.NodeID]*pb.GetOverrunsResponse{}
 	quorum := protocol.Council.Quorum()
-	p := poll[bool]{
-		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: equal[bool],
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
+	p := poll[*pb.GetOverrunsResponse]{
+		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: alike[*pb.GetOverrunsResponse],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*pb.GetOverrunsResponse], error) {
 			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
@@ -84,18 +80,13 @@ func (h *Handle) overruns(ctx context.Context, batches []uint64) (overruns, erro
 				return nil, err
 			}
 			answer.Overruns = answer.Overruns[:min(len(answer.Overruns), protocol.MaxVenues+1)]
-			mu.Lock()
-			defer mu.Unlock()
-			said[n.id] = answer
-			return []ballot[bool]{{value: true, need: quorum}}, nil
+			return []ballot[*pb.GetOverrunsResponse]{{value: answer, need: quorum}}, nil
 		},
 	}
 	if _, err := p.run(ctx); err != nil {
 		return nil, err
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	return slices.Collect(maps.Values(said)), nil
+	return p.said(), nil
 }
 
 // discount takes back the proceeds of the trades that are in doubt. It reports whether a new read might leave fewer in doubt.

@@ -110,10 +110,14 @@ func (x *exporter) signedHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, x.Timeout)
 	defer cancel()
 	g, lengths := x.name.Group, map[protocol.NodeID]reportedLength{}
-	if err := x.askLengths(ctx, g.Quorum(), lengths); err != nil {
-		return err
-	}
 	for {
+		maps.DeleteFunc(lengths, func(_ protocol.NodeID, report reportedLength) bool { return report.node.retired() })
+		if len(lengths) < g.Quorum() {
+			if err := x.askLengths(ctx, g.Quorum(), lengths); err != nil {
+				return err
+			}
+			continue
+		}
 		reports := slices.SortedFunc(maps.Values(lengths), func(a, b reportedLength) int { return cmp.Compare(a.auditRecords, b.auditRecords) })
 		auditRecords := reports[g.Quorum()-1].auditRecords
 		var err error

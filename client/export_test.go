@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -130,6 +131,38 @@ func TestOneSlowReplicaCannotHoldUpAnExport(t *testing.T) {
 				t.Fatalf("after 30 timeouts, %d of 2000 audit records have come: %v", arrived.Load(), err)
 			}
 		})
+	}
+}
+
+// A retired replica and a Byzantine one deny the second audit record, which they have signed with an honest one. The fourth lags.
+func TestARetiredReplicaCannotShortenAnExport(t *testing.T) {
+	name := auditlog.Ledger(protocol.ReserveLedger)
+	history := auditlog.New(name.StateMachine, machine.Memory{})
+	history.Record(1, 0, []machine.Entry{{Items: [][]byte{{1}}}}, nil)
+	history.Record(2, 0, []machine.Entry{{Items: [][]byte{{2}}}}, nil)
+
+	w := newWorld(t)
+	var network atomic.Pointer[protocol.Network]
+	asked := sync.OnceValue(func() func() { return w.retireOnceHeard(network.Load(), cash.Node(0)) })
+	var archivists [protocol.Replicas]archivist
+	archivists[0].admits = func(*uint64) (uint64, bool) {
+		asked()()
+		return 1, true
+	}
+	for i, length := range []uint64{1, 1, 2} {
+		archivists[1+i].admits = func(wanted *uint64) (uint64, bool) {
+			if wanted != nil {
+				return 2, true
+			}
+			return length, network.Load().Epoch() == 1
+		}
+	}
+	c := clientOfArchivists(t, w, history, &archivists)
+	network.Store(c.Network())
+	x := exporter{Export: Export{Timeout: time.Minute}, handle: c.As("", key("cash")), name: name}
+	w.must(x.signedHead(w.ctx))
+	if got := x.end.Claim.Number; got != 2 {
+		t.Errorf("the export has %d of the 2 audit records that a quorum had", got)
 	}
 }
 

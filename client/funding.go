@@ -472,26 +472,18 @@ func (h *Handle) CatchUp(ctx context.Context) error {
 // reached asks a quorum how far they have come, and returns the third highest of five answers, or the second of
 // three. That lies between two honest ones, so Byzantine nodes can neither hide the recent past nor name a future.
 func (c *Client) reached(ctx context.Context, g protocol.Group, shard *int, ask func(context.Context, *node) (uint64, error)) (uint64, error) {
-	var mu sync.Mutex
-	said := map[protocol.NodeID]uint64{}
-	p := poll[bool]{
-		client: c, group: g, shard: shard, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[bool],
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
+	p := poll[uint64]{
+		client: c, group: g, shard: shard, pace: &c.readPace, rows: 1, need: g.Quorum(), same: alike[uint64],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[uint64], error) {
 			number, err := ask(ctx, n)
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				said[n.id] = number
-			}
-			return []ballot[bool]{{value: true, need: g.Quorum()}}, err
+			return []ballot[uint64]{{value: number, need: g.Quorum()}}, err
 		},
 	}
 	if _, err := p.run(ctx); err != nil {
 		return 0, err
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	numbers := slices.Sorted(maps.Values(said))
+	numbers := p.said()
+	slices.Sort(numbers)
 	return numbers[len(numbers)-believed(g)], nil
 }
 

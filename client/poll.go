@@ -428,6 +428,16 @@ func (v *voter[V]) on(row int) *ballot[V] {
 	return &v.ballots[row]
 }
 
+// said returns each node's latest word on the first row, once the poll has ended. Nodes that were found to be retired have none.
+func (p *poll[V]) said() (values []V) {
+	for i := range p.voters {
+		if b := p.voters[i].on(0); b != nil {
+			values = append(values, b.value)
+		}
+	}
+	return values
+}
+
 // blameSilent marks the nodes that are still overdue when others have answered.
 func (p *poll[V]) blameSilent() {
 	for i := range p.voters {
@@ -473,6 +483,9 @@ func upTo(n int) []int {
 }
 
 func equal[V comparable](a, b V) bool { return a == b }
+
+// alike is for a poll that wants so many answers, whether they agree or not.
+func alike[V any](_, _ V) bool { return true }
 
 // pick returns the items at the given rows.
 func pick[T any](items []T, rows []int) []T {

@@ -2,13 +2,18 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/protocol"
 )
 
@@ -42,23 +47,57 @@ func (f fakeRoster) around(next http.Handler) http.Handler {
 func (w *world) retire(count int) {
 	var chain []protocol.Handover
 	for seat := range count {
-		change := protocol.ReplaceNode{Node: protocol.NodeID(seat), Info: protocol.NodeInfo{
-			AttestKey: key("heir", seat).Public(), VoteKey: key("heir vote", seat).Public(), LinkKey: key("heir link", seat).Public(),
-			PeerAddress: "127.0.0.1:1", APIAddress: "127.0.0.1:1",
-		}}
-		transition := protocol.Transition{Change: change}
-		if seat > 0 {
-			transition.Previous = chain[seat-1].Attestation.Claim.Root
-		}
-		a := protocol.Attestation{Claim: transition.Claim(uint32(seat + 1)), Epoch: uint32(seat)}
-		for i := 2; i < protocol.Authorities; i++ {
-			signature, _ := attestKeys()[i].Sign(w.Network().ClaimDigest(a.Claim))
-			a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
-		}
-		chain = append(chain, protocol.Handover{Attestation: a, Transition: transition})
+		chain = append(chain, w.handover(chain, protocol.NodeID(seat), "127.0.0.1:1"))
 	}
 	for _, f := range w.fakes[count:] {
 		f.handovers.Store(&chain)
+	}
+}
+
+// handover follows the earlier ones, and gives a seat to an heir at this address.
+func (w *world) handover(earlier []protocol.Handover, seat protocol.NodeID, address string) protocol.Handover {
+	change := protocol.ReplaceNode{Node: seat, Info: protocol.NodeInfo{
+		AttestKey: key("heir", int(seat)).Public(), VoteKey: key("heir vote", int(seat)).Public(), LinkKey: key("heir link", int(seat)).Public(),
+		PeerAddress: "127.0.0.1:1", APIAddress: address,
+	}}
+	if issuer, isLedger := map[protocol.Group]string{bonds: "bonds", cash: "cash"}[seat.Group()]; isLedger {
+		change.Consent, _ = key(issuer).Sign(w.Network().ConsentDigest(change))
+	}
+	transition, epoch := protocol.Transition{Change: change}, uint32(len(earlier))
+	if epoch > 0 {
+		transition.Previous = earlier[epoch-1].Attestation.Claim.Root
+	}
+	a := protocol.Attestation{Claim: transition.Claim(epoch + 1), Epoch: epoch}
+	for i := 2; i < protocol.Authorities; i++ {
+		signature, _ := attestKeys()[i].Sign(w.Network().ClaimDigest(a.Claim))
+		a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
+	}
+	return protocol.Handover{Attestation: a, Transition: transition}
+}
+
+// serveHeir has a seat's fake answer at a second address too, with the key of its heir.
+func (w *world) serveHeir(seat protocol.NodeID) (address string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	link, old := seed("heir link", int(seat)), w.fakes[seat].server
+	server := &http.Server{Handler: old.Handler, TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: old.ErrorLog}
+	go server.ServeTLS(l, "", "")
+	w.Cleanup(func() { server.Close() })
+	return l.Addr().String()
+}
+
+// retireOnceHeard returns a function for a node to call whenever it is asked. The second call shows that the client has taken the
+// node's first answer, and the network then learns that the node has been replaced.
+func (w *world) retireOnceHeard(network *protocol.Network, seat protocol.NodeID) func() {
+	var calls atomic.Int64
+	handover := w.handover(nil, seat, "127.0.0.1:1")
+	return func() {
+		if calls.Add(1) != 2 {
+			return
+		}
+		if err := network.Learn(handover); err != nil {
+			w.Error(err)
+		}
 	}
 }
 
@@ -90,6 +129,27 @@ func TestWhatRetiredNodesHaveSaidIsForgotten(t *testing.T) {
 	statuses, err := w.alice.Status(w.ctx, w.obligation("1").Identity)
 	if w.must(err); statuses[0].Cycle != 4 || w.Network().Epoch() != 2 {
 		t.Errorf("in epoch %d it believed %+v", w.Network().Epoch(), statuses[0])
+	}
+}
+
+// A retired replica and a Byzantine one name a version that will never come. A handle would wait for it in every later read.
+func TestARetiredNodeHasNoSayInHowFarItsGroupHasCome(t *testing.T) {
+	w := newWorld(t)
+	asked := w.retireOnceHeard(w.Network(), cash.Node(0))
+	version, err := w.reached(w.ctx, cash, nil, func(_ context.Context, n *node) (uint64, error) {
+		switch index := n.id.Index(); {
+		case index == 0 && n.roster.Epoch == 0:
+			asked()
+			return math.MaxUint64, nil
+		case index == 0 || w.Network().Epoch() == 0:
+			return 0, api.Error(protocol.NotReady)
+		case index == 1:
+			return math.MaxUint64, nil
+		}
+		return 25, nil
+	})
+	if w.must(err); version != 25 {
+		t.Errorf("two honest replicas are at version 25, and the client believes %d", version)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -326,30 +325,20 @@ func (h *Handle) pageOfSides(ctx context.Context, list sideList, from sideCursor
 // nameSides asks five authorities for a page, and returns all that any of them names. The page ends where the middle one's
 // does. So some honest authority has listed all up to there, and Byzantine ones cannot make it shorter than an honest page.
 func (h *Handle) nameSides(ctx context.Context, list sideList, from sideCursor) (named []protocol.SideID, next sideCursor, _ error) {
-	var mu sync.Mutex
-	pages := map[protocol.NodeID]*pb.ListSidesResponse{}
 	quorum := protocol.Council.Quorum()
-	p := poll[struct{}]{
-		client: h.client, group: protocol.Council, shard: &list.shard, pace: &h.client.pagePace, rows: 1, need: quorum, same: equal[struct{}],
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
+	p := poll[*pb.ListSidesResponse]{
+		client: h.client, group: protocol.Council, shard: &list.shard, pace: &h.client.pagePace, rows: 1, need: quorum, same: alike[*pb.ListSidesResponse],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*pb.ListSidesResponse], error) {
 			page, err := h.listSidesAt(ctx, n, list, from)
-			if err != nil {
-				return nil, err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			pages[n.id] = page
-			return []ballot[struct{}]{{need: quorum}}, nil
+			return []ballot[*pb.ListSidesResponse]{{value: page, need: quorum}}, err
 		},
 	}
 	if _, err := p.run(ctx); err != nil {
 		return nil, next, err
 	}
-	mu.Lock()
-	defer mu.Unlock()
 	network, ids := h.client.Network(), map[protocol.SideID]bool{}
 	var ends []sideCursor
-	for _, page := range pages {
+	for _, page := range p.said() {
 		ends = append(ends, nextOf(page))
 		for _, m := range page.Sides {
 			id := api.ToSideID(m)
