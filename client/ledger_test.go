@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -234,6 +237,43 @@ func TestWatchOutlastsBrokenStreams(t *testing.T) {
 	w.fakes[bonds.Node(2)].streamLimit.Store(5)
 	w.fakes[bonds.Node(3)].streamLimit.Store(8)
 	w.watch(30)
+}
+
+// Each replica in turn sends one verdict of a distant cycle, and is honest again before the next does.
+func TestAWatchListensAgainToAReplicaThatHasLied(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i := range protocol.Replicas - 1 {
+		w.give(byzantine(func(m *pb.WatchVerdictsResponse) {
+			if m.Version == uint64(10*(i+1)) && w.fakes[bonds.Node(i)].vice.Swap(nil) != nil {
+				m.Cycle += 1000
+			}
+		}), bonds, i)
+	}
+	w.watch(50)
+}
+
+// Two retired replicas keep their streams open, and say nothing. Nor does a Byzantine one.
+func TestAWatchTurnsFromRetiredReplicasToTheirHeirs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var chain []protocol.Handover
+	for i := range 2 {
+		chain = append(chain, w.handover(chain, bonds.Node(i), w.serveHeir(bonds.Node(i))))
+	}
+	w.give(silent, bonds, 2)
+	var streams atomic.Int64
+	for i := range 2 {
+		w.give(func(ctx context.Context, _ proto.Message) error {
+			w.give(nil, bonds, i) // Its heir is honest.
+			if streams.Add(1) == 2 {
+				w.fakes[bonds.Node(3)].handovers.Store(&chain)
+				w.probe(bonds, 0)
+			}
+			return silent(ctx, nil)
+		}, bonds, i)
+	}
+	w.watch(5)
 }
 
 func TestWatchEndsWithAnError(t *testing.T) {

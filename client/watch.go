@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -81,6 +82,13 @@ type watch struct {
 	voices     [protocol.Replicas]*node // who said these
 	held       [protocol.Replicas]Applied
 	refusals   [protocol.Replicas]protocol.Reason
+	streams    [protocol.Replicas]openStream // the latest for each seat
+}
+
+// An openStream is the verdicts of one holder of a seat.
+type openStream struct {
+	node *node
+	end  context.CancelFunc
 }
 
 func (w *watch) position() (last Applied, moved <-chan struct{}) {
@@ -99,15 +107,27 @@ func (w *watch) passOn(a Applied) {
 
 // keepRoster asks for handovers, since a stream that began before one does not tell of it.
 func (w *watch) keepRoster(ctx context.Context) {
-	const every = rosterLife / 6
-	for {
-		select {
-		case <-time.After(every):
-			w.handle.client.probe(w.ledger, every)
-		case <-ctx.Done():
-			return
+	for idle.For(ctx, probeAgain) == nil {
+		w.handle.client.probe(w.ledger, rosterLife/6)
+		w.endRetiredStreams()
+	}
+}
+
+// endRetiredStreams frees the seats of retired replicas, which could otherwise keep their heirs from being heard by saying nothing.
+func (w *watch) endRetiredStreams() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.streams {
+		if s.node != nil && s.node.retired() {
+			s.end()
 		}
 	}
+}
+
+func (w *watch) noteStream(s openStream) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.streams[s.node.id.Index()] = s
 }
 
 // follow keeps a stream open to whichever replica holds a seat.
@@ -146,8 +166,9 @@ func (w *watch) stream(ctx context.Context, n *node) error {
 		return err
 	}
 	last, _ := w.position()
-	ctx, cancel := context.WithCancel(ctx)
-	stream, err := n.ledger.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: authToken, FromCycle: last.Cycle})
+	streamCtx, cancel := context.WithCancel(ctx)
+	w.noteStream(openStream{node: n, end: cancel})
+	stream, err := n.ledger.WatchVerdicts(streamCtx, &pb.WatchVerdictsRequest{Pass: authToken, FromCycle: last.Cycle})
 	if err != nil {
 		cancel()
 		return err
@@ -170,14 +191,28 @@ func (w *watch) stream(ctx context.Context, n *node) error {
 			case <-ctx.Done():
 			}
 		}
-		for last, moved := w.position(); a.after(last); last, moved = w.position() {
-			select {
-			case <-moved:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if err := w.awaitPassing(streamCtx, a); err != nil {
+			return err
 		}
 	}
+}
+
+// awaitPassing waits until a replica's report has been passed. If the next verdict does not pass it, then the
+// replica has left a gap. Its stream must begin again, or its seat would not be heard even once it is honest.
+func (w *watch) awaitPassing(ctx context.Context, a Applied) error {
+	last, moved := w.position()
+	if !a.after(last) {
+		return nil
+	}
+	select {
+	case <-moved:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if last, _ := w.position(); a.after(last) {
+		return falsify("it has left out a verdict")
+	}
+	return nil
 }
 
 // hold notes a replica's report, and says whether it is the one that makes agreement.

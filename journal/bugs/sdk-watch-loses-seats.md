@@ -1,0 +1,29 @@
+# sdk-watch-loses-seats: a watch of verdicts stopped listening to a seat for good
+
+## How it showed
+
+By reading, and then by tests. `WatchVerdicts` yielded nothing more, and gave no error, though three or four of the ledger's replicas were honest.
+
+- Three replicas each sent one verdict of a distant cycle, one after another, and were honest afterwards.
+- Two retired replicas kept their streams open and said nothing, and so did one Byzantine replica. The SDK knew of both handovers, and never asked the heirs, against R3 and R5.
+
+## Cause
+
+A watch reads nothing more from a replica until that replica's last report has been passed, which a false one never is. And it looked at whether a replica had retired only when that replica spoke, or its stream ended.
+
+## Fix
+
+An honest replica leaves no gaps, so a report that the next agreed verdict does not pass is false. That stream is ended, and opened again. Each second the watch also ends the streams of replicas that it knows to be retired.
+
+## Tests
+
+client: `TestAWatchListensAgainToAReplicaThatHasLied` and `TestAWatchTurnsFromRetiredReplicasToTheirHeirs` ran into their deadlines.
+In one of ten runs without the fix the second passed, probably because the deadline ended the retired streams a moment before it ended the watch.
+
+## Cost
+
+A watch wakes once a second, in place of once in five. A replica that keeps lying has its stream opened again at most once for each verdict.
+
+## The attempt to break it
+
+Nobody else has tried yet.
