@@ -130,12 +130,14 @@ func (h *Handle) Name() string { return h.name }
 
 const authTokenLife = 10 * time.Minute
 
-// authToken returns an auth token for that node alone, with at least half its life left.
+// authToken returns an auth token for that node alone, with at least half its life left. One that has more
+// than its whole life left was signed before the host's clock was set back, and a node might refuse it.
 func (h *Handle) authToken(to *node) (*pb.Pass, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, configVersion := h.client.now(), h.client.Network().ConfigVersion
-	if old := h.authTokens[to.id]; old.GetExpiresMs() < uint64(now.Add(authTokenLife/2).UnixMilli()) || old.GetEdition() != configVersion {
+	old := h.authTokens[to.id]
+	if left := time.UnixMilli(int64(old.GetExpiresMs())).Sub(now); left < authTokenLife/2 || left > authTokenLife || old.GetEdition() != configVersion {
 		p := protocol.AuthToken{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(authTokenLife).UnixMilli())}
 		if err := h.sign(h.client.Network().AuthTokenDigest(&p), &p.Signature); err != nil {
 			return nil, err

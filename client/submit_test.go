@@ -241,6 +241,19 @@ func TestWholeCallIsRefusedOnlyByThree(t *testing.T) {
 	}
 }
 
+// A node refuses an auth token that expires too far ahead, so one that was signed by the wrong clock must not be kept.
+func TestAHandleWorksAgainOnceItsClockIsSetBack(t *testing.T) {
+	w := newWorld(t)
+	w.clockOffset = 24 * time.Hour
+	for _, n := range w.seats(protocol.Council) {
+		_, err := w.alice.authToken(n)
+		w.must(err)
+	}
+	w.clockOffset = 0
+	_, err := w.alice.Submit(w.ctx, w.obligation("1"))
+	w.must(err)
+}
+
 type brokenSigner struct{}
 
 var errBroken = errors.New("the module is unplugged")
