@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
@@ -105,11 +106,7 @@ func (s *Statement) intendedDate(o *client.Outcome) element {
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
 	if short.Member != "" {
-		shortfall := fmt.Sprintf("%d units of %s", short.ShortfallAmount, short.Asset)
-		if short.Asset == protocol.CashName {
-			shortfall = s.Network.Currency.Format(short.ShortfallAmount)
-		}
-		why = fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(shortfall))
+		why = s.describeShortfall(short)
 	}
 	path, code := "PrcgSts/Canc/Rsn", "CANS"
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
@@ -141,6 +138,25 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Pdg/Rsn"
 	}
 	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", why))
+}
+
+// maxReason is how many characters the standard allows for the words of a reason.
+const maxReason = 210
+
+// describeShortfall gives the member and the security by their ids in the message, if their names are too long together.
+func (s *Statement) describeShortfall(short client.Shortfall) string {
+	words := func() string {
+		amount := fmt.Sprintf("%d units of %s", short.ShortfallAmount, short.Asset)
+		if short.Asset == protocol.CashName {
+			amount = s.Network.Currency.Format(short.ShortfallAmount)
+		}
+		return fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(amount))
+	}
+	if utf8.RuneCountInString(words()) > maxReason {
+		short.Member = accountID(short.Member)
+		short.Asset = accountID(short.Asset)
+	}
+	return words()
 }
 
 // nextDay returns the day on which the following cycle was due to close when a cycle was cut. Like the council, it

@@ -1,0 +1,26 @@
+# edge-reason-too-long: a sese.024 with the longest names was not valid
+
+## How it showed
+
+Random outcomes were written and held against the schemas. A few had an `AddtlRsnInf` of up to 246 characters, where 210 are allowed, against B4.
+That takes a knock-on shortfall, a member with a long name, and a security with a long name that is no ISIN, which only a genesis that was made by hand can list.
+
+## Cause
+
+The reason names both the member and the security, and its length was never checked.
+
+## Fix
+
+If the reason is too long, it gives both by the ids that they have elsewhere in the message. Every reason that was valid is as it was.
+
+## Tests
+
+statement: `TestAReasonWithTheLongestNamesIsValid` failed on `maxLength`.
+
+## Cost
+
+None.
+
+## The attempt to break it
+
+Nobody else has tried yet.
