@@ -23,7 +23,7 @@ None. The shards' reports had the hashes already.
 
 ## What it cannot find
 
-If every shard that has a cut lacks the same amendment, and the council's audit log ends before that cut, there is no cut to compare it with. Nothing that such a cut closed is counted as settled, and an export whose council reaches the cut fails.
+If no audit log has an amendment, and the council's ends before its cut, there is nothing to compare that cut with. Nothing that such a cut closed is counted as settled, and an export whose council reaches the cut fails.
 
 ## The attempt to break it
 
@@ -33,5 +33,6 @@ A second reader found no honest history that now fails.
 - **Honest shards** (by reading). Two that each agree with the whole council's audit log agree with each other, so the new check asks no more of them than the old one. It runs only when nothing else was found, and so when every shard has a report.
 - **The documents** (by reading). A1 holds "as far as it goes", and AUDIT.md says that an export need not be recent. But its third check said that each cut is held against the council's, with no mention of the council's end. It now says what is compared.
 - **Not compared** (by reading, and not tried). A ledger's audit log may have an amendment past the council's end, and the shards are not held against that. The five authorities whom this attack needs could keep the amendment from the ledgers too.
+  It has since been tried, and fixed: see [audit-amendments-differ-past-the-end](audit-amendments-differ-past-the-end.md).
 
 The package passed with `-race -short`.

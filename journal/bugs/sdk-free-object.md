@@ -23,6 +23,14 @@ Unknown. It may lie in our code, a library, Go or the host. These were tried, al
   About twenty of our functions differ. In the test's program, they differ in where a slice is moved to the heap, and none was seen to have the pattern that is compiled wrongly. The runtime's collector is the same in both, but for a check of the processor's features.
 - **Go's issue tracker.** The reports of this message that were found are for other processors, systems or versions.
 
+These were tried later, on the code as it is now:
+
+- **The libraries' assembly and `unsafe`** (by reading). curve25519-voi's assembly leaves the frame pointer alone. Its two routines that align the stack stay inside their frames, and its vector routines clear the upper halves as they end.
+  The one place where the collector relies on a zero vector register clears it first. apd is linked only for a table of currencies, and our code does no arithmetic with it. Nothing uses cgo.
+- **The collector's vector code under signals.** The host has AVX-512, with which this version of Go scans small objects, so a register that a signal had spoilt could cost a mark.
+  Twelve goroutines copied maps of 24-byte objects and checked signatures, while their threads were sent 8.5 million signals. In 19,979 collections, a quarter of them with `gccheckmark=1` and `clobberfree=1`, nothing went wrong.
+- **The SDK's outbox,** with 7,200 submissions of which over half were abandoned, under `-race`, `-d=checkptr=2` and `clobberfree=1`. There was no report.
+
 ## Fix
 
 None. The load under which it happened is gone, but that is not known to be a cure.

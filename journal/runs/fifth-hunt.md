@@ -42,3 +42,27 @@ One reviewer read all the product code of the consensus, the transport, pace, co
   In four, an index's merge could not remove a file, and the store then called older blobs missing until it was opened again. That is what `Store.Err` describes. By reading, a node fetches such a blob, fails to store it, and stops.
 
 **Not reached.** The schedules of rounds were all of the first height, and had no handover. The faults in the stores did not include a power cut. The transport, pace, the configuration, the inbox, the audit log and internal/base were only read, and no cluster of real processes was run.
+## The audit, statements and the SDK
+
+One reviewer read all of the audit, the statements and the SDK, and the shards' and the council's rules against which the audit keeps its books.
+
+| id | what was found |
+| --- | --- |
+| [audit-amendments-differ-past-the-end](../bugs/audit-amendments-differ-past-the-end.md) | Past the council's end, a history passed whose shards and ledgers had different amendments. |
+| [sdk-retired-figures](../bugs/sdk-retired-figures.md) | A retired node's figure counted after its handover was known, and could stall a handle or shorten an export. |
+| [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md) | A watch of verdicts never listened again to a seat whose holder had lied, or had retired in silence. |
+| [sdk-token-of-a-wrong-clock](../bugs/sdk-token-of-a-wrong-clock.md) | A handle was still refused after its clock had been put right. |
+| [edge-reason-too-long](../bugs/edge-reason-too-long.md) | A sese.024 with the longest names was not valid. |
+
+**Run, in tests that were not kept.**
+
+- 700 honest histories with two venues, tight mandates, small limits and totals of dated trades, holds, cancellations, bars, halts and repairs, in any order within a block. Each passed its audit.
+- 150 histories with every kind of row, whose audit logs ended at random moments. Each passed, after the fix above.
+- 7,200 submissions through one outbox, with deadlines from none to a minute, rows that were put off or bad, slow authorities and two liars, under the race detector.
+  No answer was wrong, no row that was called unsent reached a node, and nothing was left in the window.
+- 9,000 random outcomes and 1,800 unmatched sides, with the longest names and amounts in four currencies, against the schemas.
+- Three more attempts at [sdk-free-object](../bugs/sdk-free-object.md), which is still open.
+
+**Read, with nothing else found.** The audit's books of dates, holds, sides and mandates, and its reports. The SDK's bundles, roster, feeds, positions, proofs and motions.
+
+**Not reached.** Nothing ran on real processes. No forgery of the books of dates, holds, sides or mandates was run, beyond those of the second hunt.
