@@ -65,4 +65,6 @@ One reviewer read all of the audit, the statements and the SDK, and the shards' 
 
 **Read, with nothing else found.** The audit's books of dates, holds, sides and mandates, and its reports. The SDK's bundles, roster, feeds, positions, proofs and motions.
 
-**Not reached.** Nothing ran on real processes. No forgery of the books of dates, holds, sides or mandates was run, beyond those of the second hunt.
+**Run after the fixes, once each, on real processes.** `TestSeatsChangeHandsAndReservationsSurvive` and `TestMembersAreNotDeceived`, which end with an export and an audit. Both passed.
+
+**Not reached.** No new fault was run on real processes. No forgery of the books of dates, holds, sides or mandates was run, beyond those of the second hunt.
