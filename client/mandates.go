@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -228,23 +226,13 @@ func (p mandatePage) sameTerms(other mandatePage) bool {
 }
 
 func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []MandateStatus, more bool, _ error) {
-	var mu sync.Mutex
-	said := map[protocol.NodeID]mandatePage{}
 	quorum := protocol.Council.Quorum()
 	ask := func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
 		page, err := h.mandatePageAt(ctx, n, query)
 		if err != nil {
 			return nil, err
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		said[n.id] = page
 		return []ballot[mandatePage]{{value: page, need: quorum}}, nil
-	}
-	heard := func() map[protocol.NodeID]mandatePage {
-		mu.Lock()
-		defer mu.Unlock()
-		return maps.Clone(said)
 	}
 	p := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms, ask: ask}
 	got, err := p.run(ctx)
@@ -252,23 +240,25 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		return nil, false, err
 	}
 	// At least five have answered, so the third highest of all their figures lies between two honest ones.
-	first := heard()
-	mandates := withMiddleFigures(got[0].mandates, first)
+	mandates := withMiddleFigures(got[0].mandates, p.said())
 	if query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete }) {
 		return mandates, got[0].more, nil
 	}
 	// Two of five can call a whole count incomplete, but not two of seven.
 	others := slices.DeleteFunc(h.client.ranked(protocol.Council), func(n *node) bool {
-		_, answered := first[n.id]
-		return answered
+		return slices.ContainsFunc(p.voters, func(v voter[mandatePage]) bool { return v.id == n.id && v.on(0) != nil })
 	})
 	if len(others) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, lastFiguresPatience)
 		defer cancel()
 		rest := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: len(others), same: mandatePage.sameTerms, ask: ask, nodes: others, once: true}
 		_, _ = rest.gather(ctx) // They are too few to agree on anything, and only add their figures.
+		p.forgetRetired()
+		if said := append(p.said(), rest.said()...); len(said) >= quorum {
+			mandates = withMiddleFigures(got[0].mandates, said)
+		}
 	}
-	return withMiddleFigures(got[0].mandates, heard()), got[0].more, nil
+	return mandates, got[0].more, nil
 }
 
 // lastFiguresPatience is how long the last two authorities are given, if the figures of the first five are incomplete.
@@ -276,7 +266,7 @@ const lastFiguresPatience = time.Second
 
 // withMiddleFigures returns the agreed mandates with the third highest of the open amounts that the authorities gave for each.
 // Those are complete only if three authorities have counted everything and found no more, since two of them may have lied.
-func withMiddleFigures(agreed []MandateStatus, said map[protocol.NodeID]mandatePage) []MandateStatus {
+func withMiddleFigures(agreed []MandateStatus, said []mandatePage) []MandateStatus {
 	type figures struct {
 		cash, face []uint64
 		complete   []protocol.Limits

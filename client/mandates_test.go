@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/protocol"
@@ -39,9 +42,9 @@ func TestAnOpenAmountThatIsTooLowIsNotCalledComplete(t *testing.T) {
 		"two lag, and two hide face amount": {answers: []MandateStatus{whole(9, 9), whole(9, 0), whole(9, 0), part(9, 5), part(9, 5)}, want: "{9 5} true"},
 		"three lag, and two deny it":        {answers: []MandateStatus{whole(5, 5), whole(5, 5), part(5, 5), part(5, 5), part(5, 5)}, want: "{5 5} true"},
 	} {
-		said := map[protocol.NodeID]mandatePage{}
-		for id, answer := range test.answers {
-			said[protocol.NodeID(id)] = mandatePage{mandates: []MandateStatus{answer}}
+		var said []mandatePage
+		for _, answer := range test.answers {
+			said = append(said, mandatePage{mandates: []MandateStatus{answer}})
 		}
 		m := withMiddleFigures([]MandateStatus{{}}, said)[0]
 		if got := fmt.Sprint(m.Open, m.Incomplete); got != test.want {
@@ -68,5 +71,27 @@ func TestTwoLiarsCannotHaveOpenAmountsCalledIncomplete(t *testing.T) {
 		if tries == 30 {
 			t.Fatalf("alice sees %+v", mandates[0])
 		}
+	}
+}
+
+// A retired authority and two liars say that the mandate is full. The honest ones answer only after the handover is known.
+func TestARetiredAuthorityHasNoSayInAnOpenAmount(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	asked := w.retireOnceHeard(w.Network(), council.Node(0))
+	w.give(byzantine(func(m *pb.GetMandatesResponse) {
+		asked()
+		m.Mandates[0].OpenCash = protocol.NoLimit
+	}), council, 0)
+	w.give(byzantine(func(m *pb.GetMandatesResponse) { m.Mandates[0].OpenCash = protocol.NoLimit }), council, 1, 2)
+	w.give(func(context.Context, proto.Message) error {
+		if w.Network().Epoch() == 0 {
+			return api.Error(protocol.NotReady)
+		}
+		return nil
+	}, council, 3, 4, 5, 6)
+	mandates, err := w.alice.Mandates(w.ctx, "")
+	if w.must(err); mandates[0].Open.Cash == protocol.NoLimit {
+		t.Errorf("alice believes that %d is open", mandates[0].Open.Cash)
 	}
 }

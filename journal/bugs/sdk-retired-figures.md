@@ -11,11 +11,11 @@ A poll forgets the ballots of retired nodes. But the reads that take a middle fi
 
 ## Fix
 
-How far a group has come, the overruns of a funding read, and the pages of a list of sides are now taken from the poll's own ballots. An export drops the lengths of retired nodes, and asks again if too few are left.
+How far a group has come, the overruns of a funding read, the open amounts of mandates, and the pages of a list of sides are now taken from the poll's own ballots. An export drops the lengths of retired nodes, and asks again if too few are left.
 
 ## Tests
 
-client: `TestARetiredNodeHasNoSayInHowFarItsGroupHasCome` believed version 18446744073709551615, and `TestARetiredReplicaCannotShortenAnExport` had 1 of 2 audit records.
+client: `TestARetiredNodeHasNoSayInHowFarItsGroupHasCome` believed version 18446744073709551615, and `TestARetiredReplicaCannotShortenAnExport` had 1 of 2 audit records. `TestARetiredAuthorityHasNoSayInAnOpenAmount` believed the same figure of a mandate.
 
 ## Cost
 
