@@ -9,6 +9,7 @@
 //	authority-0-1/ and so on for workers, each with node.toml and data/
 //	workers.json, which says what shards they have
 //	authority-0.1/ and so on for those who have taken over a seat, and authority-0-1.1/ for their workers
+//	authority-0.retired and so on, which are empty, for those who have lost one
 //
 // Each node.toml is written afresh whenever its node starts.
 package localnet
@@ -119,15 +120,28 @@ func Create(dir string, g protocol.Genesis, options Options) (*Cluster, error) {
 }
 
 // Open takes up the cluster in dir, with its data, but starts nothing. It keeps
-// its addresses if they are free.
+// its addresses if they are free. It refuses a folder that Create did not make.
 func Open(dir string, options Options) (*Cluster, error) {
 	return open(dir, options, func(c *Cluster) (protocol.Genesis, error) {
 		network, err := config.ReadGenesis(c.GenesisPath())
 		if err != nil {
 			return protocol.Genesis{}, err
 		}
-		return network.Genesis, nil
+		return network.Genesis, c.checkLocal(&network.Genesis)
 	})
+}
+
+// checkLocal refuses the folder of a network that runs elsewhere. Opening it would overwrite its addresses and its nodes'
+// settings, and would run its keys a second time, on empty disks.
+func (c *Cluster) checkLocal(g *protocol.Genesis) error {
+	for _, id := range All() {
+		n := c.own(id)
+		lacking := missing(n.path("")) && !n.destroyed()
+		if lacking || !inBlockOf(g.Authorities[0].PeerAddress, id, entry(g, id)) {
+			return fmt.Errorf("%s has the genesis of a network that was not made to run in that folder: use another folder", c.dir)
+		}
+	}
+	return nil
 }
 
 func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis, error)) (_ *Cluster, err error) {
@@ -219,6 +233,10 @@ func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 	}
 	var starts errgroup.Group
 	for _, id := range All() {
+		if own := c.own(id); own.destroyed() {
+			own.retired.Store(true)
+			continue
+		}
 		starts.Go(func() error { return c.StartNode(id) })
 	}
 	if err := starts.Wait(); err != nil {

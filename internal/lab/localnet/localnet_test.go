@@ -186,6 +186,55 @@ func TestReopeningKeepsKeysOriginAndData(t *testing.T) {
 	must(t, err)
 }
 
+func TestARetiredNodesKeyMayBeDestroyed(t *testing.T) {
+	c := running(t, Options{})
+	for _, id := range []protocol.NodeID{3, 4} {
+		ask(c, id, fmt.Sprint("/exit?", RetiredCode))
+		eventually(t, "it has retired", func() bool { return c.Retired(id) })
+	}
+	must(t, c.Close())
+	must(t, os.Remove(c.nodePath(3, keyFile)))
+	must(t, os.RemoveAll(c.nodePath(4, "")))
+
+	again, err := Open(c.dir, Options{})
+	must(t, err)
+	defer again.Close()
+	must(t, again.Start(t.Context(), time.Now()))
+	if !again.Retired(3) || !again.Retired(4) || len(again.Running()) != protocol.Nodes-2 {
+		t.Errorf("only 3 and 4 should stay down, and %v are running", again.Running())
+	}
+}
+
+// Opening rewrites the genesis's addresses, and starting rewrites every node.toml.
+func TestOpenLeavesOtherFoldersAlone(t *testing.T) {
+	hosts, err := ParseHosts(hostsText())
+	must(t, err)
+	apart := t.TempDir()
+	must(t, LayOut(apart, smallGenesis(), hosts))
+
+	local, err := Create(t.TempDir(), smallGenesis(), Options{})
+	must(t, err)
+	must(t, local.Close())
+	genesis, err := os.ReadFile(local.GenesisPath())
+	must(t, err)
+	copied := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(copied, genesisFile), genesis, 0o600))
+
+	for name, dir := range map[string]string{"a network for separate hosts": apart, "a member's copy of a genesis": copied} {
+		before, err := os.ReadFile(filepath.Join(dir, genesisFile))
+		must(t, err)
+		if c, err := Open(dir, Options{}); err == nil {
+			c.Close()
+			t.Errorf("%s was opened as a local cluster", name)
+		}
+		after, err := os.ReadFile(filepath.Join(dir, genesisFile))
+		must(t, err)
+		if string(after) != string(before) {
+			t.Errorf("the genesis was rewritten in %s", name)
+		}
+	}
+}
+
 func TestFaults(t *testing.T) {
 	c := running(t, Options{Relays: true, Env: []string{"ROLE=honest"}})
 	leader := protocol.NodeID(2)

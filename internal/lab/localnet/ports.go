@@ -41,6 +41,13 @@ func (b *portBlock) address(kind int, id protocol.NodeID) string {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
+// inBlockOf reports whether a node has the addresses that a cluster would give it, in the block of another address.
+func inBlockOf(address string, id protocol.NodeID, node *protocol.NodeInfo) bool {
+	a, err := netip.ParseAddrPort(address)
+	b := portBlock{base: int(a.Port()) / blockSize * blockSize}
+	return err == nil && node.PeerAddress == b.address(peerPort, id) && node.APIAddress == b.address(apiPort, id)
+}
+
 // reservePorts reserves the block of the previous address if it can, or else any.
 func reservePorts(previous string) (*portBlock, error) {
 	if a, err := netip.ParseAddrPort(previous); err == nil && a.Port() >= firstPort {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -206,10 +208,29 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 	close(p.done)
 	n.usageMu.Unlock()
 	if state.ExitCode() == RetiredCode {
-		n.retired.Store(true)
+		n.retire()
 	} else if !p.told.Load() {
 		n.restart(p, time.Since(began))
 	}
+}
+
+// retiredPath is outside the node's folder, since that may be destroyed with its key.
+func (n *node) retiredPath() string { return filepath.Join(n.cluster.dir, n.folder(0)+".retired") }
+
+// retire notes that the seat has gone to other keys, also for whoever opens the cluster next.
+func (n *node) retire() {
+	if n.worker == 0 {
+		_ = disk.WriteFile(n.retiredPath(), nil) // Without it, the node is run once more, and retires again.
+	}
+	n.retired.Store(true)
+}
+
+// destroyed reports whether the node has retired, and its key has been destroyed since.
+func (n *node) destroyed() bool { return missing(n.path(keyFile)) && !missing(n.retiredPath()) }
+
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (n *node) restart(ended *process, lasted time.Duration) {

@@ -1,0 +1,21 @@
+# lab-up-after-a-destroyed-key: `korvane up` could not start once a retired key was destroyed
+
+## How it showed
+
+A reader practised the runbook's replacement of a node on a network from `korvane up`. After `korvane may-destroy key` had said yes, the key was deleted. Every later `korvane up` then failed for the missing file, though its help says that a replaced node stays down.
+
+## Cause
+
+The cluster learnt that a node had retired only by running it again, until it exited with 78. That needs its key.
+
+## Fix
+
+When a node retires, the cluster leaves an empty file beside its folder, such as `authority-3.retired`. It does not start a node that has such a file and no key. A key that is missing for any other reason is still an error.
+
+## Tests
+
+`TestARetiredNodesKeyMayBeDestroyed` retires two nodes, and deletes the key of one and the whole folder of the other. Before the fix the cluster did not start again.
+
+## Cost
+
+None.
