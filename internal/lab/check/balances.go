@@ -111,34 +111,40 @@ func (c *checker) running(ledger string) int {
 	if c.OutsideFaults {
 		return 1
 	}
-	type state struct{ dead, paused int }
+	type state struct{ dead, paused bool }
 	nodes := map[int]state{}
+	lost := 0
+	down := func(s state) bool { return s.dead || s.paused }
 	for _, f := range c.w.Faults {
 		for _, t := range f.Targets {
 			if t.Group != ledger {
 				continue
 			}
-			// Each hit on the leader may find another node, while a number is always the same one.
-			s, limit := nodes[t.Node], 1
-			if t.Node == workload.Leader {
-				limit = replicas
+			s := nodes[t.Node]
+			// Each hit on the leader may find another node, and only the last can be brought back under that name.
+			if t.Node == workload.Leader && f.Action != workload.Start && f.Action != workload.Resume {
+				if down(s) {
+					lost++
+				}
+				s = state{}
 			}
 			switch f.Action {
 			case workload.Kill, workload.Wipe, workload.Rollback:
-				s.dead = min(s.dead+1, limit)
+				s.dead = true
 			case workload.Start:
-				s.dead = max(s.dead-1, 0)
+				s.dead = false
 			case workload.Pause:
-				s.paused = min(s.paused+1, limit)
+				s.paused = true
 			case workload.Resume:
-				s.paused = max(s.paused-1, 0)
+				s.paused = false
 			}
 			nodes[t.Node] = s
 		}
 	}
-	running := replicas - c.ExcusedReplicas[ledger]
 	for _, s := range nodes {
-		running -= s.dead + s.paused
+		if down(s) {
+			lost++
+		}
 	}
-	return max(running, 1)
+	return max(replicas-c.ExcusedReplicas[ledger]-lost, 1)
 }

@@ -154,6 +154,10 @@ func TestGoodRecordsPass(t *testing.T) {
 		"the same, under the member rule": append(earlyDeposit("1000"), memberRule),
 		"a cut that is late":              {{"r/outcomes.csv", "1,t1,125", "1,t1,1500"}, {"r/outcomes.csv", "2,t1,126", "2,t1,1500"}},
 		"faults cost attempts and a node": {fourAttempts, lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,kill,titlenet/leader\n"}},
+		"only the last leader is started": {lostReplica, {"w/faults.csv", "",
+			"at_ms,action,target\n5,kill,titlenet/leader\n6,kill,titlenet/leader\n7,start,titlenet/leader\n8,start,titlenet/leader\n"}},
+		"another leader was hit since": {lostReplica, {"w/faults.csv", "",
+			"at_ms,action,target\n5,pause,titlenet/leader\n6,wipe,titlenet/leader\n7,start,titlenet/leader\n8,resume,titlenet/leader\n"}},
 	} {
 		if report := checkStory(t, Options{}, edits...); !report.Passed {
 			t.Errorf("%s:\n%s", name, report)
