@@ -86,6 +86,34 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	}
 }
 
+// Each run of status starts from the genesis, whose cycles here would be late after 2 s.
+func TestStatusGoesByTheCycleThatAMotionHasSet(t *testing.T) {
+	t.Parallel()
+	const cycle, grace = 5 * time.Minute, 30 * time.Second
+	// By the observer's clock, each cycle is three seconds past its cut-off as soon as it opens.
+	const slow = -cycle - 3*time.Second
+	nodes := map[protocol.NodeID]localnet.NodeOptions{}
+	for _, id := range localnet.All() {
+		nodes[id] = localnet.NodeOptions{ClockOffset: slow}
+	}
+	c := create(t, localnet.Options{Nodes: nodes})
+	check(t, c.SetOrigin(time.Now().Add(slow)))
+	c.start(0)
+	operators := client.New(c.Network(), client.ClockOffset(slow))
+	defer operators.Close()
+	check(t, c.Enact(t.Context(), operators, protocol.SetCycle{MS: cycle.Milliseconds()}))
+
+	var report status.Report
+	await(t, "the last short cycle to be final", func() bool {
+		out, _ := c.korvane("", "status", "--json", "--timeout", hung.String())
+		check(t, json.Unmarshal([]byte(out), &report))
+		return report.State != status.Stalled && report.At.Sub(report.Due) < cycle
+	})
+	if late := report.At.Sub(report.Due); (report.State == status.Late) != (late > grace) {
+		t.Errorf("a cycle of %v is %v past its cut-off, and status says %s", cycle, late, report.State)
+	}
+}
+
 func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {
 	t.Parallel()
 	c, ctx := create(t, localnet.Options{Workers: 1}), t.Context()

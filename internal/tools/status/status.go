@@ -121,7 +121,17 @@ type observations struct {
 
 // Take asks every node at once, and waits so long for those that are silent.
 func Take(ctx context.Context, c *client.Client, timeout time.Duration, watchers ...*client.Watcher) Report {
-	return look(ctx, c, timeout, watchers).judge()
+	s := look(ctx, c, timeout, watchers)
+	r := s.judge()
+	if r.State == Stalled || r.State == Unreachable || r.At.Sub(r.Due) <= minGrace {
+		return r
+	}
+	// Whether that is late depends on the length of a cycle, which a motion may have changed.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = c.Refresh(ctx) // Even if it fails, the client keeps whatever any authority has proved.
+	s.network = c.Network()
+	return s.judge()
 }
 
 func look(ctx context.Context, c *client.Client, timeout time.Duration, watchers []*client.Watcher) *observations {

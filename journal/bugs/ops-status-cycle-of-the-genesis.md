@@ -1,0 +1,22 @@
+# ops-status-cycle-of-the-genesis: `korvane status` judged lateness by the cycle of the genesis
+
+## How it showed
+
+It was found by reading. A cycle is late a tenth of its length after its cut-off, from 2 to 30 s. After a motion had lengthened cycles from half a second to five minutes, status said `LATE` after 3 s, and exited with 3.
+After a motion that shortens five minutes to ten seconds, it would have said `SETTLING` and exited with 0 until three cycles were overdue.
+
+## Cause
+
+Each run starts from the genesis, and took its copy of the rules before any node had told of an amendment. The console was right from its second turn on, since it keeps its client.
+
+## Fix
+
+If a cycle is more than 2 s past its cut-off, and every group has its quorum, status fetches the amendments and judges again. The other commands that use the schedule or a face value were read, and already fetch them.
+
+## Tests
+
+`TestStatusGoesByTheCycleThatAMotionHasSet`, in test/watch, runs nodes whose clocks are so slow that a new cycle is 3 s overdue as soon as it opens. It holds the verdict against the times in the same report, so a slow host cannot fail it. Before the fix the verdict was `LATE`.
+
+## Cost
+
+While a cycle is overdue, status and each turn of the console make one more round of small calls to the authorities. If five do not answer those, that takes another `--timeout`.
