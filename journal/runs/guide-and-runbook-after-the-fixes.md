@@ -59,3 +59,27 @@ At 83c63cd `deadcode -test -tags long ./...` found no unreachable function. With
 
 A search for six or more repeated lines among those added since bfd13bc gave 167 pairs. Most were lists of imports, or short runs of the same shape. Seven programs that stand in for a node in tests had the same main function, and now share
 [one](../../test/adjusted). A few fault tests repeat a dozen lines of setting up, which we left.
+
+## Again, at c411a3e
+
+Another reader who wrote none of the code followed the guide, the runbook, GOVERNANCE.md, WORKERS.md and OPERATING.md. Every node was a process with a loopback address of its own, in a network of eight shards that nine parties had set up from their own folders.
+
+| procedure | result |
+| --- | --- |
+| Every command of the guide, in order | Each printed what the guide shows. |
+| Setting up, and adding a worker | As written |
+| Restoring a replica from a copy, and a lost disk at an authority | As written |
+| Giving up a sound disk | A replica was given leave at once, and an authority after 121 s, with cycles of 2 s. Leave was refused while the process ran, and while a peer was down. |
+| Two replicas of a ledger paused, with a `halt` before their return; three authorities paused | As written. Status named the nodes, a mint exited with 5 and was applied once, and the waiting trade settled in its own cycle after `resume`. |
+| Replacing a replica while its ledger lacked a quorum | The handover waited, and `may-destroy key` said "not yet". Once the old node was started again it voted and exited with 78, and the answer was yes. |
+| Changing only the keys of an authority that has a worker | As written. Both processes exited with 78, and their successors took over the same folders. |
+| Moving shards to a second worker, and then losing it | The routes followed, and the standby took over. Status warns of a worker that has been taken out of service for an hour more. |
+| A stolen operator's key, and a stolen member's key | As written |
+| Five authorities 90 minutes ahead, and a repair of the schedule | As written |
+| An export in three parts, and `audit --balances` | It passed, with two handovers and seven amendments. |
+| A replica's `archive_dir` taken away and put back, with all clocks 13 days ahead | Status warned, and `may-destroy disk` refused for a peer until the folder was back. The authorities archived nothing in those minutes, since they go by running time. |
+| The metrics that OPERATING.md and the alerts name | An authority serves them all. |
+| Replacing a node of `korvane up`, and destroying its key | **`korvane up` could not start again:** [lab-up-after-a-destroyed-key](../bugs/lab-up-after-a-destroyed-key.md). |
+| `korvane up` beside a real network's genesis | **It overwrote the file's addresses:** [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md). |
+
+Not tried this time: systemd, Prometheus, a second network after a stolen issuer's key, a stolen venue's key, and an upgrade to a different build. Nor was a log stuck after its handover had been made.
