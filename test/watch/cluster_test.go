@@ -74,6 +74,11 @@ type cluster struct {
 
 // create lays out a cluster whose locks have no deadline, so that a stall stays as it fell.
 func create(t *testing.T, o localnet.Options) *cluster {
+	return createWith(t, o, func(*protocol.Genesis) {})
+}
+
+// createWith is create under other rules.
+func createWith(t *testing.T, o localnet.Options, changeRules func(*protocol.Genesis)) *cluster {
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
@@ -81,6 +86,7 @@ func create(t *testing.T, o localnet.Options) *cluster {
 	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 500, time.Hour.Milliseconds(), 1, []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: ada}, {Name: bob}, {Name: hostile}}
+	changeRules(&g)
 	local := harness.Cluster(t, g, o)
 	return &cluster{Cluster: local, t: t, dir: filepath.Dir(filepath.Dir(local.GenesisPath()))}
 }
@@ -146,7 +152,12 @@ func (c *cluster) buy(buyer, id string, cash uint64) protocol.Identity {
 
 // korvane runs a command to its end, in the folder that holds korvane-data.
 func (c *cluster) korvane(stdin string, args ...string) (out string, code int) {
-	cmd := exec.CommandContext(c.t.Context(), harness.Korvane(c.t), args...)
+	return c.run(harness.Korvane(c.t), stdin, args...)
+}
+
+// run is korvane for any build.
+func (c *cluster) run(program, stdin string, args ...string) (out string, code int) {
+	cmd := exec.CommandContext(c.t.Context(), program, args...)
 	cmd.Dir, cmd.Stdin = c.dir, strings.NewReader(stdin)
 	text, _ := cmd.CombinedOutput()
 	return string(text), cmd.ProcessState.ExitCode()
