@@ -152,6 +152,23 @@ This is one run of each commit, and much of a run is fixed waiting, so a small s
 Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
 B3, A1 and C1 are judged no further than the last table of the section before says.
 
+## The check again, on c411a3e
+
+A reader who wrote none of the service made these runs, each once and with a fresh seed. **No promise was broken and no run stalled,** in 107 faults.
+The market with every fault had eight cores, and each other run had four of its own.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 71 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 79,362 obligations in 183 cycles | Passed. |
+| `-seed 72 -faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 11,944 obligations in 100 cycles | Passed. |
+| `-seed 73 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 632 commands | Passed. |
+| `-seed 74 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 44 power cuts | 7,757 obligations in 44 cycles | Passed. |
+| `-seed 75 -play days -days 36 -workers 1` | 26, with 3 handovers | 179 beliefs about trades | Passed. |
+| `-seed 76 -play clerks -duration 1s` | 23, with 3 handovers | 913 commands | Passed. |
+| `-seed 77 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 10 | 9,880 obligations in 57 cycles | Passed. |
+
+The run at the brief's scale was not repeated.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
@@ -207,36 +224,51 @@ The named tests run real processes. A package without a path is under `test/`, a
 | 15 | what a ledger sees of the other's legs | byzantine: `TestByzantineNodesWithinTheBudgetChangeNothing` |
 | 17 | slow links, and what a node signs while it catches up | faults: `TestAWipedNodeIsRebuiltOverAThinLink`; byzantine: `TestANodeRebuildsAmongByzantineNodes` |
 | 18 | without root, all of it | faults: `TestFailedWritesStopANode` |
-| 19, T11 | promptness and shares | hostile: `TestAFloodStarvesNobody`, `TestACallWithNoChanceIsRefusedBeforeItIsRead`; faults: `TestAnOverloadIsWorkedOffFairlyAndInOrder` |
+| 19, T11 | promptness and shares | hostile: `TestACallThatWaitsInVainIsRefusedAfterASecondAndAHalf`, `TestAFloodStarvesNobody`, `TestACallWithNoChanceIsRefusedBeforeItIsRead`; faults: `TestAnOverloadIsWorkedOffFairlyAndInOrder` |
 | 20 | whether every contradiction leaves evidence | byzantine: `TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator` |
 | 22, S3 | what a message costs | byzantine: `TestNoKindOfMessageTakesANodePastItsBounds`, `TestJunkIsNotKeptAndItsProposerIsReported`; hostile: `TestANodeUnderSiegeStillServes` |
 | B3 | whether a funding read asks for too much | office: `TestFundingWhatIsAskedForSettlesEverything` |
-| B4, S2 | the ISO 20022 forms, and the text of the CSV | office: `TestStatementsReachBackAfterEveryNodeHasRestarted`, `TestAStatementsCSVIsExactAndSafeInASpreadsheet` |
-| P4, P6 | lists of sides, and their expiry | office: `TestAnUnmatchedSideExpiresAndNeverMatchesAfterwards`, `TestSidesThatDifferAreCorrectedMatchedAndCancelled`, `TestUnmatchedSidesSurviveRestartsARebuildAndAMove` |
+| B4, S2 | the ISO 20022 forms, and the text of the CSV | office: `TestStatementsReachBackAfterEveryNodeHasRestarted`, `TestAStatementsCSVIsExactAndSafeInASpreadsheet`, `TestAmountsThatAreTooLongForISO20022AreGivenExactly` |
+| P4, P6 | lists of sides, their expiry and their limits | office: `TestAnUnmatchedSideExpiresAndNeverMatchesAfterwards`, `TestSidesThatDifferAreCorrectedMatchedAndCancelled`, `TestUnmatchedSidesSurviveRestartsARebuildAndAMove`; hostile: `TestALeaguesSidesUseOnlyItsOwnLimits` |
 | H1, H5 | holds of pairs, and urgent marks | faults: `TestHoldsOutliveRestartsRebuildsAndRetention` |
 | V1 to V3, V7 | the exact open amounts | office: `TestBothSidesSeeWhatIsLeftOfAMandate`, `TestLimitsAreCountedAlikeAfterARestartAndARebuild` |
 | V8 | all that a stolen key can try | hostile: `TestWhatAStolenVenueKeyCanDo`, and for mandates `TestBadBundlesAndMandatesAreRefusedAndHurtNobody` |
 | R3, R4 | what retired keys could sign | faults: `TestRetiredKeysSignInVain`, `TestThePastIsProvedAfterThreeSeatsHaveChanged` |
 | R6 | all of it | faults: `TestAKeyThatTheLogStillNeedsMayNotBeDestroyed`, `TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded`, `TestNoDiskIsGivenUpOnTheWordOfAnEmptyFolder` |
 | W1 | how far behind a ready node is | faults: `TestANodeThatFallsBehindIsNoLongerReady` |
-| W2, O1 | all of it | watch: `TestStatusDoesNotCallAJammedIntakeWell`, `TestStatusSaysWhatCyclesWaitFor` |
-| A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; `TestScripts/deploy`, `TestScripts/history`; for another network's signatures, hostile: `TestBadRowsAreRefusedAndHurtNobody` |
+| W2, O1 | all of it | watch: `TestStatusDoesNotCallAJammedIntakeWell`, `TestStatusSaysWhatCyclesWaitFor`, `TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert` |
+| A4, N6 | all of it | operators: `TestNineOperatorsRunANetwork`; watch: `TestARollingUpgradeToAnotherBuild`; `TestScripts/deploy`, `TestScripts/history`; for another network's signatures, hostile: `TestBadRowsAreRefusedAndHurtNobody` |
 | T10 | all of it | hostile: `TestRowsWaitForALockThatAnOutageKeeps`, `TestRowsThatWaitForALockAreTriedInOrderOfArrival` |
 | C4 | all of it | office: `TestTheGuide`, `TestTheReadmesFirstTrade`, `TestTheNodeExample` |
 | C6 | an export that fails, and a power cut | faults: `TestAnExportThatFailsLeavesTheLastOneSound`, and with root `TestAStatementIsWholeOrAbsentAfterABlackOut` |
-| O2 | all of it | watch: `TestTheConsoleOfARealNetwork`, `TestOnlyItsOwnOperatorMayWatchAnAuthority` |
-| O3 | all of it | watch: `TestEveryAlertIsRaisedByItsFault` |
-| U1 | all of it | office: `TestAnExportAndItsAuditAreDividedAmongHosts` |
-| Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps |
+| O2 | all of it | watch: `TestTheConsoleOfARealNetwork`, `TestOnlyItsOwnOperatorMayWatchAnAuthority`, `TestTheConsoleServesNoPlainTextOffLoopback` |
+| O3 | all of it | watch: `TestEveryAlertIsRaisedByItsFault`, `TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert` |
+| U1 | all of it | office: `TestAnExportAndItsAuditAreDividedAmongHosts`, `TestADividedAuditNamesTheSameFirstFinding` |
+| Z1 | all of it | faults: `TestOldDatesAreForgottenAndStillAudited`, for what the data folder keeps; hostile: `TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp`, for memory |
 
 A second reader held the seventeen rows against the code of these tests, though not of all their helpers. For S3 it read one test of the three, and did not go through the limits one by one.
 Six parts had no test on real processes, and now have one: the order of waiting transfers and margins (T10), a stolen venue key that cancels, holds, transfers, pledges or reads a statement (V8),
 the README's first trade (C4), the expiry of a side (P4), the text and the longest amounts of a CSV (S2), and a false report in a divided audit (U1). The service passed them all as it was.
 
-**These parts still have no test on real processes.** They are the limits on a sender's sides (P6), that a divided audit names the same first finding (U1), amounts that are too long for ISO 20022 (S2),
-the exit code of `korvane status` while archived history is missing (W2: only its text is tested there), the console's refusal of plain text off loopback (O2), the alert for a missing archive (O3), an upgrade to a different build (N6),
-and the memory of a host at the totals (Z1).
-Nor has the bound of 1.5 s on a call's wait (T11). apiserver's `TestNoCallWaitsOverASecondAndAHalfForItsTurn` runs the timers of both queues on a simulated clock, and fails if they wait 1.6 s.
+Nine more parts had none, and now have one. The service passed these too as it was. Each test was seen to fail with a bug that was planted by hand.
+
+| part | the planted bug | what the test leaves out |
+| --- | --- | --- |
+| the limits on a sender's sides (P6) | The total of sides is doubled. | The caps of 32,768 sides and of 256 amounts in a band. |
+| a divided audit's first finding (U1) | The finding in a shard's report is ignored. | It damages each set of the five files. Histories that a quorum has forged are compared only in the audit's own tests. |
+| amounts too long for ISO 20022 (S2) | The rest of a divided amount of cash is dropped. | A currency without decimals, and a face value other than 1.00. |
+| the exit code while archived history is missing (W2) | One warning alone gives exit code 0. | |
+| the alert for a missing archive (O3) | Its rule never holds. | The ten minutes for which it is pending, which promtool simulates. |
+| plain text off loopback (O2) | The console does not ask for a certificate. | |
+| an upgrade to another build (N6) | A node refuses a folder that another program wrote. | The build that is rolled out differs only in its version, since there is no second release. One that computes otherwise is shown to fail the audit of the first step. |
+| the memory of a host at the totals (Z1) | Each commit leaks 150 bytes for each carried obligation. | CI uses a quarter of the totals. There is one security, and no cancellation, modification, suspension or feed. The three larger tiers are not run. |
+| the bound of 1.5 s on a call's wait (T11) | Each queue in turn waits 2 s. | It allows 250 ms for travel, and asks for one call that is on time. apiserver's `TestNoCallWaitsOverASecondAndAHalfForItsTurn` has the exact bound, on a simulated clock. |
+
+**At the whole default totals an authority fits its 2 GB, with little to spare.** The test of Z1 was run seven times by hand with `-totals-divisor 1`, which gives a book of 3,041,920 obligations, of the 3,120,000 that the rules allow.
+The 49 authorities peaked at 1,486 to 1,889 MB of resident memory, under the limit of 1,700 MB at which a node on such a host collects its garbage. At a quarter of the totals they peaked at 455 to 533 MB, and the test allows 687.
+
+Four runs of drafts of these tests failed, each by the test's own mistake. One read a kept side's reason from the wrong field, and one withdrew a side that had been refused, which counts against a limit.
+One took a unit's face value for a cent. One had a single venue ask for more than the half of a total that it can have, and waited until its time ran out.
 
 That no metric names a member (O3) has two tests. `TestEveryAlertIsRaisedByItsFault` looks for one member's name in the metrics of real processes, before its faults.
 layout's `TestNoMetricHasALabelForAMember` holds the source to a list of labels, and fails if a counter gains one named `member`. Neither says anything of amounts, and `value_total` does give the sums of cash over all members.

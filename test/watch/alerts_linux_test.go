@@ -180,7 +180,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		}, "KorvaneDiskLow", `instance="titlenet/3"`)
 	}
 
-	// No day is archived in this cluster's life. TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory, in test/faults, makes the metric move.
+	// No day is archived in this cluster's life. TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert raises that alert.
 	const missingDays = "korvane_archive_missing_dates"
 	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
