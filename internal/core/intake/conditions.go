@@ -189,9 +189,12 @@ func (counts modificationCounts) append(b []byte) []byte {
 
 func readModificationCounts(r *wire.Reader) modificationCounts {
 	counts := modificationCounts{}
-	for range r.Count(2) {
+	var last protocol.Member
+	for i := range r.Count(2) {
 		member := protocol.Member(r.Uint32())
+		r.Require(i == 0 || member > last)
 		counts[member] = r.Int()
+		last = member
 	}
 	return counts
 }

@@ -68,9 +68,12 @@ func readMatching(r *wire.Reader, net *protocol.Network) matching {
 	m := newMatching()
 	m.clockMS = r.Int()
 	m.sweptIn = r.Uint32()
-	for range r.Count(2) {
+	var last protocol.Member
+	for i := range r.Count(2) {
 		sender := protocol.Member(r.Uint32())
+		r.Require(i == 0 || sender > last)
 		m.noteWritten(sender, r.Int())
+		last = sender
 	}
 	m.unmatched = readUnmatchedSides(r, net)
 	m.unmatched.expireBefore(m.clockMS, 0)

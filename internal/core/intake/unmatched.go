@@ -258,8 +258,14 @@ func (b *unmatchedSides) append(to []byte) []byte {
 	return to
 }
 
+// listedBefore reports whether a snapshot has a side before another.
+func (u *unmatchedSide) listedBefore(other *unmatchedSide) bool {
+	return cmp.Or(cmp.Compare(u.sender(), other.sender()), cmp.Compare(u.counterparty(), other.counterparty()), cmp.Compare(u.number, other.number)) < 0
+}
+
 func readUnmatchedSides(r *wire.Reader, net *protocol.Network) unmatchedSides {
 	b := newUnmatchedSides()
+	var last *unmatchedSide
 	for range r.Count(minRowSize) {
 		u := &unmatchedSide{
 			number:               rowNumber(r.Uint()),
@@ -274,7 +280,9 @@ func readUnmatchedSides(r *wire.Reader, net *protocol.Network) unmatchedSides {
 		}
 		u.Row = row
 		u.key = sideKeyOf(net, &u.Row)
+		r.Require(b.byKey[u.key] == nil && (last == nil || last.listedBefore(u)))
 		b.add(u)
+		last = u
 	}
 	return b
 }
