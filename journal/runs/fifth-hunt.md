@@ -68,3 +68,27 @@ One reviewer read all of the audit, the statements and the SDK, and the shards' 
 **Run after the fixes, once each, on real processes.** `TestSeatsChangeHandsAndReservationsSurvive` and `TestMembersAreNotDeceived`, which end with an export and an audit. Both passed.
 
 **Not reached.** No new fault was run on real processes. No forgery of the books of dates, holds, sides or mandates was run, beyond those of the second hunt.
+
+## The protocol, intake, feeds and the API's server
+
+One reviewer read all the product code of protocol, intake, machine, shards, apiserver, feed, timeline, logtail and placement, with docs/PROTOCOL.md beside it. Nothing was found in which data is lost or nodes diverge.
+
+| id | what was found |
+| --- | --- |
+| [intake-bundle-mended-for-a-worker](../bugs/intake-bundle-mended-for-a-worker.md) | An authority with workers saved a bundle that the others called malformed. |
+| [api-full-call-in-json](../bugs/api-full-call-in-json.md) | A call of 4,096 rows in JSON was refused if it spelt out every field. |
+| [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md) | A shard restored bytes that no shard would write, which failed its fuzzer. |
+
+PROTOCOL.md also left closing balances out of the kinds that evidence can have, though nodes keep and serve such evidence.
+
+These runs found nothing else. Only the fuzzers are kept.
+
+| run | size |
+| --- | --- |
+| In the random histories of `TestEveryKindOfRowAndChangeMixed`, the statuses that a process works out and each member's unsettled obligations, after every step, against the council. At the end, every reader's feed and exceptions in long and short pages, earlier pages of what was unsettled, and a sample of rows' proofs. | 408 seeds |
+| The same, and that test itself, in a build with stretches of 8 obligations, pages of 4 exceptions and of 3 rows, a tail of 4 rows, and only four short keys for each date | 60 seeds |
+| In that build, after every step: sides that have ended stay so, lists of sides are whole in pages of any length, and chunks are the same later and from a restored shard. Also that `Due`, `FallsDue` and `Booked` agree across repairs. | 200 seeds |
+| All 37 calls with boundary values on real processes of that build, as members, a venue, an operator, an issuer, the watcher and a stranger. An authority with workers was compared with one that has none. They differed only in calls whose answers depend on the node or the moment. | 85,000 calls |
+| Twelve of these packages' fuzzers | 20 s each, in which that of outcome proofs tried only 24 inputs |
+
+**Not reached.** No process was killed and no node lied in these runs. The API's queues and limiters, leases, the tail of the log, placement and timelines were only read.
