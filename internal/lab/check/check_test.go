@@ -154,6 +154,9 @@ func TestGoodRecordsPass(t *testing.T) {
 		"the same, under the member rule": append(earlyDeposit("1000"), memberRule),
 		"a cut that is late":              {{"r/outcomes.csv", "1,t1,125", "1,t1,1500"}, {"r/outcomes.csv", "2,t1,126", "2,t1,1500"}},
 		"faults cost attempts and a node": {fourAttempts, lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,kill,titlenet/leader\n"}},
+		"a release of what is no reservation": {
+			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,refused\nw1,1300"},
+		},
 		"only the last leader is started": {lostReplica, {"w/faults.csv", "",
 			"at_ms,action,target\n5,kill,titlenet/leader\n6,kill,titlenet/leader\n7,start,titlenet/leader\n8,start,titlenet/leader\n"}},
 		"another leader was hit since": {lostReplica, {"w/faults.csv", "",

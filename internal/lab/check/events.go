@@ -104,7 +104,8 @@ func (c *checker) matchEvents() []event {
 			e.toMs = line.AnsweredMs
 		}
 		e.result = line.Result
-		if at, ok := index[e.Ref]; ok && (e.Kind == workload.Release || e.Kind == workload.Draw) && events[at].toMs != workload.Never {
+		isEnd := e.Kind == workload.Release || e.Kind == workload.Draw
+		if at, ok := index[e.Ref]; ok && isEnd && events[at].Kind == workload.Reserve && events[at].toMs != workload.Never {
 			if min(line.SentMs, e.toMs) < events[at].toMs {
 				c.broke(Events, "event %s was sent before reservation %s was answered", e.ID, e.Ref)
 			} else {
