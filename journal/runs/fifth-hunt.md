@@ -92,3 +92,27 @@ These runs found nothing else. Only the fuzzers are kept.
 | Twelve of these packages' fuzzers | 20 s each, in which that of outcome proofs tried only 24 inputs |
 
 **Not reached.** No process was killed and no node lied in these runs. The API's queues and limiters, leases, the tail of the log, placement and timelines were only read.
+
+## The commands, the console, and the tools that replay and check
+
+The reviewer first [followed the guide and the runbook](guide-and-runbook-after-the-fixes.md#again-at-c411a3e). Nothing was found wrong in a node.
+
+| bug | what was wrong |
+| --- | --- |
+| [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md) | `korvane up` overwrote a real network's genesis and `node.toml`, and could run its keys a second time. |
+| [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md) | `korvane status` judged lateness by the genesis's cycle, though a motion had changed it. |
+| [lab-up-after-a-destroyed-key](../bugs/lab-up-after-a-destroyed-key.md) | `korvane up` could not start once a retired key had been destroyed. |
+| [check-leader-left-down](../bugs/check-leader-left-down.md), [check-release-of-no-reservation](../bugs/check-release-of-no-reservation.md) | `korvane check` failed two kinds of good record. |
+
+**By test, on real processes.**
+
+- 112 small random workloads were replayed, checked and audited. They had odd names and ids, amounts around 2^63, retries, conflicts, rows at the very cut-off, repeated events, and outages up to whole groups, with random mixes of the replay's flags.
+  Five failed the check, all for the second of its bugs above. In one of those, finality reached 34 s while three clusters shared four cores of a host with a load over 100. Alone it took 7 s, which is the length of its outage, and three copies at once took 23 to 26 s.
+- Six more were played by two drivers on a network from `korvane init`, three of them divided into shares. All passed.
+- 900 single changes were made to two real records. The check passed 13 of them: 12 reads with a cycle or a total that was off by one, and one second request to end a reservation. It allows such answers where events race or an account has not moved. They were not traced one by one.
+- `korvane demo` was run whole, interrupted at three points, and left up while nodes were killed, cut off and brought back through the console. The page was looked at in a browser.
+- `korvane up` was killed or interrupted at ten moments of its first start, and run again. One second run was refused because the folder was still locked, just after the kill. The others were ready.
+
+**Read, with nothing else found.** All of `cmd/korvane`, `status` with `may-destroy`, `deploy`, `tradefile`, the console with its login and its page, the replay, and most of the check and of `localnet`.
+
+**Not reached.** The joining of summaries in the check, the generator of workloads, and shaped links. The console's login was not attacked by test, and no run had a Byzantine node.
