@@ -184,6 +184,7 @@ func (c *Client) hearOfConfigVersion(from protocol.NodeID, configVersion uint32)
 // Two Byzantine nodes and one authority that lags can agree that a new member is unknown. So auth tokens
 // say which configuration version the client has, and no honest node gives such a refusal by an earlier
 // one. If there turns out to be no later one either, the refusal is true. Otherwise the poll starts again.
+// So it does if a handover has become known meanwhile, for a retired node may be among those who refused.
 func (p *poll[V]) run(ctx context.Context) ([]V, error) {
 	results, err := p.runAtLatestConfigVersion(ctx)
 	if e, ok := err.(*UnansweredError); ok {
@@ -197,13 +198,13 @@ func (p *poll[V]) run(ctx context.Context) ([]V, error) {
 
 func (p *poll[V]) runAtLatestConfigVersion(ctx context.Context) ([]V, error) {
 	for {
-		configVersion := p.client.Network().ConfigVersion
+		configVersion, epoch := p.client.Network().ConfigVersion, p.client.Network().Epoch()
 		results, err := p.gather(ctx)
 		refused, _ := errors.AsType[*RefusedError](err)
 		if refused != nil && refused.Reason.Dated() || err == nil && len(p.dated) > 0 {
 			if failure := p.client.Refresh(ctx); failure != nil {
 				err = unconfirmed(failure)
-			} else if p.client.Network().ConfigVersion > configVersion {
+			} else if p.client.Network().ConfigVersion > configVersion || p.client.Network().Epoch() > epoch {
 				continue
 			} else {
 				return results, err

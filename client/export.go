@@ -111,7 +111,7 @@ func (x *exporter) signedHead(ctx context.Context) error {
 	defer cancel()
 	g, lengths := x.name.Group, map[protocol.NodeID]reportedLength{}
 	for {
-		maps.DeleteFunc(lengths, func(_ protocol.NodeID, report reportedLength) bool { return report.node.retired() })
+		maps.DeleteFunc(lengths, func(_ protocol.NodeID, report reportedLength) bool { return report.retired() })
 		if len(lengths) < g.Quorum() {
 			if err := x.askLengths(ctx, g.Quorum(), lengths); err != nil {
 				return err
@@ -122,6 +122,9 @@ func (x *exporter) signedHead(ctx context.Context) error {
 		auditRecords := reports[g.Quorum()-1].auditRecords
 		var err error
 		x.end, err = x.sign(ctx, auditRecords, signedHeadTimeout)
+		if slices.ContainsFunc(reports, reportedLength.retired) {
+			continue // The signers have told of a handover.
+		}
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -154,6 +157,8 @@ type reportedLength struct {
 	node         *node
 	auditRecords uint64
 }
+
+func (r reportedLength) retired() bool { return r.node.retired() }
 
 // askLengths asks until so many nodes have reported their lengths. It notes those that it gets, even if it fails.
 func (x *exporter) askLengths(ctx context.Context, nodes int, lengths map[protocol.NodeID]reportedLength) error {
@@ -248,6 +253,7 @@ func (x *exporter) save(ctx context.Context) (err error) {
 
 // download writes into the file only what a quorum has vouched for. So several can share it, for they write the same bytes.
 func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) error {
+	n = x.handle.client.seat(n.id) // It may have changed hands since the seats were ranked.
 	if x.shard != nil {
 		n = x.handle.client.holder(n.id, int(*x.shard))
 	}

@@ -166,6 +166,44 @@ func TestARetiredReplicaCannotShortenAnExport(t *testing.T) {
 	}
 }
 
+// The same two and the laggard have given their lengths. The handover becomes known only when they are asked to sign.
+func TestAnExportTurnsFromAReplicaThatRetiresWhileItsHeadIsSigned(t *testing.T) {
+	name := auditlog.Ledger(protocol.ReserveLedger)
+	history := auditlog.New(name.StateMachine, machine.Memory{})
+	history.Record(1, 0, []machine.Entry{{Items: [][]byte{{1}}}}, nil)
+	history.Record(2, 0, []machine.Entry{{Items: [][]byte{{2}}}}, nil)
+
+	w := newWorld(t)
+	handover := w.handover(nil, cash.Node(0), "127.0.0.1:1")
+	var network atomic.Pointer[protocol.Network]
+	var archivists [protocol.Replicas]archivist
+	for i, length := range []uint64{1, 1, 1, 2} {
+		archivists[i].admits = func(wanted *uint64) (uint64, bool) {
+			if wanted != nil {
+				return 2, network.Load().Learn(handover) == nil
+			}
+			return length, length == 1 || network.Load().Epoch() == 1
+		}
+	}
+	archivists[0].forged = history
+	archivists[0].lied = new(atomic.Bool)
+	c := clientOfArchivists(t, w, history, &archivists)
+	network.Store(c.Network())
+	retired := c.seat(cash.Node(0))
+	x := exporter{Export: Export{Timeout: time.Minute, Progress: func(int64, int64) {}}, handle: c.As("", key("cash")), name: name}
+	w.must(x.signedHead(w.ctx))
+	if got := x.end.Claim.Number; got != 2 {
+		t.Errorf("the export has %d of the 2 audit records that a quorum had", got)
+	}
+
+	file, err := os.Create(filepath.Join(t.TempDir(), name.File()))
+	w.must(err)
+	defer file.Close()
+	if _ = x.download(w.ctx, retired, file); archivists[0].lied.Load() {
+		t.Error("the retired replica was asked for the audit log, and not its heir")
+	}
+}
+
 // The history is one audit record of 40 MiB, so a quorum is asked to vouch for it on the way. A Byzantine replica sends one that
 // names the same blob again and again, which it could do two million times. This one stops at 512 MiB. Before each blob it
 // looks at the export's folder.

@@ -235,6 +235,7 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		return []ballot[mandatePage]{{value: page, need: quorum}}, nil
 	}
 	p := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms, ask: ask}
+	epoch := h.client.Network().Epoch()
 	got, err := p.run(ctx)
 	if err != nil {
 		return nil, false, err
@@ -253,10 +254,10 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		defer cancel()
 		rest := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: len(others), same: mandatePage.sameTerms, ask: ask, nodes: others, once: true}
 		_, _ = rest.gather(ctx) // They are too few to agree on anything, and only add their figures.
-		p.forgetRetired()
-		if said := append(p.said(), rest.said()...); len(said) >= quorum {
-			mandates = withMiddleFigures(got[0].mandates, said)
-		}
+		mandates = withMiddleFigures(got[0].mandates, append(p.said(), rest.said()...))
+	}
+	if h.client.Network().Epoch() != epoch {
+		return h.mandatePage(ctx, query) // Some of the figures may be those of a retired authority.
 	}
 	return mandates, got[0].more, nil
 }

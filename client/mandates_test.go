@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -93,5 +95,31 @@ func TestARetiredAuthorityHasNoSayInAnOpenAmount(t *testing.T) {
 	mandates, err := w.alice.Mandates(w.ctx, "")
 	if w.must(err); mandates[0].Open.Cash == protocol.NoLimit {
 		t.Errorf("alice believes that %d is open", mandates[0].Open.Cash)
+	}
+}
+
+// The handover becomes known while the last two authorities are asked. Of the five that have answered, one is then retired and two lie.
+func TestOpenAmountsAreReadAgainAfterAHandoverAmidTheLastFigures(t *testing.T) {
+	w := newWorld(t)
+	handover := w.handover(nil, council.Node(0), "127.0.0.1:1")
+	w.give(byzantine(func(m *pb.GetMandatesResponse) {
+		m.Mandates[0].OpenCash = 0
+		m.Incomplete = true
+	}), council, 0, 1, 2)
+	w.give(func(ctx context.Context, _ proto.Message) error {
+		if deadline, _ := ctx.Deadline(); time.Until(deadline) <= lastFiguresPatience {
+			return errors.Join(api.Error(protocol.NotReady), w.Network().Learn(handover))
+		}
+		if w.Network().Epoch() == 0 {
+			return api.Error(protocol.NotReady)
+		}
+		return nil
+	}, council, 5, 6)
+	// On a busy host the last two authorities may be too late for one read.
+	for w.Network().Epoch() == 0 {
+		mandates, err := w.alice.Mandates(w.ctx, "")
+		if w.must(err); w.Network().Epoch() == 1 && mandates[0].Open.Cash < 100 {
+			t.Errorf("every honest authority has counted 100 or more, and alice sees %d", mandates[0].Open.Cash)
+		}
 	}
 }

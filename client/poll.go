@@ -162,7 +162,10 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			v.due = now.Add(p.pace.timeout() << min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
 				p.client.refresh(p.client.seat(v.id), routesEvery)
-				v.node = p.client.holder(v.id, *p.shard) // The shard may have moved since the last try.
+				// The shard may have moved since the last try. But an heir must not take over a retired node's ballots.
+				if holder := p.client.holder(v.id, *p.shard); !v.retired() {
+					v.node = holder
+				}
 			}
 			calls.Go(func() { replies <- p.call(ctx, v, rows) })
 		}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -150,6 +151,61 @@ func TestARetiredNodeHasNoSayInHowFarItsGroupHasCome(t *testing.T) {
 	})
 	if w.must(err); version != 25 {
 		t.Errorf("two honest replicas are at version 25, and the client believes %d", version)
+	}
+}
+
+// A refusal that a later configuration version might not give is believed only after a refresh. By then one of its three is known to be retired.
+func TestARetiredAuthorityHasNoSayInARefusalThatAwaitsARefresh(t *testing.T) {
+	w := newWorld(t)
+	handover := w.handover(nil, council.Node(0), "127.0.0.1:1")
+	p := poll[protocol.Reason]{
+		client: w.Client, group: council, pace: &w.readPace, rows: 1, need: 3, same: equal[protocol.Reason],
+		ask: func(_ context.Context, n *node, _ []int) ([]ballot[protocol.Reason], error) {
+			switch {
+			case n.id.Index() < 3 && n.roster.Epoch == 0:
+				return []ballot[protocol.Reason]{{value: protocol.UnknownMember, need: 3, dated: true}}, nil
+			case w.Network().Epoch() == 0:
+				return nil, api.Error(protocol.NotReady)
+			}
+			return []ballot[protocol.Reason]{{value: protocol.OK, need: 3}}, nil
+		},
+	}
+	p.settled = func([]int, []protocol.Reason) {
+		if len(p.dated) > 0 {
+			w.must(w.Network().Learn(handover))
+		}
+	}
+	got, err := p.run(w.ctx)
+	if w.must(err); got[0] != protocol.OK {
+		t.Errorf("it believed %s", got[0])
+	}
+}
+
+// The handover becomes known just as a poll looks up where to ask that seat again.
+func TestAnHeirIsNotTakenToHaveSaidWhatItsPredecessorSaid(t *testing.T) {
+	w := newWorld(t)
+	handover := w.handover(nil, council.Node(0), "127.0.0.1:1")
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	p := poll[string]{
+		client: w.Client, group: council, shard: new(0), nodes: w.seats(council)[:1], pace: &w.readPace, rows: 1, need: 1, same: equal[string],
+		ask: func(_ context.Context, n *node, _ []int) ([]ballot[string], error) {
+			if n.roster.Epoch == 0 {
+				return []ballot[string]{{value: "a lie", need: 3}}, nil
+			}
+			cancel()
+			return nil, ctx.Err()
+		},
+	}
+	p.busyUntil = func(protocol.NodeID) time.Time {
+		if v := &p.voters[0]; v.ballots != nil {
+			w.must(w.Network().Learn(handover))
+			v.rest = time.Time{}
+		}
+		return time.Time{}
+	}
+	if _, err := p.gather(ctx); !errors.Is(err, context.Canceled) || len(p.said()) > 0 {
+		t.Errorf("the poll ended with %v, and counts %q", err, p.said())
 	}
 }
 
