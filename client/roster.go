@@ -127,9 +127,10 @@ func (c *Client) confirmRoster(ctx context.Context, g protocol.Group) {
 }
 
 func (c *Client) heardLately(g protocol.Group) bool {
-	count, since := 0, time.Now().Add(-rosterLife).UnixNano()
+	count := 0
 	for i := range g.Size() {
-		if c.seat(g.Node(i)).heard.Load() > since {
+		// An answer seems to lie in the future if the host's clock has been set back. Its age is then unknown.
+		if age := time.Since(time.Unix(0, c.seat(g.Node(i)).heard.Load())); age >= 0 && age < rosterLife {
 			count++
 		}
 	}

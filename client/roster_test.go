@@ -209,6 +209,17 @@ func TestAnHeirIsNotTakenToHaveSaidWhatItsPredecessorSaid(t *testing.T) {
 	}
 }
 
+// The nodes last answered while the host's clock was a day ahead. That says nothing of the handovers since.
+func TestTheRosterIsConfirmedOnceTheClockIsSetBack(t *testing.T) {
+	w := newWorld(t)
+	for _, n := range w.seats(council) {
+		n.heard.Store(time.Now().Add(24 * time.Hour).UnixNano())
+	}
+	if w.heardLately(council) {
+		t.Error("the client would believe three authorities without asking the others for handovers")
+	}
+}
+
 // Every fake's acknowledgement has a share from one of the first three authorities.
 func TestAnAcknowledgementNeedsThePresentKeys(t *testing.T) {
 	w := newWorld(t)

@@ -22,4 +22,9 @@ None.
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+The test fails without the fix. By reading, a clock that is set forward, or that stands still, is handled rightly, and nothing else keeps auth tokens.
+
+The SDK had the same mistake in one more place. It notes by the host's clock when each node last answered, and asks for handovers first unless a quorum has answered in the last 30 s.
+Once the clock was set back by a day, answers from before counted as recent for that day, so an idle client could have believed three retired authorities without asking the others.
+An answer that seems to lie in the future now counts as old. `TestTheRosterIsConfirmedOnceTheClockIsSetBack` failed before that.
+A client that stays idle until its clock has caught up with those answers still takes them for recent, for 30 s.
