@@ -253,10 +253,27 @@ func TestAWatchListensAgainToAReplicaThatHasLied(t *testing.T) {
 	w.watch(50)
 }
 
+// Three replicas have each sent one false report, with no verdict between them, and are honest again.
+func TestAWatchListensAgainThoughNoVerdictHasPassedTheLies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i := range protocol.Replicas - 1 {
+		w.give(byzantine(func(m *pb.WatchVerdictsResponse) {
+			w.give(nil, bonds, i)
+			m.Digest = []byte{byte(i)}
+		}), bonds, i)
+	}
+	w.watch(5)
+}
+
 // Two retired replicas keep their streams open, and say nothing. Nor does a Byzantine one.
 func TestAWatchTurnsFromRetiredReplicasToTheirHeirs(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
+	// The nodes are told of a deadline, and it could end the retired streams just in time for the heirs to be heard.
+	ctx, cancel := context.WithCancel(t.Context())
+	context.AfterFunc(w.ctx, cancel)
+	w.ctx = ctx
 	var chain []protocol.Handover
 	for i := range 2 {
 		chain = append(chain, w.handover(chain, bonds.Node(i), w.serveHeir(bonds.Node(i))))

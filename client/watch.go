@@ -197,22 +197,41 @@ func (w *watch) stream(ctx context.Context, n *node) error {
 	}
 }
 
+// reportPatience is how long a replica's report waits for a second one before the replica is asked afresh.
+const reportPatience = 3 * time.Second
+
+var errLoneReport = errors.New("no other replica has reported the same verdict")
+
 // awaitPassing waits until a replica's report has been passed. If the next verdict does not pass it, then the
 // replica has left a gap. Its stream must begin again, or its seat would not be heard even once it is honest.
+// So it must if no verdict is agreed for a while, since the next one may need this very seat.
 func (w *watch) awaitPassing(ctx context.Context, a Applied) error {
 	last, moved := w.position()
 	if !a.after(last) {
 		return nil
 	}
-	select {
-	case <-moved:
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		select {
+		case <-moved:
+			if last, _ := w.position(); a.after(last) {
+				return falsify("it has left out a verdict")
+			}
+			return nil
+		case <-time.After(reportPatience):
+			if !w.hasAgreedOn(a) {
+				return errLoneReport
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	if last, _ := w.position(); a.after(last) {
-		return falsify("it has left out a verdict")
-	}
-	return nil
+}
+
+// hasAgreedOn reports whether agreement has come as far as a report, which then waits only for the reader.
+func (w *watch) hasAgreedOn(a Applied) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !a.after(w.lastAgreed)
 }
 
 // hold notes a replica's report, and says whether it is the one that makes agreement.

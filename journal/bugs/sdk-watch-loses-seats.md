@@ -26,4 +26,11 @@ A watch wakes once a second, in place of once in five. A replica that keeps lyin
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+The fix freed a liar's seat only at the next agreed verdict. If three replicas each sent one false report with no verdict between them, none could ever be agreed, though all were honest again.
+`TestAWatchListensAgainThoughNoVerdictHasPassedTheLies` ran into its deadline. Now a replica whose report has waited 3 s for agreement is asked afresh. A report that waits only for a slow reader is left alone.
+So a stream is also opened again every 3 s while its replica is the only one to report a verdict.
+
+By reading, an honest replica is never taken to have left a gap, since its next report is read only once its last has been passed.
+
+The test of retired replicas passed without the fix in 1 of 150 runs with a deadline of 7 s, and in none of 100 with 2 s, when the watch has no connection to the heirs yet. That fits the guess above, since nodes are told of a call's deadline.
+Its context is now cancelled and has no deadline, so nothing but the watch can end the retired streams. It then failed without the fix in 150 of 150 runs.
