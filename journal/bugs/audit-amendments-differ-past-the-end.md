@@ -29,4 +29,7 @@ A shard's report has format 4, with about 90 bytes for each amendment, and an ol
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+Nothing was found. By test, each of the two new checks is needed for some case, and the honest case fails if a repair is taken to be due at the earlier cut.
+
+By reading, no honest history fails. The council puts an amendment before the lock in one instruction, and holds neither back. A shard and the council enact it in the very step that closes the cycle. A repair names the open cycle, for which no ledger can have a proposal.
+Audit logs of different lengths are compared only as far as each one's last cut or proposal. A ledger that lacks an amendment and has no later proposal still passes, since an honest one that lags looks the same.

@@ -30,3 +30,8 @@ On real processes, `TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits` 
 ## Cost
 
 One more field in the SDK and in the command's JSON, and a copy of the sums in a read that has a doubt. The API has not changed.
+
+## The attempt to break it
+
+Nothing was found. The SDK's test fails without the second figure. By reading, the copy is taken before the first doubt and shares no number with the sums.
+Both have the same cycles, days and assets, since only what has been counted is ever taken back, so their needs match one by one.

@@ -21,3 +21,8 @@ client: `TestAnOpenAmountThatIsTooLowIsNotCalledComplete` printed `are {5 9} fal
 ## Cost
 
 A page with an incomplete amount takes two more calls, and up to a second longer. If those two do not answer in time, a true amount may be marked as incomplete.
+
+## The attempt to break it
+
+In a test that was not kept, two liars gave, left out or repeated random figures among five to seven answers, a million times. The amount always lay between two honest ones, and was never called complete while below every honest whole count.
+A handover during the last second did break it: see [sdk-retired-figures](sdk-retired-figures.md).

@@ -32,3 +32,11 @@ Without a shard, a count takes two round trips to the peers for each cycle that 
 ## Cures that were weighed
 
 Answers could give a figure for each shard. But a trade counts only if it was within both parties' mandates, and that follows from the older trades of all shards. So an authority that lacks one shard has no true figure for any.
+
+## The attempt to break it
+
+This was by reading, and found no wrong answer. Two liars choose neither the height nor the cycles, and a chunk needs an honest hash. Holders on either side of a cut give the same bytes, since the cancellations and the end are left out.
+
+A hostile member can keep an authority counting, but all callers share one count, and counts run for a fifth of the time. Without a shard, each chunk costs six peers an encoding and a hash, two chunks at a time, on the cores that peers may keep busy.
+The pause after a count is four times its length, so such a member can make others wait five times as long as a count takes before theirs begins. After a day's halt that is about 45 s by arithmetic, at the authorities that lack a shard.
+A funding read does not wait for that, since such an authority answers it without a count.

@@ -23,4 +23,5 @@ None.
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+Nothing was found. The test fails without the fix. In a test that was not kept, the reason had at most 210 characters for every length of the two names, with and without an amount or a knock-on. An unmatched side's reason had 115 with every term named.
+By reading, the other free texts fit: an entry's note has two names where 500 characters are allowed, and a name alone goes only where 70 or 140 are. Ids of 35 characters are checked or are digests.

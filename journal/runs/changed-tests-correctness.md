@@ -402,3 +402,12 @@ These were checked by reading.
 | --- | --- | --- |
 | `TestACycleSettlesWhenItsReceiptTakesTwoPages` waits until 32 cuts are overdue | Yes. It forbade an abort that promises 8 and 10 call for. | Yes. The receipt still takes two pages, and the assertion is the same. The reader noted that a stall of half a second at the start could still let one balance check in. |
 | `TestCallsFollowAShardFromWorkerToWorker` keeps its dead workers' ports | Yes. Another test's node could answer there. | Yes. The assertions are the same. |
+
+## Handovers in the SDK's tests
+
+See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `retire` makes its chain with `handover` | No. Other tests need the same steps. | Yes. The epoch was the seat's number, and is now the chain's length, which is the same there. Keys, addresses and signers are as they were, and an issuer consents only for a ledger's seat. |
+| `TestAnOpenAmountThatIsTooLowIsNotCalledComplete` gives its answers in a list | No. The function takes a list now. | Yes. The cases and the assertion are the same. |
