@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 
 	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -45,11 +46,12 @@ const (
 	maxDepth = 5
 )
 
-// An allowance is how much more a response may have. What is in no list needs no count, since it is merged if it comes twice.
+// An allowance is how much more a response may have. What is in no list needs no count, since only one of it is kept.
 type allowance struct{ fields, parts, items int }
 
 // covers takes an encoded message, which lies so deep in the response, from the allowance. It reports whether that was enough.
 func (a *allowance) covers(data []byte, message protoreflect.MessageDescriptor, depth int) bool {
+	met := make([]protowire.Number, 0, 8) // the fields that may come only once
 	for len(data) > 0 {
 		number, kind, size := protowire.ConsumeField(data)
 		if size < 0 || depth > maxDepth {
@@ -65,6 +67,12 @@ func (a *allowance) covers(data []byte, message protoreflect.MessageDescriptor, 
 			a.fields--
 		}
 		field := message.Fields().ByNumber(number)
+		if field != nil && comesOnce(field) {
+			if slices.Contains(met, number) {
+				return false
+			}
+			met = append(met, number)
+		}
 		if field != nil && field.Cardinality() == protoreflect.Repeated {
 			a.take(field, contents, depth)
 		}
@@ -76,6 +84,12 @@ func (a *allowance) covers(data []byte, message protoreflect.MessageDescriptor, 
 		}
 	}
 	return true
+}
+
+// comesOnce reports whether a field is a list of numbers, or a message in no list. No node sends either in pieces. The decoder
+// would copy a whole list for each piece of it, and the pieces of a message can each have a piece of such a list.
+func comesOnce(field protoreflect.FieldDescriptor) bool {
+	return field.IsPacked() || field.Message() != nil && field.Cardinality() != protoreflect.Repeated
 }
 
 // take counts one field of a list.

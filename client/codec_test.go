@@ -66,6 +66,28 @@ func TestAResponseWithALongListInsideIsNotDecoded(t *testing.T) {
 	}
 }
 
+// The decoder copies a whole list of numbers for each piece of it that comes.
+func TestAResponseWithAListOfNumbersInPiecesIsNotDecoded(t *testing.T) {
+	encode := func(m proto.Message) []byte {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return data
+	}
+	for name, piece := range map[string]proto.Message{
+		"by itself":        &pb.GetFinalityResponse{AppliedMs: []int64{1}},
+		"inside a message": &pb.AttemptTimeline{Titlenet: &pb.LedgerTimeline{Signers: []uint32{1}}},
+	} {
+		for _, pieces := range []int{1, 2} {
+			data := bytes.Repeat(encode(piece), pieces)
+			if err := testCodec.UnmarshalRead(t.Context(), bytes.NewReader(data), piece.ProtoReflect().New().Interface()); (err == nil) != (pieces == 1) {
+				t.Errorf("with %d pieces of a list %s, the error is %v", pieces, name, err)
+			}
+		}
+	}
+}
+
 // Members need no new genesis file, however many securities have been listed since. This response has too many fields, and
 // too many bytes, for the genesis.
 func TestTheLimitsOnAResponseGrowWithTheSecurities(t *testing.T) {

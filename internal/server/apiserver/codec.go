@@ -82,6 +82,9 @@ func (c binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, message a
 // anything malformed, as decoding will.
 func binaryParts(data []byte, message any) (parts int) {
 	const transactions, postings = 2, 4
+	if _, hasNumbers := message.(*pb.GetOverrunsRequest); hasNumbers && batchNumbers(data) > protocol.MaxShards {
+		return maxParts + 1
+	}
 	_, nested := message.(*pb.PlaceOrdersRequest)
 	eachField(data, func(number protowire.Number, value []byte) bool {
 		parts++
@@ -96,6 +99,28 @@ func binaryParts(data []byte, message any) (parts int) {
 		return parts <= maxParts
 	})
 	return parts
+}
+
+// batchNumbers counts the numbers in a GetOverrunsRequest, which has the only list of numbers in any request. One field
+// can hold millions, and the decoder copies all that it has so far for each further field, so they need a bound of their own.
+func batchNumbers(data []byte) (count int) {
+	const toBatches = 2
+	eachField(data, func(number protowire.Number, packed []byte) bool {
+		if number == toBatches {
+			count += max(1, packedNumbers(packed))
+		}
+		return count <= protocol.MaxShards
+	})
+	return count
+}
+
+func packedNumbers(packed []byte) (count int) {
+	for _, b := range packed {
+		if b < 0x80 { // It is the last byte of a number.
+			count++
+		}
+	}
+	return count
 }
 
 // eachField gives the number of each field, and its value if that has a length.

@@ -2,14 +2,17 @@ package apiserver
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
 )
 
 // A name that is passed over would drop a read's guard, or a row's term, without a word.
@@ -41,5 +44,25 @@ func TestAFullCallInJSONMaySpellOutEveryField(t *testing.T) {
 	}
 	if parts := jsonParts(data, request); parts > maxParts {
 		t.Errorf("%d rows count as %d parts, and a request may have %d", api.MaxRows, parts, maxParts)
+	}
+}
+
+// A list of numbers may come in pieces, and the decoder copies all that it has so far for each one.
+func TestAListOfNumbersIsCountedBeforeItIsDecoded(t *testing.T) {
+	toBatches := new(pb.GetOverrunsRequest).ProtoReflect().Descriptor().Fields().ByName("to_batches").Number()
+	packed := func(count int) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, toBatches, protowire.BytesType), bytes.Repeat(protowire.AppendVarint(nil, 1<<60), count))
+	}
+	unpacked := protowire.AppendVarint(protowire.AppendTag(nil, toBatches, protowire.VarintType), 1<<60)
+	for count, want := range map[int]error{protocol.MaxShards: nil, protocol.MaxShards + 1: errTooManyParts} {
+		for how, data := range map[string][]byte{
+			"in one piece":    packed(count),
+			"in a piece each": bytes.Repeat(packed(1), count),
+			"not packed":      bytes.Repeat(unpacked, count),
+		} {
+			if err := codecs()[0].UnmarshalRead(t.Context(), bytes.NewBuffer(data), new(pb.GetOverrunsRequest)); !errors.Is(err, want) {
+				t.Errorf("%d numbers %s give the error %v, and should give %v", count, how, err, want)
+			}
+		}
 	}
 }
