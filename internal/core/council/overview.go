@@ -26,6 +26,8 @@ type Exchange struct {
 	Issued, Received uint64
 	// Awaited is the one whose receipt the undecided attempt, or else the next, needs.
 	Awaited uint64
+	// LastCommit carries the last commit, and LastVerdict the last verdict of either kind.
+	LastCommit, LastVerdict uint64
 	// Repaired counts the balances that the council had wrong, and the ledger has corrected, since the genesis.
 	Repaired uint64
 }
@@ -37,9 +39,10 @@ func (c *Council) Overview() Overview {
 		o.Attempt = attempt.Proposal.Attempt
 	}
 	for _, ledger := range protocol.Ledgers {
-		o.Ledgers[ledger] = Exchange{Issued: c.streams[ledger].issued, Received: c.streams[ledger].received, Repaired: c.streams[ledger].repaired}
+		s := &c.streams[ledger]
+		o.Ledgers[ledger] = Exchange{Issued: s.issued, Received: s.received, LastCommit: s.lastCommit, LastVerdict: s.lastVerdict, Repaired: s.repaired}
 		if c.settling != nil {
-			o.Ledgers[ledger].Awaited = max(c.settling.replies[ledger].to, c.streams[ledger].lastCommit)
+			o.Ledgers[ledger].Awaited = max(c.settling.replies[ledger].to, s.lastCommit)
 		}
 	}
 	return o

@@ -149,14 +149,33 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 	return finished
 }
 
-// Restart takes the state of a council that has synced its state to a checkpoint.
+// Restart takes the state of a council that has been restored from a checkpoint.
 func (r *Recorder) Restart(o council.Overview, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.overview = o
 	r.open = nil
 	r.final = o.Settled
+	// No earlier commit can be outstanding, since the last one needed both ledgers' locks.
+	if r.resume(now, true, func(e council.Exchange) uint64 { return e.LastCommit }) {
+		r.final--
+	}
+	r.resume(now, false, func(e council.Exchange) uint64 { return e.LastVerdict })
 	r.begin(now, 0)
+}
+
+// resume opens an attempt that was decided before a checkpoint, if a ledger has yet to report its certificate. Its times are not kept.
+func (r *Recorder) resume(now time.Time, commits bool, certificate func(council.Exchange) uint64) (outstanding bool) {
+	var a Attempt
+	for _, ledger := range protocol.Ledgers {
+		e := r.overview.Ledgers[ledger]
+		a.Ledgers[ledger].Certificate = certificate(e)
+		outstanding = outstanding || e.Received < certificate(e)
+	}
+	if outstanding {
+		r.open = append(r.open, &pending{times: &Times{Cycle: r.overview.Settled, Attempts: []Attempt{a}}, since: now, commits: commits})
+	}
+	return outstanding
 }
 
 // begin opens the attempt that is undecided, if there is one.

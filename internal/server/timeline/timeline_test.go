@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
@@ -64,6 +65,42 @@ func TestCatchingUpInventsNoTimesAndLosesNone(t *testing.T) {
 	}
 	if second := again.Times(2, func(*Attempt) {}); second.Cut != 0 || second.Attempts[0].Proposed != 0 || second.Attempts[0].Decided != 0 {
 		t.Errorf("a cycle from the past has the times %+v", second)
+	}
+}
+
+// The cash ledger is late with the commit of cycle 1, and then with the abort of an attempt at cycle 2.
+func TestARestartForgetsNoLedgerThatOwesAReceipt(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", protocol.CashName, 10)
+	w.Deposit("bob", "GILT", 10)
+	w.Trade("ada", "bob", "GILT", 1, 1)
+	hear := func(ledger protocol.Group) func() {
+		return func() {
+			w.Instruct(ledger)
+			w.Report(ledger)
+		}
+	}
+	bonds, cash := hear(protocol.TitleNet), hear(protocol.ReserveLedger)
+	steady, now := New(nil), time.UnixMilli(1)
+	var restarted []*Recorder
+	for step, take := range []func(){w.Cut, w.Exchange, bonds, w.Cut, cash, w.Expire, bonds, cash, w.Exchange, cash, bonds} {
+		take()
+		o := w.Council.Overview()
+		steady.Observe(o, now, true)
+		for _, r := range restarted {
+			r.Observe(o, now, true)
+		}
+		restarted = append(restarted, New(nil))
+		restarted[step].Restart(o, now)
+		_, wantFinal, wantSince := steady.Now()
+		for when, r := range restarted {
+			if _, final, since := r.Now(); final != wantFinal || !since.Equal(wantSince) {
+				t.Errorf("after step %d and a restart at step %d, cycle %d is final and locks stand since %v; want %d and %v", step, when, final, since, wantFinal, wantSince)
+			}
+		}
+	}
+	if _, final, since := steady.Now(); final != 2 || !since.IsZero() {
+		t.Errorf("in the end cycle %d is final, and locks stand since %v", final, since)
 	}
 }
 
