@@ -34,6 +34,23 @@ func TestAHistoryWithVenuesPasses(t *testing.T) {
 	}
 }
 
+func TestAHistoryWithAMandateOfAFormerKeyPasses(t *testing.T) {
+	w := withVenue(t)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 10)
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	w.SubmitBundle(w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 20)) // has no mandate
+	renewed := w.NextMandate("ada", "XAMS", 100, 0)
+	renewed.Signature = w.SignAs("new", w.Net.MandateDigest(&renewed))
+	w.Give(renewed)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 30)
+	w.Settle()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	story.Want(t, "settled", report.Figures.Settled, 2)
+}
+
 func TestABundleThatItsVenueDidNotSignIsFound(t *testing.T) {
 	w := withVenue(t)
 	trades := []protocol.Obligation{w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 60)}

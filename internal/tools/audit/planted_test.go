@@ -24,6 +24,15 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/shard.go", "first := &earlier.trade; earlier.found {", "first := &earlier.trade; earlier.found && first.cycle > s.closed {"},
 			{"../../core/intake/answer.go", "s.records.Put(key, a.scratch)", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, a.scratch) }"},
 		},
+		"is acknowledged with other terms than were saved": {
+			{"../../core/intake/shard.go", "saved != terms {", "saved != terms && false {"},
+		},
+		"is acknowledged to a side that does not agree with its cash": {
+			{"../../core/intake/matching.go", "side.Side.Tolerance); differs != 0 {", "side.Side.Tolerance); false {"},
+		},
+		"is acknowledged under a mandate that ended with its member's key": {
+			{"../../core/governance/mandates.go", "(s.signedIn == net.ConfigVersion ||", "(true ||"},
+		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
 		},
@@ -79,7 +88,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -39,7 +39,9 @@ type shardAudit struct {
 	// governed has the hash of the amendments and mandates at each of their cuts.
 	governed []protocol.Key
 
-	mandates          mandateBook
+	mandates mandateBook
+	// givenIn has the configuration version in which each of those was given.
+	givenIn           map[mandateKey]uint32
 	open              openCycle
 	saved, signatures uint64
 }
@@ -59,7 +61,7 @@ func newShard(r *replayedLog, index int, out *shardReportWriter) *shardAudit {
 	r.vetter = &vetter{governance: governance.New(r.audit.genesis)}
 	return &shardAudit{
 		replayedLog: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
-		index: uint16(index), out: out, mandates: mandateBook{}, open: openCycle{offset: out.offset},
+		index: uint16(index), out: out, mandates: mandateBook{}, givenIn: map[mandateKey]uint32{}, open: openCycle{offset: out.offset},
 	}
 }
 
@@ -79,7 +81,9 @@ func (s *shardAudit) play(b *loaded) error {
 			}
 			b.cuts = b.cuts[1:]
 		case e.Claim.Kind == protocol.Mandates:
-			s.mandates.take(e)
+			for _, m := range s.mandates.take(e) {
+				s.givenIn[mandateKey{member: m.Member, venue: m.Venue}] = s.Network().ConfigVersionOf(s.cycle)
+			}
 		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
 			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
 				return err
@@ -106,7 +110,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 	net, buffer := s.Network(), make([]byte, 0, 256)
 	for i, answer := range answers {
 		o := &obligations[i]
-		matched := o.IsSide()
+		matched, hasTerms := o.IsSide(), o.IsSide() || !o.OneSided()
 		if o.OneSided() {
 			var err error
 			o, err = s.consent(o, answer)
@@ -125,6 +129,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			continue
 		case known && !o.Cancel && answer.Cycle != ref.Cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), ref.Cycle, answer.Cycle)
+		case known && hasTerms && saved.terms != hashOfTerms(o.Terms):
+			return fmt.Errorf("%s is acknowledged with other terms than were saved", describe(o))
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
@@ -132,6 +138,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
+		case o.FromVenue() && (s.mandateEnded(o.Buyer, o.Venue) || s.mandateEnded(o.Seller, o.Venue)):
+			return fmt.Errorf("%s is acknowledged under a mandate that ended with its member's key", describe(o))
 		default:
 			parts := o.Parts()
 			if !addsUp(parts, o.Terms) {
@@ -148,7 +156,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			}
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + len(s.open.trades))}
 			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
-			s.records.Put(key, wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate))
+			value = wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate)
+			s.records.Put(key, wire.AppendUint(value, hashOfTerms(o.Terms)))
 			for _, part := range parts {
 				t.quantity = int64(part.Quantity)
 				t.cash = int64(part.Cash)
@@ -161,6 +170,18 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		}
 	}
 	return nil
+}
+
+// mandateEnded reports whether a member has another key in the open cycle than when it gave a venue its last mandate.
+// The shard is at the end of the block, which may have gone on to cut that cycle.
+func (s *shardAudit) mandateEnded(name, venue string) bool {
+	net := s.Network()
+	given, now := s.givenIn[mandateKey{member: name, venue: venue}], net.ConfigVersionOf(s.cycle)
+	if given == now {
+		return false
+	}
+	member, _ := net.Member(name)
+	return !net.SameKey(member, given, now)
 }
 
 // addsUp reports whether a trade has the parts that were signed for, none empty, which together are just the trade.

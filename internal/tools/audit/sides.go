@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"hash/maphash"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -48,6 +49,9 @@ func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*p
 	}
 	trade := o.Trade(answer.Match)
 	if s.has(trade.Identity.Append([]byte{keySaved})) {
+		if max(o.Cash, trade.Cash)-min(o.Cash, trade.Cash) > o.Side.Tolerance {
+			return nil, fmt.Errorf("%s is acknowledged to a side that does not agree with its cash", describe(&trade))
+		}
 		return &trade, nil
 	}
 	otherID := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other(), Reference: answer.Match.Reference}
@@ -96,7 +100,13 @@ type savedTrade struct {
 	shape          uint8
 	mayHold        bool
 	settlementDate protocol.Date
+	terms          uint64 // by hashOfTerms
 }
+
+// termsSeed can differ from run to run, since no record outlives its audit.
+var termsSeed = maphash.MakeSeed()
+
+func hashOfTerms(terms protocol.Terms) uint64 { return maphash.Comparable(termsSeed, terms) }
 
 func readSavedTrade(r *wire.Reader) savedTrade {
 	return savedTrade{
@@ -105,5 +115,6 @@ func readSavedTrade(r *wire.Reader) savedTrade {
 		shape:          r.Byte(),
 		mayHold:        r.Bool(),
 		settlementDate: protocol.Date(r.Uint32()),
+		terms:          r.Uint(),
 	}
 }

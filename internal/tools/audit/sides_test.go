@@ -46,3 +46,19 @@ func TestAHistoryWithSidesPasses(t *testing.T) {
 	f := report.Figures
 	story.Want(t, "saved, settled and rejected", []uint64{f.Saved, f.Settled, f.Rejected}, []uint64{f.Settled + 3, f.Settled, 3})
 }
+
+// A saved trade is sent again with other terms, and then as a side whose cash is within its tolerance, and one whose cash is not.
+func TestAHistoryWithConflictsPasses(t *testing.T) {
+	w := small(t)
+	trade := w.Trade("ada", "bob", "GILT", 1, 10)
+	larger, near, far := trade, trade, trade
+	larger.Quantity++
+	near.Cash--
+	far.Cash -= 2
+	w.Submit(w.Obligation(larger))
+	w.Submit(w.Side(near, protocol.BuyerParty, "near", 1), w.Side(far, protocol.BuyerParty, "far", 1))
+	w.Settle()
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatal(report)
+	}
+}

@@ -1,0 +1,23 @@
+# audit-mandate-of-a-former-key: a history passed in which a venue traded under a mandate that had ended with its key
+
+## How it showed
+
+A bug was planted in every node and in the audit's state machines: a mandate stayed live after its member's key was replaced. The venue's trades settled, and the audit passed.
+AUDIT.md says that the audit's own books show that a venue's trade is saved only under both parties' mandates, and V1 that a new key ends the mandates of the old one. No real node has this bug.
+
+## Cause
+
+The audit's book of mandates knew of revocations, but not of keys.
+
+## Fix
+
+A shard's audit notes the configuration version in which each mandate was given. Both parties to a venue's new trade must have the same keys in its cycle.
+
+## Test
+
+A case of `TestBugsThatAllNodesShareAreCaught`, on `TestAHistoryWithAMandateOfAFormerKeyPasses`, printed `the audit does not say so`.
+The planted bug was caught in 9 of 10 mixed histories, and changed nothing in the other. Without it, 60 mixed histories pass, which put cuts, new keys, mandates and trades in one block.
+
+## Cost
+
+One number in memory for each mandate, and two look-ups for each of a venue's trades. No format changed.
