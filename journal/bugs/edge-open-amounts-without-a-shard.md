@@ -22,7 +22,7 @@ The other reads that need five answers were checked. Statuses, sides, `GetLastBa
 
 In test/office, `TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker` printed `the open amounts were not read`. It now also has trades in both shards over several cycles, and one that is over the mandate, and demands the exact sum.
 It then reads statuses, proofs and sides. In intake, `TestWhatWasSavedUpToAHeightIsTheSameWheneverItIsTaken` takes the same chunks before and after further blocks and cuts.
-`TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar` has a holder that is below the height. That liars' chunks are not believed is tested only for netting, which uses the same function.
+`TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar` has a holder that is below the height.
 
 ## Cost
 
@@ -40,3 +40,16 @@ This was by reading, and found no wrong answer. Two liars choose neither the hei
 A hostile member can keep an authority counting, but all callers share one count, and counts run for a fifth of the time. Without a shard, each chunk costs six peers an encoding and a hash, two chunks at a time, on the cores that peers may keep busy.
 The pause after a count is four times its length, so such a member can make others wait five times as long as a count takes before theirs begins. After a day's halt that is about 45 s by arithmetic, at the authorities that lack a shard.
 A funding read does not wait for that, since such an authority answers it without a count.
+
+## The attempt to break it
+
+By test: in test/byzantine, `TestOpenAmountsAreNotCountedFromAWrongShare` leaves a shard three honest holders and two liars, in a halt, and asks an authority without a worker after each of 12 trades.
+Each count was the last sum or the one before. With two hashes planted in the place of three, it printed `after 2 trades of 100 the victim has counted 0`.
+
+By reading:
+
+- **A stale answer.** The height is taken after the call has come, so the count is no older than the authority's own log. An old reply cannot be replayed, since each needs an honest peer's hash for this request.
+- **A hostile peer's request** with `UpTo` reads no more than one without it could, and on the same cores. A liar who gives no chunk costs one turn of 100 ms, and is then asked last.
+- **A hostile member** can keep counts running for a fifth of the time, with two calls at each peer.
+- **The cost in a long halt is higher than it sounds,** by arithmetic. The pause after a count is four times its length, and the SDK gives a call 20 s. So at 30 ms between sites, an authority without a shard answers only some calls after a day's halt, and none after little more than two days.
+  Its waiting calls meanwhile hold room in its read limiter. A read needs such an answer only while three authorities each lack a shard. Keeping the chunks of closed cycles from one count to the next would shorten all counts but the first, and was not tried.
