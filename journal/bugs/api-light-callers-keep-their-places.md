@@ -25,3 +25,11 @@ The figures for 600 were the same with and without the fix.
 ## Cost
 
 Each answer to a call that went ahead looks through the waiting callers once or twice more. No format changed.
+
+## The attempt to break it
+
+By test: the fix's test fails without it, and has no clock. In a run that was not kept, 600 to 3,000 callers were answered out of order at four sizes of the window, with refusals, waits given up and three larger callers.
+The queue's sums stayed true and within their bounds, and it never stood still. Light callers' rows differed by six calls at most, where without the fix one had 16 and another 592.
+
+In that run 197 callers who each kept two calls of 16 rows under way, and so were not light, got as few as half the rows of the 1,800 light ones, where without the fix they got a fifth of the most.
+They share half the window, as PROTOCOL.md says, and those who send less go first.

@@ -21,3 +21,7 @@ replica: `TestARestoreNamesTheBlobThatItIsWaitingFor`, on a fake clock, printed 
 ## Cost
 
 One timer for each volume or list that is read. No format changed.
+
+## The attempt to break it
+
+By test: the fix's test fails without it, and passed 100 times under the race detector. By reading: the timer ends with its fetch, each fetch warns once, and the fetch's result is passed on unchanged.

@@ -411,3 +411,18 @@ See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These were checked by
 | --- | --- | --- |
 | `retire` makes its chain with `handover` | No. Other tests need the same steps. | Yes. The epoch was the seat's number, and is now the chain's length, which is the same there. Keys, addresses and signers are as they were, and an issuer consents only for a ledger's seat. |
 | `TestAnOpenAmountThatIsTooLowIsNotCalledComplete` gives its answers in a list | No. The function takes a list now. | Yes. The cases and the assertion are the same. |
+
+## Open amounts, funding's doubts, and the liars' requests for chunks
+
+These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestOpenAmountsAreReadWhileThreeAuthoritiesEachLackAWorker` is no longer expected to fail | No. Its bug is fixed. | Stricter. It has the same 10 s, and demands the exact sum. A read that lags could give that sum before the last trade is judged, so it may miss a trade that is wrongly counted, but cannot fail by that. |
+| The liar of `shares` finds the flag that asks for a hash by parsing | Yes. It read another flag. | Stricter. It now gives the hash and the chunk that fit each other. |
+| The requests for chunks in `noise`, in the catalogue of every kind, and in a seed of `FuzzPeerTopics` | Yes. They no longer parsed. | Stricter. They ask for the same stretches, and now reach the handler. |
+| `TestFundingWhatIsAskedForSettlesEverything` and `TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits` name one more field | No. | Stricter. All earlier figures are the same. |
+| `TestFundingNamesTheCutoffThatItsNeedsAreFor` shares its helper | No. | Yes. The assertions are the same. |
+| The SDK's fake nodes serve mandates, and `TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar` has one more case | No. | Yes. Both only add. |
+
+The fixes of api-light-callers-keep-their-places and days-silent-restore changed no existing test.

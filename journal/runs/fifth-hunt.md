@@ -116,3 +116,25 @@ The reviewer first [followed the guide and the runbook](guide-and-runbook-after-
 **Read, with nothing else found.** All of `cmd/korvane`, `status` with `may-destroy`, `deploy`, `tradefile`, the console with its login and its page, the replay, and most of the check and of `localnet`.
 
 **Not reached.** The joining of summaries in the check, the generator of workloads, and shaped links. The console's login was not attacked by test, and no run had a Byzantine node.
+
+## Bugs planted against the audit's own books
+
+One reviewer planted 49 bugs in the rules of intake, governance and the council about dates, holds, urgent marks, sides, mandates and limits, each in the nodes and in the audit alike.
+Each ran on 6 to 30 mixed histories, with more new keys and mandates than usual and a low limit of dated obligations. A history that differed from the sound one and still passed was held against AUDIT.md and A1.
+
+| id | what was found |
+| --- | --- |
+| [audit-acknowledged-with-other-terms](../bugs/audit-acknowledged-with-other-terms.md) | A second version of a trade, or a side that did not agree with it, could be acknowledged unnoticed. |
+| [audit-mandate-of-a-former-key](../bugs/audit-mandate-of-a-former-key.md) | A venue could trade unnoticed under a mandate that had ended with its key. |
+
+**Caught, in at least one history:** those about settlement dates, last days, the time for acceptance, members' limits of dated obligations, mandates' limits, lost holds and lost cancellations.
+
+**Not caught, and not claimed.** For these the audit relies on the state machines that it runs again.
+
+- A withdrawal is acknowledged after its side has matched, or a modification is taken for a retry of another.
+- A side matches after it has expired, a one-sided row of a replaced key counts, or a request to cancel names the wrong cycle.
+- A trade is saved though it is barred, its trade date is stale or its last day has passed, or a suspension spares one that waits.
+- A trade without dates is carried once too often.
+
+**Not judged.** Two bugs in requests to cancel stopped the shard before there was a history. Ignoring urgent marks changed no history. A lot that fell due a day early was put back by the next rule.
+No bug was planted in the venues' totals, or in intake's limits for a cycle.
