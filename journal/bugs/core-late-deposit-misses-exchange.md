@@ -24,7 +24,7 @@ council: `TestALateDepositThatAllowsAnExchangeCounts` found the older trade carr
 
 ## Cost
 
-A cycle that leaves something out takes a second attempt more often: whenever such an account gains what the forecast lacks. That includes a transfer after the cut-off, if the lock comes later than the ledger's pause of 500 ms.
+A cycle that leaves something out takes a second attempt more often: whenever such an account gains what the forecast lacks. That includes a transfer after the cut-off, if the lock comes later than the ledger's pause of 500 ms, or if settlement is behind.
 Such a first attempt also looks up each account with an outflow twice more. Neither was measured. An old log would be replayed differently, which disk format 18 prevents. No signed bytes have another form.
 
 ## The attempt to break it

@@ -138,3 +138,28 @@ Each ran on 6 to 30 mixed histories, with more new keys and mandates than usual 
 
 **Not judged.** Two bugs in requests to cancel stopped the shard before there was a history. Ignoring urgent marks changed no history. A lot that fell due a day early was put back by the next rule.
 No bug was planted in the venues' totals, or in intake's limits for a cycle.
+
+## Where the money moves
+
+One reviewer read all the product code of both ledgers, the council, governance, netting with its search, and the services of authorities and ledger replicas.
+
+| id | what was found |
+| --- | --- |
+| [core-late-deposit-misses-exchange](../bugs/core-late-deposit-misses-exchange.md) | A deposit before the cut-off did not count, if all that it allowed was an exchange by age or urgency. |
+| [core-blocked-out-of-order](../bugs/core-blocked-out-of-order.md) | Reservations that waited for a lock were tried out of order, so that an older one could be refused. |
+
+Each has a test that failed before its fix. Nothing was found in which data is lost or nodes diverge.
+
+| run | result |
+| --- | --- |
+| Random cycles with a late deposit, held against every single fit and every exchange by age. The test was not kept. | 6 of 150 seeds failed before the fix, and none after. |
+| Random reservations among cuts, deadlines and late receipts, with a restore at every block. The test was not kept. | 7 of 200 seeds broke the order before the fix, and none after. |
+| The simulator, 1,500 seeds from 5500001, plain and governed, before the fixes. After them, 600 from 5600001 in four variants, and its usual seeds and planted bugs. | passed |
+| The long tests of the council, the audit and test/netting, after the fixes | passed |
+| `TestShortRun` of test/independent, three times after the fixes, on four cores that other builds and tests also used | **None passed.** Settlement fell minutes behind. One run reached a time limit of 280 s, and two gave up waiting for recovery. |
+| The same on those cores without the fixes, once | It fell 80 s behind, got past that wait, and reached a time limit of 235 s. |
+
+Samples of the last two runs showed some 3 to 25 other runnable threads on those cores for most of the time. So load explains the lag, but the runs do not show how much the further attempts of the first fix add to it.
+While cycles wait, that fix also aborts a first attempt for money that came long after the cut-off.
+
+**Not reached.** Netting was only read, since earlier hunts had tested it against plain sums. No new fault was run on real processes.
