@@ -21,3 +21,11 @@ The failing input is the fuzzer's seed `a-sender-twice`. After the fix, a minute
 ## Cost
 
 One comparison and one look-up for each side that is restored.
+
+## The attempt to break it
+
+A second reader found no honest snapshot that is refused. By reading, a side's number rises with every batch and row, and a side whose id has been taken is never kept again.
+By test, the shards, the council and both ledgers were restored from their own snapshots after each of 70 steps of 60 histories with every kind of row.
+
+Late snapshots of 20 of those histories were then damaged at several hundred places each, in five ways. The council had the same looseness, in what waits from each venue for each member, which no seed of its fuzzer has.
+It now requires that order too, and `TestWhatWaitsFromVenuesIsRestoredOnlyAsItWasWritten` failed before that. No other damaged snapshot was restored and then written differently, and none caused a panic.

@@ -1,6 +1,7 @@
 package council_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 const tomorrow = cast.Today + 1
@@ -181,6 +183,17 @@ func TestAVenueCannotSaveOneFullLimitInEveryCycleForOneDay(t *testing.T) {
 	trades = append(trades, venueTrade(w, protocol.Timing{}, xams, 100))
 	w.Settle()
 	ends(t, w, trades, protocol.Cancelled, protocol.OverMandate, protocol.OverMandate, protocol.OK, protocol.OverMandate, protocol.OK)
+}
+
+func TestWhatWaitsFromVenuesIsRestoredOnlyAsItWasWritten(t *testing.T) {
+	w := exchange(t, hourly)
+	venueTrade(w, on(tomorrow), xams, 1)
+	w.Settle()
+	for damaged := range mutate.Each(w.Council.Snapshot()) {
+		if c := council.New(w.Net, w.CouncilRecords); c.Restore(damaged) == nil && !bytes.Equal(c.Snapshot(), damaged) {
+			t.Fatalf("it restored %x, and wrote another snapshot", damaged)
+		}
+	}
 }
 
 func TestAMemberHasOnlySoManyDatedObligationsOpen(t *testing.T) {

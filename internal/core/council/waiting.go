@@ -279,9 +279,14 @@ func readWaiting(r *wire.Reader, records machine.Records, members int) (w waitin
 	})
 	w.size = w.count()
 	w.modified = intake.ReadModifications(r)
+	last := -1
 	for count := r.Uint32(); count > 0; count = r.Uint32() {
 		venue := readVenue(r)
-		l := w.loads.at(venue, protocol.Member(r.UpTo(uint64(members))))
+		member := protocol.Member(r.UpTo(uint64(members)))
+		place := int(venue)*(members+1) + int(member)
+		r.Require(place > last)
+		last = place
+		l := w.loads.at(venue, member)
 		l.count = int64(count)
 		l.cash = readTotal(r)
 		l.face = readTotal(r)
