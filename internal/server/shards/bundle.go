@@ -96,6 +96,10 @@ func (c *callBundle) message(rows []int) *pb.Bundle {
 	if b == nil {
 		return nil
 	}
+	if len(b.Venue) > protocol.MaxName {
+		// It could fill the call, and would be copied for each worker. No name at all is just as unknown there.
+		return api.FromBundle(protocol.Bundle{})
+	}
 	if !c.wellFormed() {
 		// Keep writes the omissions afresh, and may have put them right. One of no places fits no tree, so the worker refuses its rows too.
 		b.Omitted = []protocol.Omission{{}}

@@ -1,7 +1,10 @@
 package shards
 
 import (
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -39,5 +42,22 @@ func TestAWorkerFindsInABundleWhatItsCouncilProcessFinds(t *testing.T) {
 		if there := w.Net.ExamineBundle(&passedOn, leaves[1:2]).Reason; call.found.Reason != test.want || there != test.want {
 			t.Errorf("with %s, the council process finds %q and the worker %q, and both should find %q", what, call.found.Reason, there, test.want)
 		}
+	}
+}
+
+// Each worker gets a copy of the bundle, however few of the rows are its own.
+func TestALongNameInABundleIsNotPassedOnToWorkers(t *testing.T) {
+	w := story.New(t, cast.WithVenues)
+	signed, leaves := w.Bundle("XAMS", 1, []protocol.Obligation{w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 1)})
+	call := &callBundle{bundle: signed, net: w.Net, rows: []int{0}, leaves: leaves}
+	call.bundle.Venue = "XAMS" + strings.Repeat("x", 1<<20)
+	call.found = w.Net.ExamineBundle(&call.bundle, call.leaves)
+	message := call.message([]int{0})
+	passedOn, err := api.ToBundle(message)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if there := w.Net.ExamineBundle(&passedOn, leaves).Reason; there != call.found.Reason || proto.Size(message) > 1<<10 {
+		t.Errorf("the council process finds %q, and the worker finds %q in %d bytes", call.found.Reason, there, proto.Size(message))
 	}
 }
