@@ -20,3 +20,8 @@ The number comes from the schema. No other request can reach either count within
 ## Cost
 
 A request in JSON may have 4% more values before it is refused undecoded.
+
+## The attempt to break it
+
+A second reader listed every list in every request from the schema. The largest good `PlaceOrders` counts as 4,099 parts of the 4,112, by test, and no other request comes near either count. The 4% cost nothing that matters.
+The count for binary requests missed a packed list, which was far worse: [api-list-of-numbers-in-pieces](api-list-of-numbers-in-pieces.md).

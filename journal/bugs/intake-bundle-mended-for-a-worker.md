@@ -25,3 +25,11 @@ If the omissions make no tree, the worker is given one that fits no tree either.
 A refused bundle's tree is hashed once more for each worker that gets rows of it.
 
 A venue signs its trades, and not the omissions. So whoever has seen such a call can still make a good one of it, as it could of an obligation whose two signatures had changed places.
+
+## The attempt to break it
+
+A second reader found no bundle that still gets two answers, by reading. An omission of no places matches no subtree, and a malformed tree is walked in bounded steps.
+A long venue name made the new hash, and the copy for each worker, costly: [intake-long-name-copied-for-each-worker](intake-long-name-copied-for-each-worker.md).
+
+All other calls that are passed on were read beside their handlers. The only other difference is that `trickle` is not passed back from a worker. It is a hint that saves idle work, and the SDK calls the workers directly.
+By test, a client with the forwarder's limit of two connections held 6,000 calls at once and still had another answered, so calls that wait at a worker keep out no others.

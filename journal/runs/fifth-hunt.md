@@ -163,3 +163,26 @@ Samples of the last two runs showed some 3 to 25 other runnable threads on those
 While cycles wait, that fix also aborts a first attempt for money that came long after the cut-off.
 
 **Not reached.** Netting was only read, since earlier hunts had tested it against plain sums. No new fault was run on real processes.
+## Fuzzers, queues and timelines
+
+One reviewer tried to break the three fixes of the hunt in the protocol and intake, ran the fuzzers, and tested what that hunt had only read.
+
+| id | what was found |
+| --- | --- |
+| [api-list-of-numbers-in-pieces](../bugs/api-list-of-numbers-in-pieces.md) | One request without a token, or one liar's response to the SDK, took a core for many seconds. |
+| [ops-final-after-a-restart](../bugs/ops-final-after-a-restart.md) | A restored authority called a cycle final that a ledger had not applied. |
+| [intake-long-name-copied-for-each-worker](../bugs/intake-long-name-copied-for-each-worker.md) | A bundle's venue name of 4 MiB was hashed and sent for every worker. |
+| [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md#the-attempt-to-break-it) | The council restored one list out of order too. |
+
+These runs found nothing else. Only the fuzzers are kept.
+
+| run | size |
+| --- | --- |
+| 37 of the 39 fuzzers, on a busy host. `FuzzBudget` tried only 448 inputs. | 22 s each |
+| The seeds of the two fuzzers of test/hostile, with 400 new damaged copies of each in place of the usual 40 | once |
+| The fair queue and the quota under random calls, endings and give-ups, against simple counts. Neither passed its bounds, left a call waiting while idle, or kept anything once drained. | 300 and 600 seeds of 3,000 steps |
+| Placement under random reports, silences and restarts, with two peers that overstated their floors | 2,000 seeds of 200 steps |
+| Three readers of a tail, whose stand-in for the council process failed, pruned, synced its state and lost its log | 10 runs of 1,000 blocks |
+
+**Not reached.** The two fuzzers of test/hostile did not fuzz. Each needs room for two clusters, which four cores do not give, so both were ended while they waited.
+Leases and the allowances of no-op rows were only read again, and no process with workers was killed.

@@ -31,7 +31,8 @@ import (
 	"korvane.example/korvane/test/mutate"
 )
 
-// Each worker of a fuzzing run starts a cluster, so run these with -parallel 1 or 2:
+// A fuzzing run starts a cluster, and so does each of its workers. Each cluster waits for four cores of its own,
+// so these need eight cores or more, and -parallel 1 or 2:
 //
 //	go test -tags long ./test/hostile -run '^$' -fuzz Endpoints -parallel 1
 
