@@ -152,7 +152,7 @@ This is one run of each commit, and much of a run is fixed waiting, so a small s
 Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
 B3, A1 and C1 are judged no further than the last table of the section before says.
 
-## The check again, on c411a3e
+## The check again, on c411a3e and b146ab6
 
 A reader who wrote none of the service made these runs, each once and with a fresh seed. **No promise was broken and no run stalled,** in 107 faults.
 The market with every fault had eight cores, and each other run had four of its own.
@@ -167,7 +167,19 @@ The market with every fault had eight cores, and each other run had four of its 
 | `-seed 76 -play clerks -duration 1s` | 23, with 3 handovers | 913 commands | Passed. |
 | `-seed 77 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 10 | 9,880 obligations in 57 cycles | Passed. |
 
-The run at the brief's scale was not repeated.
+The same reader made them again on b146ab6, which has the first fixes of the fifth hunt. **Again no promise was broken and no run stalled,** in 107 faults.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 81 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 81,712 obligations in 192 cycles | Passed. |
+| `-seed 82 -faults liars -duration 1s -rate 60 -cycle 2s -workers 1` | 7, with 22 nodes corrupted | 11,927 obligations in 73 cycles | Passed. |
+| `-seed 83 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 595 commands | Passed. |
+| `-seed 84 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 48 power cuts | 7,604 obligations in 62 cycles | Passed. |
+| `-seed 85 -play days -days 36 -workers 1` | 25, with 3 handovers | 171 beliefs about trades | Passed. |
+| `-seed 86 -play clerks -duration 1s` | 23, with 3 handovers | 906 commands | Passed. |
+| `-seed 87 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 11 | 8,046 obligations in 57 cycles | Passed. |
+
+The run at the brief's scale was made on neither commit.
 
 ## On bfd13bc
 
