@@ -52,7 +52,8 @@ type engine struct {
 	wal    *wal
 	blocks *cometBlocks
 	timer  *timer
-	done   chan struct{}
+	// started is closed once startEngine has returned, and done once the engine has stopped.
+	started, done chan struct{}
 
 	// This node's proposal, while CometBFT hands over its parts one by one.
 	proposal *types.Proposal
@@ -66,7 +67,8 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 			err = fmt.Errorf("%v\n%s", r, debug.Stack())
 		}
 	}()
-	e = &engine{log: l, timer: &timer{timeout: l.timeout, began: l.timeouts.began, expired: l.expired}, done: make(chan struct{})}
+	e = &engine{log: l, timer: &timer{timeout: l.timeout, began: l.timeouts.began, expired: l.expired}, started: make(chan struct{}), done: make(chan struct{})}
+	defer close(e.started)
 	state := l.chain.stateAfter(last)
 	e.wal, err = openWAL(e, state.LastBlockHeight)
 	if err != nil {
@@ -256,9 +258,11 @@ func (e *engine) publish() {
 	}
 }
 
-// TxsAvailable is called between every two messages. When the channel that it
+// TxsAvailable is called before the first message and between every two. When the channel that it
 // returns is ready, an idle consensus begins its round.
 func (e *engine) TxsAvailable() <-chan struct{} {
+	// CometBFT's Start copies the state after it has begun this goroutine, and releaseLock does not hold its mutex.
+	<-e.started
 	e.publish()
 	switch cs := e.cs; {
 	case cs.Step == cstypes.RoundStepPrevote && cs.Votes.Prevotes(cs.Round).HasTwoThirdsAny():

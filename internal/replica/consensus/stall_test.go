@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 
@@ -71,34 +73,84 @@ func (s script) requireDecision() {
 	}
 }
 
+// splitLocks has the third node lock on a block, and the others on another in round 4. It returns the quorum of that round.
+func (s script) splitLocks() (polka []byte) {
+	a, b, behind := s.first, s.second, s.third
+	early, late := s.propose(0, "early"), s.propose(4, "late")
+	s.give(behind, early.message())
+	s.give(a, early.message())
+	s.give(b)
+	s.give(behind, s.relay(0, cmtproto.PrevoteType, early.proposal.BlockID, a, behind))
+	if !behind.sent(0, stepPrecommit).Equals(early.proposal.BlockID) {
+		s.Fatal("it did not lock")
+	}
+	b.sent(0, stepPrevote)
+	for _, n := range []*node{a, b} {
+		s.give(n, late.message())
+	}
+	for round := range int32(4) {
+		s.failRound(round, a, b)
+	}
+	polka = s.relay(4, cmtproto.PrevoteType, late.proposal.BlockID, a, b)
+	s.give(a, polka)
+	s.give(b, polka)
+	s.failRound(4, a, b)
+	return polka
+}
+
 // One node locks on a block and is cut off. The others lock on another block in a later round, and one of them then stops.
 // The first node has to give up its lock, although it passes the round of that quorum without voting in it. No node is Byzantine.
 func TestALockIsReleasedByAQuorumInARoundThatIsSkipped(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := newScript(t)
-		a, b, behind := s.first, s.second, s.third
-		early, late := s.propose(0, "early"), s.propose(4, "late")
-		s.give(behind, early.message())
-		s.give(a, early.message())
-		s.give(b)
-		s.give(behind, s.relay(0, cmtproto.PrevoteType, early.proposal.BlockID, a, behind))
-		if !behind.sent(0, stepPrecommit).Equals(early.proposal.BlockID) {
+		polka := s.splitLocks()
+		s.give(s.third, polka, s.relay(5, cmtproto.PrevoteType, types.BlockID{}, s.first, s.second))
+		s.requireDecision()
+	})
+}
+
+// The node restarts before it has released its lock, so that is the first thing that its consensus does.
+// The race detector notices if CometBFT may still be starting then, though only at about one start in four.
+func TestALockIsReleasedRightAfterARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t)
+		s.give(s.third, s.splitLocks())
+		s.third.stop()
+		path := filepath.Join(s.third.dir, "wal")
+		locked, err := os.ReadFile(path)
+		s.check(err)
+		for range 24 {
+			s.third.stop()
+			s.check(os.WriteFile(path, locked, 0o600))
+			s.third.open()
+			s.give(s.third)
+		}
+		s.requireDecision()
+	})
+}
+
+// A node is locked in round 1, where another node may have decided. It then learns of a quorum for no block in round 0,
+// a quorum for its own block in round 2, and split prevotes in round 3. None of them may release the lock.
+func TestOnlyALaterQuorumForSomethingElseReleasesALock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t)
+		n, others, none := s.third, []int{s.scripted, s.first.index, s.second.index}, types.BlockID{}
+		proposal := s.propose(1, "first")
+		id := proposal.proposal.BlockID
+		s.give(n, s.votes(1, cmtproto.PrevoteType, id, others...), proposal.message())
+		if !n.sent(1, stepPrecommit).Equals(id) {
 			t.Fatal("it did not lock")
 		}
-		b.sent(0, stepPrevote)
-		for _, n := range []*node{a, b} {
-			s.give(n, late.message())
+		s.give(n, s.votes(3, cmtproto.PrecommitType, none, others...))
+		s.give(n, s.votes(0, cmtproto.PrevoteType, none, others...), s.votes(2, cmtproto.PrevoteType, id, others...))
+		s.give(n, s.votes(3, cmtproto.PrevoteType, none, others[:2]...), s.votes(3, cmtproto.PrevoteType, id, others[2]))
+		s.give(n, s.votes(4, cmtproto.PrecommitType, none, others...), s.propose(5, "second").message())
+		if !n.sent(5, stepPrevote).Equals(id) {
+			t.Fatal("it gave up its lock")
 		}
-		for round := range int32(4) {
-			s.failRound(round, a, b)
-		}
-		polka := s.relay(4, cmtproto.PrevoteType, late.proposal.BlockID, a, b)
-		s.give(a, polka)
-		s.give(b, polka)
-		s.failRound(4, a, b)
-		s.give(behind, polka, s.relay(5, cmtproto.PrevoteType, types.BlockID{}, a, b))
-		s.requireDecision()
 	})
 }
 
