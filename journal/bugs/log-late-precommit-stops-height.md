@@ -21,3 +21,10 @@ A repair also sends the votes of the round whose block the node is waiting for. 
 ## Cost
 
 A node in that state adds two short messages to each repair.
+
+## The attempt to break it
+
+It found nothing. By test, the random schedules of [log-lock-outlives-skipped-round](log-lock-outlives-skipped-round.md) also completed the precommits of old rounds at single nodes, at later heights, around restarts and during handovers.
+
+By reading, a hostile peer gets one repair in 50 ms, as before, and that now has twelve messages of votes at most, where it had ten. Only a true quorum of precommits sets the extra round. The receiver verifies a round's
+majority once, and hands each peer's copy of a vote to the consensus once, so a repeat adds nothing to its WAL. A quorum of a later round can draw CometBFT out of its wait for the block. It keeps the round of the commit then, so those precommits are still sent.
