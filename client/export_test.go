@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"log"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -88,8 +87,7 @@ func clientOfArchivists(t *testing.T, w *world, history *auditlog.Log, archivist
 	for i := range archivists {
 		a := &archivists[i]
 		a.id, a.network, a.log = protocol.ReserveLedger.Node(i), w.Network(), history
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		w.must(err)
+		l := listen(t)
 		genesis.Reserve.Replicas[i].APIAddress = l.Addr().String()
 		services, mux := connect.NewServer(), http.NewServeMux()
 		rpc.RegisterHistoryServiceHandler(services, a)

@@ -86,6 +86,29 @@ type fake struct {
 	submit func(*pb.SubmitRequest) *pb.SubmitResponse
 }
 
+// listen opens a port that stays the test's own until it ends, even if it is closed before. All tests' nodes have the same keys,
+// so another test's node would be believed there. The kernel gives out no port that a connection still uses, so one is kept open.
+func listen(t testing.TB) net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dialled, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = dialled.(*net.TCPConn).SetLinger(0) // Otherwise both ports would stay in use for another minute.
+		dialled.Close()
+		accepted.Close()
+	})
+	return l
+}
+
 func newWorld(t testing.TB, options ...Option) *world { return newShardedWorld(t, 1, options...) }
 
 func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
@@ -100,10 +123,7 @@ func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
 	var nodes []protocol.NodeInfo
 	var listeners []net.Listener
 	for i := range protocol.Nodes {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		l := listen(t)
 		listeners = append(listeners, l)
 		nodes = append(nodes, protocol.NodeInfo{
 			AttestKey: key("attest", i).Public(), VoteKey: key("vote", i).Public(), LinkKey: key("link", i).Public(),

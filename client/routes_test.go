@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -26,11 +25,8 @@ func (f *fake) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoutesRe
 func (w *world) hire() (calls *atomic.Int64, dismiss func()) {
 	calls = new(atomic.Int64)
 	var servers []*http.Server
-	var ports []net.Listener
 	for _, f := range w.fakes[:protocol.Authorities] {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		w.must(err)
-		ports = append(ports, w.keepPort(l))
+		l := listen(w)
 		link := seed("link", int(f.id))
 		server := &http.Server{TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: f.server.ErrorLog, Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			calls.Add(1)
@@ -44,35 +40,9 @@ func (w *world) hire() (calls *atomic.Int64, dismiss func()) {
 		for _, server := range servers {
 			server.Close()
 		}
-		for _, port := range ports {
-			go hangUp(port)
-		}
 	}
 	w.Cleanup(dismiss)
 	return calls, dismiss
-}
-
-// keepPort returns a copy of a listener, which keeps its port until the test ends.
-// All tests' nodes have the same keys, so another test's node would be believed there.
-func (w *world) keepPort(l net.Listener) net.Listener {
-	file, err := l.(*net.TCPListener).File()
-	w.must(err)
-	defer file.Close()
-	kept, err := net.FileListener(file)
-	w.must(err)
-	w.Cleanup(func() { kept.Close() })
-	return kept
-}
-
-// hangUp closes every connection that comes.
-func hangUp(l net.Listener) {
-	for {
-		conn, err := l.Accept()
-		if err != nil {
-			return
-		}
-		conn.Close()
-	}
 }
 
 // learnRoutes waits until the client sends each authority's calls where that says.
