@@ -82,9 +82,17 @@ func (p *proxy) carry(near net.Conn) {
 
 type node struct {
 	*Transport
+	proxy *proxy
 	inbox chan []byte
 	mu    sync.Mutex
 	logs  strings.Builder
+}
+
+// Close first turns the proxy away from the port that is about to be free.
+// All tests' nodes have the same keys, so another test's node would be taken for this one there.
+func (n *node) Close() error {
+	n.proxy.target.CompareAndSwap(n.listener.Addr().String(), "")
+	return n.Transport.Close()
 }
 
 func (n *node) Write(b []byte) (int, error) {
@@ -120,7 +128,7 @@ func (p *pair) config(self int) Config {
 }
 
 func (p *pair) start(c Config, setUp ...func(*Transport)) *node {
-	n := &node{inbox: make(chan []byte, 1<<16)}
+	n := &node{proxy: p.proxies[c.Self], inbox: make(chan []byte, 1<<16)}
 	c.Log = slog.New(slog.NewTextHandler(n, nil))
 	var err error
 	if n.Transport, err = New(c); err != nil {
@@ -135,7 +143,7 @@ func (p *pair) start(c Config, setUp ...func(*Transport)) *node {
 		p.Fatal(err)
 	}
 	p.Cleanup(func() { n.Close() })
-	p.proxies[c.Self].target.Store(n.listener.Addr().String())
+	n.proxy.target.Store(n.listener.Addr().String())
 	return n
 }
 
