@@ -325,6 +325,19 @@ func TestADepositAfterTheBalanceCheckStillCounts(t *testing.T) {
 	wantStates(t, w, council.Settled, large, small)
 }
 
+// The first attempt is fitted to figures from before the deposits. That may cost an attempt, and no trade.
+func TestACutBeforeTheBalanceChecksReceiptsExcludesNothing(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", cash, 100)
+	w.Deposit("bob", "GILT", 2)
+	large, small := w.Trade("ada", "bob", "GILT", 1, 60), w.Trade("ada", "bob", "GILT", 1, 40)
+	w.CheckBalances()
+	w.Cut()
+	w.Run()
+	wantAttempts(t, w, 1, "deposit", "commit")
+	wantStates(t, w, council.Settled, large, small)
+}
+
 func TestAWithdrawalAfterTheBalanceCheckCostsAnAttempt(t *testing.T) {
 	w, large, small := balanceChecked(t)
 	w.Withdraw("ada", cash, 1)
