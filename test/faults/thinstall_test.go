@@ -16,7 +16,7 @@ import (
 // An authority's thin line has been full for a minute, while its wiped worker was rebuilt. Then every block needs its vote.
 func TestCyclesSettleOnceAThinLineIsNoLongerFull(t *testing.T) {
 	t.Parallel()
-	const cycles = 16
+	const cycles, bitsPerSecond, usualHistory = 16, 5_000_000, 20_500_000
 	victim := authorities[6]
 	w := harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.Obligations = cycles, 8000 })
 	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
@@ -27,8 +27,12 @@ func TestCyclesSettleOnceAThinLineIsNoLongerFull(t *testing.T) {
 		s.kill(victim)
 		s.hurt(workload.Wipe, victim, 1)
 		s.Local.Configure(victim, localnet.NodeOptions{StandsBy: true})
-		s.Local.SetLink(victim, localnet.Link{BitsPerSecond: 5e6})
+		// On a slow host members send rows again, and the history is longer. The line is then wider by as much, so it is full for as long.
+		history, began := s.bytesOfBlobs(authorities[0]), time.Now()
+		s.Local.SetLink(victim, localnet.Link{BitsPerSecond: int(bitsPerSecond * max(history, usualHistory) / usualHistory)})
 		s.start(victim)
+		s.Local.SetCap(victim, bitsPerSecond)
+		t.Logf("%d bytes of history took %v", history, time.Since(began))
 
 		s.kill(authorities[0], authorities[1])
 		next := s.next()

@@ -39,6 +39,13 @@ func (c *Cluster) SetLink(id protocol.NodeID, link Link) {
 	c.links[id].Store(shaped)
 }
 
+// SetCap changes the cap of a link that has one, for the connections that are open too.
+func (c *Cluster) SetCap(id protocol.NodeID, bitsPerSecond int) {
+	link, bytes := c.link(id), rate.Limit(bitsPerSecond/8)
+	link.in.SetLimit(bytes)
+	link.out.SetLimit(bytes)
+}
+
 // Received returns how many bytes a node has been sent by its peers, over the connections made since SetLink.
 func (c *Cluster) Received(id protocol.NodeID) int64 { return c.link(id).received.Load() }
 
