@@ -19,3 +19,11 @@ The clock is put right only once 32 cuts are overdue, when no authority votes fo
 ## Cost
 
 The test takes about 20 s longer.
+
+## The attempt to break it
+
+The test was stalled at its start until 0.52, 0.7 and 4.6 s after time 0, so that a balance check could come before the clocks were slowed. It passed each time. Such a check is answered before the minting, and its figures of the traders are right.
+After the longest stall the trades had already settled, so that run tested little.
+
+The council is right to go on before a check's receipts have come. The lock asks for every account that held the fit back, so old figures can cost one of the three attempts, and no trade.
+`TestACutBeforeTheBalanceChecksReceiptsExcludesNothing` makes that state in the council, and shows it.

@@ -29,3 +29,4 @@ Each skip takes up to a fifth of a second longer.
 
 A second reader confirmed the cause from the files of the failed run. By reading, the test is as strict as before, and no caller can hang in the new waits.
 `TestManyDaysWithEveryFeature` can lose a skip in the same way, but needs only one forgotten trade in fourteen days, and was left as it is.
+That was then tried, in a build that looks at the running time only every 10 s. The hour decides which of three stories the test tells. Each passed, with 417 answers of "forgotten" or more where it needs one.

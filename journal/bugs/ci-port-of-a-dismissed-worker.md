@@ -14,6 +14,7 @@ With a node of another test put there on purpose, it failed in the same way in 1
 ## Fix
 
 A dismissed worker's port is kept until the test ends, and hangs up on every caller. No other node could then be put there. The assertions are the same.
+[ci-freed-ports](ci-freed-ports.md) has since replaced this by a way that keeps every fake node's port.
 
 ## Cost
 

@@ -91,3 +91,21 @@ The other runs all passed, most of them only once, which does not exclude a rare
 - The new cluster tests of test/office and test/hostile ran, and those of test/byzantine that CI runs.
 
 Of the new tests in test/faults, these were read and not run: the two in later_holders_test.go that replace ten nodes, the very thin link, the frames of an unknown type, and the two that keep open bugs.
+
+## Other dates and hours, and nodes that lag
+
+These runs began on c411a3e, on four cores of a shared host. Go's wall clock was moved in a throwaway build of its `time` package. Each test ran once, and all passed.
+
+| tests | the clock at their start |
+| --- | --- |
+| 34 tests of test/faults that use `tellQuietly` or its kin | 23:59:55 on 31 December 2027. About six of them waited for their turn, and so began after midnight. |
+| `TestManyDaysWithEveryFeature` | 05:00 on 25 February 2028, and 21:00 on 25 December 2030 |
+| Each script of cmd/korvane | 23:59:57 on 29 February 2028 |
+| `TestShortRun`, and `TestDays` | 23:59:40 on 31 December 2027, and 03:00 on 9 March 2028 |
+| client, and the short tests of internal/server, console and status | 23:59 on 31 December 2031 |
+
+In another throwaway build, four authorities and two replicas of each ledger applied each new block 60 ms late, so that reads often lagged. All the scripts passed, and so did all of test/office, and five tests of test/governance.
+`TestChangesOfMembersAndSecurities` was cut off by the eight minutes that its package had been given. Its cycles of 250 ms took about 380 ms each to settle in that build, and were 93 s behind. That is the backlog described above.
+
+Three mistakes were found by reading and then forced: [two about ports](../bugs/ci-freed-ports.md), and [one about a thin line](../bugs/ci-history-outgrows-a-thin-line.md).
+`TestAReplayOfOldBlocksWaitsForNoArchiveFolder` needs a log that has not filled its first file of 1 MiB. It had filled 487 kB.
