@@ -173,6 +173,28 @@ func (e export) fails(name auditlog.Name, words string) {
 	}
 }
 
+// A mint is sent twice. Then a reservation is released and an attempt is aborted, and no later receipt has the accounts of either.
+func TestAHistoryThatEndsWithAbortsPasses(t *testing.T) {
+	w := story.New(t)
+	mint := w.NewTransaction(protocol.Mint, "", "ada", "CASH", 1000)
+	w.Place(mint)
+	w.Place(mint)
+	w.Deposit("bob", "GILT", 100)
+	reserved := w.Reserve("ada", "cyd", "CASH", 75)
+	w.Run()
+	w.Trade("ada", "bob", "GILT", 10, 100)
+	w.Cut()
+	w.Expire()
+	w.End(protocol.Release, reserved)
+	w.Exchange()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	f := report.Figures
+	story.Want(t, "commits, aborts and cash", []uint64{f.Commits, f.Aborts, uint64(f.Cash)}, []uint64{0, 1, 1000})
+}
+
 func TestASoundHistoryPasses(t *testing.T) {
 	report := exportOf(t, eventful(t)).audit()
 	if !report.Passed {

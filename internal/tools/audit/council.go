@@ -223,6 +223,10 @@ func (c *councilAudit) play(b *loaded) error {
 			return err
 		}
 	}
+	// Members are told their outcomes by the council's count.
+	if c.Settled() != c.commits {
+		return fmt.Errorf("the council's count of settled cycles is %d, and of commit certificates %d", c.Settled(), c.commits)
+	}
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +12,9 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
+
+// keyPlaced begins the audit's own record of the version in which a ledger transaction was applied.
+const keyPlaced = 'P'
 
 // A ledgerAudit keeps a second set of books, in which nothing moves but by a ledger transaction or a
 // commit certificate, and holds the ledger's own against them.
@@ -27,6 +32,8 @@ type ledgerAudit struct {
 	misreported error
 	// overdraft is the first debit that was not there when it was applied, even if the same block made up for it.
 	overdraft error
+	// repeated is the first ledger transaction that was applied again in a later block.
+	repeated error
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
 	// offered has the digest of each proposal that the ledger was asked to lock, and says whether it did.
@@ -75,7 +82,6 @@ func (l *ledgerAudit) run(ctx context.Context) {
 
 func (l *ledgerAudit) play(b *loaded) error {
 	receipts := l.Apply(b.Height, b.entries)
-	placed := map[[2]string]bool{}
 	cycle := l.cycle
 	for _, e := range b.entries {
 		switch s := e.Claim; s.Kind {
@@ -85,7 +91,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 				continue // The ledger refused it, and so it should not be on the audit log.
 			}
 			l.said = append(l.said, gistOf(receipts[0].Claim))
-			if err := l.follow(s.Number, e.Items, receipts[0].Items, placed); err != nil {
+			if err := l.follow(s.Number, e.Items, receipts[0].Items); err != nil {
 				return err
 			}
 			receipts = receipts[1:]
@@ -94,7 +100,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 				if answer, ok := l.Answer(&o); !ok || answer.Instruction != 0 {
 					l.waiting = append(l.waiting, o)
 				} else {
-					l.placeIfApplied(&o, 0, placed)
+					l.placeIfApplied(&o, 0)
 				}
 			}
 		}
@@ -103,17 +109,35 @@ func (l *ledgerAudit) play(b *loaded) error {
 	if l.cycle > cycle {
 		l.noteBalances(cycle)
 	}
-	return l.overdraft
+	return cmp.Or(l.repeated, l.overdraft, l.checkObeyed())
+}
+
+// checkObeyed holds the ledger's own state against the certificates so far. Its receipts say only that it followed them.
+func (l *ledgerAudit) checkObeyed() error {
+	if commits := l.cycle - 1; l.Settled() != commits {
+		return fmt.Errorf("the ledger's count of settled cycles is %d, and of commit certificates %d", l.Settled(), commits)
+	}
+	_, decided := l.certified[l.Pending()]
+	if pending := l.Pending() != (protocol.Hash{}); pending && decided || !pending && l.Held() != 0 {
+		return errors.New("a proposal keeps its lock after its certificate")
+	}
+	return nil
 }
 
 // placeIfApplied books a ledger transaction once, if the ledger says that it applied it in this block, after the verdict
 // in this instruction. The instruction is zero for one that did not wait.
-func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64, placed map[[2]string]bool) {
-	id := [2]string{o.From, o.ID}
+func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64) {
 	// The same terms may have waited under a former key, and been dropped with it.
-	if answer, _ := l.Answer(o); answer == (ledger.Answer{Version: l.Version(), Instruction: instruction}) && !placed[id] && l.Took(o) {
-		placed[id] = true
+	if answer, _ := l.Answer(o); answer != (ledger.Answer{Version: l.Version(), Instruction: instruction}) || !l.Took(o) {
+		return
+	}
+	key := append(wire.AppendBytes([]byte{keyPlaced}, o.From), o.ID...)
+	switch version, placed := machine.Lookup(l.records, key, (*wire.Reader).Uint); {
+	case !placed:
+		l.records.Put(key, wire.AppendUint(nil, l.Version()))
 		l.place(o)
+	case version != l.Version() && l.repeated == nil:
+		l.repeated = fmt.Errorf("the ledger transaction %q is applied a second time", o.ID)
 	}
 }
 
@@ -148,10 +172,10 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 
 // follow takes each step of an instruction to its result in the receipt. What waited for a cycle is booked
 // straight after a commit, or after all of an instruction that has an abort.
-func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, placed map[[2]string]bool) error {
+func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error {
 	placeWaiting := func() {
 		for i := range l.waiting {
-			l.placeIfApplied(&l.waiting[i], number, placed)
+			l.placeIfApplied(&l.waiting[i], number)
 		}
 	}
 	report, err := protocol.ParseReport(receipt)
@@ -289,12 +313,19 @@ func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 func (l *ledgerAudit) balance() error {
 	net := l.Network()
 	byAccount, byAsset := make(tally, len(l.balances)), tally{}
+	reserved := tally{}
 	for m := range protocol.Member(len(net.Members)) {
 		positions, _, _ := l.Positions(m, l.Version())
 		for _, p := range positions {
 			byAccount.add(protocol.AccountOf(m, p.Asset), p.Available+p.Locked)
 			byAsset.add(protocol.AccountOf(0, p.Asset), p.Available+p.Locked)
+			if p.Reserved != 0 {
+				reserved.add(protocol.AccountOf(m, p.Asset), p.Reserved)
+			}
 		}
+	}
+	for a, amount := range l.reserved {
+		reserved.add(a, -amount)
 	}
 	for a, balance := range l.balances {
 		byAccount.add(a, -balance)
@@ -307,6 +338,9 @@ func (l *ledgerAudit) balance() error {
 	}
 	if a, found := byAccount.uneven(); found {
 		return fmt.Errorf("the balance of %s is not the sum of its ledger transactions and committed legs", describeAccount(net, a))
+	}
+	if a, found := reserved.uneven(); found {
+		return fmt.Errorf("what is reserved of %s is not the sum of its reservations that have no certificate", describeAccount(net, a))
 	}
 	return l.misreported
 }

@@ -78,6 +78,25 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is carried beyond its last day": {
 			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
 		},
+		"the council's count of settled cycles is 1, and of commit certificates 0": {
+			plant.WithoutAssertions("../../core/council"),
+			{"../../core/council/cycle.go", "Verdict: verdict}.Append(nil)", "Verdict: protocol.Abort}.Append(nil)"},
+		},
+		"a proposal keeps its lock after its certificate": {
+			{"../../core/ledger/ledger.go", "l.settle(p, c)", "if commit { l.settle(p, c) }"},
+		},
+		"the ledger's count of settled cycles is 1, and of commit certificates 0": {
+			{"../../core/ledger/ledger.go", "l.hold(nil)\n\tif c.Verdict == protocol.Commit {", "l.hold(nil)\n\tp.legs = make(spread, len(l.portfolios))\n\tif true {"},
+		},
+		"what is reserved of ada in CASH is not the sum": {
+			{"../../core/ledger/ledger.go", "delete(l.reservations, c.Digest)", "if !commit { return protocol.Aborted }; delete(l.reservations, c.Digest)"},
+		},
+		"the ledger transaction .* is applied a second time": {
+			{"../../core/machine/machine.go", "m[string(key)]; exists {", "m[string(key)]; exists && false {"},
+			// An archive refuses a key that is put twice only while the first is in memory, so this stands for a long history.
+			{"scratch.go", "scratchBytes = 8 << 20", "scratchBytes = 1"},
+			{"../../core/ledger/transactions.go", "return used || l.Waiting(o)", "return used && false || l.Waiting(o)"},
+		},
 		"the supply of CASH is not what was minted": {
 			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
 		},
@@ -88,7 +107,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}
