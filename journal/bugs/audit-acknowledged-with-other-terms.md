@@ -22,3 +22,8 @@ Four such planted bugs were also run on 10 mixed histories each, and were caught
 ## Cost
 
 About 10 bytes more under `$TMPDIR` for each trade, and one hash of 64 bits. No format changed.
+
+## The attempt to break it
+
+Nothing was found. By test, about 780 more mixed histories passed, with conflicting versions, late sides, former keys and forgotten dates.
+By reading, a shard acknowledges a saved identity only after it has compared every field that the hash covers, and a side only within its own tolerance. A forgotten identity is never saved again, so the audit's record cannot be stale.

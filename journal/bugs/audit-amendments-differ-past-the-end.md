@@ -33,3 +33,5 @@ Nothing was found. By test, each of the two new checks is needed for some case, 
 
 By reading, no honest history fails. The council puts an amendment before the lock in one instruction, and holds neither back. A shard and the council enact it in the very step that closes the cycle. A repair names the open cycle, for which no ledger can have a proposal.
 Audit logs of different lengths are compared only as far as each one's last cut or proposal. A ledger that lacks an amendment and has no later proposal still passes, since an honest one that lags looks the same.
+
+A second attempt, by test, found nothing either. 400 histories with new keys, repairs, halts and cuts of several cycles each passed with their audit logs ending at 8 sets of random moments, with shards and ledgers both behind the council and ahead of it.

@@ -21,3 +21,8 @@ The planted bug was caught in 9 of 10 mixed histories, and changed nothing in th
 ## Cost
 
 One number in memory for each mandate, and two look-ups for each of a venue's trades. No format changed.
+
+## The attempt to break it
+
+Nothing was found. By test, 400 histories passed that often put a new key, its cut, mandates and trades in one block, in any order. Each also passed with its audit logs ending at 8 sets of random moments.
+By reading, a member cannot go back to a former key, since no key may be used twice. So the audit's comparison of two keys agrees with the shard's rule. A repair changes the configuration version within a cycle, but no key.

@@ -186,3 +186,27 @@ These runs found nothing else. Only the fuzzers are kept.
 
 **Not reached.** The two fuzzers of test/hostile did not fuzz. Each needs room for two clusters, which four cores do not give, so both were ended while they waited.
 Leases and the allowances of no-op rows were only read again, and no process with workers was killed.
+
+## Bugs planted in the ledgers, the certificates and the limits
+
+A second reviewer planted 38 more bugs in the nodes and the audit alike, and the four that had not been judged. Each ran on 8 random histories, with the state machines' assertions turned off.
+
+| id | what was found |
+| --- | --- |
+| [audit-certificate-not-followed](../bugs/audit-certificate-not-followed.md) | The council could settle a cycle without a commit, and a ledger keep a lock or a reservation after its certificate, unnoticed. |
+| [audit-transaction-applied-twice](../bugs/audit-transaction-applied-twice.md) | In a long history, one signed mint could be applied twice unnoticed. |
+
+**Caught, in at least one history:** wrong mints, burns, transfers and draws, overdrafts, a second certificate, a verdict for one ledger alone, a commit without both locks, and the venues' total of dated obligations.
+So were both bugs in requests to cancel, and the lot that falls due a day early once the next rule does not put it back.
+
+**Not caught, and not claimed.** For these the audit relies on the state machines that it runs again.
+
+- Intake's limits for a cycle, of a member, a venue or cancellations, are ignored, or urgent marks are.
+- The council gives a reservation another verdict than its beneficiary asked for, or never sends it.
+- A transfer that waits is lost, a suspended member pays, or a transfer spends what is locked or reserved and no account or receipt comes to be negative.
+- A motion with five approvals is never enacted. One that is taken up with four becomes void, since an amendment's approvals are counted again.
+
+**Not judged.** Keeping a waiting transfer of a replaced key changed no history. No bug was planted in the protocol's own count of approvals or signatures, which the audit shares.
+
+**Honest histories.** About 380 mixed ones passed before the two fixes, in a run that its own time limit ended. After them passed 150 of payments and reservations, 400 with many new keys whose audit logs ended at random moments,
+and `TestSeatsChangeHandsAndReservationsSurvive` on real processes.
