@@ -146,14 +146,29 @@ func checkStory(t *testing.T, o Options, edits ...edit) Report {
 	return checkWholeAndDivided(t, w, rec, o)
 }
 
+// secondDeposit adds 5 to C's X, which the first deposit has raised from 0 to 2 at 1200 ms. It takes 5 ms.
+func secondDeposit(atMs int) []edit {
+	event := fmt.Sprintf("%d,d2,deposit,C,X,5,\n", atMs)
+	edits := []edit{{"w/events.csv", "1300,w1", event + "1300,w1"}, {"r/events.csv", "", fmt.Sprintf("d2,%d,%d,applied\n", atMs, atMs+5)}}
+	if atMs > 1300 {
+		edits[0] = edit{"w/events.csv", "", event}
+	}
+	for replica := range replicas {
+		edits = append(edits, edit{"r/balances.csv", "", fmt.Sprintf("titlenet,%d,C,X,5,0\n", replica)})
+	}
+	return edits
+}
+
 func TestGoodRecordsPass(t *testing.T) {
 	for name, edits := range map[string][]edit{
-		"as it is":                        nil,
-		"under the member rule":           {memberRule},
-		"a deposit that races the cut":    earlyDeposit("1000"),
-		"the same, under the member rule": append(earlyDeposit("1000"), memberRule),
-		"a cut that is late":              {{"r/outcomes.csv", "1,t1,125", "1,t1,1500"}, {"r/outcomes.csv", "2,t1,126", "2,t1,1500"}},
-		"faults cost attempts and a node": {fourAttempts, lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,kill,titlenet/leader\n"}},
+		"as it is":                                      nil,
+		"under the member rule":                         {memberRule},
+		"a deposit that races the cut":                  earlyDeposit("1000"),
+		"the same, under the member rule":               append(earlyDeposit("1000"), memberRule),
+		"a cut that is late":                            {{"r/outcomes.csv", "1,t1,125", "1,t1,1500"}, {"r/outcomes.csv", "2,t1,126", "2,t1,1500"}},
+		"faults cost attempts and a node":               {fourAttempts, lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,kill,titlenet/leader\n"}},
+		"a read of the later of two deposits that race": append(secondDeposit(1201), edit{"r/reads.csv", "", "2,1400,1402,C,X,1,5,titlenet/0\n"}),
+		"a read that lags behind a deposit and a cycle": append(secondDeposit(1300), edit{"r/reads.csv", "", "2,2600,2602,C,X,1,2,titlenet/0\n"}),
 		"a release of what is no reservation": {
 			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,refused\nw1,1300"},
 		},
@@ -231,6 +246,10 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{Certificates, "reserve/2 ends with C's CASH at 0", balances("reserve,2,C,CASH", "reserve,2,D,CASH")},
 		{Certificates, "from 3 replicas of titlenet", []edit{lostReplica}},
 		{Certificates, "but 4 should be running", []edit{lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,wipe,titlenet/3\n6,start,titlenet/3\n"}}},
+		{Certificates, "but 4 should be running", []edit{lostReplica, {"w/faults.csv", "",
+			"at_ms,action,target\n5,kill,titlenet/leader\n6,start,titlenet/leader\n7,pause,titlenet/leader\n8,resume,titlenet/leader\n"}}},
+		{Certificates, "but 3 should be running", []edit{lostReplica, {"r/balances.csv", "titlenet,2,A,X,12,0\n", ""}, {"w/faults.csv", "",
+			"at_ms,action,target\n5,kill,titlenet/leader\n6,kill,titlenet/leader\n7,start,titlenet/leader\n"}}},
 
 		{Obligations, "row 5 has no line", outcomes("5,t2,145,refused,,,member\n", "")},
 		{Obligations, "more than one line", outcomes("", "7,t4,165,acknowledged,settled,2,\n")},
@@ -287,6 +306,8 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{Order, "A's X was 12 as of cycle 1, and not 4", reads("", "0,2500,2502,A,X,1,12,titlenet/0\n")},
 		{Order, "B's CASH was 445", reads("443", "445")},
 		{Order, "B's CASH was 510", reads("", "0,2500,2502,B,CASH,2,510,reserve/0\n")},
+		{Order, "C's X was 5 as of cycle 1", append(secondDeposit(1300), reads("", "2,1400,1402,C,X,1,5,titlenet/0\n")...)},
+		{Order, "C's X was 7 as of cycle 1", append(secondDeposit(2500), reads("", "2,2600,2602,C,X,1,7,titlenet/0\n")...)},
 		{Order, "cannot have settled before", reads("", "0,1500,1502,A,X,2,12,titlenet/0\n")},
 		{Order, "saw cycle 4", reads("", "0,4500,4502,A,X,4,12,titlenet/0\n")},
 		{Order, "the workload does not have", reads("", "0,2500,2502,Z,X,2,12,titlenet/0\n")},
@@ -300,6 +321,9 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{Shortfalls, "left out row 9, but neither", append(slices.Clone(hugeCarried), memberRule)},
 		{Shortfalls, "left out row 7, but neither", slices.Concat([]edit{memberRule}, opening("1000", "800"), opening("", "D,X,1\n"))},
 
+		{Locks, "d1 is no reservation", []edit{
+			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,applied\nw1,1300"},
+		}},
 		{Events, "d1 has no line", events("d1,1200,1205,applied\n", "")},
 		{Events, "more lines", events("", "d1,1200,1205,applied\n")},
 		{Events, "never answered", events("1205,applied", ",")},

@@ -30,7 +30,7 @@ func (c *checker) checkReads() {
 }
 
 // checkRead holds a total against the cycle that it names. A read may lag, so the only events that it must show
-// are those that the ledger applied before that cycle.
+// are those that the ledger applied before that cycle. It can show none that came after the next cycle.
 func (c *checker) checkRead(r *workload.Read) {
 	member, knownMember := c.w.FindMember(r.Member)
 	asset, knownAsset := c.w.FindAsset(r.Asset)
@@ -52,19 +52,48 @@ func (c *checker) checkRead(r *workload.Read) {
 		c.broke(Order, "reader %s saw cycle %d at %v ms, which cannot have settled before %v", r.Reader, r.Cycle, r.AnsweredMs, when.fromMs)
 		return
 	}
-	total, sure := wide(r.Total), b.after(index).plus(b.gained.surely(when)).minus(b.lost.surely(when))
-	low := b.after(index).plus(b.gained.surely(when)).minus(b.lost.possibly(when))
-	high := b.after(index).plus(b.gained.possibly(when)).minus(b.lost.surely(when))
-	gains, fewGains := b.gained.racing(when, racesTried)
-	losses, fewLosses := b.lost.racing(when, racesTried)
-	if r.Total >= 0 && !total.less(low) && !high.less(total) && (!fewGains || !fewLosses || reachable(total.minus(sure), gains, losses)) {
+	if index+1 < len(c.cycles) {
+		when.toMs = min(when.toMs, c.cycles[index+1].applied(b.ledger()).toMs)
+	}
+	if r.Total >= 0 && b.mayHaveHeld(wide(r.Total), index, when) {
 		return
 	}
+	low, high := b.totalRange(index, when)
 	expected := low.String()
 	if low != high {
 		expected = "what some of the racing events would leave, from " + expected + " to " + high.String()
 	}
 	c.broke(Order, "%s told reader %s at %v ms that %s was %d as of cycle %d, and not %s", r.Node, r.Reader, r.AnsweredMs, c.name(b.account), r.Total, r.Cycle, expected)
+}
+
+// totalRange bounds the total at any time in the window, if the ledger then stood at a cycle index.
+func (b *book) totalRange(index int, w window) (low, high sum) {
+	return b.after(index).plus(b.gained.surely(w)).minus(b.lost.possibly(w)), b.after(index).plus(b.gained.possibly(w)).minus(b.lost.surely(w))
+}
+
+// mayHaveHeld reports whether the account can have had a total at some moment of the window. A total first becomes
+// possible when the window opens or when an event is sent. Most reads are fresh, so the latest moments are tried first.
+func (b *book) mayHaveHeld(total sum, index int, w window) bool {
+	for ms := w.toMs; ; {
+		ms = max(w.fromMs, b.gained.lastStartBy(ms), b.lost.lastStartBy(ms))
+		if b.mayHoldAt(total, index, window{fromMs: ms, toMs: ms}) {
+			return true
+		}
+		if ms == w.fromMs {
+			return false
+		}
+		ms = math.Nextafter(ms, math.Inf(-1))
+	}
+}
+
+func (b *book) mayHoldAt(total sum, index int, moment window) bool {
+	if low, high := b.totalRange(index, moment); total.less(low) || high.less(total) {
+		return false
+	}
+	sure := b.after(index).plus(b.gained.surely(moment)).minus(b.lost.surely(moment))
+	gains, fewGains := b.gained.racing(moment, racesTried)
+	losses, fewLosses := b.lost.racing(moment, racesTried)
+	return !fewGains || !fewLosses || reachable(total.minus(sure), gains, losses)
 }
 
 // reachable reports whether some of the gains, less some of the losses, make the change.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"math/big"
 	"math/bits"
 	"slices"
@@ -100,6 +101,15 @@ func totalOf(steps []step) sum {
 
 func (f *flow) startedBy(ms float64) []step {
 	return f.byStart[:sort.Search(len(f.byStart), func(i int) bool { return f.byStart[i].fromMs > ms })]
+}
+
+// lastStartBy returns the latest start of a window that is not after ms, or minus infinity.
+func (f *flow) lastStartBy(ms float64) float64 {
+	started := f.startedBy(ms)
+	if len(started) == 0 {
+		return math.Inf(-1)
+	}
+	return started[len(started)-1].fromMs
 }
 
 func (f *flow) endedBefore(ms float64) []step {
