@@ -141,12 +141,15 @@ func keepCopy(network *protocol.Network, path string) error {
 }
 
 // SaveGenesis writes a network's genesis with its handovers. It keeps any later ones that the file has, or retired keys would count again.
+// It replaces nothing but a genesis of the same network, or an empty file.
 func SaveGenesis(network *protocol.Network, path string) error {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-		if before, err := config.ReadGenesis(path); err == nil && before.ID == network.ID {
-			if err := network.Learn(before.HandoversAfter(0)...); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		before, err := config.ReadGenesis(path)
+		if err != nil || before.ID != network.ID {
+			return fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
+		}
+		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	genesis := network.Original().Genesis
