@@ -19,3 +19,8 @@ When a node retires, the cluster leaves an empty file beside its folder, such as
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading only. A node that is skipped has its workers skipped too, and nobody waits for them. A missing key without the file, or the file without a missing key, is treated as before.
+The file is written only when the cluster sees the node exit with 78. So if `korvane up` is stopped in the seconds between the handover and that exit, and the key is then destroyed, the next start fails until the empty file is made by hand.

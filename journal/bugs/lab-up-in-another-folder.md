@@ -22,3 +22,12 @@ It first checks that the genesis has the addresses of one block of local ports, 
 ## Cost
 
 None. Folders that `korvane up` has made open as before.
+
+## The attempt to break it
+
+**By test.** The fix guarded only a folder that has a `genesis.json`. A party's folder has none until it joins, and a node's genesis may be kept elsewhere. There `korvane up`, `init` and `replay --data` took up the party's real node key,
+and wrote their own genesis and `node.toml`. They now refuse a folder that has a `public.json` or a node's `node.toml`. `TestNoClusterIsMadeInAPartysFolder` failed before that.
+So an `init` that is killed between its first `node.toml` and its genesis needs a new folder.
+
+**By reading** every place where a command writes or removes a file. That led to [ops-genesis-overwritten](ops-genesis-overwritten.md). `keygen`, `console key`, `statement` and an export of one part replace nothing, and `join` keeps the settings that it finds.
+`prove --out` and `check --summary` replace the very file that the user names. `generate`, `replay` and a whole export replace their own files in the folder that the user names. Every folder that `demo`, `replay` and `audit` remove is one that they have just made.

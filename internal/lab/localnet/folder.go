@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -91,6 +93,9 @@ func (c *Cluster) IssuerKey(ledger protocol.Group) (*edsig.PrivateKey, error) {
 // generate writes every key and lists it in g. Keys left by an attempt that was
 // interrupted are taken up as they are.
 func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
+	if err := c.checkUnused(); err != nil {
+		return g, err
+	}
 	g.Origin = 0
 	g.Members = slices.Clone(g.Members)
 	g.Venues = slices.Clone(g.Venues)
@@ -117,6 +122,20 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	}
 	err := writes.Wait()
 	return g, err
+}
+
+// checkUnused refuses a party's folder, whose node keys a new cluster would take up and whose settings it would overwrite.
+func (c *Cluster) checkUnused() error {
+	signs := []string{filepath.Join(c.dir, deploy.DescriptionFile)}
+	for _, id := range All() {
+		signs = append(signs, c.ConfigPath(id))
+	}
+	for _, path := range signs {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s is there already, and may belong to another network: use another folder", path)
+		}
+	}
+	return nil
 }
 
 func generateNodeKeys(path string, info *protocol.NodeInfo) error {

@@ -21,6 +21,7 @@ import (
 	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
 
@@ -231,6 +232,23 @@ func TestOpenLeavesOtherFoldersAlone(t *testing.T) {
 		must(t, err)
 		if string(after) != string(before) {
 			t.Errorf("the genesis was rewritten in %s", name)
+		}
+	}
+}
+
+// A party's folder has no genesis before it joins, and a node's genesis may be kept anywhere.
+func TestNoClusterIsMadeInAPartysFolder(t *testing.T) {
+	hosts, err := ParseHosts(hostsText())
+	must(t, err)
+	for _, file := range []string{deploy.DescriptionFile, filepath.Join("authority-3", configFile)} {
+		dir := t.TempDir()
+		must(t, os.Mkdir(filepath.Join(dir, "authority-3"), 0o700))
+		must(t, os.WriteFile(filepath.Join(dir, file), nil, 0o600))
+		if c, err := Create(dir, smallGenesis(), Options{}); err == nil {
+			c.Close()
+		}
+		if LayOut(dir, smallGenesis(), hosts) == nil || Exists(dir) {
+			t.Errorf("a cluster was made beside %s", file)
 		}
 	}
 }
