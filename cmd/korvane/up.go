@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/generate"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
@@ -20,6 +21,9 @@ import (
 
 // upReadyWait allows for nodes that have a long history to take up again.
 const upReadyWait = 5 * time.Minute
+
+// upRefreshWait bounds the wait for the amendments, without which the network runs all the same.
+const upRefreshWait = 30 * time.Second
 
 const effortHelp = `how hard netting searches for value in a shortfall: "quick" or "deep"`
 
@@ -94,7 +98,7 @@ func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
 		if err != nil {
 			return err
 		}
-		if err := describeCluster(cmd.OutOrStdout(), cluster, f.json); err != nil {
+		if err := describeCluster(ready, cmd.OutOrStdout(), cluster, f.json); err != nil {
 			return err
 		}
 	}
@@ -179,7 +183,7 @@ type runningProcess struct {
 	Log     string `json:"log"`
 }
 
-func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
+func describeCluster(ctx context.Context, out io.Writer, c *localnet.Cluster, asJSON bool) error {
 	var processes []runningProcess
 	for _, id := range localnet.All() {
 		for _, name := range c.Processes(id) {
@@ -199,7 +203,13 @@ func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
 	if asJSON {
 		return json.NewEncoder(out).Encode(map[string]any{"genesis": c.GenesisPath(), "processes": processes})
 	}
-	n := c.Network()
+	// A motion may have changed what the genesis says.
+	connections := client.New(c.Network(), client.FailFast())
+	defer connections.Close()
+	ctx, cancel := context.WithTimeout(ctx, upRefreshWait)
+	defer cancel()
+	_ = connections.Refresh(ctx) // Even if it fails, the client keeps whatever any authority has proved.
+	n := connections.Network()
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "Ready: %d members, %d securities, and a cut-off every %v.\n\n",
 		len(n.Members), len(n.Securities), time.Duration(n.CycleMS)*time.Millisecond)

@@ -20,3 +20,11 @@ If a cycle is more than 2 s past its cut-off, and every group has its quorum, st
 ## Cost
 
 While a cycle is overdue, status and each turn of the console make one more round of small calls to the authorities. If five do not answer those, that takes another `--timeout`.
+
+## The attempt to break it
+
+A second reader searched the SDK, the commands, the console, statements, the servers and the alerts for uses of the cycle, the limits, the rules and face values. The alerts have fixed thresholds, and the nodes' metrics go by the node's own configuration version.
+`funding` and `may-destroy disk` fetch the amendments first. That was by reading.
+
+One more place had the mistake. On a later start, `korvane up` printed the genesis's members, securities and cycle as if they were in force. It now fetches the amendments.
+`TestUpTellsOfTheRulesInForce` was told of "a cut-off every 500ms" before that, after a motion had made it 1 s.
