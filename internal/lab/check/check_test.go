@@ -169,6 +169,9 @@ func TestGoodRecordsPass(t *testing.T) {
 		"faults cost attempts and a node":               {fourAttempts, lostReplica, {"w/faults.csv", "", "at_ms,action,target\n5,kill,titlenet/leader\n"}},
 		"a read of the later of two deposits that race": append(secondDeposit(1201), edit{"r/reads.csv", "", "2,1400,1402,C,X,1,5,titlenet/0\n"}),
 		"a read that lags behind a deposit and a cycle": append(secondDeposit(1300), edit{"r/reads.csv", "", "2,2600,2602,C,X,1,2,titlenet/0\n"}),
+		"an event's id used again for other terms": {
+			{"w/events.csv", "1300,w1", "1250,d1,deposit,C,X,3,\n1300,w1"}, {"r/events.csv", "w1,1300", "d1,1250,1255,refused\nw1,1300"},
+		},
 		"a release of what is no reservation": {
 			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,refused\nw1,1300"},
 		},
@@ -323,6 +326,9 @@ func TestBrokenRecordsFail(t *testing.T) {
 
 		{Locks, "d1 is no reservation", []edit{
 			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,applied\nw1,1300"},
+		}},
+		{Events, "d1 was applied, and then refused", []edit{
+			{"w/events.csv", "1300,w1", "1250,d1,deposit,C,X,2,\n1300,w1"}, {"r/events.csv", "w1,1300", "d1,1250,1255,refused\nw1,1300"},
 		}},
 		{Events, "d1 has no line", events("d1,1200,1205,applied\n", "")},
 		{Events, "more lines", events("", "d1,1200,1205,applied\n")},

@@ -14,6 +14,13 @@ type event struct {
 	result workload.Result
 }
 
+// retries reports whether the event has the very terms of another, and was sent after that was answered.
+func (e *event) retries(first *event) bool {
+	again := *e.Event
+	again.AtMs = first.AtMs
+	return again == *first.Event && e.fromMs > first.toMs
+}
+
 // checkEvents holds each event's result against the event, and posts those that were applied to the books.
 func (c *checker) checkEvents() {
 	events := c.matchEvents()
@@ -117,6 +124,8 @@ func (c *checker) matchEvents() []event {
 			events = append(events, e)
 		} else if e.result == workload.EventApplied && events[at].result != workload.EventApplied {
 			events[at] = e
+		} else if e.result == workload.EventRefused && events[at].result == workload.EventApplied && e.retries(&events[at]) {
+			c.broke(Events, "event %s was applied, and then refused when it was sent again", e.ID)
 		}
 	}
 	for _, line := range c.rec.Events {
