@@ -19,3 +19,7 @@ Two cases in `TestGoodRecordsPass`. Both failed before the fix. The schedules of
 ## Cost
 
 None.
+
+## The attempt to break it
+
+See the [second reading](../runs/changed-tests-correctness.md#the-checks-former-leaders-and-releases). Nothing was found.

@@ -19,3 +19,7 @@ One case in `TestGoodRecordsPass`, which failed before the fix. The five records
 ## Cost
 
 None.
+
+## The attempt to break it
+
+See the [second reading](../runs/changed-tests-correctness.md#the-checks-former-leaders-and-releases). Nothing was found.

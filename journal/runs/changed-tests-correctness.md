@@ -426,3 +426,12 @@ These were checked by reading.
 | The SDK's fake nodes serve mandates, and `TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar` has one more case | No. | Yes. Both only add. |
 
 The fixes of api-light-callers-keep-their-places and days-silent-restore changed no existing test.
+
+## The check's former leaders and releases
+
+1b05f800 and fffc4385 each let `korvane check` pass records that it had failed. A reader who wrote neither found both right.
+
+- **Former leaders.** All 271,453 schedules of up to five faults, on the leader and on one numbered replica, were played on a model of the cluster with every choice of leaders. The check never expects more replicas than surely run.
+  It expects one fewer only where a numbered replica is both paused and killed, and then started without a `resume`, and it did so before this change too. Two new cases in `TestBrokenRecordsFail` show that a missing replica still fails.
+- **Releases.** The replay holds an event back only for a reservation (`newEvents`), and the check now asks the same. A release that is sent before its reservation is answered still fails.
+  A new case shows that a release which names a deposit fails if it was applied.

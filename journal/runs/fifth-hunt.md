@@ -210,3 +210,17 @@ So were both bugs in requests to cancel, and the lot that falls due a day early 
 
 **Honest histories.** About 380 mixed ones passed before the two fixes, in a run that its own time limit ended. After them passed 150 of payments and reservations, 400 with many new keys whose audit logs ended at random moments,
 and `TestSeatsChangeHandsAndReservationsSurvive` on real processes.
+## The changes that the check had passed, and what commands overwrite
+
+The 13 changed records of the hunt in the commands were not kept. So the same kinds of change were made to every read and every event of five other real records.
+
+**Reads.** Not all that passed were lawful: see [check-read-out-of-order](../bugs/check-read-out-of-order.md), which also says what the check still misses.
+
+**Events.** The check passed 38 of 653 changed results. None changes a balance. They were of three kinds.
+
+- One of two tries under the same id became `refused`. The check takes them for one event, which was applied. That is no lawful answer to a retry of what was applied: [check-refused-retry](../bugs/check-refused-retry.md).
+- A second request for the same end of a reservation, under another id, became `applied`. The check allows that on purpose, as a retry. The service refuses it.
+- An event of amount 0 became `applied`. The check does not judge those.
+
+**Also found:** [ops-genesis-overwritten](../bugs/ops-genesis-overwritten.md), and one more case each of [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md#the-attempt-to-break-it) and
+[ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md#the-attempt-to-break-it). The runbook's [remaining procedures](guide-and-runbook-after-the-fixes.md#the-remaining-procedures-at-2748c17) were followed on real processes.

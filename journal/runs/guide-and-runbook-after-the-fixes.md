@@ -83,3 +83,18 @@ Another reader who wrote none of the code followed the guide, the runbook, GOVER
 | `korvane up` beside a real network's genesis | **It overwrote the file's addresses:** [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md). |
 
 Not tried this time: systemd, Prometheus, a second network after a stolen issuer's key, a stolen venue's key, and an upgrade to a different build. Nor was a log stuck after its handover had been made.
+
+## The remaining procedures, at 2748c17
+
+A third reader followed what that walk had left. Nine parties set up each network from their own folders, with two shards and cycles of 2 s, and every node was a process with its own loopback address. There was no load beyond single trades.
+
+| procedure | result |
+| --- | --- |
+| A stolen venue's key, with cycles of 20 s | As written. The thief's saved trade was rejected as `VENUE_SUSPENDED`, and its next was refused. The new key traded once the member had given its mandate again. |
+| A stolen issuer's key, through to the second network | The balances left out the thief's mint, and had a member and a security that a motion had added. They were minted and pledged again. An old signed trade was refused as `BAD_SIGNATURE`, and settled once it was signed again. **Step 4 overwrote the old genesis:** [ops-genesis-overwritten](../bugs/ops-genesis-overwritten.md). |
+| A ledger's log stuck after its handover was made | Status said so, and `may-destroy key` said "not yet". A replica's `/readyz` answered 503. Each of the three remedies was tried on a network of its own: another replica back, the old node back, and the old node back in the folder and at the addresses that the new one had taken. Each ended with a yes, the waiting trade settled, and the history passed its audit. The old node exited with 78 within about 2 s. |
+| Three replacements in a row, of which the last two stalled before their handovers | `may-destroy key` said that the keys still held the seat. The same remedies worked. |
+| A rolling upgrade from e98137c, the first build with this disk format, and two nodes back again | As written, but with one trade, and not two cycles, between turns. Every trade settled, `korvane evidence` named nobody, and both builds passed the export. Both builds call their version `(devel)`, as they were not built for a release. |
+| A build of format 17 on a folder of format 18 | It exited with 1 and named both formats. No file had changed. |
+
+Not tried: a stuck log at the council, an upgrade of workers, systemd and Prometheus.
