@@ -28,7 +28,7 @@ The check still judges each read's total by itself, which leaves the third row. 
 ## Tests
 
 Two cases in `TestBrokenRecordsFail`, which the check passed before the fix, and two lawful neighbours in `TestGoodRecordsPass`.
-Two new runs under random faults, of the shapes `margin` and `messy`, had 2,245 reads and 11,009 events on 12 members. Both pass.
+Two new runs under random faults, of the shapes `margin` and `messy`, had 2,245 reads and 11,009 events on 12 members. Both pass, and so did 15 of the fault and Byzantine tests that use the check.
 
 ## Cost
 
