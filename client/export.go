@@ -285,6 +285,9 @@ func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) erro
 		return err
 	}
 	take := func(head auditlog.Head, chunk []byte) error {
+		if n.retired() {
+			return errRetired // It would keep a place from the present holders of the seats.
+		}
 		stalled.Stop()
 		defer stalled.Reset(x.Timeout)
 		_ = auditlog.WriteChunk(held, chunk) // A buffer never fails.

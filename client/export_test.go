@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"io/fs"
 	"log"
@@ -43,6 +44,8 @@ type archivist struct {
 	blob, forgedBlob func(protocol.Hash) ([]byte, error)
 	// admits, unless it is nil, says for how many audit records it would sign now, and whether it answers at all.
 	admits func(wanted *uint64) (auditRecords uint64, ready bool)
+	// sending, unless it is nil, is called as a download begins.
+	sending func()
 }
 
 func (a *archivist) SignTape(_ context.Context, r *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
@@ -64,6 +67,9 @@ func (a *archivist) SignTape(_ context.Context, r *pb.SignTapeRequest) (*pb.Sign
 }
 
 func (a *archivist) ReadTape(ctx context.Context, r *pb.ReadTapeRequest, stream rpc.HistoryServiceReadTapeServerStream) error {
+	if a.sending != nil {
+		a.sending()
+	}
 	log, blob := a.log, a.blob
 	if a.forged != nil && a.lied.CompareAndSwap(false, true) {
 		log, blob = a.forged, a.forgedBlob
@@ -252,4 +258,28 @@ func sizeOfTree(dir string) (size int64) {
 		return nil
 	})
 	return size
+}
+
+// Two retired replicas could otherwise take up both downloads, and send each record just in time.
+func TestAnExportStopsListeningToAReplicaThatRetiresDuringItsDownload(t *testing.T) {
+	name := auditlog.Ledger(protocol.ReserveLedger)
+	history := auditlog.New(name.StateMachine, machine.Memory{})
+	history.Record(1, 0, []machine.Entry{{Items: [][]byte{{1}}}}, nil)
+
+	w := newWorld(t)
+	handover := w.handover(nil, cash.Node(0), "127.0.0.1:1")
+	var network atomic.Pointer[protocol.Network]
+	var archivists [protocol.Replicas]archivist
+	archivists[0].sending = func() { _ = network.Load().Learn(handover) } // It is sound, or the download succeeds.
+	c := clientOfArchivists(t, w, history, &archivists)
+	network.Store(c.Network())
+	x := exporter{Export: Export{Timeout: time.Minute, Progress: func(int64, int64) {}}, handle: c.As("", key("cash")), name: name}
+	w.must(x.signedHead(w.ctx))
+
+	file, err := os.Create(filepath.Join(t.TempDir(), name.File()))
+	w.must(err)
+	defer file.Close()
+	if err := x.download(w.ctx, c.seat(cash.Node(0)), file); !errors.Is(err, errRetired) {
+		t.Errorf("the download from the retired replica ended with %v", err)
+	}
 }

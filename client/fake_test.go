@@ -77,6 +77,8 @@ type fake struct {
 	oldest, version atomic.Uint64
 	// An authority says that it has cut so many cycles.
 	closed atomic.Uint64
+	// A node says that it has applied so many blocks, and settled so many cycles.
+	reached atomic.Uint64
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
 	governance  fakeGovernance
@@ -143,27 +145,31 @@ func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
 	t.Cleanup(cancel)
 	t.Cleanup(w.Close)
 	for i, l := range listeners {
-		f := &fake{id: protocol.NodeID(i), network: network}
-		f.version.Store(25)
-		services, mux := connect.NewServer(), http.NewServeMux()
-		rpc.RegisterClearingServiceHandler(services, f)
-		rpc.RegisterLedgerServiceHandler(services, f)
-		rpc.RegisterNodeServiceHandler(services, f)
-		rpc.RegisterFeedServiceHandler(services, f)
-		rpc.RegisterMatchingServiceHandler(services, f)
-		rpc.RegisterStatementServiceHandler(services, f)
-		rpc.RegisterGovernanceServiceHandler(services, &f.governance)
-		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
-		rpc.RegisterRouteServiceHandler(services, f)
-		rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
-		connecthttp.Mount(mux, services)
-		link := seed("link", i)
-		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
-		go f.server.ServeTLS(l, "", "")
-		t.Cleanup(func() { f.server.Close() })
-		w.fakes[i] = f
+		w.fakes[i] = w.serve(protocol.NodeID(i), l, seed("link", i))
 	}
 	return w
+}
+
+// serve starts an honest fake for a seat.
+func (w *world) serve(id protocol.NodeID, l net.Listener, link [32]byte) *fake {
+	f := &fake{id: id, network: w.Network()}
+	f.version.Store(25)
+	services, mux := connect.NewServer(), http.NewServeMux()
+	rpc.RegisterClearingServiceHandler(services, f)
+	rpc.RegisterLedgerServiceHandler(services, f)
+	rpc.RegisterNodeServiceHandler(services, f)
+	rpc.RegisterFeedServiceHandler(services, f)
+	rpc.RegisterMatchingServiceHandler(services, f)
+	rpc.RegisterStatementServiceHandler(services, f)
+	rpc.RegisterGovernanceServiceHandler(services, &f.governance)
+	rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
+	rpc.RegisterRouteServiceHandler(services, f)
+	rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
+	connecthttp.Mount(mux, services)
+	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
+	go f.server.ServeTLS(l, "", "")
+	w.Cleanup(func() { f.server.Close() })
+	return f
 }
 
 func (w *world) give(v vice, g protocol.Group, nodes ...int) {
@@ -405,7 +411,10 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 }
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
-	return &pb.GetInfoResponse{GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load(), ClosedCycle: f.closed.Load()}, nil
+	return &pb.GetInfoResponse{
+		GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
+		Applied: f.reached.Load(), SettledCycle: f.reached.Load(),
+	}, nil
 }
 
 // GetEvidence gives rubbish, a false accusation, and a true one that names the wrong node.

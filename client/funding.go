@@ -79,7 +79,10 @@ type Need struct {
 // Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
 // It may be called from several goroutines at once.
 func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
-	return outrunCommits(ctx, func() (*Funding, error) { return h.readFunding(ctx, progress, 0) })
+	h.client.confirmRoster(ctx, protocol.Council) // A new client would otherwise learn of old handovers amid the read, and read twice.
+	return inOneEpoch(h.client, func() (*Funding, error) {
+		return outrunCommits(ctx, func() (*Funding, error) { return h.readFunding(ctx, progress, 0) })
+	})
 }
 
 // outrunCommits reads again when a commit has overtaken a read. That helps only once the ledgers have applied the commit.
@@ -453,8 +456,18 @@ func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
 // CatchUp makes the handle's next reads of positions no older than what an honest replica of each
 // ledger has now. Otherwise a new handle's first read, though true, could be of any age.
 func (h *Handle) CatchUp(ctx context.Context) error {
+	versions, err := inOneEpoch(h.client, func() (map[protocol.Group]uint64, error) { return h.client.ledgerVersions(ctx) })
+	for ledger, version := range versions {
+		h.seen.advance(ledger, floor{version: version})
+	}
+	return err
+}
+
+// ledgerVersions returns how far each ledger has come.
+func (c *Client) ledgerVersions(ctx context.Context) (map[protocol.Group]uint64, error) {
+	versions := map[protocol.Group]uint64{}
 	for _, ledger := range protocol.Ledgers {
-		version, err := h.client.reached(ctx, ledger, nil, func(ctx context.Context, n *node) (uint64, error) {
+		version, err := c.reached(ctx, ledger, nil, func(ctx context.Context, n *node) (uint64, error) {
 			m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
 			if err == nil && !m.Signing {
 				err = api.Error(protocol.NotReady)
@@ -462,11 +475,11 @@ func (h *Handle) CatchUp(ctx context.Context) error {
 			return m.GetApplied(), err
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		h.seen.advance(ledger, floor{version: version})
+		versions[ledger] = version
 	}
-	return nil
+	return versions, nil
 }
 
 // reached asks a quorum how far they have come, and returns the third highest of five answers, or the second of

@@ -226,6 +226,11 @@ func (p mandatePage) sameTerms(other mandatePage) bool {
 }
 
 func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []MandateStatus, more bool, _ error) {
+	page, err := inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
+	return page.mandates, page.more, err
+}
+
+func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (mandatePage, error) {
 	quorum := protocol.Council.Quorum()
 	ask := func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
 		page, err := h.mandatePageAt(ctx, n, query)
@@ -235,15 +240,14 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		return []ballot[mandatePage]{{value: page, need: quorum}}, nil
 	}
 	p := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms, ask: ask}
-	epoch := h.client.Network().Epoch()
 	got, err := p.run(ctx)
 	if err != nil {
-		return nil, false, err
+		return mandatePage{}, err
 	}
 	// At least five have answered, so the third highest of all their figures lies between two honest ones.
 	mandates := withMiddleFigures(got[0].mandates, p.said())
 	if query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete }) {
-		return mandates, got[0].more, nil
+		return mandatePage{mandates: mandates, more: got[0].more}, nil
 	}
 	// Two of five can call a whole count incomplete, but not two of seven.
 	others := slices.DeleteFunc(h.client.ranked(protocol.Council), func(n *node) bool {
@@ -256,10 +260,7 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		_, _ = rest.gather(ctx) // They are too few to agree on anything, and only add their figures.
 		mandates = withMiddleFigures(got[0].mandates, append(p.said(), rest.said()...))
 	}
-	if h.client.Network().Epoch() != epoch {
-		return h.mandatePage(ctx, query) // Some of the figures may be those of a retired authority.
-	}
-	return mandates, got[0].more, nil
+	return mandatePage{mandates: mandates, more: got[0].more}, nil
 }
 
 // lastFiguresPatience is how long the last two authorities are given, if the figures of the first five are incomplete.

@@ -96,6 +96,7 @@ type voter[V any] struct {
 	calls   int
 	// due is when the call under way becomes overdue, or zero without one.
 	due         time.Time
+	hangUp      context.CancelFunc // It ends that call.
 	overdue     bool
 	unreachable bool
 	faulty      bool      // Its last call failed, and not because it was busy.
@@ -167,7 +168,12 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 					v.node = holder
 				}
 			}
-			calls.Go(func() { replies <- p.call(ctx, v, rows) })
+			callCtx, hangUp := context.WithTimeout(ctx, callLimit)
+			v.hangUp = hangUp
+			calls.Go(func() {
+				defer hangUp()
+				replies <- p.call(callCtx, v, rows)
+			})
 		}
 		timer.Reset(p.wake(now).Sub(now))
 
@@ -255,8 +261,6 @@ func (p *poll[V]) call(ctx context.Context, v *voter[V], rows []int) reply[V] {
 		connected.Store(true)
 		p.sent.Store(true)
 	}})
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
 	start := time.Now()
 	ballots, err := p.ask(ctx, v.node, rows)
 	if errors.Is(err, protocol.ErrUnknownEpoch) {

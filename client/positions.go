@@ -120,6 +120,15 @@ func (h *Handle) LedgerPositions(ctx context.Context, ledger protocol.Group, q Q
 
 // Positions reads the member's positions on both ledgers as of one cycle.
 func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
+	got, err := inOneEpoch(h.client, func() (Portfolio, error) { return h.readBoth(ctx, q) })
+	if err == nil {
+		h.remember(protocol.TitleNet, q, got.Bonds)
+		h.remember(protocol.ReserveLedger, q, got.Cash)
+	}
+	return got, err
+}
+
+func (h *Handle) readBoth(ctx context.Context, q Query) (Portfolio, error) {
 	var floors [len(protocol.Groups)]floor
 	for _, ledger := range protocol.Ledgers {
 		floors[ledger] = h.floorFor(ledger, q)
@@ -153,9 +162,6 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 				continue
 			}
 			got[ahead] = earlier
-		}
-		for _, ledger := range protocol.Ledgers {
-			h.remember(ledger, q, got[ledger])
 		}
 		return Portfolio{Cycle: got[behind].Cycle, Bonds: got[protocol.TitleNet], Cash: got[protocol.ReserveLedger]}, nil
 	}

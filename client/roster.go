@@ -199,7 +199,21 @@ func (p *poll[V]) forgetRetired() {
 			v.refusal = protocol.OK
 			if v.due.IsZero() {
 				*v = voter[V]{node: p.client.seat(v.id)}
+			} else {
+				v.hangUp() // Its heir cannot be asked until this call has ended.
 			}
+		}
+	}
+}
+
+// inOneEpoch makes a read that rests on several polls, and makes it again if a handover has become known meanwhile.
+// The earlier polls may have counted the retired node. Handovers need proof, so nobody can keep it reading.
+func inOneEpoch[T any](c *Client, read func() (T, error)) (T, error) {
+	for {
+		epoch := c.Network().Epoch()
+		got, err := read()
+		if err != nil || c.Network().Epoch() == epoch {
+			return got, err
 		}
 	}
 }

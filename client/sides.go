@@ -292,8 +292,17 @@ type sideList struct {
 	shard       int
 }
 
-// pageOfSides confirms the sides that any authority names, and returns those from one cursor up to the next.
-func (h *Handle) pageOfSides(ctx context.Context, list sideList, from sideCursor) (page []SideStatus, next sideCursor, _ error) {
+// pageOfSides returns the sides from one cursor up to the next.
+func (h *Handle) pageOfSides(ctx context.Context, list sideList, from sideCursor) (page []SideStatus, next sideCursor, err error) {
+	page, err = inOneEpoch(h.client, func() (sides []SideStatus, err error) {
+		sides, next, err = h.confirmSides(ctx, list, from)
+		return sides, err
+	})
+	return page, next, err
+}
+
+// confirmSides makes a page of the sides that any authority names, and that three confirm.
+func (h *Handle) confirmSides(ctx context.Context, list sideList, from sideCursor) (page []SideStatus, next sideCursor, _ error) {
 	candidates, next, err := h.nameSides(ctx, list, from)
 	if err != nil {
 		return nil, next, err
