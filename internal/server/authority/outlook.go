@@ -22,7 +22,7 @@ const (
 	// outlookRows is the most obligations that one outlook fetches from all the shards: 128 MB of terms.
 	outlookRows = 1 << 22
 	// After each outlook there is a pause of outlookRest times what it took, and of minOutlookRest at least.
-	// However many callers ask, outlooks therefore run for a fifth of the time at most.
+	// However many callers ask, outlooks therefore run for a fifth of the time at most. What is fetched once and kept earns no pause.
 	outlookRest    = 4
 	minOutlookRest = 50 * time.Millisecond
 	// An outlook asks the peers for so many chunks at once. A peer serves four such calls, and netting needs the others.
@@ -48,6 +48,9 @@ type outlooks struct {
 	wake chan struct{}
 	// asking holds a token for each chunk for which the peers are being asked.
 	asking chan struct{}
+	// fromPeers returns an encoded chunk for which an honest peer vouches, or nil.
+	fromPeers func(context.Context, shards.ChunkRequest) []byte
+	kept      keptChunks
 
 	mu     sync.Mutex
 	wanted *pendingOutlook
@@ -61,7 +64,8 @@ type pendingOutlook struct {
 
 func newOutlooks(a *authority) *outlooks {
 	o := &outlooks{authority: a, wake: make(chan struct{}, 1), asking: make(chan struct{}, peerChunksAtOnce)}
-	a.node.Go(o.run)
+	o.fromPeers = func(ctx context.Context, q shards.ChunkRequest) []byte { return a.scheduler.fromPeers(ctx, q) }
+	a.node.Go(func(ctx context.Context) error { return o.run(ctx, o.compute) })
 	return o
 }
 
@@ -82,7 +86,7 @@ func (o *outlooks) next(ctx context.Context) (outlook, error) {
 	}
 }
 
-func (o *outlooks) run(ctx context.Context) error {
+func (o *outlooks) run(ctx context.Context, compute func(context.Context) (outlook, error)) error {
 	for {
 		select {
 		case <-o.wake:
@@ -94,9 +98,10 @@ func (o *outlooks) run(ctx context.Context) error {
 		o.wanted = nil
 		o.mu.Unlock()
 		began := time.Now()
-		pending.outlook, pending.err = o.compute(ctx)
+		pending.outlook, pending.err = compute(ctx)
 		close(pending.done)
-		_ = idle.For(ctx, max(minOutlookRest, outlookRest*time.Since(began))) // The next turn sees if the context has ended.
+		took := time.Since(began) - o.kept.endOutlook()/peerChunksAtOnce
+		_ = idle.For(ctx, max(minOutlookRest, outlookRest*took)) // The next turn sees if the context has ended.
 	}
 }
 
@@ -188,6 +193,11 @@ func (o *outlooks) followAtPeers(ctx context.Context, q shards.ChunkRequest, tak
 	}
 	q.SoFar = false
 	q.UpTo = height
+	return o.readAtPeers(ctx, q, open, take)
+}
+
+// readAtPeers reads the peers' chunks from a place on, up to those of the open cycle.
+func (o *outlooks) readAtPeers(ctx context.Context, q shards.ChunkRequest, open uint64, take chunkTaker) error {
 	var full atomic.Bool
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(peerChunksAtOnce)
@@ -195,7 +205,7 @@ func (o *outlooks) followAtPeers(ctx context.Context, q shards.ChunkRequest, tak
 		next := q
 		fetches.Go(func() error {
 			for !full.Load() {
-				p, err := o.peerChunk(ctx, next)
+				p, err := o.peerChunk(ctx, next, next.Cycle < open)
 				if err != nil {
 					return err
 				}
@@ -214,17 +224,81 @@ func (o *outlooks) followAtPeers(ctx context.Context, q shards.ChunkRequest, tak
 	return fetches.Wait()
 }
 
-// peerChunk returns a chunk for which an honest peer vouches.
-func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest) (intake.Chunk, error) {
+// peerChunk returns a chunk for which an honest peer vouches. That of a cycle which is cut never changes, so it is asked for only once.
+func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest, cut bool) (intake.Chunk, error) {
+	place := chunkPlace{shard: q.Shard, cycle: q.Cycle, from: q.From}
+	if p, ok := o.kept.use(place); ok {
+		return p, nil
+	}
 	o.asking <- struct{}{} // Whoever has a token gives it back soon after the context has ended.
 	defer func() { <-o.asking }()
+	began := time.Now()
 	for tries := 1; ctx.Err() == nil; tries++ {
-		if data := o.scheduler.fromPeers(ctx, q); data != nil {
-			return wire.Parse(data, intake.ReadChunk)
+		if data := o.fromPeers(ctx, q); data != nil {
+			p, err := wire.Parse(data, intake.ReadChunk)
+			if err == nil && cut {
+				o.kept.add(place, p, time.Since(began))
+			}
+			return p, err
 		}
 		if tries == peerTries || idle.For(ctx, shardPause) != nil {
 			break
 		}
 	}
 	return intake.Chunk{}, shards.ErrNotHeld
+}
+
+// keptChunks has the peers' chunks of cycles that are cut, from one outlook to the next. In a long halt there are very many.
+type keptChunks struct {
+	mu     sync.Mutex
+	chunks map[chunkPlace]*keptChunk
+	// fetching is the sum of the times that the present outlook has waited for each of them.
+	fetching time.Duration
+}
+
+type chunkPlace struct {
+	shard int
+	cycle uint64
+	from  int
+}
+
+type keptChunk struct {
+	intake.Chunk
+	used bool // by the present outlook
+}
+
+func (k *keptChunks) use(place chunkPlace) (intake.Chunk, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	kept := k.chunks[place]
+	if kept == nil {
+		return intake.Chunk{}, false
+	}
+	kept.used = true
+	return kept.Chunk, true
+}
+
+func (k *keptChunks) add(place chunkPlace, p intake.Chunk, took time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.chunks == nil {
+		k.chunks = map[chunkPlace]*keptChunk{}
+	}
+	k.chunks[place] = &keptChunk{Chunk: p, used: true}
+	k.fetching += took
+}
+
+// endOutlook drops the chunks that an outlook has not used, so that no more is kept than one outlook holds. It returns the sum of the waits for new ones.
+func (k *keptChunks) endOutlook() (fetching time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for place, kept := range k.chunks {
+		if !kept.used {
+			delete(k.chunks, place)
+		}
+		kept.used = false
+	}
+	fetching = k.fetching
+	k.fetching = 0
+	return fetching
 }
