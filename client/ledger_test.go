@@ -293,6 +293,18 @@ func TestAWatchTurnsFromRetiredReplicasToTheirHeirs(t *testing.T) {
 	w.watch(5)
 }
 
+// A retired replica's false report is waiting for a second. The first word of its heir is a refusal, and a Byzantine replica then repeats the report.
+func TestAWatchDoesNotTakeARetiredReplicasReportForItsHeirs(t *testing.T) {
+	w := newWorld(t)
+	watch, lie := &watch{ledger: bonds}, verdictAt(7)
+	watch.hold(w.seat(bonds.Node(0)), lie)
+	w.must(w.Network().Learn(w.handover(nil, bonds.Node(0), "127.0.0.1:1")))
+	watch.refuse(w.seat(bonds.Node(0)), protocol.NotKept)
+	if watch.hold(w.seat(bonds.Node(1)), lie) {
+		t.Error("a retired replica and a Byzantine one were believed")
+	}
+}
+
 func TestWatchEndsWithAnError(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

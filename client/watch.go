@@ -252,6 +252,7 @@ func (w *watch) hold(n *node, a Applied) bool {
 func (w *watch) refuse(n *node, reason protocol.Reason) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.held[n.id.Index()] = Applied{} // It may be that of a former holder of the seat.
 	w.refusals[n.id.Index()] = reason
 	w.heard(n)
 	return occurrences(w.refusals[:], reason) >= refusalsNeeded(w.ledger, reason)
