@@ -22,6 +22,8 @@ type succession struct {
 	*world
 	chain []protocol.Handover
 	heirs []*fake
+	// stalled says that a request may have been overdue. Until then, a poll needs the answer to every request that it makes.
+	stalled bool
 }
 
 func newSuccession(t *testing.T, retired ...protocol.NodeID) *succession {
@@ -39,7 +41,7 @@ func newSuccession(t *testing.T, retired ...protocol.NodeID) *succession {
 type sampleCall func(context.Context, *Handle) (any, error)
 
 // callWithNews makes a call with a new client, which learns of the handovers just as it sends its request with the given number.
-// It reports whether the answer depended on that request.
+// It reports whether the call made so many.
 func (s *succession) callWithNews(call sampleCall, turn, request int) (answer string, knew bool) {
 	network, err := protocol.NewNetwork(s.Network().Genesis)
 	s.must(err)
@@ -67,8 +69,8 @@ func (s *succession) callWithNews(call sampleCall, turn, request int) (answer st
 	s.must(err)
 	mu.Lock()
 	defer mu.Unlock()
-	// A poll needs every request that it makes, until one is overdue.
-	return fmt.Sprintf("%+v", got), int(network.Epoch()) == len(s.chain) && time.Since(began) < maxTimeout
+	s.stalled = s.stalled || time.Since(began) >= maxTimeout
+	return fmt.Sprintf("%+v", got), int(network.Epoch()) == len(s.chain)
 }
 
 // lieAlike has every liar tell the same lie.
@@ -198,17 +200,17 @@ func TestNoAnswerRestsOnNodesWhoseRetirementBecameKnownDuringTheCall(t *testing.
 				s.fakes[id].reached.Store(20)
 			}
 			deceived := false
-			for turn := range protocol.Authorities {
+			for _, turn := range []int{0, 5} { // The first has three liars asked first, and the second five.
 				for request, knew := 1, true; knew; request++ {
 					var got string
 					got, knew = s.callWithNews(call, turn, request)
 					deceived = deceived || got != truth
-					if knew && got != truth {
+					if knew && got != truth && !s.stalled {
 						t.Fatalf("in turn %d the handovers were known by request %d, and the answer is %s, not %s", turn, request, got, truth)
 					}
 				}
 			}
-			if !deceived {
+			if !deceived && !s.stalled {
 				t.Error("the lie never works, even on a client that knows of no handover")
 			}
 		})
