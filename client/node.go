@@ -38,8 +38,8 @@ type node struct {
 	id      protocol.NodeID
 	address string
 	network *protocol.Network
-	roster  *protocol.Roster // in which it held the seat
-	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
+	roster  *protocol.Roster       // in which it held the seat
+	heard   atomic.Pointer[moment] // when it last answered
 	// latest returns the latest configuration version that the client knows.
 	latest func() *protocol.Network
 	// onConfigVersion, if it is set, is told the configuration version that each response reports.

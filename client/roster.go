@@ -82,7 +82,25 @@ func (n *node) heed(request *http.Request, response *http.Response) error {
 	return nil
 }
 
-func (n *node) hear() { cmp.Or(n.owner, n).heard.Store(time.Now().UnixNano()) }
+func (n *node) hear() { cmp.Or(n.owner, n).heard.Store(thisMoment()) }
+
+// A moment has the readings of both the host's clocks. Neither alone tells its age:
+// the wall clock may be set back, and the monotonic one stands still while the host sleeps.
+type moment struct{ wall, monotonic time.Time }
+
+func thisMoment() *moment {
+	now := time.Now()
+	return &moment{wall: now.Round(0), monotonic: now}
+}
+
+// within reports whether the moment is less than so old, by both clocks. Nil stands for never.
+func (m *moment) within(age time.Duration) bool {
+	if m == nil {
+		return false
+	}
+	byWall := time.Since(m.wall)
+	return byWall >= 0 && byWall < age && time.Since(m.monotonic) < age
+}
 
 // learn takes all the handovers that the node can prove.
 func (n *node) learn(ctx context.Context) error {
@@ -111,7 +129,7 @@ func (n *node) learn(ctx context.Context) error {
 // probes is the last probe for each group.
 type probes struct {
 	mu    sync.Mutex
-	begun [len(protocol.Groups)]time.Time
+	begun [len(protocol.Groups)]*moment
 	done  [len(protocol.Groups)]chan struct{}
 }
 
@@ -129,8 +147,7 @@ func (c *Client) confirmRoster(ctx context.Context, g protocol.Group) {
 func (c *Client) heardLately(g protocol.Group) bool {
 	count := 0
 	for i := range g.Size() {
-		// An answer seems to lie in the future if the host's clock has been set back. Its age is then unknown.
-		if age := time.Since(time.Unix(0, c.seat(g.Node(i)).heard.Load())); age >= 0 && age < rosterLife {
+		if c.seat(g.Node(i)).heard.Load().within(rosterLife) {
 			count++
 		}
 	}
@@ -143,11 +160,11 @@ func (c *Client) probe(g protocol.Group, lately time.Duration) <-chan struct{} {
 	s := &c.probes
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.begun[g]) < lately {
+	if s.begun[g].within(lately) {
 		return s.done[g]
 	}
 	done := make(chan struct{})
-	s.begun[g] = time.Now()
+	s.begun[g] = thisMoment()
 	s.done[g] = done
 	finish := sync.OnceFunc(func() { close(done) })
 	timeout := time.AfterFunc(probeWait, finish)

@@ -209,14 +209,24 @@ func TestAnHeirIsNotTakenToHaveSaidWhatItsPredecessorSaid(t *testing.T) {
 	}
 }
 
-// The nodes last answered while the host's clock was a day ahead. That says nothing of the handovers since.
-func TestTheRosterIsConfirmedOnceTheClockIsSetBack(t *testing.T) {
-	w := newWorld(t)
-	for _, n := range w.seats(council) {
-		n.heard.Store(time.Now().Add(24 * time.Hour).UnixNano())
-	}
-	if w.heardLately(council) {
-		t.Error("the client would believe three authorities without asking the others for handovers")
+// The nodes last answered, and were last asked for handovers, at a moment that may be long ago. That says nothing of the handovers since.
+func TestTheRosterIsConfirmedThoughTheHostsClocksDisagree(t *testing.T) {
+	now, day := time.Now(), 24*time.Hour
+	for name, then := range map[string]*moment{
+		"the clock was set back":             {wall: now.Add(day).Round(0), monotonic: now},
+		"it was set back, and has caught up": {wall: now.Round(0), monotonic: now.Add(-day)},
+		"the host has slept":                 {wall: now.Add(-day).Round(0), monotonic: now},
+	} {
+		w := newWorld(t)
+		for _, n := range w.seats(council) {
+			n.heard.Store(then)
+		}
+		w.probes.begun[council] = then
+		w.probes.done[council] = make(chan struct{})
+		close(w.probes.done[council])
+		if w.confirmRoster(w.ctx, council); w.probes.begun[council] == then {
+			t.Errorf("%s: the client would believe three authorities without asking the others for handovers", name)
+		}
 	}
 }
 
