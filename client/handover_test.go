@@ -22,7 +22,7 @@ type succession struct {
 	*world
 	chain []protocol.Handover
 	heirs []*fake
-	// stalled says that a request may have been overdue. Until then, a poll needs the answer to every request that it makes.
+	// stalled says that a request may have been overdue. Until then, a read needs the answer to every request that it makes.
 	stalled bool
 }
 
@@ -37,12 +37,12 @@ func newSuccession(t *testing.T, retired ...protocol.NodeID) *succession {
 	return s
 }
 
-// A sampleCall returns what a member would go by.
-type sampleCall func(context.Context, *Handle) (any, error)
+// A sampleRead returns what a member would go by.
+type sampleRead func(context.Context, *Handle) (any, error)
 
 // callWithNews makes a call with a new client, which learns of the handovers just as it sends its request with the given number.
 // It reports whether the call made so many.
-func (s *succession) callWithNews(call sampleCall, turn, request int) (answer string, knew bool) {
+func (s *succession) callWithNews(call sampleRead, turn, request int) (answer string, knew bool) {
 	network, err := protocol.NewNetwork(s.Network().Genesis)
 	s.must(err)
 	c := New(network)
@@ -51,7 +51,7 @@ func (s *succession) callWithNews(call sampleCall, turn, request int) (answer st
 		c.seat(id).hear()
 		c.turns[id.Group()].Store(uint32(turn))
 	}
-	for _, p := range []*pace{&c.reservePace, &c.mandatePace, &c.transactionPace, &c.readPace, &c.pagePace} {
+	for _, p := range []*pace{&c.mandatePace, &c.readPace, &c.pagePace} {
 		p.mean.Store(1 << 60)
 	}
 
@@ -84,10 +84,6 @@ func lieAlike(m proto.Message) {
 		m.Reset()
 	case *pb.ListReservationsResponse:
 		m.Reservations[0].Amount++
-	case *pb.ReserveResponse:
-		m.Results[0] = result("short", 0)
-	case *pb.PlaceOrdersResponse:
-		m.Results[0] = result("short", 0)
 	case *pb.GetMandatesResponse:
 		m.Mandates[0].OpenCash = 0
 		m.Mandates[0].Mandate.Number++
@@ -121,9 +117,9 @@ func firstOf[T any](items iter.Seq2[T, error]) (item T, err error) {
 	return item, err
 }
 
-func sampleCalls() map[string]sampleCall {
+func sampleReads() map[string]sampleRead {
 	id := protocol.Identity{TradeDate: 20270104, Buyer: "alice", Seller: "bob", TradeID: "1"}
-	return map[string]sampleCall{
+	return map[string]sampleRead{
 		"Status": func(ctx context.Context, h *Handle) (any, error) { return h.Status(ctx, id) },
 		"Cycle": func(ctx context.Context, h *Handle) (any, error) {
 			cycle, err := h.Cycle(ctx, 3)
@@ -135,10 +131,6 @@ func sampleCalls() map[string]sampleCall {
 			return r.State, err
 		},
 		"Reservations": func(ctx context.Context, h *Handle) (any, error) { return firstOf(h.Reservations(ctx, "")) },
-		"Reserve":      func(ctx context.Context, h *Handle) (any, error) { return h.Reserve(ctx, protocol.Request{ID: "m"}) },
-		"SubmitTransactions": func(ctx context.Context, h *Handle) (any, error) {
-			return h.SubmitTransactions(ctx, cash, protocol.Transaction{Ledger: cash})
-		},
 		"Mandates": func(ctx context.Context, h *Handle) (any, error) {
 			all, err := h.Mandates(ctx, "")
 			return slices.ContainsFunc(all, func(m MandateStatus) bool { return m.Number == 1 && m.Open.Cash >= 100 }), err
@@ -184,7 +176,7 @@ func sampleCalls() map[string]sampleCall {
 // In each group, the retired nodes and as many others as may be Byzantine are a quorum, and all tell the same lie.
 func TestNoAnswerRestsOnNodesWhoseRetirementBecameKnownDuringTheCall(t *testing.T) {
 	t.Parallel()
-	for name, call := range sampleCalls() {
+	for name, call := range sampleReads() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			retired := []protocol.NodeID{bonds.Node(0), bonds.Node(1), cash.Node(0), cash.Node(1), council.Node(0), council.Node(1), council.Node(2)}
