@@ -27,7 +27,7 @@ It then reads statuses, proofs and sides. In intake, `TestWhatWasSavedUpToAHeigh
 ## Cost
 
 A request on `TopicTerms` has one more number, so nodes of earlier builds cannot ask those of this one for chunks. No signed bytes or stored formats change.
-Without a shard, a count takes two round trips to the peers for each cycle that has no commit, two cycles at a time. So it is slow late in a long halt: by arithmetic, 9 s after a day at 30 ms between sites.
+Without a shard, a count takes two round trips to the peers for each cycle that has no commit, two cycles at a time. So the first is slow late in a long halt: by arithmetic, 9 s after a day at 30 ms between sites.
 
 ## Cures that were weighed
 
@@ -38,10 +38,9 @@ Answers could give a figure for each shard. But a trade counts only if it was wi
 This was by reading, and found no wrong answer. Two liars choose neither the height nor the cycles, and a chunk needs an honest hash. Holders on either side of a cut give the same bytes, since the cancellations and the end are left out.
 
 A hostile member can keep an authority counting, but all callers share one count, and counts run for a fifth of the time. Without a shard, each chunk costs six peers an encoding and a hash, two chunks at a time, on the cores that peers may keep busy.
-The pause after a count is four times its length, so such a member can make others wait five times as long as a count takes before theirs begins. After a day's halt that is about 45 s by arithmetic, at the authorities that lack a shard.
-A funding read does not wait for that, since such an authority answers it without a count.
+In a long halt such a member could hold up the others: see [edge-open-amounts-in-a-long-halt](edge-open-amounts-in-a-long-halt.md).
 
-## The attempt to break it
+## A second attempt
 
 By test: in test/byzantine, `TestOpenAmountsAreNotCountedFromAWrongShare` leaves a shard three honest holders and two liars, in a halt, and asks an authority without a worker after each of 12 trades.
 Each count was the last sum or the one before. With two hashes planted in the place of three, it printed `after 2 trades of 100 the victim has counted 0`.
@@ -51,5 +50,4 @@ By reading:
 - **A stale answer.** The height is taken after the call has come, so the count is no older than the authority's own log. An old reply cannot be replayed, since each needs an honest peer's hash for this request.
 - **A hostile peer's request** with `UpTo` reads no more than one without it could, and on the same cores. A liar who gives no chunk costs one turn of 100 ms, and is then asked last.
 - **A hostile member** can keep counts running for a fifth of the time, with two calls at each peer.
-- **The cost in a long halt is higher than it sounds,** by arithmetic. The pause after a count is four times its length, and the SDK gives a call 20 s. So at 30 ms between sites, an authority without a shard answers only some calls after a day's halt, and none after little more than two days.
-  Its waiting calls meanwhile hold room in its read limiter. A read needs such an answer only while three authorities each lack a shard. Keeping the chunks of closed cycles from one count to the next would shorten all counts but the first, and was not tried.
+- **In a long halt** an authority without a shard would have answered only some calls after a day, and none after two. That is the bug that is named above.

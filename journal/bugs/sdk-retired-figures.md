@@ -40,3 +40,22 @@ One cure failed. To leave out the retired authority's open amount and take the t
 These were found sound by reading: the two replicas that agree on positions, signatures that are gathered one by one, the watch's reports and refusals, and all other polls. `korvane status` and `korvane may-destroy` look again if the epoch has changed.
 The console combines nothing beyond that report. A row or a page that was agreed before the SDK knew of a handover stays agreed, even if the call goes on for other rows, just as if it had been a call of its own.
 The three earlier tests fail when the checks for retired nodes are taken out.
+
+## A second attempt
+
+`TestNoAnswerRestsOnNodesWhoseRetirementBecameKnownDuringTheCall` makes 17 kinds of read. Three retired authorities and two Byzantine ones tell the same lie, and so do two retired replicas and one Byzantine one at each ledger.
+The handovers become known at the first request, then at the second, and so on to the last. The test also demands that each lie works on a client that never learns of them. Every call ended, and those with one poll were sound.
+
+| what went wrong | what the test saw | fix |
+| --- | --- | --- |
+| An answer that rests on several polls kept the earlier ones, though the SDK knew of the handover before it made the last request. | `Positions` and `Funding` had a false balance, `CatchUp` a false version, and a page of sides lacked one. | Such a read is made again (`inOneEpoch`). A handle remembers nothing of positions that are read again. |
+| A retired node could sit on its call, and its heir was not asked until that ended. | `TestAPollDoesNotWaitForRetiredNodesBeforeItAsksTheirHeirs` waited 20 s. | The poll ends the call. |
+| A retired node kept its download. Two could keep an export from the honest nodes, by sending each record just in time. | `TestAnExportStopsListeningToAReplicaThatRetiresDuringItsDownload` took the whole audit log from one. | The download ends at its next record, and the seat is asked again. |
+
+A read is repeated at most once for each handover, and handovers need proof. A new client's first read of positions or sides is made twice if that is when it learns of earlier handovers.
+
+The other calls were judged by reading. `Motions`, `Motion`, `Await`, `ScheduleRepair`, `Approve`, `SubmitMandates`, `Reserve`, `SubmitTransactions` and `Refresh` take each answer from one poll.
+A draft of the test had `Reserve` too, and failed once. A write asks a spare node, so its answer may be agreed before that request is sent, and the test cannot tell which came first.
+Acknowledgements and proofs are checked against the latest roster as they arrive, and `Renew` checks the whole again at its end. `AtRisk` reads the same pages as `Funding`.
+
+What was believed before the SDK knew of a handover is not taken back. That includes a version below which a handle no longer reads. PROMISES.md counts retired keys as Byzantine nodes for such a reader.

@@ -26,5 +26,8 @@ The test fails without the fix. By reading, a clock that is set forward, or that
 
 The SDK had the same mistake in one more place. It notes by the host's clock when each node last answered, and asks for handovers first unless a quorum has answered in the last 30 s.
 Once the clock was set back by a day, answers from before counted as recent for that day, so an idle client could have believed three retired authorities without asking the others.
-An answer that seems to lie in the future now counts as old. `TestTheRosterIsConfirmedOnceTheClockIsSetBack` failed before that.
-A client that stays idle until its clock has caught up with those answers still takes them for recent, for 30 s.
+An answer that seems to lie in the future now counts as old. A test failed before that.
+
+That cure was not whole. A client that stayed idle until its clock had caught up with those answers took them for recent again, for 30 s.
+The monotonic clock alone would not do either, since it stands still while a host sleeps. The time of the last request for handovers went by that clock alone, so a host that had slept did not ask again.
+Both times are now recent only if both clocks say so. `TestTheRosterIsConfirmedThoughTheHostsClocksDisagree` has the three cases, and each fails if the check that it needs is taken out.

@@ -34,3 +34,6 @@ By reading, an honest replica is never taken to have left a gap, since its next 
 
 The test of retired replicas passed without the fix in 1 of 150 runs with a deadline of 7 s, and in none of 100 with 2 s, when the watch has no connection to the heirs yet. That fits the guess above, since nodes are told of a call's deadline.
 Its context is now cancelled and has no deadline, so nothing but the watch can end the retired streams. It then failed without the fix in 150 of 150 runs.
+
+A second attempt found one more fault, by reading and then by test. If an heir's first word was a refusal, the report of its retired predecessor passed for the heir's own, and one Byzantine replica could second it.
+`TestAWatchDoesNotTakeARetiredReplicasReportForItsHeirs` believed that. A refusal now drops the seat's report. By reading, opening a stream again cannot starve an honest watch, since its report is kept meanwhile.

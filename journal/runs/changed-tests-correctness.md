@@ -435,3 +435,10 @@ The fixes of api-light-callers-keep-their-places and days-silent-restore changed
   It expects one fewer only where a numbered replica is both paused and killed, and then started without a `resume`, and it did so before this change too. Two new cases in `TestBrokenRecordsFail` show that a missing replica still fails.
 - **Releases.** The replay holds an event back only for a reservation (`newEvents`), and the check now asks the same. A release that is sent before its reservation is answered still fails.
   A new case shows that a release which names a deposit fails if it was applied.
+## A watch and its retired replicas
+
+See [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md). This was checked by reading and by test.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestAWatchTurnsFromRetiredReplicasToTheirHeirs` has a context that is cancelled, in place of one with a deadline | Yes. The nodes could end the retired streams at the deadline, and so do the fix's work. | Yes. It ends at the same time, and the assertion is the same. Without `endRetiredStreams` it failed in 20 runs of 20. |
