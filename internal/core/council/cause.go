@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -25,17 +26,61 @@ func shortMembers(book netting.Book, funds funds) (short []protocol.Member) {
 	return slices.Compact(short)
 }
 
-// rootCauses says of each of the fit's failures whether it is a root cause.
-func (s *settlement) rootCauses(rules *protocol.Network, failed failures) []bool {
+// rootCauses says of each of the fit's failures whether it is a root cause, given what is missing from the balances that excuses lists.
+func (s *settlement) rootCauses(rules *protocol.Network, failed failures, missing []protocol.Leg) []bool {
 	if rules.Exclusion != protocol.ExcludeMember {
-		return failed.rootCauses()
+		return failed.without(missing).rootCauses()
 	}
 	// A member is left out whole, so one that was not short at first lost only what others owed it.
+	members := slices.Clone(s.shortMembers)
+	for _, l := range missing {
+		members = append(members, l.Account.Member())
+	}
+	slices.Sort(members)
 	roots := make([]bool, len(s.fit.Excluded))
 	for i, short := range s.fit.Excluded {
-		_, roots[i] = slices.BinarySearch(s.shortMembers, short.Account.Member())
+		_, roots[i] = slices.BinarySearch(members, short.Account.Member())
 	}
 	return roots
+}
+
+// excuses lists, sorted, the balances on which the knock-ons rest. A lock may find less, and still succeed.
+func (s *settlement) excuses(rules *protocol.Network, failed failures, roots []bool) (balances []protocol.Leg) {
+	if !slices.Contains(roots[:len(failed.shortfalls)], false) {
+		return nil
+	}
+	if rules.Exclusion == protocol.ExcludeMember {
+		legs, _ := s.due.book.Whole()
+		for _, leg := range legs {
+			if _, short := slices.BinarySearch(s.shortMembers, leg.Account.Member()); !short && leg.Amount < 0 {
+				balances = append(balances, protocol.Leg{Account: leg.Account, Amount: -leg.Amount})
+			}
+		}
+		return balances
+	}
+	for i, short := range failed.shortfalls {
+		if !roots[i] && short.ShortfallAmount > 0 {
+			balances = append(balances, protocol.Leg{Account: short.Account, Amount: failed.leftOver(i)})
+		}
+	}
+	slices.SortFunc(balances, func(a, b protocol.Leg) int { return cmp.Compare(a.Account, b.Account) })
+	balances = slices.Compact(balances)
+	for i := range balances {
+		if at, moves := find(s.fit.Legs, balances[i].Account); moves {
+			balances[i].Amount -= s.fit.Legs[at].Amount
+		}
+	}
+	return balances
+}
+
+// missingFrom lists by how much each account holds less than its balance in a list, if it does.
+func (f funds) missingFrom(balances []protocol.Leg) (missing []protocol.Leg) {
+	for _, balance := range balances {
+		if has := f.of(balance.Account); has < balance.Amount {
+			missing = append(missing, protocol.Leg{Account: balance.Account, Amount: balance.Amount - has})
+		}
+	}
+	return missing
 }
 
 // A total is a sum of amounts, which may pass 64 bits.
@@ -98,6 +143,30 @@ func (d *due) failures(shortfalls []netting.Shortfall) failures {
 		heldBy[i] = d.noteAt(int(position)).heldBy
 	}
 	return failures{shortfalls: shortfalls, terms: terms, heldBy: heldBy}
+}
+
+// leftOver returns what the account of a shortfall has beside the obligations that are kept.
+func (fs failures) leftOver(i int) int64 {
+	short := &fs.shortfalls[i]
+	if short.Account.Asset() == protocol.Cash {
+		return fs.terms[i].Cash - short.ShortfallAmount
+	}
+	return fs.terms[i].Quantity - short.ShortfallAmount
+}
+
+// without returns the failures as they are if some sorted accounts have so much less.
+func (fs failures) without(missing []protocol.Leg) failures {
+	if len(missing) == 0 {
+		return fs
+	}
+	fs.shortfalls = slices.Clone(fs.shortfalls)
+	for i := range fs.shortfalls {
+		short := &fs.shortfalls[i]
+		if at, found := find(missing, short.Account); found && short.ShortfallAmount > 0 {
+			short.ShortfallAmount += min(missing[at].Amount, fs.leftOver(i))
+		}
+	}
+	return fs
 }
 
 func (fs *failures) at(i int32) failure {

@@ -75,3 +75,41 @@ func TestAShortfallInOtherBusinessIsMarked(t *testing.T) {
 	story.Want(t, "the sale that was short is unrelated", blamed(t, w, short, "ada", "BUND", false).Unrelated, false)
 	story.Want(t, "the other sale is unrelated", blamed(t, w, other, "ada", "BUND", false).Unrelated, true)
 }
+
+// Bob is to pay Cyd 100, with 40 that Ada owes him and 60 of his own. Ada has nothing, and the council hears too late that Bob has withdrawn.
+func TestAMemberThatWithdrawsWhatItNeedsIsARootCause(t *testing.T) {
+	for _, rule := range []string{protocol.ExcludeObligation, protocol.ExcludeMember} {
+		for name, c := range map[string]struct {
+			beforeCutOff, afterLock uint64
+			knockOn                 bool
+		}{
+			"what it can spare": {beforeCutOff: 10, knockOn: true},
+			"more":              {beforeCutOff: 11},
+			"after the lock":    {beforeCutOff: 1, afterLock: 69, knockOn: true},
+		} {
+			t.Run(rule+", "+name, func(t *testing.T) {
+				w := story.New(t, func(g *protocol.Genesis) { g.Exclusion = rule })
+				w.Deposit("bob", cash, 70)
+				w.Deposit("bob", "GILT", 1)
+				w.Deposit("cyd", "BUND", 1)
+				w.Trade("ada", "bob", "GILT", 1, 40)
+				purchase := w.Trade("bob", "cyd", "BUND", 1, 100)
+				w.CheckBalances()
+				w.Run()
+				story.Want(t, "the withdrawal", w.Withdraw("bob", cash, c.beforeCutOff), protocol.OK)
+				w.Cut()
+				w.Instruct(reserve)
+				w.Report(reserve)
+				if c.afterLock > 0 {
+					story.Want(t, "the later withdrawal", w.Withdraw("bob", cash, c.afterLock), protocol.OK)
+					w.Reserve("eve", "dee", cash, 1) // Its receipt tells of that.
+					w.Instruct(reserve)
+					w.Report(reserve)
+				}
+				w.Run()
+				wantAttempts(t, w, 1, "commit")
+				blamed(t, w, purchase, "bob", cash, c.knockOn)
+			})
+		}
+	}
+}

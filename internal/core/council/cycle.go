@@ -49,6 +49,8 @@ type settlement struct {
 	due           *due
 	outcomeLeaves []branch // of the last attempt
 	cycleOutcomes *cycleOutcomes
+	roots         []bool         // which of its failures are root causes by the figures to which it was fitted
+	excused       []protocol.Leg // and the balances on which the others rest
 }
 
 type reply struct {
@@ -56,6 +58,7 @@ type reply struct {
 	outcome  protocol.Outcome
 	complete bool           // whether all the pages that the lock called for have come
 	cover    []protocol.Leg // what the ledger holds after a pre-locked attempt
+	missing  []protocol.Leg // what its accounts lacked of the balances on which the knock-ons rest
 }
 
 // final returns the ledger's answer to the lock once all its pages have come, and until then zero.
@@ -223,6 +226,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	}
 	reply.complete = !report.More
 	if reply.complete {
+		reply.missing = c.funds.missingFrom(legsOf(ledger, s.excused))
 		s.limited = slices.DeleteFunc(s.limited, func(l protocol.Leg) bool {
 			return l.Account.Asset().Ledger() == ledger && c.funds.of(l.Account) < l.Amount
 		})
@@ -246,6 +250,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 		c.retry(CauseDeposit)
 	default:
 		c.decide(protocol.Commit, NoCause)
+		c.reviseCauses()
 		c.commit()
 	}
 }
@@ -325,7 +330,27 @@ func (c *Council) decideOutcomes() {
 		s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
 	}
 	failed := d.failures(s.fit.Excluded)
-	end := d.decideOutcomes(failed, s.rootCauses(c.rules, failed), s.outcomeLeaves, uint64(c.rules.CarryCycles))
+	s.roots = s.rootCauses(c.rules, failed, nil)
+	s.excused = s.excuses(c.rules, failed, s.roots)
+	c.decideOutcomesBy(failed, s.roots)
+}
+
+// reviseCauses works out the outcomes again if a member has withdrawn so much that it was no knock-on after all. No proposal names a cause.
+func (c *Council) reviseCauses() {
+	s := c.settling
+	missing := slices.Concat(s.replies[protocol.ReserveLedger].missing, s.replies[protocol.TitleNet].missing)
+	if len(missing) == 0 {
+		return
+	}
+	failed := c.due().failures(s.fit.Excluded)
+	if roots := s.rootCauses(c.rules, failed, missing); !slices.Equal(roots, s.roots) {
+		c.decideOutcomesBy(failed, roots)
+	}
+}
+
+func (c *Council) decideOutcomesBy(failed failures, roots []bool) {
+	s, d := c.settling, c.due()
+	end := d.decideOutcomes(failed, roots, s.outcomeLeaves, uint64(c.rules.CarryCycles))
 	end.summary.assertAccountsFor(d.rows.Len() + len(d.withdrawn))
 	s.cycleOutcomes = &end
 }

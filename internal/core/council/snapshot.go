@@ -127,7 +127,7 @@ func (s *settlement) append(b []byte) []byte {
 	for _, ledger := range protocol.Ledgers {
 		reply := s.replies[ledger]
 		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
-		b = wire.AppendBool(b, reply.complete)
+		b = protocol.AppendLegs(wire.AppendBool(b, reply.complete), reply.missing)
 	}
 	return s.netting.append(b)
 }
@@ -154,6 +154,7 @@ func readSettlement(r *wire.Reader) *settlement {
 			outcome:  protocol.Outcome(r.Byte()),
 			cover:    protocol.ReadLegs(r),
 			complete: r.Bool(),
+			missing:  protocol.ReadLegs(r),
 		}
 	}
 	s.netting = readNetting(r)
