@@ -28,3 +28,9 @@ No other request has a list of numbers. JSON is decoded by appending, and so is 
 ## Cost
 
 A `GetOverruns` with more than 256 numbers gets `TOO_LARGE`, where it got `MALFORMED`. The SDK no longer takes two ways of writing a response that Protocol Buffers allows.
+
+## The attempt to break it
+
+A second reader found nothing. By test, the SDK decoded each of the 78 messages that are not requests with every message inside it set and two items in every list. A walk of the schema found no other list of numbers in a request, and no map.
+By reading, the server's count stops only where the decoder fails too, and it takes every encoding of up to 256 numbers. Only nodes write what the SDK reads, and they pack each list once.
+JSON has no such count, but its limit on commas bounds the list, and it is decoded in linear time. Consensus messages have no list of numbers.

@@ -20,3 +20,8 @@ If the name is longer than any name can be, the workers get an empty bundle. The
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader found nothing, by reading. An unknown venue is the first thing that either process finds in a bundle, so the answers agree.
+A long list of omissions does not go to every worker: it is written afresh for each one's rows, or replaced if it makes no tree.

@@ -29,3 +29,5 @@ By test, the shards, the council and both ledgers were restored from their own s
 
 Late snapshots of 20 of those histories were then damaged at several hundred places each, in five ways. The council had the same looseness, in what waits from each venue for each member, which no seed of its fuzzer has.
 It now requires that order too, and `TestWhatWaitsFromVenuesIsRestoredOnlyAsItWasWritten` failed before that. No other damaged snapshot was restored and then written differently, and none caused a panic.
+
+A third reader found no honest snapshot that the council's new rule refuses, by reading. The loads are written by venue and then by member, and no member's number passes the count by which the places are reckoned.

@@ -22,3 +22,8 @@ The council's overview names the instructions that carry the last commit and the
 ## Cost
 
 None. The times of a resumed attempt stay unknown.
+
+## The attempt to break it
+
+A second reader found nothing. By test, in 4,800 random histories with deadlines, backlogs, pages and reservations, a recorder was restarted after every block and followed for twelve more. It always agreed with one that never was.
+By reading, a resumed cycle may add a line without attempts to the file of timelines, and the next start passes over such a line.
