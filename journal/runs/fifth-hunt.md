@@ -224,3 +224,17 @@ The 13 changed records of the hunt in the commands were not kept. So the same ki
 
 **Also found:** [ops-genesis-overwritten](../bugs/ops-genesis-overwritten.md), and one more case each of [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md#the-attempt-to-break-it) and
 [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md#the-attempt-to-break-it). The runbook's [remaining procedures](guide-and-runbook-after-the-fixes.md#the-remaining-procedures-at-2748c17) were followed on real processes.
+
+## Netting and the council against an oracle
+
+One reviewer ran netting, alone and inside the council, against plain arithmetic. That found [core-withdrawal-called-a-knock-on](../bugs/core-withdrawal-called-a-knock-on.md).
+
+| what was run | result |
+| --- | --- |
+| 97,000 random books of up to 71 obligations, at both efforts, through every way of fitting, with amounts around 2^31, 2^38, 2^53 and 2^63. Each was checked for overdrafts, reasons, exchanges by age or by urgency, and the same choice from its cover alone. One in 16 was fitted again on other cores and from other lists. The bound on value was held against every subset of those with up to 11 obligations. | passed |
+| 3,000 histories of six cycles, with a restore before every block. Deposits, withdrawals, reservations, holds, marks, deadlines and single instructions and receipts came at random, around the balance check, the closing balances, the cut and the lock. Each cycle was held against the least and the most that each account had between its cut and its commit. | Two cycles gave a false knock-on. Some amounts lacked were too low after a withdrawal, as PROTOCOL.md says. |
+| 4,800 such histories after the fix, with more withdrawals just before the cut | passed |
+
+The first 300 histories failed because the oracle counted reserved amounts as funds.
+
+**Not reached.** The histories had no dates, shapes, venues, amendments or corrupt ledger, and only small books. Nothing was run on real processes.
