@@ -234,7 +234,8 @@ One reviewer ran netting, alone and inside the council, against plain arithmetic
 | 97,000 random books of up to 71 obligations, at both efforts, through every way of fitting, with amounts around 2^31, 2^38, 2^53 and 2^63. Each was checked for overdrafts, reasons, exchanges by age or by urgency, and the same choice from its cover alone. One in 16 was fitted again on other cores and from other lists. The bound on value was held against every subset of those with up to 11 obligations. | passed |
 | 3,000 histories of six cycles, with a restore before every block. Deposits, withdrawals, reservations, holds, marks, deadlines and single instructions and receipts came at random, around the balance check, the closing balances, the cut and the lock. Each cycle was held against the least and the most that each account had between its cut and its commit. | Two cycles gave a false knock-on. Some amounts lacked were too low after a withdrawal, as PROTOCOL.md says. |
 | 4,800 such histories after the fix, with more withdrawals just before the cut | passed |
+| 8,000 more, most with a backlog, and with last days and several receipts to a block. These ran with a draft of the change that watches fewer deposits in a backlog. | passed |
 
 The first 300 histories failed because the oracle counted reserved amounts as funds.
 
-**Not reached.** The histories had no dates, shapes, venues, amendments or corrupt ledger, and only small books. Nothing was run on real processes.
+**Not reached.** The histories had no later settlement dates, shapes, venues, amendments or corrupt ledger, and only small books. Nothing was run on real processes.
