@@ -29,3 +29,15 @@ Eleven such planted bugs were also run on 8 histories of payments and reservatio
 ## Cost
 
 A few comparisons for each block, and one sum for each account that has had a reservation. No format changed.
+
+## The attempt to break it
+
+By test, no honest history failed. The simulator's logs were exported for 440 seeds, with Byzantine nodes, partitions, handovers, retired keys, wrong clocks, venues,
+transactions and reservations that wait, and releases by motion. Each was audited three times: whole, with the logs ending at random moments, and so again but divided.
+All 1,203 audits without a corrupt ledger passed. With one, the only findings were of receipts that its log does not explain.
+A first trial also used the simulator's small pages of receipts. Those seeds failed at instruction 1, because the audit asks for pages of the real size, as every real node does.
+Tests on real processes that end in an audit passed too, after a thief's reservations, changes of members, killed nodes and forgotten dates.
+
+By reading, a ledger takes instructions only in turn, and the council puts each lock before its certificate. So an honest certificate that comes early, late or twice is never on an audit log out of place.
+
+Two forged histories still passed. They are fixed in [audit-reservation-and-its-certificate](audit-reservation-and-its-certificate.md).

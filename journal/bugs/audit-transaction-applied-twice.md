@@ -21,3 +21,12 @@ A case of `TestBugsThatAllNodesShareAreCaught`, on `TestAHistoryThatEndsWithAbor
 ## Cost
 
 One look-up for each ledger transaction that was applied, and a record under `$TMPDIR` of its signer, its id and a height. No format changed.
+
+## The attempt to break it
+
+By test, the simulator's histories pass, as [audit-certificate-not-followed](audit-certificate-not-followed.md) tells. An audit of 200,000 mints took 12.5 MB under `$TMPDIR`, and one of 130,000 took 6.1 MB.
+The heap stayed at about 55 MB in both. AUDIT.md had counted only obligations, and now asks for room for ledger transactions too.
+
+By reading, a ledger never forgets an id, and the audit's record has the same signer and id as the ledger's. One that was refused, postponed or dropped with its key
+gets no record, so it can be sent again. One that is applied twice in a single block is booked once, and the balances then differ.
+The audit's own books do not show that a refusal is final, and AUDIT.md does not say that they do.

@@ -62,6 +62,15 @@ func TestASecondCertificateIsFoundPastTheCouncilsEnd(t *testing.T) {
 		instruct(w, cash, protocol.Certificate{Digest: w.Council.Cycle(1).Attempts[0].Digest, Verdict: protocol.Abort})
 		exportOf(t, w).fails(auditlog.Ledger(cash), "has a second certificate")
 	})
+	t.Run("a reservation that is drawn, and released at the other ledger", func(t *testing.T) {
+		w := small(t)
+		q := w.Reserve("ada", "eve", "CASH", 5)
+		w.Run()
+		w.End(protocol.Draw, q)
+		w.Run()
+		instruct(w, bonds, protocol.Certificate{Digest: w.Net.ReservationDigest(&q), Verdict: protocol.Abort})
+		exportOf(t, w).fails(auditlog.Ledger(bonds), "the two ledgers are given different certificates")
+	})
 	t.Run("a reservation that is drawn twice", func(t *testing.T) {
 		w := small(t)
 		q := w.Reserve("ada", "eve", "CASH", 5)
@@ -72,6 +81,19 @@ func TestASecondCertificateIsFoundPastTheCouncilsEnd(t *testing.T) {
 		w.Holds("eve", "CASH", 10, 0)
 		exportOf(t, w).fails(auditlog.Ledger(cash), "has a second certificate")
 	})
+}
+
+// A ledger forgets a reservation that has ended, and would lock the same signed request again.
+func TestAReservationAfterItsCertificateIsFoundPastTheCouncilsEnd(t *testing.T) {
+	cash := protocol.ReserveLedger
+	for _, verdict := range []protocol.Verdict{protocol.Commit, protocol.Abort} {
+		w := small(t)
+		q := w.Reserve("ada", "eve", "CASH", 5)
+		w.Run()
+		instruct(w, cash, protocol.Certificate{Digest: w.Net.ReservationDigest(&q), Verdict: verdict})
+		instruct(w, cash, protocol.Reserve{Request: q})
+		exportOf(t, w).fails(auditlog.Ledger(cash), "is locked after its certificate")
+	}
 }
 
 func TestAReservationThatItsMemberDidNotSignIsFoundPastTheCouncilsEnd(t *testing.T) {

@@ -32,7 +32,7 @@ type ledgerAudit struct {
 	misreported error
 	// overdraft is the first debit that was not there when it was applied, even if the same block made up for it.
 	overdraft error
-	// repeated is the first ledger transaction that was applied again in a later block.
+	// repeated is the first ledger transaction that was applied again in a later block, or reservation that was locked after its certificate.
 	repeated error
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
@@ -42,6 +42,8 @@ type ledgerAudit struct {
 	proposed uint64
 	// verdicts has the certificates on those proposals, in order.
 	verdicts []verdict
+	// strays has the certificates on digests that the ledger had neither locked nor been offered as proposals.
+	strays []verdict
 	// certified has the verdict of every certificate that the ledger took, whatever its digest is of.
 	certified map[protocol.Hash]protocol.Verdict
 	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
@@ -58,7 +60,7 @@ type lock struct {
 	cycle uint64 // zero for a reservation
 }
 
-// A verdict is a certificate on a proposal, and where a ledger took it.
+// A verdict is a certificate, and where a ledger took it.
 type verdict struct {
 	protocol.Certificate
 	auditRecord, cycle uint64
@@ -207,14 +209,19 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 			}
 		case protocol.Reserve:
 			q := &step.Request
-			if results[protocol.Result{Digest: net.ReservationDigest(q), Outcome: protocol.Locked}] && !signed(net, q) {
+			digest := net.ReservationDigest(q)
+			locked := results[protocol.Result{Digest: digest, Outcome: protocol.Locked}]
+			if locked && !signed(net, q) {
 				return fmt.Errorf("five authorities asked for the reservation %q, which %q did not sign", q.ID, q.Member)
 			}
-			offer(net.ReservationDigest(q), lock{legs: []protocol.Leg{
+			if _, ended := l.certified[digest]; locked && ended && l.repeated == nil {
+				l.repeated = fmt.Errorf("the reservation %q is locked after its certificate", q.ID)
+			}
+			offer(digest, lock{legs: []protocol.Leg{
 				{Account: l.account(q.Member, q.Asset), Amount: -int64(q.Amount)},
 				{Account: l.account(q.Beneficiary, q.Asset), Amount: int64(q.Amount)},
 			}})
-			if !results[protocol.Result{Digest: net.ReservationDigest(q), Outcome: protocol.Blocked}] {
+			if !results[protocol.Result{Digest: digest, Outcome: protocol.Blocked}] {
 				l.reservations++
 			}
 		case protocol.Certificate:
@@ -226,8 +233,11 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 				return fmt.Errorf("the receipt does not follow the certificate to %s %x", step.Verdict, step.Digest)
 			}
 			cycle := l.cycle
+			taken := verdict{Certificate: step, auditRecord: l.auditRecord, cycle: cycle}
 			if _, onProposal := l.offered[step.Digest]; onProposal {
-				l.verdicts = append(l.verdicts, verdict{Certificate: step, auditRecord: l.auditRecord, cycle: cycle})
+				l.verdicts = append(l.verdicts, taken)
+			} else if _, locked := l.locks[step.Digest]; !locked {
+				l.strays = append(l.strays, taken)
 			}
 			if err := l.obey(step); err != nil {
 				return err
@@ -290,7 +300,7 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 	return nil
 }
 
-// compareVerdicts holds the ledger's verdicts on proposals against the other ledger's, as far as both go. The audit of
+// compareVerdicts holds the ledger's verdicts against the other ledger's, as far as both go. The audit of
 // the council does that too, but whoever certified two verdicts can also end the council's audit log before them.
 func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 	for i, v := range l.verdicts {
@@ -306,6 +316,14 @@ func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 		}
 		l.note(&Finding{AuditRecord: v.auditRecord, Cycle: v.cycle, What: wrong})
 		return
+	}
+	for _, v := range l.strays {
+		// The other ledger's own comparison names one that is on a proposal.
+		_, onProposal := other.offered[v.Digest]
+		if theirs, certified := other.certified[v.Digest]; certified && !onProposal && theirs != v.Verdict {
+			l.note(&Finding{AuditRecord: v.auditRecord, Cycle: v.cycle, What: "the two ledgers are given different certificates"})
+			return
+		}
 	}
 }
 
