@@ -310,14 +310,17 @@ var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
 	c.finishSaving()
 	n := c.self
-	var data []byte
-	if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
-		data = c.download(ctx, o, holders)
-	} else {
+	roster := n.Net().Roster()
+	o, holders := c.agreed(ctx)
+	if len(holders) == 0 || o.height < height {
 		// Peers prune only below their checkpoints, so the gap in our log may be damage.
 		c.followers.orderer.log.Backfill(c.applied.Load() + 1)
+		return checkpoint{}, errNoCheckpoint
 	}
-	if data == nil {
+	agreed, stop := c.whileAgreed(ctx, roster, holders)
+	defer stop()
+	data := c.download(agreed, o, holders)
+	if data == nil || !c.stillAgreed(roster, holders) {
 		return checkpoint{}, errNoCheckpoint
 	}
 	c.forsaken.Store(0)
@@ -327,10 +330,10 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	fetching, done := c.untilOutdated(ctx, next.day(), protocol.Date(next.contents.From), next.height)
+	fetching, done := c.untilOutdated(agreed, next.day(), protocol.Date(next.contents.From), next.height)
 	defer done()
 	err = c.gatherHistory(fetching, next.contents)
-	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil || !c.stillAgreed(roster, holders) {
 		return next, errNoCheckpoint // What has been fetched counts towards the later one.
 	} else if err != nil {
 		return next, err

@@ -10,13 +10,14 @@ import (
 	"strings"
 	"testing"
 
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 
 func openCheckpointsIn(t *testing.T, dir string) *checkpoints {
 	t.Helper()
-	options := Options{Config: &config.Node{DataDir: dir}, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
+	options := Options{Config: &config.Node{DataDir: dir, Network: cast.New().Net}, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
 	self := &Self{Options: options}
 	c, err := openCheckpoints(self, &Fetcher{Self: self}, &Followers{Self: self, byName: map[string]*checkpoints{}}, "machine")
 	if err != nil {

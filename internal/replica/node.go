@@ -91,6 +91,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.Orderer.log = log
 	n.shortLog = log.Short
 	n.Registrar.consensusLog = log
+	n.Registrar.OnPeerReplaced(log.Replaced)
 	n.Links.Handle(TopicLog, links.hear(log))
 	n.Links.Serve(TopicLog, links.serve(log))
 	return n, nil

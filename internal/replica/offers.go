@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
@@ -26,11 +27,12 @@ type poll struct {
 		asking  bool
 		offers  []offer
 		heardAt time.Time
+		roster  *protocol.Roster // as of the call that brought the offers
 	}
 }
 
 // ask calls a peer, unless a call to it is open already.
-func (p *poll) ask(peer protocol.NodeID, call func() []offer) {
+func (p *poll) ask(roster *protocol.Roster, peer protocol.NodeID, call func() []offer) {
 	of := &p.byPeer[peer]
 	p.mu.Lock()
 	open := of.asking
@@ -45,16 +47,21 @@ func (p *poll) ask(peer protocol.NodeID, call func() []offer) {
 	of.asking = false
 	of.offers = offers
 	of.heardAt = time.Now()
+	of.roster = roster
 }
 
-// latest returns the latest checkpoint that more than so many peers have lately offered.
-func (p *poll) latest(faults int) (best offer, holders []protocol.NodeID) {
+// latest returns the latest checkpoint that more than so many peers have lately offered. Only those count who have their seats in a roster.
+func (p *poll) latest(roster *protocol.Roster, faults int) (best offer, holders []protocol.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	byOffer := map[offer][]protocol.NodeID{}
 	for i, of := range p.byPeer {
+		peer := protocol.NodeID(i)
+		if time.Since(of.heardAt) >= CallTimeout || !roster.Keeps(of.roster, peer) {
+			continue
+		}
 		for _, o := range of.offers {
-			if peer := protocol.NodeID(i); time.Since(of.heardAt) < CallTimeout && !slices.Contains(byOffer[o], peer) {
+			if !slices.Contains(byOffer[o], peer) {
 				byOffer[o] = append(byOffer[o], peer)
 			}
 		}
@@ -75,7 +82,7 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 	asked := make(chan struct{}, len(peers))
 	for _, peer := range peers {
 		go func() {
-			c.poll.ask(peer, func() []offer { return c.offersOf(ctx, peer) })
+			c.poll.ask(n.Net().Roster(), peer, func() []offer { return c.offersOf(ctx, peer) })
 			asked <- struct{}{}
 		}()
 	}
@@ -87,7 +94,29 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 		case <-waiting.Done():
 		}
 	}
-	return c.poll.latest(n.Group.Faults())
+	return c.poll.latest(n.Net().Roster(), n.Group.Faults())
+}
+
+// stillAgreed reports whether more of a checkpoint's holders than could be Byzantine have kept the seats that they had in a roster.
+func (c *checkpoints) stillAgreed(then *protocol.Roster, holders []protocol.NodeID) bool {
+	now, seated := c.self.Net().Roster(), 0
+	for _, peer := range holders {
+		if now.Keeps(then, peer) {
+			seated++
+		}
+	}
+	return seated > c.self.Group.Faults()
+}
+
+// whileAgreed returns a context that ends soon after stillAgreed has turned false. A forged checkpoint may name blobs that never come.
+func (c *checkpoints) whileAgreed(ctx context.Context, then *protocol.Roster, holders []protocol.NodeID) (_ context.Context, done func()) {
+	agreed, giveUp := context.WithCancel(ctx)
+	go func() {
+		defer giveUp()
+		for idle.For(agreed, RetryInterval) == nil && c.stillAgreed(then, holders) {
+		}
+	}()
+	return agreed, giveUp
 }
 
 func (c *checkpoints) offersOf(ctx context.Context, peer protocol.NodeID) []offer {

@@ -103,6 +103,18 @@ func (m *lagMeter) hear(peer int, msg []byte, now time.Time) {
 	m.peers[peer] = peerProgress{progress: report, heard: now}
 }
 
+// forget drops the report of a peer who has been replaced, and lowers the heights that it has noted to what the others vouch for.
+func (m *lagMeter) forget(peer int, g protocol.Group, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peers[peer] = peerProgress{}
+	others, _ := m.vouched(g, now)
+	if i := slices.IndexFunc(m.ofPeers, func(s sighting) bool { return s.height > others.applied }); i >= 0 {
+		m.ofPeers[i].height = others.applied // It may have displaced a true height that is still overdue.
+		m.ofPeers = m.ofPeers[:i+1]
+	}
+}
+
 // vouched returns the progress that more peers have lately reported than can be Byzantine, so that
 // an honest one has really come that far, and how many peers have reported. It needs m.mu.
 func (m *lagMeter) vouched(g protocol.Group, now time.Time) (reached progress, reports int) {
@@ -181,6 +193,7 @@ func newHealth(self *Self, followers *Followers, registrar *Registrar, role Role
 	h := &Health{Self: self, followers: followers, registrar: registrar, role: role}
 	self.Go(h.measureLag)
 	self.Links.Handle(TopicProgress, self.FromPeers(func(peer int, msg []byte) { h.lag.hear(peer, msg, time.Now()) }))
+	registrar.OnPeerReplaced(func(peer int) { h.lag.forget(peer, h.Group, time.Now()) })
 	return h
 }
 

@@ -82,3 +82,23 @@ func TestANodeKnowsWhenItIsBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestARetiredPeerCannotKeepANodeBehind(t *testing.T) {
+	boast, ahead := progress{applied: math.MaxUint64, settled: math.MaxUint64}, progress{applied: 90, settled: 7}
+	late := standing{progress: progress{applied: 50, settled: 7}, group: protocol.Council, height: 50}
+	m, own, now := lagged(time.Minute, func(tick uint64) (standing, []progress) {
+		if tick < 10 {
+			return late, []progress{ahead, ahead, ahead, ahead, ahead, ahead}
+		}
+		return late, []progress{boast, boast, boast, ahead, ahead, ahead}
+	})
+	m.forget(3, protocol.Council, now)
+	m.sample(own, now)
+	if m.behind(own, now) == nil {
+		t.Error("it has forgotten that honest peers are ahead")
+	}
+	own.progress = ahead
+	if err := m.behind(own, now); err != nil {
+		t.Errorf("once it has caught up with those: %v", err)
+	}
+}

@@ -94,6 +94,7 @@ type Registrar struct {
 	evidence  *EvidenceFile
 	proposers *ProposerRecords
 	notices   enquirer
+	forgets   []func(peer int) // fixed before the node runs
 
 	consensusLog *consensus.Log // nil at a node with a mirror
 	news         chan struct{}
@@ -119,6 +120,10 @@ func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers
 	n.Go(r.askAround)
 	return r
 }
+
+// OnPeerReplaced adds a function that forgets what a node of this group has said. It is given that node's place in the group,
+// once the seat has changed hands and the link to the retired key has ended. Call it before the node runs.
+func (r *Registrar) OnPeerReplaced(forget func(peer int)) { r.forgets = append(r.forgets, forget) }
 
 func (r *Registrar) hear(list []byte) {
 	handovers, _ := wire.Parse(list, readHandovers)
@@ -214,6 +219,13 @@ func (r *Registrar) adopt(ctx context.Context) error {
 			if config.Linked(c.ID, id) {
 				r.Links.Send(int(id), transport.Urgent, TopicHandovers, appendHandovers(nil, fresh[len(fresh)-1:]))
 				r.Links.Link(int(id), transport.Peer{Key: latest.Node(id).LinkKey, Address: c.Dials(id), Fallback: c.Fallback(id)})
+			}
+		}
+	}
+	for _, h := range fresh {
+		if seat := h.Change.Node; seat.Group() == r.Group && seat != r.ID {
+			for _, forget := range r.forgets {
+				forget(seat.Index())
 			}
 		}
 	}

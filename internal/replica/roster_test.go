@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -99,5 +100,40 @@ func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 	}
 	if !errors.Is(stopped, ErrRetired) {
 		t.Errorf("on two peers' word: %v", stopped)
+	}
+}
+
+// relinking wires note which seats have been linked anew.
+type relinking struct {
+	logWires
+	keys map[int]protocol.Key
+}
+
+func (w relinking) Link(peer int, to transport.Peer) { w.keys[peer] = to.Key }
+
+func TestAPeersWordIsForgottenOnceItsLinkHasEnded(t *testing.T) {
+	const g = protocol.TitleNet
+	id, peer, keys := g.Node(3), g.Node(1), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
+	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[3] = keys.Info("", "") })
+	links := relinking{logWires: logWires{self: id, queues: new([protocol.Nodes]chan wired)}, keys: map[int]protocol.Key{}}
+	n := must(Open(Options{
+		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+		Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }, Links: links,
+	}, noRole{}, Alone{}))
+	defer n.Registrar.consensusLog.Close()
+	var forgotten []int
+	n.Registrar.OnPeerReplaced(func(place int) {
+		forgotten = append(forgotten, place)
+		if links.keys[int(peer)] != c.Net.Node(peer).LinkKey {
+			t.Error("the retired key can still speak")
+		}
+	})
+	now := time.Now()
+	n.Health.lag.hear(peer.Index(), progress{applied: 9}.encode(), now)
+	c.Succeed(protocol.ReserveLedger.Node(2))
+	c.Succeed(peer)
+	must(0, n.Registrar.adopt(t.Context()))
+	if _, reports := n.Health.lag.vouched(g, now); reports != 0 || !slices.Equal(forgotten, []int{peer.Index()}) {
+		t.Errorf("%d reports of progress are left, and the places forgotten are %v", reports, forgotten)
 	}
 }

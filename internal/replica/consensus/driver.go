@@ -27,12 +27,14 @@ const (
 
 type message struct {
 	from   int
+	tenure uint32 // Of its sender, as of its arrival.
 	weight int64
 	body   any
 }
 
 // peer is what the driver knows about another node.
 type peer struct {
+	tenure      uint32 // Of the holder whom all this is about.
 	status      status
 	height      uint64 // The last block that it seems to have.
 	heardAt     time.Time
@@ -97,6 +99,21 @@ func newDriver(l *Log) *driver {
 // members leaves out the outgoing validator.
 func (d *driver) members() []peer { return d.known[:d.chain.size] }
 
+// forgetReplaced starts afresh with each peer that has been replaced, so that the retired key bears nobody out.
+func (d *driver) forgetReplaced() {
+	for i := range d.known {
+		p, tenure := &d.known[i], d.peers[i].tenure.Load()
+		if p.tenure == tenure {
+			continue
+		}
+		*p = peer{tenure: tenure, held: p.held, heldWeight: p.heldWeight}
+		if call := slices.IndexFunc(d.open, func(f *fetch) bool { return f.Peer == i }); call >= 0 {
+			d.open[call].cancel()
+			d.open = slices.Delete(d.open, call, call+1)
+		}
+	}
+}
+
 func (d *driver) run() {
 	defer close(d.stopped)
 	defer d.calls.Wait()
@@ -155,6 +172,7 @@ func (d *driver) untilTick(resting bool) time.Duration {
 
 // review does whatever the last event has made possible.
 func (d *driver) review() {
+	d.forgetReplaced()
 	if height := d.damagedAt.Swap(0); height != 0 {
 		d.dropDamaged(height)
 	}
@@ -248,11 +266,17 @@ func (d *driver) guard() {
 }
 
 func (d *driver) handle(m message) {
+	d.forgetReplaced()
+	seated := m.tenure == d.known[m.from].tenure
 	switch body := m.body.(type) {
 	case status:
-		d.onStatus(m.from, body)
+		if seated {
+			d.onStatus(m.from, body)
+		}
 	case *decided:
-		d.onPeriod(m.from, body)
+		if seated {
+			d.onPeriod(m.from, body)
+		}
 	default:
 		p := &d.known[m.from]
 		p.height = max(p.height, uint64(m.height()-1))

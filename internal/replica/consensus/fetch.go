@@ -249,6 +249,7 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 }
 
 func (d *driver) onAnswer(a answer) {
+	d.forgetReplaced()
 	i := slices.Index(d.open, a.fetch)
 	if i < 0 {
 		return // It was cancelled.

@@ -168,8 +168,9 @@ type Log struct {
 
 // link is what goroutines other than the driver need to know about a peer.
 type link struct {
-	queued    atomic.Int64 // The weight of its messages in the inbox.
-	following atomic.Bool  // It says that it does not vote, so it will not propose.
+	queued    atomic.Int64  // The weight of its messages in the inbox.
+	following atomic.Bool   // It says that it does not vote, so it will not propose.
+	tenure    atomic.Uint32 // How often Replaced has been called for it.
 }
 
 // Open starts a node. It follows the group, and signs nothing until StartVoting.
@@ -249,6 +250,7 @@ func (l *Log) Receive(from int, msg []byte) {
 	if from < 0 || from >= len(l.peers) || from == l.cfg.Self || l.ctx.Err() != nil {
 		return
 	}
+	tenure := l.peers[from].tenure.Load()
 	body, err := l.chain.decode(msg)
 	if err != nil {
 		l.cfg.Log.Debug("dropped a bad message", "peer", from, "err", err)
@@ -266,13 +268,20 @@ func (l *Log) Receive(from int, msg []byte) {
 		if p, ok := body.(proposed); ok && from == l.chain.proposer(p.proposal.Height, p.proposal.Round) {
 			l.timeouts.proposalArrived(from, p.proposal.Height, p.proposal.Round)
 		}
-		m := message{from: from, weight: int64(len(msg)) + messageWeight, body: body}
+		m := message{from: from, tenure: tenure, weight: int64(len(msg)) + messageWeight, body: body}
 		if l.peers[from].queued.Add(m.weight) > maxPeerWeight {
 			l.peers[from].queued.Add(-m.weight)
 			return
 		}
 		l.inbox <- m // There is room for every peer's whole share.
 	}
+}
+
+// Replaced says that a peer's place has gone to another key, and that the old key's messages have stopped coming from there.
+// Whatever rests on that peer's word alone is forgotten. Its votes and proposals prove themselves, and are kept.
+func (l *Log) Replaced(peer int) {
+	l.peers[peer].tenure.Add(1)
+	signal(l.nudge)
 }
 
 // Submit offers an entry for ordering, and owns it afterwards. With forward it goes

@@ -281,6 +281,43 @@ func TestRetiredKeysCannotRewriteHistory(t *testing.T) {
 	c.converge()
 }
 
+// One peer has said something false, and has then been replaced. Another peer says the same.
+func TestARetiredPeerBearsNobodyOut(t *testing.T) {
+	t.Parallel()
+	for name, believes := range map[string]func(d *driver, from int, forged *decided) bool{
+		"a period": func(d *driver, from int, forged *decided) bool {
+			d.handle(message{from: from, body: forged})
+			return d.chain.latest().epoch > 0
+		},
+		"a block": func(d *driver, from int, forged *decided) bool {
+			return len(d.corroborate(from, fetched{forged})) > 0
+		},
+		"that the log is empty": func(d *driver, from int, _ *decided) bool {
+			d.handle(message{from: from, body: status{Nonce: 1, Echo: d.nonce, Base: 1}})
+			d.guard()
+			return d.guarded
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const retired, byzantine = 2, 0
+			c := withHeirs(t, 4, 0, 1, retired)
+			forged := c.forgeFirstBlock(string(handoverEntry(1)))
+			c.announced.Store(2)
+			d := newDriver(c.nodes[3].open()) // The log's own driver hears nobody.
+			if believes(d, retired, forged) {
+				t.Fatal("one peer's word was enough")
+			}
+			c.announced.Store(3)
+			d.Replaced(retired)
+			d.handle(message{from: retired, body: forged}) // These were still in the inbox.
+			d.handle(message{from: retired, body: status{Nonce: 1, Echo: d.nonce, Base: 1}})
+			if believes(d, byzantine, forged) {
+				t.Error("the retired peer's word still counted")
+			}
+		})
+	}
+}
+
 func TestALaterCopyOfAHandoverProvesNothing(t *testing.T) {
 	t.Parallel()
 	c := withHeirs(t, 4, 0)

@@ -98,6 +98,20 @@ func TestARetiredKeyLosesItsStreams(t *testing.T) {
 	}
 }
 
+// Its connection is closed a moment later, and what had been read from it is still in a buffer.
+func TestARetiredKeysLastMessagesAreNotDelivered(t *testing.T) {
+	t.Parallel()
+	m, delivered := unstarted(t, 1), 0
+	m.Handle(topicTest, func(int, []byte) { delivered++ })
+	in := &inbound{peer: m.peer(0), evicted: make(chan struct{})}
+	in.deliver(topicTest, nil)
+	m.Link(0, Peer{Key: publicOf(9), Address: "127.0.0.1:1"})
+	in.deliver(topicTest, nil)
+	if delivered != 1 {
+		t.Errorf("%d messages were delivered, and one came before the handover", delivered)
+	}
+}
+
 func TestAPeerWithOneTopicIsAnsweredOnNoOther(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked(serveSizes([]byte{}))

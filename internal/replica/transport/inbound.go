@@ -231,8 +231,8 @@ func (in *inbound) deliver(topic Topic, msg []byte) {
 	}
 	p.metered(p.budgets.messages[in.Lane], len(msg), func() {
 		h := p.transport.handlers[topic]
-		heard := p.Only == 0 || topic == p.Only
-		if h != nil && heard && in.current() { // Its successor may have delivered later messages.
+		heard := p.ctx.Err() == nil && (p.Only == 0 || topic == p.Only) // A link ends a moment before its connections.
+		if h != nil && heard && in.current() {                          // Its successor may have delivered later messages.
 			h(p.index, msg)
 		}
 	})

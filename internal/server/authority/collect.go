@@ -154,7 +154,9 @@ func (c *collector) caughtUp(awaited time.Time) bool {
 }
 
 // fromPeers returns a chunk on whose hash more authorities agree than could be Byzantine, or nothing.
+// If a handover becomes known meanwhile, one of those may be retired, and the caller has to ask again.
 func (f *scheduler) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk []byte) {
+	epoch := f.node.Net().Epoch()
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	q.HashOnly = true
@@ -167,6 +169,9 @@ func (f *scheduler) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk
 			}
 			return chunk != nil
 		})
+	}
+	if f.node.Net().Epoch() != epoch {
+		return nil
 	}
 	return chunk
 }

@@ -51,6 +51,7 @@ func newScheduler(n *replica.Node, set *shards.Set, router *shardrouter.Router) 
 	f.taken[0] = map[protocol.Hash]struct{}{}
 	f.export()
 	n.Links.Handle(replica.TopicRoutes, n.FromPeers(f.onRoutes))
+	n.Registrar.OnPeerReplaced(f.forgetRoutes)
 	n.Links.Handle(replica.TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
 	n.Links.Serve(replica.TopicReport, n.ForOwn(f.brief))
 	n.Go(func(ctx context.Context) error {
@@ -122,6 +123,13 @@ func (f *scheduler) onRoutes(peer int, msg []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.routes[peer] = routes
+}
+
+// forgetRoutes keeps a retired authority from having a say in how much of the log is pruned.
+func (f *scheduler) forgetRoutes(peer int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.routes[peer] = placement.Routes{}
 }
 
 func (f *scheduler) hear(msg []byte) (placement.Report, error) {

@@ -51,6 +51,7 @@ type Router struct {
 	transport.Network
 	config *config.Node
 	routes atomic.Pointer[placement.Map]
+	keys   sync.Map // the key of each link, by its name in the transport
 
 	mu     sync.Mutex
 	linked map[int]transport.Peer // what Route has linked
@@ -74,6 +75,9 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	}
 	s := &Router{Network: links, config: c}
 	s.routes.Store(new(placement.Map))
+	for at, peer := range peers {
+		s.keys.Store(at, protocol.Key(peer.Key))
+	}
 	return s, nil
 }
 
@@ -92,12 +96,31 @@ func (s *Router) Send(to int, lane transport.Lane, topic transport.Topic, msg []
 	s.Network.Send(to, lane, topic, msg)
 }
 
-// Call implements transport.Network.
+// Call implements transport.Network. Links follow a handover a little after it is known, and no call goes to the retired key meanwhile.
 func (s *Router) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+	at := to
 	if shard, ok := ctx.Value(shardKey{}).(int); ok {
-		to = s.holder(to, shard)
+		at = s.holder(to, shard)
 	}
-	return s.Network.Call(ctx, to, topic, request)
+	if s.retired(to, at) {
+		return nil, transport.ErrDown
+	}
+	return s.Network.Call(ctx, at, topic, request)
+}
+
+// retired reports whether the link to a process of another node has a key that no longer holds the seat.
+func (s *Router) retired(node, at int) bool {
+	if node < 0 || node >= protocol.Nodes || node == int(s.config.ID) {
+		return false
+	}
+	key, linked := s.keys.Load(at)
+	return linked && key != s.config.Network.Node(protocol.NodeID(node)).LinkKey
+}
+
+// Link implements transport.Network.
+func (s *Router) Link(at int, to transport.Peer) {
+	s.Network.Link(at, to)
+	s.keys.Store(at, protocol.Key(to.Key))
 }
 
 // Alive implements transport.Network. To a worker, another authority is alive if any of its processes is.
