@@ -14,10 +14,15 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A fakeGovernance tells of the amendments that it is given.
+// A fakeGovernance tells of the amendments and the motion that it is given.
 type fakeGovernance struct {
 	rpc.UnimplementedGovernanceServiceHandler
-	knows atomic.Pointer[pb.GetAmendmentsResponse]
+	knows  atomic.Pointer[pb.GetAmendmentsResponse]
+	motion atomic.Pointer[pb.Docket]
+}
+
+func (f *fakeGovernance) GetMotions(context.Context, *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
+	return &pb.GetMotionsResponse{Dockets: []*pb.Docket{f.motion.Load()}}, nil
 }
 
 func (f *fakeGovernance) GetAmendments(_ context.Context, r *pb.GetAmendmentsRequest) (*pb.GetAmendmentsResponse, error) {

@@ -412,7 +412,7 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
 	return &pb.GetInfoResponse{
-		GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
+		GenesisHash: f.network.ID[:], Signing: true, Ready: true, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
 		Applied: f.reached.Load(), SettledCycle: f.reached.Load(),
 	}, nil
 }

@@ -84,6 +84,10 @@ func lieAlike(m proto.Message) {
 		m.Reset()
 	case *pb.ListReservationsResponse:
 		m.Reservations[0].Amount++
+	case *pb.ReserveResponse:
+		m.Results[0] = result("short", 0)
+	case *pb.PlaceOrdersResponse:
+		m.Results[0] = result("short", 0)
 	case *pb.GetMandatesResponse:
 		m.Mandates[0].OpenCash = 0
 		m.Mandates[0].Mandate.Number++
@@ -206,6 +210,74 @@ func TestNoAnswerRestsOnNodesWhoseRetirementBecameKnownDuringTheCall(t *testing.
 				t.Error("the lie never works, even on a client that knows of no handover")
 			}
 		})
+	}
+}
+
+// A write asks a spare node, so it may be agreed before its last request is sent. But it cannot be agreed before its last needed answer begins.
+func TestNoWriteIsAnsweredByNodesWhoseRetirementBecameKnownDuringTheCall(t *testing.T) {
+	t.Parallel()
+	for _, g := range []protocol.Group{council, cash} {
+		var retired []protocol.NodeID
+		for i := range believed(g) {
+			retired = append(retired, g.Node(i))
+		}
+		for answer := 1; answer <= believed(g); answer++ {
+			s := newSuccession(t, retired...)
+			for i := range g.Quorum() {
+				s.give(byzantine(lieAlike), g, i)
+			}
+			var mu sync.Mutex
+			begun := 0
+			ctx := httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() {
+				mu.Lock()
+				defer mu.Unlock()
+				begun++
+				if begun == answer {
+					_ = s.Network().Learn(s.chain...) // Without it, the lie is believed.
+				}
+			}})
+			var got []Result
+			var err error
+			if g == council {
+				got, err = s.alice.Reserve(ctx, protocol.Request{ID: "m"})
+			} else {
+				got, err = s.alice.SubmitTransactions(ctx, g, protocol.Transaction{Ledger: g})
+			}
+			if s.must(err); !got[0].Applied() {
+				t.Errorf("%s: the handovers were known by answer %d, and the result is %+v", g, answer, got[0])
+			}
+		}
+	}
+}
+
+// Three retired authorities and two Byzantine ones say that a motion is enacted, and that a thousand cycles are cut.
+// The handovers become known during the refresh that follows.
+func TestAnOperatorsAnswerIsReadAgainAfterAHandoverAmidItsRefresh(t *testing.T) {
+	t.Parallel()
+	motion := protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.Admit{Member: "carol", Key: key("carol").Public()}}}
+	for name, call := range map[string]sampleRead{
+		"Await": func(ctx context.Context, h *Handle) (any, error) {
+			got, err := (&Operator{handle: h}).Await(ctx, h.client.Network().MotionDigest(motion))
+			return got.State, err
+		},
+		"ScheduleRepair": func(ctx context.Context, h *Handle) (any, error) {
+			repair, _, err := (&Operator{handle: h}).ScheduleRepair(ctx)
+			return repair.Cycle, err
+		},
+	} {
+		s := newSuccession(t, council.Node(0), council.Node(1), council.Node(2))
+		for _, f := range slices.Concat(s.fakes[:], s.heirs) {
+			f.governance.motion.Store(&pb.Docket{Motion: motion.Append(nil), State: pb.Docket_STATE_LAPSED})
+		}
+		truth, _ := s.callWithNews(call, 0, 0)
+		for i := range council.Quorum() {
+			s.fakes[council.Node(i)].governance.motion.Store(&pb.Docket{Motion: motion.Append(nil), State: pb.Docket_STATE_ENACTED})
+			s.fakes[council.Node(i)].closed.Store(1000)
+		}
+		// The liars are asked first. So the sixth request is the refresh's, unless one was overdue.
+		if got, knew := s.callWithNews(call, 6, council.Quorum()+1); !s.stalled && (!knew || got != truth) {
+			t.Errorf("%s: the answer is %s, not %s", name, got, truth)
+		}
 	}
 }
 

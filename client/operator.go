@@ -134,10 +134,13 @@ func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (MotionStat
 // Await returns a motion's status once it has ended. If it was enacted, [Client.Network] then has it.
 func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (MotionStatus, error) {
 	for tries := 0; ; tries++ {
-		d, err := o.Motion(ctx, digest)
-		if err == nil && d.State == Enacted {
-			err = o.handle.client.Refresh(ctx)
-		}
+		d, err := inOneEpoch(o.handle.client, func() (MotionStatus, error) {
+			d, err := o.Motion(ctx, digest)
+			if err == nil && d.State == Enacted {
+				err = o.handle.client.Refresh(ctx)
+			}
+			return d, err
+		})
 		if err != nil || d.State != Open {
 			return d, err
 		}
@@ -152,7 +155,18 @@ func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (MotionStatu
 // ScheduleRepair returns the change that would set the schedule right by this computer's clock, after wrong clocks
 // have cut cycles too early. It reports false if the schedule is not ahead. Propose the change in a motion of its own.
 func (o *Operator) ScheduleRepair(ctx context.Context) (repair protocol.RepairSchedule, ahead bool, _ error) {
-	c, quorum := o.handle.client, protocol.Council.Quorum()
+	c := o.handle.client
+	closed, err := inOneEpoch(c, func() (uint64, error) { return c.lastCut(ctx) })
+	if err != nil {
+		return repair, false, err
+	}
+	repair, ahead = c.Network().RepairAt(closed+1, c.now())
+	return repair, ahead, nil
+}
+
+// lastCut returns the last cycle that five authorities have cut. [Client.Network] then has all that was enacted by that cut.
+func (c *Client) lastCut(ctx context.Context) (uint64, error) {
+	quorum := protocol.Council.Quorum()
 	p := poll[uint64]{
 		client: c, group: protocol.Council, pace: &c.readPace, rows: 1, need: quorum, same: equal[uint64],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[uint64], error) {
@@ -164,12 +178,8 @@ func (o *Operator) ScheduleRepair(ctx context.Context) (repair protocol.RepairSc
 		},
 	}
 	closed, err := p.run(ctx)
-	if err == nil {
-		err = c.Refresh(ctx)
-	}
 	if err != nil {
-		return repair, false, err
+		return 0, err
 	}
-	repair, ahead = c.Network().RepairAt(closed[0]+1, c.now())
-	return repair, ahead, nil
+	return closed[0], c.Refresh(ctx)
 }

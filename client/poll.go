@@ -281,9 +281,9 @@ func (p *poll[V]) record(r reply[V]) error {
 	v.unreachable = r.err != nil && !r.connected
 	v.faulty = false
 	v.refusal = protocol.OK
-	gone := v.retired()
+	speaker := v.node // From here on, v may be its heir.
 	p.forgetRetired()
-	if gone {
+	if speaker.retired() {
 		p.last = fmt.Errorf("%s: %w", v.id, errRetired)
 		return nil
 	}

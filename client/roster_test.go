@@ -209,6 +209,22 @@ func TestAnHeirIsNotTakenToHaveSaidWhatItsPredecessorSaid(t *testing.T) {
 	}
 }
 
+// The handover becomes known while a poll notes that seat's answer: just as it hangs up on a node that retired earlier.
+func TestAnHeirIsNotGivenTheAnswerThatIsBeingNoted(t *testing.T) {
+	w := newWorld(t)
+	first := w.handover(nil, council.Node(0), "127.0.0.1:1")
+	second := w.handover([]protocol.Handover{first}, council.Node(1), "127.0.0.1:2")
+	p := poll[string]{client: w.Client, group: council, pace: &w.readPace, rows: 1, voters: []voter[string]{
+		{node: w.seat(council.Node(0)), due: time.Now(), hangUp: func() { w.must(w.Network().Learn(second)) }},
+		{node: w.seat(council.Node(1)), due: time.Now()},
+	}}
+	w.must(w.Network().Learn(first))
+	w.must(p.record(reply[string]{voter: &p.voters[1], rows: []int{0}, ballots: []ballot[string]{{value: "a lie", need: 3}}}))
+	if p.forgetRetired(); len(p.said()) > 0 {
+		t.Errorf("the poll counts %q", p.said())
+	}
+}
+
 // The nodes last answered, and were last asked for handovers, at a moment that may be long ago. That says nothing of the handovers since.
 func TestTheRosterIsConfirmedThoughTheHostsClocksDisagree(t *testing.T) {
 	now, day := time.Now(), 24*time.Hour

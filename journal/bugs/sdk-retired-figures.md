@@ -54,8 +54,20 @@ The handovers become known at the first request, then at the second, and so on t
 
 A read is repeated at most once for each handover, and handovers need proof. A new client's first read of positions or sides is made twice if that is when it learns of earlier handovers.
 
-The other calls were judged by reading. `Motions`, `Motion`, `Await`, `ScheduleRepair`, `Approve`, `SubmitMandates`, `Reserve`, `SubmitTransactions` and `Refresh` take each answer from one poll.
+The other calls were judged by reading. `Motions`, `Motion`, `Approve`, `SubmitMandates`, `Reserve`, `SubmitTransactions` and `Refresh` take each answer from one poll.
 A draft of the test had `Reserve` too, and failed once. A write asks a spare node, so its answer may be agreed before that request is sent, and the test cannot tell which came first.
 Acknowledgements and proofs are checked against the latest roster as they arrive, and `Renew` checks the whole again at its end. `AtRisk` reads the same pages as `Funding`.
 
 What was believed before the SDK knew of a handover is not taken back. That includes a version below which a handle no longer reads. PROMISES.md counts retired keys as Byzantine nodes for such a reader.
+
+## A third attempt
+
+| what went wrong | what the test saw | fix |
+| --- | --- | --- |
+| A poll looked whether a node had retired, and then gave retired nodes' seats to their heirs. If the handover became known in between, the node's answer was noted as its heir's, and counted to the end. Writes were open to this too. | `TestAnHeirIsNotGivenTheAnswerThatIsBeingNoted` counted the lie. | The poll looks afterwards, and at the node that spoke. |
+| `Await` and `ScheduleRepair` end with a refresh, and kept their answers if that brought news of handovers. | `TestAnOperatorsAnswerIsReadAgainAfterAHandoverAmidItsRefresh` took a lapsed motion for enacted, and believed that 1,000 cycles were cut. | They are read again (`inOneEpoch`). |
+
+The failure of the draft with `Reserve` fits a spare request that was sent late, but it also fits the first of these faults, whose window is far shorter. Its output cannot tell them apart.
+Writes are now tested by `TestNoWriteIsAnsweredByNodesWhoseRetirementBecameKnownDuringTheCall`. It brings the news as an answer begins, which no spare request can overtake, and it fails if retired nodes are counted.
+
+Proofs were read again, and nothing was found. The test of reads fails for four of them without `inOneEpoch`, and the test of the host's clocks fails without any one of the three comparisons.

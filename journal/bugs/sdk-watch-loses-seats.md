@@ -37,3 +37,5 @@ Its context is now cancelled and has no deadline, so nothing but the watch can e
 
 A second attempt found one more fault, by reading and then by test. If an heir's first word was a refusal, the report of its retired predecessor passed for the heir's own, and one Byzantine replica could second it.
 `TestAWatchDoesNotTakeARetiredReplicasReportForItsHeirs` believed that. A refusal now drops the seat's report. By reading, opening a stream again cannot starve an honest watch, since its report is kept meanwhile.
+
+A third reader saw that test fail without its fix, and found nothing more by reading. A report and a refusal each replace all that the seat has said, under one lock, before anything is counted.

@@ -442,3 +442,13 @@ See [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md). This was checked 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | `TestAWatchTurnsFromRetiredReplicasToTheirHeirs` has a context that is cancelled, in place of one with a deadline | Yes. The nodes could end the retired streams at the deadline, and so do the fix's work. | Yes. It ends at the same time, and the assertion is the same. Without `endRetiredStreams` it failed in 20 runs of 20. |
+
+## The host's clocks, and handovers during a call
+
+See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These were checked by reading and by test.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestTheRosterIsConfirmedThoughTheHostsClocksDisagree` replaces `TestTheRosterIsConfirmedOnceTheClockIsSetBack` | No. The field that it set has another type now. | Stricter. Its first case is the old one, and it demands that a probe begins. Each of the three comparisons of clocks was taken out in turn, and one case failed each time. It waits for nothing that it asserts. |
+| The fake nodes are started by `world.serve` | No. Heirs need the same steps. | Yes. The network, the keys, the services and the cleanup are the same. `GetInfo` has two more figures, which are zero unless a test sets them. |
+| f9d5492b takes `Reserve` and `SubmitTransactions` out of the test of handovers during a call | Yes. A write may be agreed before its spare request is sent. | No. It left writes untested, and a real fault could have given the same failure. That fault is fixed, and both calls have a test of their own that cannot lose this race. |
