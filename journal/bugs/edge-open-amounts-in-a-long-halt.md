@@ -24,4 +24,16 @@ An authority without a shard keeps up to 128 MB until a count no longer uses it.
 
 ## The attempt to break it
 
-Only its author has tried, with the three faults above.
+A second reader found no way to make a kept chunk stale or false, by reading. The lookahead and the shards take their cuts from the same state machine, whose last cut only rises, also after a repair of the schedule.
+A peer answers only once its shard has reached the asker's height, which is past the cut, and three must give the same hash. Such a chunk has no cancellations or modifications, and a count changes none of its terms.
+Nothing is kept over a restart. The race detector found nothing in the tests, and every use of the kept chunks holds their lock.
+
+Two faults were shown by tests in authority, and are fixed.
+
+| what went wrong | what the test saw | fix |
+| --- | --- | --- |
+| A count that failed dropped the chunks that it had not come to. With more than eight shards, one failed fetch can do that. | `TestAnOutlookThatFailsLosesNoKeptChunks` fetched all 289 cycles again. | A count that fails drops chunks only if the kept ones are at their bound. |
+| A count took a chunk from every further shard once it had no more room, and kept the peers' ones. | `TestAnOutlookIsBoundedHoweverManyShardsThereAre` held 16.8 million obligations from 256 shards, and `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` kept as many. | A count stops at its bound, and the kept chunks have the same bound. An answer that is marked as incomplete may now lack more. |
+
+The 128 MB were always the terms alone. A member can give each obligation a run of its own, which takes 64 bytes in a kept chunk, and 104 in a count if it is dated or from a venue.
+With old chunks beside new ones that is under 1 GB, by arithmetic. PROMISES.md and SIZING.md now say so.

@@ -100,7 +100,7 @@ func (o *outlooks) run(ctx context.Context, compute func(context.Context) (outlo
 		began := time.Now()
 		pending.outlook, pending.err = compute(ctx)
 		close(pending.done)
-		took := time.Since(began) - o.kept.endOutlook()/peerChunksAtOnce
+		took := time.Since(began) - o.kept.endOutlook(pending.err != nil)/peerChunksAtOnce
 		_ = idle.For(ctx, max(minOutlookRest, outlookRest*took)) // The next turn sees if the context has ended.
 	}
 }
@@ -114,23 +114,8 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	view := current.tally.Outlook()
 	current.mu.Unlock()
 
-	var mu sync.Mutex
-	room := outlookRows
-	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(8)
-	for shard := range o.node.Net().Shards {
-		cycle, from := view.Next(shard)
-		fetches.Go(func() error {
-			return o.follow(ctx, shards.ChunkRequest{Shard: shard, Cycle: cycle, From: from}, func(cycle uint64, p intake.Chunk) bool {
-				mu.Lock()
-				defer mu.Unlock()
-				view.Add(shard, cycle, p)
-				room -= p.Len() + 1
-				return room > 0
-			})
-		})
-	}
-	if fetches.Wait() != nil {
+	fitted, err := fillOutlook(ctx, view, o.node.Net().Shards, o.follow)
+	if err != nil {
 		return outlook{}, api.Error(protocol.NotReady)
 	}
 
@@ -148,10 +133,44 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	}
 	exposures, complete := view.Finish(net, log, height)
 	after := settled
-	if room <= 0 {
+	if !fitted {
 		after = math.MaxUint64
 	}
-	return outlook{exposures: exposures, complete: complete && room > 0, view: view, net: net, after: after}, nil
+	return outlook{exposures: exposures, complete: complete && fitted, view: view, net: net, after: after}, nil
+}
+
+// fillOutlook gives a view what so many shards have saved since its tally, up to outlookRows. It reports whether there was room for all.
+func fillOutlook(ctx context.Context, view outlookView, count int, follow func(context.Context, shards.ChunkRequest, chunkTaker) error) (fitted bool, _ error) {
+	var mu sync.Mutex
+	var room atomic.Int64
+	room.Store(outlookRows)
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(8)
+	for shard := range count {
+		cycle, from := view.Next(shard)
+		fetches.Go(func() error {
+			if room.Load() <= 0 {
+				return nil
+			}
+			return follow(ctx, shards.ChunkRequest{Shard: shard, Cycle: cycle, From: from}, func(cycle uint64, p intake.Chunk) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				if room.Load() <= 0 {
+					return false
+				}
+				view.Add(shard, cycle, p)
+				return room.Add(-int64(p.Len()+1)) > 0
+			})
+		})
+	}
+	err := fetches.Wait()
+	return room.Load() > 0, err
+}
+
+// An outlookView is the part of a [council.Outlook] that takes chunks.
+type outlookView interface {
+	Next(shard int) (cycle uint64, from int)
+	Add(shard int, cycle uint64, p intake.Chunk)
 }
 
 // A chunkTaker is given a shard's obligations of a cycle, and reports whether it has room for more. It may be called from several goroutines at once.
@@ -252,6 +271,8 @@ func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest, cut boo
 type keptChunks struct {
 	mu     sync.Mutex
 	chunks map[chunkPlace]*keptChunk
+	// rows is how much of an outlook's room they take up. No chunk is added once that is all of it.
+	rows int
 	// fetching is the sum of the times that the present outlook has waited for each of them.
 	fetching time.Duration
 }
@@ -281,20 +302,27 @@ func (k *keptChunks) use(place chunkPlace) (intake.Chunk, bool) {
 func (k *keptChunks) add(place chunkPlace, p intake.Chunk, took time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.rows >= outlookRows {
+		return
+	}
 	if k.chunks == nil {
 		k.chunks = map[chunkPlace]*keptChunk{}
 	}
 	k.chunks[place] = &keptChunk{Chunk: p, used: true}
+	k.rows += p.Len() + 1
 	k.fetching += took
 }
 
-// endOutlook drops the chunks that an outlook has not used, so that no more is kept than one outlook holds. It returns the sum of the waits for new ones.
-func (k *keptChunks) endOutlook() (fetching time.Duration) {
+// endOutlook drops the chunks that an outlook has not used, and returns the sum of the waits for new ones.
+// An outlook that failed may not have come to them all, so they are then dropped only to make room.
+func (k *keptChunks) endOutlook(failed bool) (fetching time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	drop := !failed || k.rows >= outlookRows
 	for place, kept := range k.chunks {
-		if !kept.used {
+		if drop && !kept.used {
 			delete(k.chunks, place)
+			k.rows -= kept.Len() + 1
 		}
 		kept.used = false
 	}

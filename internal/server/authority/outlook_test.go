@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/server/shards"
+	"korvane.example/korvane/protocol"
 )
 
 // Settlement has been halted for a day, the authority lacks its shard, and a chunk takes two round trips of 30 ms.
@@ -45,4 +46,71 @@ func TestAMemberWhoKeepsAskingCannotHoldUpOthersOpenAmountsInALongHalt(t *testin
 			}
 		}
 	})
+}
+
+// One shard's failure ends an outlook before it has come to the others.
+func TestAnOutlookThatFailsLosesNoKeptChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fetched atomic.Int64
+		var fails atomic.Bool
+		o := &outlooks{wake: make(chan struct{}, 1), asking: make(chan struct{}, peerChunksAtOnce)}
+		o.fromPeers = func(context.Context, shards.ChunkRequest) []byte {
+			fetched.Add(1)
+			return intake.Chunk{}.Encode()
+		}
+		go o.run(t.Context(), func(ctx context.Context) (outlook, error) {
+			if fails.Load() {
+				return outlook{}, shards.ErrNotHeld
+			}
+			return outlook{}, o.readAtPeers(ctx, shards.ChunkRequest{Cycle: 1, Count: maxChunk}, 289, func(uint64, intake.Chunk) bool { return true })
+		})
+		for _, failing := range []bool{false, true, false} {
+			fails.Store(failing)
+			fetched.Store(0)
+			if _, err := o.next(t.Context()); (err != nil) != failing {
+				t.Fatal(err)
+			}
+		}
+		if fetched.Load() != 1 {
+			t.Errorf("%d chunks were fetched, though only that of the open cycle can have changed", fetched.Load())
+		}
+	})
+}
+
+// A countingView counts the obligations that it is given.
+type countingView struct{ rows int }
+
+func (*countingView) Next(int) (cycle uint64, from int)     { return 1, 0 }
+func (v *countingView) Add(_ int, _ uint64, p intake.Chunk) { v.rows += p.Len() }
+
+func TestAnOutlookIsBoundedHoweverManyShardsThereAre(t *testing.T) {
+	var view countingView
+	var fetched atomic.Int64
+	whole := intake.Chunk{Terms: make([]netting.Obligation, maxChunk)}
+	fitted, err := fillOutlook(t.Context(), &view, protocol.MaxShards, func(_ context.Context, q shards.ChunkRequest, take chunkTaker) error {
+		fetched.Add(maxChunk)
+		take(q.Cycle, whole)
+		return nil
+	})
+	if fitted || err != nil || view.rows != outlookRows || fetched.Load() > outlookRows+8*maxChunk {
+		t.Errorf("it fetched %d obligations and holds %d; it says %t, %v", fetched.Load(), view.rows, fitted, err)
+	}
+}
+
+// Outlooks that fail leave their chunks behind.
+func TestTheKeptChunksAreBoundedThoughEveryOutlookFails(t *testing.T) {
+	var k keptChunks
+	whole := intake.Chunk{Terms: make([]netting.Obligation, maxChunk)}
+	for cycle := range uint64(3) {
+		for shard := range protocol.MaxShards {
+			k.add(chunkPlace{shard: shard, cycle: cycle}, whole, 0)
+		}
+		if rows := len(k.chunks) * maxChunk; rows > outlookRows {
+			t.Fatalf("%d obligations are kept", rows)
+		}
+		k.endOutlook(true)
+	}
+	if _, ok := k.use(chunkPlace{cycle: 2}); !ok {
+		t.Error("the chunks of past cycles leave no room for new ones")
+	}
 }
