@@ -33,3 +33,17 @@ Two new runs under random faults, of the shapes `margin` and `messy`, had 2,245 
 ## Cost
 
 None that could be measured on those runs. The fix relies on an applied event having reached its ledger before it is answered, which `Council.Answer` ensures for a draw.
+
+## The attempt to break it
+
+A second reader looked for a lawful record that now fails, and found none.
+
+**By test.** Two more runs under random faults, with 30 ms between sites, had 2,994 reads and 10,573 events on 12 members. They were `margin` with seed 71 and `messy` with seed 72, and both passed.
+So did 2,800 modelled records of those shapes, from `TestRacesRaiseNoFalseAlarm` with 700 seeds in place of 35.
+
+**By reading.** A read shows a prefix of its ledger's log, however far the replica lags and however long an outage lasts. The moment at which the last of that prefix's events was sent explains the total, since any event that was answered before then is in the prefix.
+A ledger moves the totals and its cycle in one step. A draw stays open until the ledger's receipt. Of several tries under one id the check keeps the earliest that was applied, so its window holds the real moment.
+Drivers' clocks differ by half a round trip at most, which is less than an event needs to reach a ledger and be heard of again.
+
+**Reads that contradict each other are no bug of the check.** The workload format lets any read lag, and asks only that a reader's cycle never go back, which the check judges. That one reader's totals never go back is promise 16.
+PROMISES.md does not claim that for the check. `TestReadsNeverGoBack` and test/independent guard it.

@@ -219,8 +219,9 @@ The 13 changed records of the hunt in the commands were not kept. So the same ki
 **Events.** The check passed 38 of 653 changed results. None changes a balance. They were of three kinds.
 
 - One of two tries under the same id became `refused`. The check takes them for one event, which was applied. That is no lawful answer to a retry of what was applied: [check-refused-retry](../bugs/check-refused-retry.md).
-- A second request for the same end of a reservation, under another id, became `applied`. The check allows that on purpose, as a retry. The service refuses it.
-- An event of amount 0 became `applied`. The check does not judge those.
+- A second request for the same end of a reservation, under another id, became `applied`. The check took that for a retry, though the service refuses it: [check-reservation-ended-twice](../bugs/check-reservation-ended-twice.md).
+- An event of amount 0 became `applied`. The check does not judge those, which is no bug. The workload format calls such an amount wrong only in a trade, and either answer leaves every balance as it was.
+  That the service refuses it is promise 14, which PROMISES.md does not claim for the check.
 
 **Also found:** [ops-genesis-overwritten](../bugs/ops-genesis-overwritten.md), and one more case each of [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md#the-attempt-to-break-it) and
 [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md#the-attempt-to-break-it). The runbook's [remaining procedures](guide-and-runbook-after-the-fixes.md#the-remaining-procedures-at-2748c17) were followed on real processes.

@@ -172,6 +172,9 @@ func TestGoodRecordsPass(t *testing.T) {
 		"an event's id used again for other terms": {
 			{"w/events.csv", "1300,w1", "1250,d1,deposit,C,X,3,\n1300,w1"}, {"r/events.csv", "w1,1300", "d1,1250,1255,refused\nw1,1300"},
 		},
+		"a draw that is tried again under its id": {
+			{"w/events.csv", "r1-late,release", "r1-end,draw"}, {"r/events.csv", "r1-late,300,306,refused", "r1-end,300,306,applied"},
+		},
 		"a release of what is no reservation": {
 			{"w/events.csv", "1300,w1", "1201,odd,release,C,X,2,d1\n1300,w1"}, {"r/events.csv", "w1,1300", "odd,1201,1203,refused\nw1,1300"},
 		},
@@ -293,6 +296,7 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{Locks, "without a certificate", attempts("aa,abort", "aa,")},
 		{Locks, "but open reservations come to 20", balances("reserve,1,A,CASH,270,20", "reserve,1,A,CASH,290,0")},
 		{Locks, "but open reservations come to 0", balances("titlenet,2,A,X,12,0", "titlenet,2,A,X,11,1")},
+		{Locks, "r1 was ended twice", []edit{{"w/events.csv", "r1-late,release", "r1-late,draw"}, {"r/events.csv", "306,refused", "306,applied"}}},
 		{Locks, "both released and drawn", events("306,refused", "306,applied")},
 		{Locks, "no reservation that was made", events("215,applied", "215,refused")},
 		{Locks, "while reservation r2 was open", events("315,applied", "315,refused")},

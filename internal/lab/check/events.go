@@ -50,11 +50,10 @@ func (c *checker) checkEvents() {
 		case isEnd && ends[r] == nil:
 			ends[r] = e
 			c.postEnd(e, r)
+		case isEnd && ends[r].Kind != e.Kind:
+			c.broke(Locks, "reservation %s was both released and drawn, by events %s and %s", r.ID, ends[r].ID, e.ID)
 		case isEnd:
-			// A second request for the same end may be answered as a retry of the first.
-			if ends[r].Kind != e.Kind {
-				c.broke(Locks, "reservation %s was both released and drawn, by events %s and %s", r.ID, ends[r].ID, e.ID)
-			}
+			c.broke(Locks, "reservation %s was ended twice, by events %s and %s", r.ID, ends[r].ID, e.ID)
 		case applied:
 			c.post(e)
 			if e.Kind == workload.Deposit {
