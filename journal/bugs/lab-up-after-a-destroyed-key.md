@@ -23,4 +23,15 @@ None.
 ## The attempt to break it
 
 By reading only. A node that is skipped has its workers skipped too, and nobody waits for them. A missing key without the file, or the file without a missing key, is treated as before.
-The file is written only when the cluster sees the node exit with 78. So if `korvane up` is stopped in the seconds between the handover and that exit, and the key is then destroyed, the next start fails until the empty file is made by hand.
+The file is written only when the cluster sees the node exit with 78. So if `korvane up` is stopped in the seconds between the handover and that exit, and the key is then destroyed, the next start failed until the empty file was made by hand.
+
+## The second fix
+
+That broke the help's promise that a replaced node stays down. It needed no race either: a node that was down at its handover, as after the loss of its key, never exits with 78.
+
+The cluster now holds back any node whose key is missing, starts the others, and asks the authorities for the handovers. If one of those took that node's seat, it writes the empty file and leaves the node down.
+The node's whole folder may be missing if the empty file is there, or if the genesis has the handover, as it does after step 2 of the runbook.
+
+`TestUpStartsWithoutTheKeyOfANodeThatWasReplacedUnseen` replaces a node that is down, on real processes. Before this fix the second start failed for the missing key. `TestAMissingKeyIsAnErrorWithoutAHandover` is its neighbour.
+
+The cost is that a key which is missing for another reason is reported after a minute, and no longer at once.

@@ -136,7 +136,7 @@ func Open(dir string, options Options) (*Cluster, error) {
 func (c *Cluster) checkLocal(g *protocol.Genesis) error {
 	for _, id := range All() {
 		n := c.own(id)
-		lacking := missing(n.path("")) && !n.destroyed()
+		lacking := missing(n.path("")) && !n.destroyed() && !n.replacedIn(g.Handovers)
 		if lacking || !inBlockOf(g.Authorities[0].PeerAddress, id, entry(g, id)) {
 			return fmt.Errorf("%s has the genesis of a network that was not made to run in that folder: use another folder", c.dir)
 		}
@@ -232,18 +232,26 @@ func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 		return err
 	}
 	var starts errgroup.Group
+	var started, keyless []protocol.NodeID
 	for _, id := range All() {
-		if own := c.own(id); own.destroyed() {
+		switch own := c.own(id); {
+		case own.destroyed():
 			own.retired.Store(true)
-			continue
+		case missing(own.path(keyFile)):
+			keyless = append(keyless, id)
+		default:
+			started = append(started, id)
+			starts.Go(func() error { return c.StartNode(id) })
 		}
-		starts.Go(func() error { return c.StartNode(id) })
 	}
 	if err := starts.Wait(); err != nil {
 		return err
 	}
 	waits, ctx := errgroup.WithContext(ctx)
-	for _, id := range All() {
+	for _, id := range keyless {
+		waits.Go(func() error { return c.awaitReplaced(ctx, c.own(id)) })
+	}
+	for _, id := range started {
 		for _, n := range c.processes(id) {
 			waits.Go(func() error { return n.waitReadyUnless(ctx, func() bool { return c.Retired(id) }) })
 		}

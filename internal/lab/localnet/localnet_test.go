@@ -206,6 +206,18 @@ func TestARetiredNodesKeyMayBeDestroyed(t *testing.T) {
 	}
 }
 
+func TestAMissingKeyIsAnErrorWithoutAHandover(t *testing.T) {
+	c, err := Create(t.TempDir(), smallGenesis(), Options{})
+	must(t, err)
+	defer c.Close()
+	must(t, os.Remove(c.nodePath(3, keyFile)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.Start(ctx, time.Now()); err == nil || c.Retired(3) {
+		t.Errorf("node 3 has neither a key nor a successor, and Start said %v", err)
+	}
+}
+
 // Opening rewrites the genesis's addresses, and starting rewrites every node.toml.
 func TestOpenLeavesOtherFoldersAlone(t *testing.T) {
 	hosts, err := ParseHosts(hostsText())

@@ -18,6 +18,9 @@ import (
 // RetiredCode is the exit code of a node that has been replaced.
 const RetiredCode = 78
 
+// replacedWait is how long the authorities have to start, and to tell of the handover from a node whose key is missing.
+const replacedWait = time.Minute
+
 // seatedFile marks the folder of a successor that has its seat. It holds its peer address.
 const seatedFile = "seated"
 
@@ -133,6 +136,35 @@ func (s *Successor) seat() {
 	c.nodes[id] = seated[0]
 	c.workers[id] = seated[1:]
 	s.processes = retired
+}
+
+// replacedIn reports whether a network's handovers have given the node's seat to a later holder.
+func (n *node) replacedIn(handovers []protocol.Handover) bool {
+	holder := 0
+	for _, h := range handovers {
+		if h.Change.Node == n.id {
+			holder++
+		}
+	}
+	return holder > n.holder
+}
+
+// awaitReplaced retires a node that has no key, once the authorities prove that its seat was handed over. The cluster
+// may never have seen it retire.
+func (c *Cluster) awaitReplaced(ctx context.Context, n *node) error {
+	connections := client.New(c.network)
+	defer connections.Close()
+	replaced := func() bool { return n.replacedIn(connections.Network().HandoversAfter(0)) }
+	ctx, cancel := context.WithTimeout(ctx, replacedWait)
+	defer cancel()
+	for !replaced() {
+		_ = connections.Refresh(ctx) // Even if it fails, the client keeps whatever any authority has proved.
+		if !replaced() && idle.For(ctx, 100*time.Millisecond) != nil {
+			return fmt.Errorf("%s is missing, and no authority has told of a successor to %s", n.path(keyFile), n.id)
+		}
+	}
+	n.retire()
+	return nil
 }
 
 // reseat finds the successors that were seated when the cluster last ran.
