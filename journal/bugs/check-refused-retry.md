@@ -19,3 +19,8 @@ One case in `TestBrokenRecordsFail`, which the check passed before the fix. One 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, and with [the records that tried the rule for reads](check-read-out-of-order.md#the-attempt-to-break-it). No lawful refusal of such a retry was found. The council keeps every answer for good, and a former key's retry of the very row that used its id is still answered.
+A replica that lags has no other answer for an id that was applied. The retry counts as sent 1 ms before it was due, so rounding cannot make two tries that race look ordered.

@@ -31,3 +31,5 @@ So an `init` that is killed between its first `node.toml` and its genesis needs 
 
 **By reading** every place where a command writes or removes a file. That led to [ops-genesis-overwritten](ops-genesis-overwritten.md). `keygen`, `console key`, `statement` and an export of one part replace nothing, and `join` keeps the settings that it finds.
 `prove --out` and `check --summary` replace the very file that the user names. `generate`, `replay` and a whole export replace their own files in the folder that the user names. Every folder that `demo`, `replay` and `audit` remove is one that they have just made.
+
+A third reader, by reading, found no honest start that the new refusal stops. `korvane up` writes no `node.toml` before its genesis, so a first start that was interrupted can be run again.

@@ -22,3 +22,8 @@ Two commands in `deploy.txtar`. Before the fix the first exited with 0.
 ## Cost
 
 Whoever assembles a genesis again with other rules must first move the draft aside, or give `--out`.
+
+## The attempt to break it
+
+Nothing was found. **By test,** `TestUpStartsWithoutTheKeyOfANodeThatWasReplacedUnseen` saves a handover over the network's own older file, as `roster --save` does, and starts from it.
+**By reading,** every documented use of `genesis`, `join` and `roster --save` writes a new file or one of the same network. The hash covers neither addresses nor handovers, so a change to either is not refused. The runbook's second network needs the old file moved aside, and the message says so.

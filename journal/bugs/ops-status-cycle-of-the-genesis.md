@@ -28,3 +28,4 @@ A second reader searched the SDK, the commands, the console, statements, the ser
 
 One more place had the mistake. On a later start, `korvane up` printed the genesis's members, securities and cycle as if they were in force. It now fetches the amendments.
 `TestUpTellsOfTheRulesInForce` was told of "a cut-off every 500ms" before that, after a motion had made it 1 s.
+A third reader found nothing wrong in that by reading, and the test passed 8 times of 8. The wait is bounded, and if it fails the network runs all the same.
