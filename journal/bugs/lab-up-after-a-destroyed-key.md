@@ -34,4 +34,4 @@ The node's whole folder may be missing if the empty file is there, or if the gen
 
 `TestUpStartsWithoutTheKeyOfANodeThatWasReplacedUnseen` replaces a node that is down, on real processes. Before this fix the second start failed for the missing key. `TestAMissingKeyIsAnErrorWithoutAHandover` is its neighbour.
 
-The cost is that a key which is missing for another reason is reported after a minute, and no longer at once.
+The cost is that a key which is missing for another reason is reported 30 s after the other nodes are ready, and no longer at once. If too many keys are missing for them to become ready, it takes the five minutes that `korvane up` waits.

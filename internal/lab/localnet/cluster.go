@@ -247,16 +247,19 @@ func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
-	waits, ctx := errgroup.WithContext(ctx)
-	for _, id := range keyless {
-		waits.Go(func() error { return c.awaitReplaced(ctx, c.own(id)) })
-	}
+	waits, waitCtx := errgroup.WithContext(ctx)
 	for _, id := range started {
 		for _, n := range c.processes(id) {
-			waits.Go(func() error { return n.waitReadyUnless(ctx, func() bool { return c.Retired(id) }) })
+			waits.Go(func() error { return n.waitReadyUnless(waitCtx, func() bool { return c.Retired(id) }) })
 		}
 	}
-	return waits.Wait()
+	err := waits.Wait()
+	for _, id := range keyless {
+		if unexplained := c.awaitReplaced(ctx, c.own(id)); unexplained != nil {
+			return errors.Join(unexplained, err)
+		}
+	}
+	return err
 }
 
 // Retired reports whether the seat has gone to a node that this cluster does not run.

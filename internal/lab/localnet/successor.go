@@ -18,8 +18,8 @@ import (
 // RetiredCode is the exit code of a node that has been replaced.
 const RetiredCode = 78
 
-// replacedWait is how long the authorities have to start, and to tell of the handover from a node whose key is missing.
-const replacedWait = time.Minute
+// replacedWait is how long the authorities have, once they are ready, to tell of the handover from a node whose key is missing.
+const replacedWait = 30 * time.Second
 
 // seatedFile marks the folder of a successor that has its seat. It holds its peer address.
 const seatedFile = "seated"
