@@ -47,24 +47,34 @@ func (c *Council) askAgain(ledger protocol.Group) {
 	if !s.hasVerdict && !s.heard {
 		return // The block may have no entry with an effect, and then no audit would see it.
 	}
-	verdict, asked := s.latestVerdict(), 0
+	verdict := s.latestVerdict()
 	for _, o := range s.queue {
 		if !o.queued || o.behind >= verdict {
 			continue
 		}
 		// One that the ledger takes ahead of the verdict may come back blocked, and must then go before those that follow.
 		mayComeBack := !o.blocked && s.received+1 < verdict
-		if mayComeBack || asked == maxAskedAgain {
+		if mayComeBack || s.askedAgain == maxAskedAgain {
 			break
 		}
 		if o.blocked && c.unblock(o) {
 			o.behind = verdict
 			s.forCycle = append(s.forCycle, protocol.Reserve{Request: o.request}.Append(nil))
 			s.expectMove(c.accountOf(&o.request), -int64(o.request.Amount))
-			asked++
+			s.askedAgain++
 		}
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(o *openRequest) bool { return !o.queued })
+}
+
+// askAgainAheadOfLock serves the reservations that an earlier block's verdict left waiting, before the present block
+// adds a lock that would block them again. Only a lock that travels with an abort goes first.
+func (c *Council) askAgainAheadOfLock() {
+	for _, ledger := range protocol.Ledgers {
+		if !c.streams[ledger].hasVerdict {
+			c.askAgain(ledger)
+		}
+	}
 }
 
 // unblock ends a reservation's wait, and reports whether its ledger is to be asked again.

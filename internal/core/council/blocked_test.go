@@ -117,6 +117,31 @@ func TestWhatWaitsGoesBetweenACommitAndTheNextLock(t *testing.T) {
 	wantFinal(t, w, reservation, protocol.OK)
 }
 
+// The commit cannot take Eve's newer reservation along, because the answer to her older one is still owed. That answer then
+// comes in one block with the commit's receipts, and so in the block that makes the next cycle's first attempt.
+func TestWhatACommitLeftWaitingGoesAheadOfTheNextLock(t *testing.T) {
+	w := underCover(t)
+	older := w.Request(protocol.Request{Action: protocol.Margin, ID: "older", Member: "eve", Beneficiary: "cyd", Asset: cash, Amount: 10})
+	w.Report(reserve)
+	w.Block(protocol.Council, cast.FromMembers(older), w.Entry(w.Receipts[titleNet][w.Council.Received(titleNet)]))
+	newer := reserveBlocked(t, w, "eve", 10, 1)[0]
+	w.Instruct(titleNet, reserve)
+	w.Deposit("eve", cash, 20)
+	w.CheckBalances()
+	w.Cut()
+	w.Report(titleNet)
+	w.Instruct(titleNet, reserve)
+	w.Report(titleNet)
+	var receipts [][]byte
+	for _, receipt := range w.Receipts[reserve][w.Council.Received(reserve):] {
+		receipts = append(receipts, w.Entry(receipt))
+	}
+	w.Block(protocol.Council, receipts...)
+	w.Exchange()
+	wantFinal(t, w, older, protocol.OK)
+	wantFinal(t, w, newer, protocol.OK)
+}
+
 func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
 	w := underCover(t)
 	requests := reserveBlocked(t, w, "ada", 1, 260)

@@ -115,6 +115,7 @@ type draft struct {
 	moves                     []protocol.Leg // what its reservations, draws and releases will do to balances, in order
 	hasVerdict                bool           // whether it has a verdict on a cycle
 	released                  int            // how many of the queued releases it has
+	askedAgain                int            // and how many of the blocked reservations
 	heard                     bool           // whether the block has taken one of the ledger's receipts
 }
 
@@ -179,6 +180,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	c.mandates.endBlock(height, c.closed+1)
 	c.advance()
 	if c.proposing {
+		c.askAgainAheadOfLock()
 		return nil
 	}
 	return c.finishBlock()
