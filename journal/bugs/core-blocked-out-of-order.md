@@ -29,4 +29,8 @@ The council's snapshot has one more byte for each reservation in the queue, so t
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+A second reader found, by test, that the wait for one more receipt could put reservations behind the next cycle's lock. That is [core-blocked-behind-the-next-lock](core-blocked-behind-the-next-lock.md).
+`TestBlockedReservationsKeepTheirOrder` fails without the fix, and has no race to lose.
+
+By reading: an older reservation holds the queue back only until the receipts before the verdict are in, even if a corrupt ledger leaves its result out.
+A member cannot keep the head of the queue, because what is asked again with a commit gets a final answer. The pass over the queue is bounded by each member's 4,096 reservations.

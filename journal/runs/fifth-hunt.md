@@ -161,6 +161,7 @@ Each has a test that failed before its fix. Nothing was found in which data is l
 
 Samples of the last two runs showed some 3 to 25 other runnable threads on those cores for most of the time. So load explains the lag, but the runs do not show how much the further attempts of the first fix add to it.
 While cycles wait, that fix also aborts a first attempt for money that came long after the cut-off.
+On quiet cores the test [passed with and without that fix](../bugs/core-late-deposit-misses-exchange.md#what-it-adds-to-the-lag), in the same time.
 
 **Not reached.** Netting was only read, since earlier hunts had tested it against plain sums. No new fault was run on real processes.
 ## Fuzzers, queues and timelines
