@@ -109,9 +109,14 @@ func TestHistoryComesThoughSendBuffersHoldCancelledReplies(t *testing.T) {
 	fetchHistoryOver(t, time.Second/2)
 }
 
-// The line carries under 0.1 Mbit/s. The peers are asked in a random order, which is lucky in a few runs of a hundred.
+// The line carries 0.15 Mbit/s, which bears six replies at once, but not six for each of several fetches.
+func TestHistoryComesThoughTheLineBearsOnlyOneFetch(t *testing.T) {
+	fetchHistoryOver(t, 1750*time.Millisecond)
+}
+
+// The line carries under 0.05 Mbit/s. The peers are asked in a random order, which may be lucky.
 func TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits(t *testing.T) {
-	knownbug.Sometimes(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 3*time.Second) })
+	knownbug.Sometimes(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 6*time.Second) })
 }
 
 // The line carries 0.26 Mbit/s, so no first chunk comes within the timeouts of what a cycle waits for.

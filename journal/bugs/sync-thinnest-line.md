@@ -26,6 +26,9 @@ Four things made it worse:
 Those four are mended. While more peers are being asked than can be Byzantine, only the transport gives up a silent call. A thin line is remembered for as long as it needs for ten long replies, and a gap is room only
 if it is as long as the line needs for 2 MiB. Any byte ends the silence of the bulk lane.
 
+A fifth was found later. A node that had just started took the wait for its first chunk for room, and began a further fetch every half second or so, each of which asked all six peers.
+Silence now makes room only once a long reply has come.
+
 ## What is still open
 
 The cause itself. This is how many fetches of eight replies had not ended, in the model, after eight times what the line needs:
@@ -38,6 +41,9 @@ The cause itself. This is how many fetches of eight replies had not ended, in th
 
 From 0.26 Mbit/s up, each took under twice what the line needs. The log's own fetch of blocks is not in that model.
 
+That table is from before the fifth fix. With it, all of twelve fetches of four replies of history ended at each of 0.20, 0.10 and 0.087 Mbit/s, and none at 0.073 or below, where six first chunks need over 20 s.
+Before it, none ended at 0.15. It does nothing for what a cycle waits for, nor for a line that becomes thin after it has carried a long reply.
+
 ## Tests
 
 - `TestBatchesComeThoughEveryReplyIsLongSilent` printed `the batches had not come`, and `TestChunksComeThoughEveryReplyIsLongSilent` printed `the chunks had not come`.
@@ -45,12 +51,14 @@ From 0.26 Mbit/s up, each took under twice what the line needs. The log's own fe
 - `TestAGapBetweenChunksIsNoRoomOnAThinLine` printed `there is room after 4s with no chunk`.
 - `TestPartOfARecordEndsTheSilenceOfTheBulkLane` printed `the lane is still silent`.
 - `TestHistoryComesThoughSendBuffersHoldCancelledReplies` passes at 0.5 Mbit/s, as it did before.
-- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` shows the open part, and prints `history had not come`.
+- `TestHistoryComesThoughTheLineBearsOnlyOneFetch` printed `history had not come`.
+- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` shows the open part, now at 0.044 Mbit/s, and prints `history had not come`.
 
 ## Cost
 
 While an honest peer is among those being asked, a silent call stays open for the transport's 20 s. Other peers are asked as soon as before.
-On a thin line, a silent peer keeps a further long download waiting for as long as the line needs for 2 MiB, where that was 4 s. No format changed.
+On a thin line, a silent peer keeps a further long download waiting for as long as the line needs for 2 MiB, where that was 4 s.
+Until its first long reply, a node makes one long fetch at a time, unless chunks are coming at 2 Mbit/s. No format changed.
 
 ## Cures that failed
 
@@ -59,6 +67,8 @@ On a thin line, a silent peer keeps a further long download waiting for as long 
   It would also let two liars and one stalled honest peer stop all fetches on a fast line for 80 s, which is the worse bug.
 - Letting a chunk wait behind 2 MiB of its peer's other replies, while 16 KiB of them came in each 20 s, ended every fetch at 0.044 Mbit/s, and none at 0.033. But the transport cannot tell those bytes from padding.
   A liar could keep a call open for 43 minutes with no chunk, where docs/PROMISES.md allows 20 s. It broke that promise and still left a floor, so it was undone.
+- Asking no more than three peers at once changed nothing by itself, and with the fifth fix it ended all twelve fetches at 0.044 Mbit/s. It was left out, since it too leaves a floor, and two liars
+  and one slow honest peer could then keep a node from asking the quick ones.
 
 ## The attempt to break it
 
@@ -72,3 +82,6 @@ By test:
 - The two new tests in the model passed 300 runs each.
 
 By reading, a peer that is dead or cut off loses its calls as soon as before, since the transport ends them. Each watcher of a silent call ends with its call, and the socket is given its listener before anything reads it again after the handshake.
+
+The fifth fix has had no such attempt by a second reader. It gives a liar no new power, by its author's reading: one chunk in every 4 s already kept silence from making room.
+With it, its test and six other tests of lines passed 130 runs each. The three rebuilds over slow links passed on real processes, and the thinnest took 207 s, as it did before.

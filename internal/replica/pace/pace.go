@@ -116,6 +116,9 @@ func (m *Meter) HasRoom(downloads int, newest time.Duration) bool {
 	if needed == 0 || m.chunks >= needed && time.Since(m.arrivals[(m.chunks+1-needed)%len(m.arrivals)]) < lately {
 		return true
 	}
+	if m.won.IsZero() { // Until a long reply has come, silence may as well mean that the line is too thin for the first chunks.
+		return false
+	}
 	patience := m.patience()
 	return time.Since(m.flowed) >= max(lately, patience) && newest >= max(time.Duration(downloads)*stagger, patience)
 }
