@@ -211,6 +211,7 @@ type line struct {
 	rpc.FeedServiceClient
 	rpc.StatementServiceClient
 	rpc.MandateServiceClient
+	rpc.MatchingServiceClient
 	rpc.GovernanceServiceClient
 	dialect
 	http *http.Client
@@ -225,7 +226,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)
-	l.MandateServiceClient = rpc.NewMandateServiceClient(caller)
+	l.MandateServiceClient, l.MatchingServiceClient = rpc.NewMandateServiceClient(caller), rpc.NewMatchingServiceClient(caller)
 	l.FeedServiceClient, l.StatementServiceClient = rpc.NewFeedServiceClient(caller), rpc.NewStatementServiceClient(caller)
 	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l

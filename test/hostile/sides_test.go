@@ -4,6 +4,7 @@ package hostile
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -79,6 +80,8 @@ func TestALeaguesSidesUseOnlyItsOwnLimits(t *testing.T) {
 		gets(want, league[8], side(league[8], bob, id))
 	}
 
+	// A list may lag, so it is read only when every authority has applied the last withdrawal.
+	c.awaitWithdrawal(t, league[8], new(side(league[8], bob, eachCycle-1)).SideID())
 	listed := map[string]int{}
 	for status, err := range c.as(bob).Allegements(t.Context(), client.SideQuery{}) {
 		check(t, err)
@@ -87,5 +90,26 @@ func TestALeaguesSidesUseOnlyItsOwnLimits(t *testing.T) {
 	const want = "map[3rd:8 4th:8 5th:8 6th:8 7th:8 8th:8 9th:4 mallory:8 trudy:7]"
 	if fmt.Sprint(listed) != want {
 		t.Errorf("Bob's allegements are %v, and not %s", listed, want)
+	}
+}
+
+// awaitWithdrawal waits until each authority says that a side of the first shard is withdrawn.
+func (c *cluster) awaitWithdrawal(t *testing.T, sender string, side protocol.SideID) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	request := &pb.GetSidesRequest{Pass: c.authToken(sender, protocol.Council), Sides: []*pb.SideId{api.FromSideID(side)}}
+	for i := range protocol.Authorities {
+		id := protocol.Council.Node(i)
+		l := c.dial(t, id, binary)
+		for {
+			response, err := l.GetSides(ctx, request)
+			if err == nil && response.Statuses[0].State == pb.SideStatus_STATE_WITHDRAWN {
+				break
+			}
+			if !pause(ctx, 50*time.Millisecond) {
+				t.Fatalf("%s says of the withdrawn side: %v, %v", id, response, err)
+			}
+		}
 	}
 }
