@@ -41,3 +41,5 @@ Allowing no wait behind cancelled replies closes the bug, and passes those model
 A second attempt took that wait out again. It fails `TestALineThatWasThinIsTriedWithNoMorePeersThanIncludeAnHonestOne`, with `3 peers were asked for a reply that waits behind others, and not 1`.
 That test and the one of this bug bring the meter to the same state, an overtaken reply and then silence, and demand opposite things. So no rule passes both unless it sees the bytes of cancelled replies.
 By reading, even those would not close the bug for authorities. One of two liars can let itself be overtaken and go on sending, while the other is asked and withholds.
+
+A third look, by reading alone, found no cure either. While the meter cannot tell the two cases apart, any wait that is short enough for the promise also has the honest reply that waits asked for again.

@@ -452,3 +452,15 @@ See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These were checked by
 | `TestTheRosterIsConfirmedThoughTheHostsClocksDisagree` replaces `TestTheRosterIsConfirmedOnceTheClockIsSetBack` | No. The field that it set has another type now. | Stricter. Its first case is the old one, and it demands that a probe begins. Each of the three comparisons of clocks was taken out in turn, and one case failed each time. It waits for nothing that it asserts. |
 | The fake nodes are started by `world.serve` | No. Heirs need the same steps. | Yes. The network, the keys, the services and the cleanup are the same. `GetInfo` has two more figures, which are zero unless a test sets them. |
 | f9d5492b takes `Reserve` and `SubmitTransactions` out of the test of handovers during a call | Yes. A write may be agreed before its spare request is sent. | No. It left writes untested, and a real fault could have given the same failure. That fault is fixed, and both calls have a test of their own that cannot lose this race. |
+## The eight tests of what the independent check cannot judge
+
+Each was read for a race that it could lose.
+
+| test | what was found |
+| --- | --- |
+| `TestALeaguesSidesUseOnlyItsOwnLimits` | It read Bob's allegements just after a withdrawal at one authority, though such a list may lag. It now waits until all seven show that withdrawal. The assertions are the same. No run had failed. |
+| `TestACallThatWaitsInVainIsRefusedAfterASecondAndAHalf` | It needs one timely refusal in twenty rounds. Fourteen rounds of each call were forced on a host with a load of about 85 on 32 cores. Every round gave at least two refusals, and the latest was 42 ms late, of the 250 that are allowed. |
+| `TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp` | Nothing. It waits for each cycle, reads each process's own peak, and has 150 MB to spare. |
+| The other five | Nothing, by reading. They wait for states, and not for times. The audit's own tests show that any changed byte of an export is found. |
+
+`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate. That change awaits a second reading.

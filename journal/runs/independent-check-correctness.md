@@ -279,6 +279,9 @@ Nine more parts had none, and now have one. The service passed these too as it w
 **At the whole default totals an authority fits its 2 GB, with little to spare.** The test of Z1 was run seven times by hand with `-totals-divisor 1`, which gives a book of 3,041,920 obligations, of the 3,120,000 that the rules allow.
 The 49 authorities peaked at 1,486 to 1,889 MB of resident memory, under the limit of 1,700 MB at which a node on such a host collects its garbage. At a quarter of the totals they peaked at 455 to 533 MB, and the test allows 687.
 
+A second reader ran a worse mix once, at the whole totals: 600 members, 2,000 securities, trade ids of 64 characters, 812,480 obligations marked urgent in each of three cycles, and as many cancelled in the last.
+All members read their feeds at once for up to 45 s after each of the last two cycles. With a book of 3,038,400, the seven authorities peaked at 1,724 to 1,758 MB. There was no suspension, restart or flood of calls.
+
 Four runs of drafts of these tests failed, each by the test's own mistake. One read a kept side's reason from the wrong field, and one withdrew a side that had been refused, which counts against a limit.
 One took a unit's face value for a cent. One had a single venue ask for more than the half of a total that it can have, and waited until its time ran out.
 
