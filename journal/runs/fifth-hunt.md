@@ -241,3 +241,24 @@ One reviewer ran netting, alone and inside the council, against plain arithmetic
 The first 300 histories failed because the oracle counted reserved amounts as funds.
 
 **Not reached.** The histories had no later settlement dates, shapes, venues, amendments or corrupt ledger, and only small books. Nothing was run on real processes.
+
+## Replicas, their archives and their handovers
+
+One reviewer looked at the places where a node counts its peers' words, and read checkpoints, state sync, archives, the scrub, the attester, the inbox, the registrar, the transport's admission, the audit log, placement and leases.
+
+| id | what was found |
+| --- | --- |
+| [peers-retired-word](../bugs/peers-retired-word.md) | In nine places a retired key was still counted or heard after its handover was known. A node could take a forged checkpoint, period, block or chunk of terms. |
+
+**By test, on real processes, after the fix.**
+
+- Eight tests of test/faults about handovers and a worker's rebuild passed, once each.
+- A story of 32 days had workers and pruned logs. On each of 27 days an authority's seat changed hands, while another authority and a replica were wiped, and that authority or its worker was killed three more times as it came back. Seven heirs also moved their shards.
+  History moved to the archive folders meanwhile. Every day's answers agreed with the test's own books, and the audit passed. The test was not kept. Its first run failed because it had killed a worker that it never started again.
+
+**Judged to be no bug,** by reading.
+
+- A replica's reading of the clock still counts after its handover, if the log ordered it before. R3 bars what a state machine takes afterwards.
+- A retired node keeps a dismissal from a peer who is replaced later. That second handover waits until a quorum is past the first.
+
+**Not reached.** No Byzantine node ran on real processes, and kills fell at random moments, not at every step. Leases and the audit log were only read, beyond that story. Most of the configuration and the transport's dialling were not read.
