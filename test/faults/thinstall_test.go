@@ -16,7 +16,7 @@ import (
 // An authority's thin line has been full for a minute, while its wiped worker was rebuilt. Then every block needs its vote.
 func TestCyclesSettleOnceAThinLineIsNoLongerFull(t *testing.T) {
 	t.Parallel()
-	const cycles, bitsPerSecond, usualHistory = 16, 5_000_000, 20_500_000
+	const cycles, bitsPerSecond = 16, 5_000_000
 	victim := authorities[6]
 	w := harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.Obligations = cycles, 8000 })
 	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
@@ -27,11 +27,14 @@ func TestCyclesSettleOnceAThinLineIsNoLongerFull(t *testing.T) {
 		s.kill(victim)
 		s.hurt(workload.Wipe, victim, 1)
 		s.Local.Configure(victim, localnet.NodeOptions{StandsBy: true})
-		// On a slow host members send rows again, and the history is longer. The line is then wider by as much, so it is full for as long.
+		s.Local.SetLink(victim, localnet.Link{BitsPerSecond: bitsPerSecond})
+		// On a slow host members send rows again, and the history is longer. What is left of it after a minute and a half may
+		// come faster. The line must be thin until then, because the stall may not build up on a wider one.
 		history, began := s.bytesOfBlobs(authorities[0]), time.Now()
-		s.Local.SetLink(victim, localnet.Link{BitsPerSecond: int(bitsPerSecond * max(history, usualHistory) / usualHistory)})
+		widen := time.AfterFunc(90*time.Second, func() { s.Local.SetInboundCap(victim, 20*bitsPerSecond) })
 		s.start(victim)
-		s.Local.SetCap(victim, bitsPerSecond)
+		widen.Stop()
+		s.Local.SetInboundCap(victim, bitsPerSecond)
 		t.Logf("%d bytes of history took %v", history, time.Since(began))
 
 		s.kill(authorities[0], authorities[1])

@@ -39,11 +39,9 @@ func (c *Cluster) SetLink(id protocol.NodeID, link Link) {
 	c.links[id].Store(shaped)
 }
 
-// SetCap changes the cap of a link that has one, for the connections that are open too.
-func (c *Cluster) SetCap(id protocol.NodeID, bitsPerSecond int) {
-	link, bytes := c.link(id), rate.Limit(bitsPerSecond/8)
-	link.in.SetLimit(bytes)
-	link.out.SetLimit(bytes)
+// SetInboundCap changes how fast a node with a capped link can receive, for the connections that are open too.
+func (c *Cluster) SetInboundCap(id protocol.NodeID, bitsPerSecond int) {
+	c.link(id).in.SetLimit(rate.Limit(bitsPerSecond / 8))
 }
 
 // Received returns how many bytes a node has been sent by its peers, over the connections made since SetLink.
