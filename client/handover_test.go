@@ -55,9 +55,12 @@ func (s *succession) callWithNews(call sampleRead, turn, request int) (answer st
 		p.mean.Store(1 << 60)
 	}
 
+	// A test makes many such calls, each with new connections, so the world's one deadline would not tell a hang from a slow host.
+	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Minute)
+	defer cancel()
 	var mu sync.Mutex
 	sent, began := 0, time.Now()
-	ctx := httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{GetConn: func(string) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) {
 		mu.Lock()
 		defer mu.Unlock()
 		sent++
