@@ -23,3 +23,7 @@ In the first experiment, none of six ports was given out in 60,000 requests each
 ## Cost
 
 Two more open files for each fake node.
+
+## The attempt to break it
+
+A second reader found nothing, by reading. `listen` takes its own connection before any server does, so no fake node sees it. A node's `Close` leaves alone a proxy that a test has led elsewhere.

@@ -20,3 +20,14 @@ The consensus goroutine handles nothing until `startEngine` has returned. Nothin
 ## Cost
 
 One receive from a closed channel between every two messages.
+
+## The attempt to break it
+
+A second reader looked for a deadlock, by reading, and found none.
+
+- `started` is closed by a deferred call, so also when a start fails or panics. CometBFT returns no error once it has begun the consensus goroutine.
+- Only that goroutine calls `TxsAvailable`. The replay runs before it exists, and does not call it.
+- While it waits it holds no lock. What is left of the start copies the state, sets a timer that never blocks, and queues the signer's few votes where there is room for a thousand.
+- An engine is stopped only after `startEngine` has returned it.
+
+By test, the four tests of stalls each passed 120 runs on a busy host, with 1, 2 and 32 threads, and half of them under the race detector.

@@ -464,3 +464,12 @@ Each was read for a race that it could lose.
 | The other five | Nothing, by reading. They wait for states, and not for times. The audit's own tests show that any changed byte of an export is found. |
 
 `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate. That change awaits a second reading.
+
+## Freed ports, a thin line's width, and split locks
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The SDK's fake nodes keep their ports by `listen` | Yes. Another test could be given a closed node's port. | Yes, by reading. No assertion changed. A dismissed worker now refuses calls where it hung up, and the client must still find a new one within one call. |
+| A node of the transport's tests turns its proxy away as it closes | Yes, in the same way. | Yes, by reading. The proxy hangs up on a new caller, as it did at a closed port, and open connections end as before. |
+| `TestCyclesSettleOnceAThinLineIsNoLongerFull` widens its line for a long history | Yes. Its set-up could outlast its wait. | No. With the stall put back it passed where the old form failed. It has been [replaced by a form that fails](../bugs/ci-history-outgrows-a-thin-line.md#the-attempt-to-break-it). |
+| The set-up of `TestALockIsReleasedByAQuorumInARoundThatIsSkipped` moves into `splitLocks` | No. Another test needs it. | Yes, by reading. The messages, their order and the assertions are the same. |
