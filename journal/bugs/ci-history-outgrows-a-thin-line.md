@@ -18,7 +18,7 @@ The workload, the limits and the assertion are the same, and with the usual hist
 
 ## Tests
 
-With 35 MB of history the rebuild took 98 s. The test then still caught [the stall](log-stall-after-full-line.md), when that was put back as described below.
+With 35 MB of history the rebuild took 92 s, and the test passed. It still caught [the stall](log-stall-after-full-line.md), when that was put back as described below.
 
 ## Cost
 

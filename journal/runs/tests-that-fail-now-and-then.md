@@ -109,3 +109,8 @@ In another throwaway build, four authorities and two replicas of each ledger app
 
 Three mistakes were found by reading and then forced: [two about ports](../bugs/ci-freed-ports.md), and [one about a thin line](../bugs/ci-history-outgrows-a-thin-line.md).
 `TestAReplayOfOldBlocksWaitsForNoArchiveFolder` needs a log that has not filled its first file of 1 MiB. It had filled 487 kB.
+
+## The tests that were added last
+
+The new tests that run in one process were each run 20 times with 1, 2 and 32 threads, with and without the race detector, on overloaded cores. The SDK's test of every read against a handover is too heavy for that, and finished eight times.
+One run of it failed, by [a deadline that many calls shared](../bugs/ci-one-deadline-for-many-calls.md). One loop of the API server's tests reached the 280 s that it was given after 14 of its 20 runs, all of which had passed. The other two loops under the race detector had taken 247 and 261 s.
