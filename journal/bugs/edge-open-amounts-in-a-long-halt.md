@@ -35,5 +35,5 @@ Two faults were shown by tests in authority, and are fixed.
 | A count that failed dropped the chunks that it had not come to. With more than eight shards, one failed fetch can do that. | `TestAnOutlookThatFailsLosesNoKeptChunks` fetched all 289 cycles again. | A count that fails drops chunks only if the kept ones are at their bound. |
 | A count took a chunk from every further shard once it had no more room, and kept the peers' ones. | `TestAnOutlookIsBoundedHoweverManyShardsThereAre` held 16.8 million obligations from 256 shards, and `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` kept as many. | A count stops at its bound, and the kept chunks have the same bound. An answer that is marked as incomplete may now lack more. |
 
-The 128 MB were always the terms alone. A member can give each obligation a run of its own, which takes 64 bytes in a kept chunk, and 104 in a count if it is dated or from a venue.
-With old chunks beside new ones that is under 1 GB, by arithmetic. PROMISES.md and SIZING.md now say so.
+The 128 MB were always the terms alone. A member can give each obligation a run of its own, which took 64 bytes in a kept chunk, and 104 in a count if it is dated or from a venue.
+That broke the promise, and is fixed as [edge-open-amounts-memory](edge-open-amounts-memory.md).

@@ -1,7 +1,6 @@
 package council
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -17,16 +16,9 @@ type Outlook struct {
 	dates     dateCounts
 	cycle     uint64
 	had       []int // by shard: how many obligations of the tally's cycle it has
-	runs      []outlookRun
+	pieces    []outlookPiece
 	// overMandate is the exposures' lastOver, without the obligations for which a commit that the council lacks may have made room.
 	overMandate *byVenue[uint64]
-}
-
-type outlookRun struct {
-	intake.Run
-	cycle uint64
-	turn  int
-	terms []netting.Obligation
 }
 
 // Outlook returns an outlook that begins where the tally is. It shares nothing that the tally will change.
@@ -42,7 +34,7 @@ func (t *Tally) Outlook() *Outlook {
 		in := &t.shards[shard]
 		o.had[shard] = int(in.tallied) + in.queued
 		for _, p := range in.queue {
-			o.Add(shard, t.cycle, p)
+			o.pieces = append(o.pieces, outlookPiece{cycle: t.cycle, shard: shard, queued: &p})
 		}
 	}
 	return o
@@ -52,13 +44,9 @@ func (t *Tally) Outlook() *Outlook {
 func (o *Outlook) Next(shard int) (cycle uint64, from int) { return o.cycle, o.had[shard] }
 
 // Add takes a shard's next obligations, which it saved for a cycle.
-func (o *Outlook) Add(shard int, cycle uint64, p intake.Chunk) {
-	terms := p.Terms
-	for _, r := range p.Runs {
-		if r.Venue != 0 || r.Timing.Dated() {
-			o.runs = append(o.runs, outlookRun{Run: r, cycle: cycle, turn: turnOf(shard, len(o.had), r.Height), terms: terms[:r.Count]})
-		}
-		terms = terms[r.Count:]
+func (o *Outlook) Add(shard int, cycle uint64, p PackedChunk) {
+	if len(p.data) > 0 {
+		o.pieces = append(o.pieces, outlookPiece{cycle: cycle, shard: shard, packed: p.data})
 	}
 }
 
@@ -70,9 +58,8 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 	if log.taken > x.log.taken {
 		x.log = log
 	}
-	slices.SortStableFunc(o.runs, func(a, b outlookRun) int {
-		return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.Height, b.Height), cmp.Compare(a.turn, b.turn))
-	})
+	runs := byAge(o.pieces, len(o.had))
+	o.pieces = nil // Callers keep a finished outlook while the next one is made.
 	unknown := func(o netting.Obligation) bool {
 		return int(max(o.Buyer, o.Seller)) >= len(net.Members) || int(o.Security) > len(net.Securities)
 	}
@@ -80,25 +67,25 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 	var over []uint32
 	ruled := o.cycle
 	o.overMandate = &x.lastOver
-	for _, r := range o.runs {
-		if r.Mandates > x.log.taken || int(r.Venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
+	for cycle, r := range runs {
+		if r.mandates > x.log.taken || int(r.venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
 			complete = false
 			break
 		}
-		if r.cycle > ruled {
-			o.dates.rules = net.ForCycle(r.cycle, o.dates.rules)
-			ruled = r.cycle
+		if cycle > ruled {
+			o.dates.rules = net.ForCycle(cycle, o.dates.rules)
+			ruled = cycle
 		}
-		if r.cycle > o.cycle && r.Height > height && o.overMandate == &x.lastOver {
+		if cycle > o.cycle && r.height > height && o.overMandate == &x.lastOver {
 			certain := x.lastOver.clone()
 			o.overMandate = &certain
 		}
 		over = over[:0]
-		if r.Venue != 0 {
-			over = x.judge(r.cycle, r.Run, r.terms, 0, over)
+		if r.venue != 0 {
+			over = x.judge(cycle, intake.Run{Height: r.height, Venue: r.venue, Mandates: r.mandates}, r.terms, 0, over)
 		}
-		if r.Timing.Dated() && !r.Cancelled {
-			o.judgeDated(r, over)
+		if r.dated {
+			o.judgeDated(cycle, r, over)
 		}
 	}
 	x.releaseBefore(math.MaxUint64)
@@ -109,12 +96,12 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 //
 // The room in a later cycle than the tally's depends on what the cycles before it will end. The outlook takes it
 // that they end nothing, and counts even what it finds no room for. So it misses nothing that will be rejected.
-func (o *Outlook) judgeDated(r outlookRun, refused []uint32) {
+func (o *Outlook) judgeDated(cycle uint64, r outlookRun, refused []uint32) {
 	for i := range r.terms {
 		if len(refused) > 0 && int(refused[0]) == i {
 			refused = refused[1:]
-		} else if o.dates.judge(r.cycle, r.Venue, &r.terms[i]) || r.cycle > o.cycle {
-			o.dates.count(r.Venue, &r.terms[i])
+		} else if o.dates.judge(cycle, r.venue, &r.terms[i]) || cycle > o.cycle {
+			o.dates.count(r.venue, &r.terms[i])
 		}
 	}
 }

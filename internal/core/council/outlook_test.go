@@ -28,7 +28,7 @@ func finishedOutlook(w *story.World, tallied int) *council.Outlook {
 	outlook := tally.Outlook()
 	for shard := range w.Shards {
 		for cycle, from := outlook.Next(shard); cycle <= w.Council.Closed()+1; cycle, from = cycle+1, 0 {
-			outlook.Add(shard, cycle, savedSoFar(w, shard, cycle, from))
+			outlook.Add(shard, cycle, council.Pack(savedSoFar(w, shard, cycle, from)))
 		}
 	}
 	outlook.Finish(w.Council.Network(), w.Council.MandateLog(), w.Height(protocol.Council))
@@ -181,8 +181,8 @@ func TestAnOutlookMakesUpNoOverrunWhileTheCouncilLacksACommit(t *testing.T) {
 	later := w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100)
 
 	for shard := range w.Shards {
-		outlook.Add(shard, 1, savedSoFar(w, shard, 1, 0))
-		outlook.Add(shard, 2, savedSoFar(w, shard, 2, 0))
+		outlook.Add(shard, 1, council.Pack(savedSoFar(w, shard, 1, 0)))
+		outlook.Add(shard, 2, council.Pack(savedSoFar(w, shard, 2, 0)))
 	}
 	outlook.Finish(w.Net, log, height)
 	w.Settle()

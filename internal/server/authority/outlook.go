@@ -19,8 +19,14 @@ import (
 )
 
 const (
-	// outlookRows is the most obligations that one outlook fetches from all the shards: 128 MB of terms.
+	// outlookRows is the most obligations that one outlook fetches from all the shards.
 	outlookRows = 1 << 22
+	// outlookBytes is the most memory for an outlook's packed chunks and the kept ones together. The rest of 128 MB is for those being read.
+	outlookBytes = 110 << 20
+	// chunkOverhead is what it takes to list a chunk in an outlook, and among the kept ones.
+	chunkOverhead = 192
+	// The authority's own shards are asked for chunks of this length, since eight are read at once.
+	ownChunkRows = maxChunk / 4
 	// After each outlook there is a pause of outlookRest times what it took, and of minOutlookRest at least.
 	// However many callers ask, outlooks therefore run for a fifth of the time at most. What is fetched once and kept earns no pause.
 	outlookRest    = 4
@@ -51,6 +57,8 @@ type outlooks struct {
 	// fromPeers returns an encoded chunk for which an honest peer vouches, or nil.
 	fromPeers func(context.Context, shards.ChunkRequest) []byte
 	kept      keptChunks
+	// packing lets one chunk be decoded at a time. That can take 6 MB.
+	packing sync.Mutex
 
 	mu     sync.Mutex
 	wanted *pendingOutlook
@@ -114,7 +122,7 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	view := current.tally.Outlook()
 	current.mu.Unlock()
 
-	fitted, err := fillOutlook(ctx, view, o.node.Net().Shards, o.follow)
+	fitted, err := o.fill(ctx, view, o.node.Net().Shards, o.follow)
 	if err != nil {
 		return outlook{}, api.Error(protocol.NotReady)
 	}
@@ -139,59 +147,76 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	return outlook{exposures: exposures, complete: complete && fitted, view: view, net: net, after: after}, nil
 }
 
-// fillOutlook gives a view what so many shards have saved since its tally, up to outlookRows. It reports whether there was room for all.
-func fillOutlook(ctx context.Context, view outlookView, count int, follow func(context.Context, shards.ChunkRequest, chunkTaker) error) (fitted bool, _ error) {
+// fill gives a view what so many shards have saved since its tally, up to outlookRows and outlookBytes. It reports whether there was room for all.
+func (o *outlooks) fill(ctx context.Context, view outlookView, count int, follow func(context.Context, shards.ChunkRequest, chunkTaker) error) (fitted bool, _ error) {
 	var mu sync.Mutex
-	var room atomic.Int64
-	room.Store(outlookRows)
+	var full atomic.Bool
+	rows, bytes := outlookRows, outlookBytes
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(8)
 	for shard := range count {
 		cycle, from := view.Next(shard)
 		fetches.Go(func() error {
-			if room.Load() <= 0 {
+			if full.Load() {
 				return nil
 			}
-			return follow(ctx, shards.ChunkRequest{Shard: shard, Cycle: cycle, From: from}, func(cycle uint64, p intake.Chunk) bool {
+			return follow(ctx, shards.ChunkRequest{Shard: shard, Cycle: cycle, From: from}, func(cycle uint64, p council.PackedChunk) bool {
 				mu.Lock()
 				defer mu.Unlock()
-				if room.Load() <= 0 {
+				rows -= p.Len()
+				bytes -= memoryOf(p)
+				if rows < 0 || bytes < 0 {
+					full.Store(true)
 					return false
 				}
+				o.kept.fitUnusedInto(bytes)
 				view.Add(shard, cycle, p)
-				return room.Add(-int64(p.Len()+1)) > 0
+				return true
 			})
 		})
 	}
 	err := fetches.Wait()
-	return room.Load() > 0, err
+	return !full.Load(), err
+}
+
+func memoryOf(p council.PackedChunk) int { return p.Size() + chunkOverhead }
+
+// pack decodes a chunk and packs it. It reports whether that is the last of its cycle.
+func (o *outlooks) pack(data []byte) (_ council.PackedChunk, last bool, _ error) {
+	o.packing.Lock()
+	defer o.packing.Unlock()
+	p, err := wire.Parse(data, intake.ReadChunk)
+	if err != nil {
+		return council.PackedChunk{}, false, err
+	}
+	return council.Pack(p), p.Last, nil
 }
 
 // An outlookView is the part of a [council.Outlook] that takes chunks.
 type outlookView interface {
 	Next(shard int) (cycle uint64, from int)
-	Add(shard int, cycle uint64, p intake.Chunk)
+	Add(shard int, cycle uint64, p council.PackedChunk)
 }
 
-// A chunkTaker is given a shard's obligations of a cycle, and reports whether it has room for more. It may be called from several goroutines at once.
-type chunkTaker func(cycle uint64, p intake.Chunk) (more bool)
+// A chunkTaker is given a shard's obligations of a cycle, and reports whether it had room for them. It may be called from several goroutines at once.
+type chunkTaker func(cycle uint64, p council.PackedChunk) (taken bool)
 
 // follow reads all that a shard has saved from a place on, through later cycles too, for as long as take has room.
 func (o *outlooks) follow(ctx context.Context, q shards.ChunkRequest, take chunkTaker) error {
-	q.Count = maxChunk
+	q.Count = ownChunkRows
 	q.SoFar = true
 	for {
 		data, err := o.scheduler.ownChunk(ctx, q)
 		if err != nil || len(data) == 0 {
 			return o.followAtPeers(ctx, q, take)
 		}
-		p, err := wire.Parse(data, intake.ReadChunk)
+		p, last, err := o.pack(data)
 		switch {
 		case err != nil:
 			return err
 		case !take(q.Cycle, p):
 			return nil
-		case p.Last:
+		case last:
 			q.Cycle++
 			q.From = 0
 		case p.Len() < q.Count:
@@ -210,12 +235,13 @@ func (o *outlooks) followAtPeers(ctx context.Context, q shards.ChunkRequest, tak
 	if err != nil {
 		return err
 	}
+	q.Count = maxChunk
 	q.SoFar = false
 	q.UpTo = height
 	return o.readAtPeers(ctx, q, open, take)
 }
 
-// readAtPeers reads the peers' chunks from a place on, up to those of the open cycle.
+// readAtPeers reads the peers' chunks from a place on, up to those of the open cycle. The others never change, so they are asked for only once.
 func (o *outlooks) readAtPeers(ctx context.Context, q shards.ChunkRequest, open uint64, take chunkTaker) error {
 	var full atomic.Bool
 	fetches, ctx := errgroup.WithContext(ctx)
@@ -224,12 +250,20 @@ func (o *outlooks) readAtPeers(ctx context.Context, q shards.ChunkRequest, open 
 		next := q
 		fetches.Go(func() error {
 			for !full.Load() {
-				p, err := o.peerChunk(ctx, next, next.Cycle < open)
-				if err != nil {
-					return err
+				place := chunkPlace{shard: next.Shard, cycle: next.Cycle, from: next.From}
+				p, kept := o.kept.use(place)
+				var took time.Duration
+				if !kept {
+					var err error
+					p, took, err = o.peerChunk(ctx, next)
+					if err != nil {
+						return err
+					}
 				}
 				if !take(next.Cycle, p) {
 					full.Store(true)
+				} else if next.Cycle < open {
+					o.kept.add(place, p, took)
 				}
 				if p.Len() < next.Count {
 					break
@@ -243,36 +277,32 @@ func (o *outlooks) readAtPeers(ctx context.Context, q shards.ChunkRequest, open 
 	return fetches.Wait()
 }
 
-// peerChunk returns a chunk for which an honest peer vouches. That of a cycle which is cut never changes, so it is asked for only once.
-func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest, cut bool) (intake.Chunk, error) {
-	place := chunkPlace{shard: q.Shard, cycle: q.Cycle, from: q.From}
-	if p, ok := o.kept.use(place); ok {
-		return p, nil
-	}
+// peerChunk returns a chunk for which an honest peer vouches, and how long the peers took over it.
+func (o *outlooks) peerChunk(ctx context.Context, q shards.ChunkRequest) (_ council.PackedChunk, took time.Duration, _ error) {
 	o.asking <- struct{}{} // Whoever has a token gives it back soon after the context has ended.
 	defer func() { <-o.asking }()
 	began := time.Now()
 	for tries := 1; ctx.Err() == nil; tries++ {
 		if data := o.fromPeers(ctx, q); data != nil {
-			p, err := wire.Parse(data, intake.ReadChunk)
-			if err == nil && cut {
-				o.kept.add(place, p, time.Since(began))
-			}
-			return p, err
+			p, _, err := o.pack(data)
+			return p, time.Since(began), err
 		}
 		if tries == peerTries || idle.For(ctx, shardPause) != nil {
 			break
 		}
 	}
-	return intake.Chunk{}, shards.ErrNotHeld
+	return council.PackedChunk{}, 0, shards.ErrNotHeld
 }
 
 // keptChunks has the peers' chunks of cycles that are cut, from one outlook to the next. In a long halt there are very many.
+// Those that the present outlook uses share their memory with it, and the others must fit into the room that it leaves.
 type keptChunks struct {
-	mu     sync.Mutex
-	chunks map[chunkPlace]*keptChunk
-	// rows is how much of an outlook's room they take up. No chunk is added once that is all of it.
-	rows int
+	mu sync.Mutex
+	// used has those that the present outlook has taken, and unused has the others.
+	used   map[chunkPlace]council.PackedChunk
+	unused map[chunkPlace]council.PackedChunk
+	// unusedBytes is the memory of the unused ones.
+	unusedBytes int
 	// fetching is the sum of the times that the present outlook has waited for each of them.
 	fetching time.Duration
 }
@@ -283,49 +313,52 @@ type chunkPlace struct {
 	from  int
 }
 
-type keptChunk struct {
-	intake.Chunk
-	used bool // by the present outlook
-}
-
-func (k *keptChunks) use(place chunkPlace) (intake.Chunk, bool) {
+// use hands over a chunk, which the caller gives back with add if the outlook takes it.
+func (k *keptChunks) use(place chunkPlace) (council.PackedChunk, bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	kept := k.chunks[place]
-	if kept == nil {
-		return intake.Chunk{}, false
+	p, kept := k.unused[place]
+	if kept {
+		delete(k.unused, place)
+		k.unusedBytes -= memoryOf(p)
 	}
-	kept.used = true
-	return kept.Chunk, true
+	return p, kept
 }
 
-func (k *keptChunks) add(place chunkPlace, p intake.Chunk, took time.Duration) {
+func (k *keptChunks) add(place chunkPlace, p council.PackedChunk, took time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.rows >= outlookRows {
-		return
+	if k.used == nil {
+		k.used = map[chunkPlace]council.PackedChunk{}
 	}
-	if k.chunks == nil {
-		k.chunks = map[chunkPlace]*keptChunk{}
-	}
-	k.chunks[place] = &keptChunk{Chunk: p, used: true}
-	k.rows += p.Len() + 1
+	k.used[place] = p
 	k.fetching += took
 }
 
+// fitUnusedInto drops the unused chunks if they take more than so many bytes.
+func (k *keptChunks) fitUnusedInto(bytes int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.unusedBytes > bytes {
+		k.unused = nil
+		k.unusedBytes = 0
+	}
+}
+
 // endOutlook drops the chunks that an outlook has not used, and returns the sum of the waits for new ones.
-// An outlook that failed may not have come to them all, so they are then dropped only to make room.
+// An outlook that failed may not have come to them all, so they then stay.
 func (k *keptChunks) endOutlook(failed bool) (fetching time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	drop := !failed || k.rows >= outlookRows
-	for place, kept := range k.chunks {
-		if drop && !kept.used {
-			delete(k.chunks, place)
-			k.rows -= kept.Len() + 1
-		}
-		kept.used = false
+	if !failed || k.unused == nil {
+		k.unused = map[chunkPlace]council.PackedChunk{}
+		k.unusedBytes = 0
 	}
+	for place, p := range k.used {
+		k.unused[place] = p
+		k.unusedBytes += memoryOf(p)
+	}
+	k.used = nil
 	fetching = k.fetching
 	k.fetching = 0
 	return fetching

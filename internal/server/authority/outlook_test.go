@@ -2,11 +2,14 @@ package authority
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/server/shards"
@@ -31,7 +34,7 @@ func TestAMemberWhoKeepsAskingCannotHoldUpOthersOpenAmountsInALongHalt(t *testin
 		go o.run(t.Context(), func(ctx context.Context) (outlook, error) {
 			counted.Store(0)
 			q := shards.ChunkRequest{Cycle: 1, Count: maxChunk, UpTo: height.Add(1)}
-			return outlook{}, o.readAtPeers(ctx, q, open+q.UpTo/3, func(_ uint64, p intake.Chunk) bool {
+			return outlook{}, o.readAtPeers(ctx, q, open+q.UpTo/3, func(_ uint64, p council.PackedChunk) bool {
 				counted.Add(uint64(p.Len()))
 				return true
 			})
@@ -62,7 +65,7 @@ func TestAnOutlookThatFailsLosesNoKeptChunks(t *testing.T) {
 			if fails.Load() {
 				return outlook{}, shards.ErrNotHeld
 			}
-			return outlook{}, o.readAtPeers(ctx, shards.ChunkRequest{Cycle: 1, Count: maxChunk}, 289, func(uint64, intake.Chunk) bool { return true })
+			return outlook{}, o.readAtPeers(ctx, shards.ChunkRequest{Cycle: 1, Count: maxChunk}, 289, func(uint64, council.PackedChunk) bool { return true })
 		})
 		for _, failing := range []bool{false, true, false} {
 			fails.Store(failing)
@@ -80,14 +83,14 @@ func TestAnOutlookThatFailsLosesNoKeptChunks(t *testing.T) {
 // A countingView counts the obligations that it is given.
 type countingView struct{ rows int }
 
-func (*countingView) Next(int) (cycle uint64, from int)     { return 1, 0 }
-func (v *countingView) Add(_ int, _ uint64, p intake.Chunk) { v.rows += p.Len() }
+func (*countingView) Next(int) (cycle uint64, from int)            { return 1, 0 }
+func (v *countingView) Add(_ int, _ uint64, p council.PackedChunk) { v.rows += p.Len() }
 
 func TestAnOutlookIsBoundedHoweverManyShardsThereAre(t *testing.T) {
 	var view countingView
 	var fetched atomic.Int64
-	whole := intake.Chunk{Terms: make([]netting.Obligation, maxChunk)}
-	fitted, err := fillOutlook(t.Context(), &view, protocol.MaxShards, func(_ context.Context, q shards.ChunkRequest, take chunkTaker) error {
+	whole := council.Pack(intake.Chunk{Terms: make([]netting.Obligation, maxChunk)})
+	fitted, err := new(outlooks).fill(t.Context(), &view, protocol.MaxShards, func(_ context.Context, q shards.ChunkRequest, take chunkTaker) error {
 		fetched.Add(maxChunk)
 		take(q.Cycle, whole)
 		return nil
@@ -97,20 +100,24 @@ func TestAnOutlookIsBoundedHoweverManyShardsThereAre(t *testing.T) {
 	}
 }
 
-// Outlooks that fail leave their chunks behind.
+// Outlooks that fail leave their chunks behind. Each of these finds more than it has room for, in bytes though not in obligations.
 func TestTheKeptChunksAreBoundedThoughEveryOutlookFails(t *testing.T) {
-	var k keptChunks
-	whole := intake.Chunk{Terms: make([]netting.Obligation, maxChunk)}
+	var o outlooks
+	widest := netting.Obligation{Buyer: 1 << 30, Seller: 1 << 30, Quantity: 1 << 62, Cash: 1 << 62}
+	whole := council.Pack(intake.Chunk{Terms: slices.Repeat([]netting.Obligation{widest}, maxChunk), Runs: []intake.Run{{Venue: 1, Count: maxChunk}}})
 	for cycle := range uint64(3) {
-		for shard := range protocol.MaxShards {
-			k.add(chunkPlace{shard: shard, cycle: cycle}, whole, 0)
+		fitted, err := o.fill(t.Context(), new(countingView), outlookRows/maxChunk, func(_ context.Context, q shards.ChunkRequest, take chunkTaker) error {
+			if take(cycle, whole) {
+				o.kept.add(chunkPlace{shard: q.Shard, cycle: cycle}, whole, 0)
+			}
+			return nil
+		})
+		o.kept.endOutlook(true)
+		if bytes := len(o.kept.unused) * whole.Size(); fitted || err != nil || bytes > outlookBytes {
+			t.Fatalf("%d bytes are kept, and the outlook says %t, %v", bytes, fitted, err)
 		}
-		if rows := len(k.chunks) * maxChunk; rows > outlookRows {
-			t.Fatalf("%d obligations are kept", rows)
-		}
-		k.endOutlook(true)
 	}
-	if _, ok := k.use(chunkPlace{cycle: 2}); !ok {
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(o.kept.unused)), func(p chunkPlace) bool { return p.cycle == 2 }) {
 		t.Error("the chunks of past cycles leave no room for new ones")
 	}
 }

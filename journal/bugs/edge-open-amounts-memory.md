@@ -1,0 +1,43 @@
+# edge-open-amounts-memory: a count of open amounts could take eight times the memory that is promised
+
+## How it showed
+
+By reading, in the attempt to break [edge-open-amounts-in-a-long-halt](edge-open-amounts-in-a-long-halt.md), and then by a test.
+PROMISES.md gives a count 128 MB. 720a4ba0 raised that figure and the one in SIZING.md, which was no fix. Both are restored.
+
+| live memory for 4.06 million dated obligations from the peers | before | after |
+| --- | --- | --- |
+| in long runs | 130 MB | 53 MB |
+| the same, beside as many stale kept ones | 258 MB | 105 MB |
+| each in a run of its own | 886 MB | 61 MB |
+| the same with the largest amounts, beside as many stale kept ones | 1,027 MB | 114 MB |
+
+## Cause
+
+The bound counted obligations, at 32 bytes each. A run took 104 bytes more in a count and 64 in a kept chunk, and a member can begin one with every obligation. The kept chunks had a bound of their own.
+
+## Fix
+
+Charging runs at that size would have let a member make the answer incomplete at 700,000 obligations, where four million are promised. So a count now holds chunks packed (`council.PackedChunk`).
+A packed chunk has only the dated obligations and those from venues, as varints, and a run takes two or three bytes. The count merges the chunks by age as it unpacks them, and so needs no list of runs.
+It lets go of them when it is finished, since callers may hold it during the next count. What waits in the tally's queues is shared with the tally.
+
+The kept chunks are the same bytes as the count's. Those that it has not used are dropped once it needs their room. All have 110 MiB together (`outlookBytes`).
+The rest is for chunks being read: one is decoded at a time, and the authority's own shards are asked for 16,384 rows at a time.
+A count that is refused a chunk, for rows or for bytes, is incomplete, and `GetOverruns` then leaves every new trade in doubt, as before.
+
+## Tests
+
+authority: `TestAnOutlookAndItsKeptChunksTake128MBAtMost` (long) gave the figures above, and demands that all the obligations fit. It measures what is held, and the share of the chunks being read is by arithmetic.
+`TestTheKeptChunksAreBoundedThoughEveryOutlookFails` now goes through a count, since that is where the bound is. It passes the bound in bytes before that in rows.
+The council's tests of outlooks are given packed chunks, and their assertions are unchanged.
+
+## Cost
+
+Each obligation is packed and unpacked once more. No message or stored format changes.
+Four million obligations fit while they average 28 bytes. That covers the largest amounts, but not together with more than 16,383 members or securities, or with a block for every obligation.
+Each chunk is charged 192 bytes, even if it is empty. So a count is also incomplete after 600,000 chunks, which is a halt of 8 days with 256 shards or of 104 days with 20. It was seven times as long.
+
+## The attempt to break it
+
+Only its author has tried.
