@@ -37,3 +37,5 @@ Two faults were shown by tests in authority, and are fixed.
 
 The 128 MB were always the terms alone. A member can give each obligation a run of its own, which took 64 bytes in a kept chunk, and 104 in a count if it is dated or from a venue.
 That broke the promise, and is fixed as [edge-open-amounts-memory](edge-open-amounts-memory.md).
+
+A third reader found no other fault in those two fixes, by reading. A count that has run out of room is incomplete whichever shards it passed over.

@@ -30,7 +30,7 @@ A count that is refused a chunk, for rows or for bytes, is incomplete, and `GetO
 
 authority: `TestAnOutlookAndItsKeptChunksTake128MBAtMost` (long) gave the figures above, and demands that all the obligations fit. It measures what is held, and the share of the chunks being read is by arithmetic.
 `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` now goes through a count, since that is where the bound is. It passes the bound in bytes before that in rows.
-The council's tests of outlooks are given packed chunks, and their assertions are unchanged.
+The council's tests of outlooks are given packed chunks, and their assertions are unchanged. `TestPackedAndQueuedChunksAreMergedByAge` holds the merge against a sort.
 
 ## Cost
 
