@@ -71,3 +71,10 @@ The failure of the draft with `Reserve` fits a spare request that was sent late,
 Writes are now tested by `TestNoWriteIsAnsweredByNodesWhoseRetirementBecameKnownDuringTheCall`. It brings the news as an answer begins, which no spare request can overtake, and it fails if retired nodes are counted.
 
 Proofs were read again, and nothing was found. The test of reads fails for four of them without `inOneEpoch`, and the test of the host's clocks fails without any one of the three comparisons.
+
+## A fourth attempt
+
+It found nothing. By test: both tests of the third attempt's table fail without their fixes, the test of writes fails if retired nodes are counted, and all three passed 30 runs under the race detector.
+
+By reading: a voter's node cannot change while its call is under way, and no node comes back from retirement, so `record` judges the node that spoke. The other callers of `Refresh` use no earlier answer, or look at the epoch or the seat afterwards.
+`Await` reads again only once for each handover, and needs five authorities for that, as its refresh did. If the same motion replaces the caller's own key, that read may be refused, as the first one could be. That gives an error and no wrong answer.

@@ -473,3 +473,13 @@ Each was read for a race that it could lose.
 | A node of the transport's tests turns its proxy away as it closes | Yes, in the same way. | Yes, by reading. The proxy hangs up on a new caller, as it did at a closed port, and open connections end as before. |
 | `TestCyclesSettleOnceAThinLineIsNoLongerFull` widens its line for a long history | Yes. Its set-up could outlast its wait. | No. With the stall put back it passed where the old form failed. It has been [replaced by a form that fails](../bugs/ci-history-outgrows-a-thin-line.md#the-attempt-to-break-it). |
 | The set-up of `TestALockIsReleasedByAQuorumInARoundThatIsSkipped` moves into `splitLocks` | No. Another test needs it. | Yes, by reading. The messages, their order and the assertions are the same. |
+
+## The fakes for handovers during writes and operators' calls
+
+See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These changes of 497a7db1 were checked by reading and by test.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The fake's `GetInfo` says `Ready` | No. `ScheduleRepair` counts only nodes that are ready, and had no test with these fakes. | Yes. Only `lastCut` decides anything by that field, and no test of the package asserts it. |
+| The fake answers `GetMotions` | No. It lacked the call. | Yes. Only the new test makes it. |
+| `lieAlike` also falsifies the answers to `Reserve` and `PlaceOrders` | No. | Yes. Its other test makes no writes, and the lie is believed when retired nodes are counted. |
