@@ -26,3 +26,13 @@ The simulator's honest histories still pass.
 ## Cost
 
 One look-up for each reservation and each certificate. No format changed.
+
+## The attempt to break it
+
+No honest history failed. By test, 362 random histories of ten cycles passed the audit, both whole and divided. They had reservations, draws and releases at random moments
+around the locks, releases by motion, suspensions, halts and deadlines.
+
+By reading, the council certifies only a reservation that is held, and by then it has recorded the answer for good. A copy of the request gets that answer and never reaches a ledger.
+It asks a ledger again only for a reservation that came back blocked, which has no certificate. A motion that covers such a one only marks it, and the abort follows the receipt that says it is locked.
+One that is dropped with its key may come again with the same digest, but it never had a certificate either.
+Every honest certificate is on a digest that its ledger has locked or been offered, so the new comparison of the two ledgers has nothing to compare.

@@ -262,3 +262,25 @@ One reviewer looked at the places where a node counts its peers' words, and read
 - A retired node keeps a dismissal from a peer who is replaced later. That second handover waits until a quorum is past the first.
 
 **Not reached.** No Byzantine node ran on real processes, and kills fell at random moments, not at every step. Leases and the audit log were only read, beyond that story. Most of the configuration and the transport's dialling were not read.
+
+## The oracle with dates, venues, shapes and amendments
+
+Another reviewer widened [the oracle of the council](#netting-and-the-council-against-an-oracle), with a model written from PROMISES.md and PROTOCOL.md. It found no bug.
+
+The histories had ten cycles, one or two shards, and a restore before every block. To what they had before, they added shaped trades, venues with changing mandates, settlement dates, last days and cancellations.
+Amendments suspended and reinstated members and venues, delisted and listed securities, halted and resumed, and released reservations. They also changed the rule of exclusion, the carries, the fail days, the dated limit
+and the cycle's length, often while earlier cycles were unsettled. Most runs had repairs of the schedule as well. In one history of six a ledger gave false balances, left out changes, or denied locks that it had made.
+
+After each commit the model judged every part's state, reason, holders, last day and cycle, its place among the exceptions, and its proof if it had ended. It also judged the cycle's counts, the short account, the amount lacked,
+the cause, and the exchanges by age and by urgency. Nothing was asked of the figures of a ledger that lied. In about half of the histories the final balances were held against the deposits and the settled parts.
+
+| what was run | result |
+| --- | --- |
+| 6,000 histories, in four mixes | passed |
+| 1,500 with every book netted as a large one | passed |
+| 61 under the race detector, and 362 that ended in an audit | passed |
+| 950 without the fix for [core-withdrawal-called-a-knock-on](../bugs/core-withdrawal-called-a-knock-on.md) | None of the 290 in a general mix showed the bug. Five of the 656 with withdrawals after the balance check did, and that mix is among those above. |
+
+The first two runs failed because the oracle put trades that were too small for their shapes straight into batches, past the check that refuses them.
+
+**Not reached.** Replaced keys, matched sides, the totals and the limits on new obligations, retention, amounts near 2^63, a ledger that claims a lock that it did not make, and real processes.
