@@ -15,16 +15,25 @@ The council asked again at the very end of a block, after it had added the lock.
 ## Fix
 
 In a block that makes an attempt and has no verdict, the council asks again before it nets. The steps go ahead of the lock, and the forecast counts them.
-An instruction still repeats at most 256 reservations. So of a longer queue, the rest can still come behind the next lock, and wait for its certificate.
+An instruction still repeats at most 256 reservations. If any are left, the attempt is put off to the block with the next receipt.
 
 ## Tests
 
 council: `TestWhatACommitLeftWaitingGoesAheadOfTheNextLock` printed `final false` for the older reservation, and for the newer when it was asked about alone.
+`TestALongQueueGoesAheadOfTheNextLock` printed `got "SHORTFALL"` while the attempt was not put off.
 
 ## Cost
 
-None was measured. An old log would be replayed differently, which disk format 18 prevents. No snapshot or signed bytes have another form.
+A cycle that is cut while the queue drains waits one round trip to the ledger for each 256 reservations beyond the first 512. That is 14 for one member's 4,096.
+No lock stands meanwhile, and only what was ordered no later than the verdict counts, so newer requests cannot prolong the wait.
+
+An old log would be replayed differently, which disk format 18 prevents. No snapshot or signed bytes have another form.
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+**By test, the first fix was incomplete.** It let the lock go ahead of all but 512 of the queue. Of 520 reservations that the commit had left enough for, the last were blocked again, the next cycle used their money, and they were refused.
+That broke promise 12 and T10, and one member's long queue could do it to another's reservation. Putting off the attempt is the second fix.
+
+**By reading,** the attempt cannot be put off for good. A reservation is left over only if an instruction is full or an answer is owed, so a receipt is due, and its block tries again.
+The council asks again before it decides to wait, so a rest that is all refused or dropped holds nothing up. The test's second case shows that. A block with no effect cannot end the wait, so the audit sees the same attempt.
+A lock that travels with an abort is never put off, so the cover of the third attempt is as safe as before. The second fix has had no second reader.

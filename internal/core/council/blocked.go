@@ -69,12 +69,20 @@ func (c *Council) askAgain(ledger protocol.Group) {
 
 // askAgainAheadOfLock serves the reservations that an earlier block's verdict left waiting, before the present block
 // adds a lock that would block them again. Only a lock that travels with an abort goes first.
-func (c *Council) askAgainAheadOfLock() {
+// If some are still left, the lock must wait. Their ledger then owes a receipt, and the block with that receipt goes on.
+func (c *Council) askAgainAheadOfLock() (allAsked bool) {
+	allAsked = true
 	for _, ledger := range protocol.Ledgers {
-		if !c.streams[ledger].hasVerdict {
-			c.askAgain(ledger)
+		s := &c.streams[ledger]
+		if s.hasVerdict {
+			continue
+		}
+		c.askAgain(ledger)
+		if slices.ContainsFunc(s.queue, func(o *openRequest) bool { return o.blocked && o.behind < s.lastVerdict }) {
+			allAsked = false
 		}
 	}
+	return allAsked
 }
 
 // unblock ends a reservation's wait, and reports whether its ledger is to be asked again.

@@ -142,6 +142,40 @@ func TestWhatACommitLeftWaitingGoesAheadOfTheNextLock(t *testing.T) {
 	wantFinal(t, w, newer, protocol.OK)
 }
 
+// Ada's reservations fill three instructions, and the next cycle, which is cut already, would use some of the money that they need.
+func TestALongQueueGoesAheadOfTheNextLock(t *testing.T) {
+	blocked := func(t *testing.T, count uint64) (*story.World, []protocol.Request) {
+		w := story.New(t)
+		w.Deposit("ada", cash, count)
+		w.Deposit("bob", "GILT", 2)
+		w.Hear()
+		w.Trade("ada", "bob", "GILT", 1, count)
+		w.Cut()
+		w.Instruct(titleNet, reserve)
+		requests := reserveBlocked(t, w, "ada", 1, int(count))
+		w.Deposit("ada", cash, count)
+		w.Trade("ada", "bob", "GILT", 1, 5)
+		w.Cut()
+		return w, requests
+	}
+	t.Run("all are held", func(t *testing.T) {
+		w, requests := blocked(t, 520)
+		w.Run()
+		for _, q := range requests {
+			wantFinal(t, w, q, protocol.OK)
+		}
+		story.Want(t, "settled", w.Council.Settled(), 2)
+	})
+	t.Run("the cycle goes on though none of the rest needs the ledger", func(t *testing.T) {
+		w, requests := blocked(t, 260)
+		w.Report(titleNet)
+		w.Enact(protocol.Suspend{Member: "ada"})
+		w.Run()
+		wantFinal(t, w, requests[len(requests)-1], protocol.MemberSuspended)
+		story.Want(t, "settled", w.Council.Settled(), w.Council.Closed())
+	})
+}
+
 func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
 	w := underCover(t)
 	requests := reserveBlocked(t, w, "ada", 1, 260)

@@ -180,7 +180,6 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	c.mandates.endBlock(height, c.closed+1)
 	c.advance()
 	if c.proposing {
-		c.askAgainAheadOfLock()
 		return nil
 	}
 	return c.finishBlock()

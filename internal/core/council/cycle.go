@@ -99,7 +99,9 @@ func (c *Council) advance() {
 			return
 		}
 	}
-	c.proposing = true
+	if allAsked := c.askAgainAheadOfLock(); allAsked {
+		c.proposing = true
+	}
 }
 
 // propose makes the next attempt. It runs in a job, on a draft of the council.
