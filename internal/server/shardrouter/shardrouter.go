@@ -117,8 +117,21 @@ func (s *Router) retired(node, at int) bool {
 	return linked && key != s.config.Network.Node(protocol.NodeID(node)).LinkKey
 }
 
-// Link implements transport.Network.
-func (s *Router) Link(at int, to transport.Peer) {
+// Link implements transport.Network. A worker speaks for its node, so the links to those with another key end as well.
+func (s *Router) Link(node int, to transport.Peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.link(node, to)
+	for worker := 1; worker <= transport.MaxWorker; worker++ {
+		at := transport.At(node, worker)
+		if peer, linked := s.linked[at]; linked && peer.Key != to.Key {
+			s.link(at, transport.Peer{})
+		}
+	}
+}
+
+// link needs s.mu.
+func (s *Router) link(at int, to transport.Peer) {
 	s.Network.Link(at, to)
 	s.keys.Store(at, protocol.Key(to.Key))
 }
@@ -134,6 +147,8 @@ func (s *Router) Alive(peer int) bool {
 
 // Route says where the shards now are, and links to the processes that this one must reach.
 func (s *Router) Route(routes placement.Map) {
+	s.mu.Lock() // Before the keys are read, or a link that Link has just ended could come back.
+	defer s.mu.Unlock()
 	c, wanted := s.config, map[int]transport.Peer{}
 	own := routes[c.ID]
 	for i, theirs := range routes {
@@ -161,15 +176,13 @@ func (s *Router) Route(routes placement.Map) {
 		}
 	}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for at := range s.linked {
 		if _, still := wanted[at]; !still {
-			s.Link(at, transport.Peer{})
+			s.link(at, transport.Peer{})
 		}
 	}
 	for at, peer := range wanted {
-		s.Link(at, peer)
+		s.link(at, peer)
 	}
 	s.linked = wanted
 	s.routes.Store(&routes)

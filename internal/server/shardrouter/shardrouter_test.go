@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/placement"
+	"korvane.example/korvane/protocol"
 )
 
 // obliging links answer every call.
@@ -43,5 +44,49 @@ func TestNoCallGoesToARetiredKeyThatIsStillLinked(t *testing.T) {
 	s.Route(routes)
 	if err := call(peer); err != nil {
 		t.Errorf("a call to the heir gave %v", err)
+	}
+}
+
+// noting links keep the key of each link.
+type noting struct {
+	transport.Network
+	keys map[int]protocol.Key
+}
+
+func (l noting) Link(at int, to transport.Peer) { l.keys[at] = to.Key }
+
+// A worker's messages pass for its node's, and the registrar forgets a peer's word as soon as it has linked to the heir.
+func TestARetiredKeysWorkersAreCutOffWithIt(t *testing.T) {
+	const peer, other = 3, 4
+	world, links := cast.New(), noting{keys: map[int]protocol.Key{}}
+	s := &Router{Network: links, config: &config.Node{Network: world.Net}}
+	var routes placement.Map
+	routes[0].Posts = []placement.Post{{}}
+	routes[peer] = placement.Routes{
+		Places: []placement.Place{{Worker: 1, Peer: "127.0.0.1:1"}},
+		Posts:  []placement.Post{{Holder: 1}},
+	}
+	routes[other] = routes[peer]
+	linked := func(id protocol.NodeID) bool {
+		return links.keys[transport.At(int(id), 1)] == world.Net.Node(id).LinkKey
+	}
+	s.Route(routes)
+	if !linked(peer) {
+		t.Fatal("the peer's worker was never linked")
+	}
+	retired := world.Net.Node(peer).LinkKey
+	world.Succeed(peer)
+	for _, id := range []protocol.NodeID{peer, other} {
+		s.Link(int(id), transport.Peer{Key: world.Net.Node(id).LinkKey, Address: "127.0.0.1:1"})
+	}
+	if links.keys[transport.At(peer, 1)] == retired {
+		t.Error("the retired key can still speak as a worker")
+	}
+	if !linked(other) {
+		t.Error("another authority's worker was cut off")
+	}
+	s.Route(routes)
+	if !linked(peer) {
+		t.Error("the heir's worker was not linked")
 	}
 }
