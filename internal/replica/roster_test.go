@@ -137,3 +137,30 @@ func TestAPeersWordIsForgottenOnceItsLinkHasEnded(t *testing.T) {
 		t.Errorf("%d reports of progress are left, and the places forgotten are %v", reports, forgotten)
 	}
 }
+
+// A log's status echoes the last one that it has heard from that peer, and so shows whether it remembers any.
+func TestTheLogIsToldThatAPeerHasBeenReplaced(t *testing.T) {
+	const g = protocol.TitleNet
+	id, peer, keys := g.Node(3), g.Node(1), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
+	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[3] = keys.Info("", "") })
+	sent := make(chan wired, 1024)
+	links := relinking{logWires: logWires{self: id, queues: &[protocol.Nodes]chan wired{}}, keys: map[int]protocol.Key{}}
+	links.queues[peer] = sent
+	n := must(Open(Options{
+		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+		Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }, Links: links,
+	}, noRole{}, Alone{}))
+	defer n.Registrar.consensusLog.Close()
+
+	echoless := (<-sent).msg
+	n.Registrar.consensusLog.Receive(peer.Index(), slices.Clone(echoless))
+	for slices.Equal((<-sent).msg, echoless) {
+	}
+	c.Succeed(peer)
+	must(0, n.Registrar.adopt(t.Context()))
+	for began := time.Now(); !slices.Equal((<-sent).msg, echoless); {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the log still echoes the retired peer")
+		}
+	}
+}
