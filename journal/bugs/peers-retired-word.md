@@ -41,7 +41,7 @@ One cure failed. To delete the noted heights that too few others vouch for let a
 - shardrouter: `TestNoCallGoesToARetiredKeyThatIsStillLinked`
 
 Each failed before the fix, with empty bodies for the two methods that are new. `TestAPeersWordIsForgottenOnceItsLinkHasEnded` and `TestARetiredAuthorityHasNoSayInHowMuchOfTheLogIsPruned` were written with the fix.
-No test shows that the log and the scheduler are registered with the registrar.
+`TestTheLogIsToldThatAPeerHasBeenReplaced` fails if the log is not registered with the registrar. No test shows that the scheduler is.
 
 Two runs failed for faults in the new tests: a stand-in for the log lacked a method, and a stand-in for the links was changed while a call still read it.
 
@@ -51,4 +51,19 @@ A handover may cost a rebuilding node one download of a checkpoint, and an autho
 
 ## The attempt to break it
 
-None yet by a second reader.
+One attack worked, and is fixed. A council process also links to a peer's workers, whose messages pass for that peer's. The registrar ended only the link to the peer itself, and the others lasted until the next review of routes, up to 100 ms later.
+So a retired key could say everything again as a worker, just after it had been forgotten, and be taken for its heir. The router now ends those links together with the node's own.
+`TestARetiredKeysWorkersAreCutOffWithIt` shows the links, and failed before that. What could be said over them was found by reading.
+
+These held, by reading:
+
+- **An honest handover.** The retired node decides its epoch's last blocks as the outgoing validator, whose link and record neither the router's check nor the forgetting touches. Whatever is forgotten of the heir by mistake is sent again unasked.
+- **Old handovers.** A node that starts goes through them all again, and so forgets some present peers once. That costs one more status or list of routes. A state sync is given up only for a handover that became known during it.
+- **Two handovers of one seat.** Tenures and rosters are compared only for equality, so two count like one.
+- **The signing guard and pruning.** Forgetting can only take a peer out of the guard's count, and can only lower the floor and the height up to which peers are taken to have pruned.
+- **Locks.** The log's callback is an atomic addition and a signal that never waits. The others take one lock each, while the registrar holds none.
+
+One gap is left, by reading, and no test shows it. Ending a link does not wait for a handler that has already been called. If that goroutine is held up from then until the registrar has forgotten the peer, its message still counts.
+A retired key gets one such message for each lane of each link. To wait for the handlers there could deadlock, since the scheduler changes links under the lock that its own handler takes.
+
+With the further fix, `TestWorkersFollowAHandover`, `TestSeatsChangeHandsAndReservationsSurvive` and `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst` passed.
