@@ -483,3 +483,12 @@ See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These changes of 497a
 | The fake's `GetInfo` says `Ready` | No. `ScheduleRepair` counts only nodes that are ready, and had no test with these fakes. | Yes. Only `lastCut` decides anything by that field, and no test of the package asserts it. |
 | The fake answers `GetMotions` | No. It lacked the call. | Yes. Only the new test makes it. |
 | `lieAlike` also falsifies the answers to `Reserve` and `PlaceOrders` | No. | Yes. Its other test makes no writes, and the lie is believed when retired nodes are counted. |
+
+## Offers and the roster
+
+See [peers-retired-word](../bugs/peers-retired-word.md). These were checked by reading.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `openCheckpointsIn` gives its node a network | No. Polls and downloads now read the roster. | Yes. That network has no handover, so every peer keeps its seat and no offer is left out. No caller's assertion changed. |
+| `TestAPeerThatAlsoOffersAnInventedCheckpointStillHoldsTheTrueOnes` passes a roster to the poll | No. Two methods take one now. | Yes. It is the same roster throughout, and the offers and the assertion are the same. |
