@@ -114,6 +114,11 @@ func TestHistoryComesThoughTheLineBearsOnlyOneFetch(t *testing.T) {
 	fetchHistoryOver(t, 1750*time.Millisecond)
 }
 
+// The line carries under 0.1 Mbit/s, so six first chunks need 18 of the 20 s for which a call waits.
+func TestHistoryComesThoughSendBuffersTakeAlmostAsLongAsACallWaits(t *testing.T) {
+	fetchHistoryOver(t, 3*time.Second)
+}
+
 // The line carries under 0.05 Mbit/s. The peers are asked in a random order, which may be lucky.
 func TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits(t *testing.T) {
 	knownbug.Sometimes(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 6*time.Second) })

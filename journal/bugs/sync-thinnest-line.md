@@ -52,6 +52,7 @@ Before it, none ended at 0.15. It does nothing for what a cycle waits for, nor f
 - `TestPartOfARecordEndsTheSilenceOfTheBulkLane` printed `the lane is still silent`.
 - `TestHistoryComesThoughSendBuffersHoldCancelledReplies` passes at 0.5 Mbit/s, as it did before.
 - `TestHistoryComesThoughTheLineBearsOnlyOneFetch` printed `history had not come`.
+- `TestHistoryComesThoughSendBuffersTakeAlmostAsLongAsACallWaits` is at 0.087 Mbit/s, where the open part showed before the fifth fix.
 - `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` shows the open part, now at 0.044 Mbit/s, and prints `history had not come`.
 
 ## Cost
