@@ -21,6 +21,7 @@ The check's own keeper wrote none of these, and read them.
 
 The reader also went through every other doctor for a race like the first two: each alters either all answers of a kind, an answer at rest, the opening mint, or any answer that the judge
 holds to the named promise whichever it is. No other race was found.
+
 ## The command line and the SDK
 
 These were checked by reading. No test of this area was deleted.
@@ -61,6 +62,7 @@ These were checked by reading. No test of this area was deleted.
 | `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` lets the seller alone be named | Yes. A member can now be named for its exchanges, with no obligation left out. | Yes. No third member may be named, and an obligation that fits may be left out only if both are. |
 | `TestHostileBooksSpendOnlyTheirOwnShare` also tries the exchanges | It did not look at age. | Stricter. |
 | `TestJudge` has the new sentence, and `TestStatusSaysWhatCyclesWaitFor` takes it or the one about the lock | Yes. A commit now goes alone, so the cut may find either unanswered. | Yes. Either sentence must name the ledger, and the timing is the same. |
+
 ## Restarts and the disk
 
 These were checked by reading, unless a row says otherwise.
@@ -72,6 +74,7 @@ These were checked by reading, unless a row says otherwise.
 | The test of power cuts looks its disk up through an interface | No. A second kind of fake disk shares the hook. | Yes. |
 | `TestOnlyOldFilesMoveAndOnlyOnceTheyAreSafeElsewhere` says which blobs stay | No. It gained a case. | Stricter. |
 | `TestARetiredNodeDoesNotStopOnOnePeersWord` posts notices under the seats' own keys | Yes. It pinned that a stranger's notice is believed. | Yes. One peer's word must still not be enough. |
+
 ## Intake
 
 These were checked by reading, but for the last.
@@ -150,6 +153,7 @@ These were checked by reading, but for the last.
 | test/office's `openForMandates` starts its four minutes once it has a cluster | Yes. It counted the wait for other tests' clusters. | Yes. The same four minutes cover the start and all that follows. |
 | The tests of many days call `RaiseLimits(1_000_000)` | No. The defaults were lowered after the reports were written. | Yes. That is the limit under which they first failed, and it changes no workload. |
 | `TestFundingNeedsNoArchivedBatchOfOtherMembers` lacks its report's control, count of bytes, first read and second restart | No. | Yes. The count was only logged, the control could not show the bug, and the restart emptied the cache that the first read had filled. The workload and the 30 s are the same, and a second member now reads. With the lasting index turned off, the reader saw it fail. |
+
 ## Reply windows
 
 These were checked by reading.
@@ -160,6 +164,7 @@ These were checked by reading.
 | test/deaf can put off its answer (`Lurk`) | No. A new test needs it. | Yes. Unless that is set, it sends the same pings and frames as before. |
 
 ## Moves of history, and the story with sides
+
 ## Small blocks and distant links
 
 These were checked by reading.
@@ -185,6 +190,7 @@ so it cannot excuse a row whose own bytes were acknowledged. All 30 bugs that ar
 | The simulator's `outlived` leaves out the laws that a later amendment of the same cut replaced | Yes. It demanded an answer that G3 forbids. | Yes. It still demands one exact answer for every row. |
 | The oracle of `TestEveryKindOfRowAndChangeMixed` allows `KEY_REPLACED` if both keys were replaced before the trade was saved or cancelled | Yes, in the same way. | Yes, for every other row. The seeds and the workload are the same. |
 | `TestTheBalancesOfACycleHaveNothingThatCameAfterItSettled` shares its helper | No. | Yes. The steps and the assertions are the same. |
+
 ## Faults that fall before a lock
 
 These were checked by reading, and the first two by test, as [ci-fault-before-a-lock](../bugs/ci-fault-before-a-lock.md) tells.
@@ -243,6 +249,7 @@ A second reader checked the first five rows. That reader made the changes of the
 | test/deaf greets with `korvane3` | No. The greeting changed. | Yes. |
 | The same offers also name their first day that is not archived, and `heldUp` takes any state machine | No. The message changed again. | Yes. The liars now lie about both days. |
 | `TestADayThatIsArchivedBeforeAKnownLossIsRepairedIsNotClaimed` shares `garble` | No. | Yes. It damages the same bytes. |
+
 ## Locks, funding and the independent check
 
 These were checked by reading, and the second also by test.
@@ -332,7 +339,7 @@ The history is not fixed. It grows on a slow host, probably because members send
 By these figures the wait would run out at about 26 MB. That was reached only on a quarter of the cores that are demanded, where an earlier wait failed first. So the test was left as it is.
 
 If that wait ever fails, the set-up is at fault, since the wait is meant to tell a hang from a slow host. A form as strict would measure the history, and set the line for the rebuild so that it is full for the same time on any host.
-It would go back to 5 Mbit/s before the two authorities are killed, and keep every limit. That form has not been tried.
+It would go back to 5 Mbit/s before the two authorities are killed, and keep every limit. That form was tried later, and [proved less strict](../bugs/ci-history-outgrows-a-thin-line.md#cures-that-failed).
 
 ## Days that cannot be read
 
@@ -342,6 +349,7 @@ See [days-claim-while-unreadable](../bugs/days-claim-while-unreadable.md) and [d
 | --- | --- | --- |
 | `missingAtStart` gives its new list the count of departures | It became so. A real start has both counts at zero, but this list shares a cold storage that has seen folders go, so it would lack every day whatever the disks said. | Yes. With equal counts it returns what it did before, and none of its callers has a partial store. When the check of the pairing was taken out, its callers failed in two tests. |
 | The other state machine in `TestAListFromBeforeAMoveNamesNoDay` gets that count too | Yes. Since 34cd6b11 its list was refused as overtaken, so the step saved nothing. With the call of `removeLists` taken out, the package's short tests all passed. | Stricter. It adds one line to the set-up, and both cases now fail without that call. It passed 100 times, 20 of them under the race detector. The reader of the row above made this change. |
+
 ## The independent check's rules for overruns
 
 The check now calls `GetOverruns`, and has two rules for the answers. No older rule was changed. A second reader asked whether either can raise a false alarm, by reading them against the load and the authority's code.
@@ -435,6 +443,7 @@ The fixes of api-light-callers-keep-their-places and days-silent-restore changed
   It expects one fewer only where a numbered replica is both paused and killed, and then started without a `resume`, and it did so before this change too. Two new cases in `TestBrokenRecordsFail` show that a missing replica still fails.
 - **Releases.** The replay holds an event back only for a reservation (`newEvents`), and the check now asks the same. A release that is sent before its reservation is answered still fails.
   A new case shows that a release which names a deposit fails if it was applied.
+
 ## A watch and its retired replicas
 
 See [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md). This was checked by reading and by test.
@@ -452,6 +461,7 @@ See [sdk-retired-figures](../bugs/sdk-retired-figures.md). These were checked by
 | `TestTheRosterIsConfirmedThoughTheHostsClocksDisagree` replaces `TestTheRosterIsConfirmedOnceTheClockIsSetBack` | No. The field that it set has another type now. | Stricter. Its first case is the old one, and it demands that a probe begins. Each of the three comparisons of clocks was taken out in turn, and one case failed each time. It waits for nothing that it asserts. |
 | The fake nodes are started by `world.serve` | No. Heirs need the same steps. | Yes. The network, the keys, the services and the cleanup are the same. `GetInfo` has two more figures, which are zero unless a test sets them. |
 | f9d5492b takes `Reserve` and `SubmitTransactions` out of the test of handovers during a call | Yes. A write may be agreed before its spare request is sent. | No. It left writes untested, and a real fault could have given the same failure. That fault is fixed, and both calls have a test of their own that cannot lose this race. |
+
 ## The eight tests of what the independent check cannot judge
 
 Each was read for a race that it could lose.
@@ -463,7 +473,7 @@ Each was read for a race that it could lose.
 | `TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp` | Nothing. It waits for each cycle, reads each process's own peak, and has 150 MB to spare. |
 | The other five | Nothing, by reading. They wait for states, and not for times. The audit's own tests show that any changed byte of an export is found. |
 
-`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate. That change awaits a second reading.
+`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate. Its second reading is [below](#the-last-changes-and-those-that-had-no-second-reading).
 
 ## Freed ports, a thin line's width, and split locks
 
@@ -492,3 +502,27 @@ See [peers-retired-word](../bugs/peers-retired-word.md). These were checked by r
 | --- | --- | --- |
 | `openCheckpointsIn` gives its node a network | No. Polls and downloads now read the roster. | Yes. That network has no handover, so every peer keeps its seat and no offer is left out. No caller's assertion changed. |
 | `TestAPeerThatAlsoOffersAnInventedCheckpointStillHoldsTheTrueOnes` passes a roster to the poll | No. Two methods take one now. | Yes. It is the same roster throughout, and the offers and the assertion are the same. |
+## The last changes, and those that had no second reading
+
+The reader wrote none of these. Every declaration in the tests and their helpers was compared with its form at 5d364da, and those that had changed and are not named above are here. They were checked by reading, unless a run is given.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| bb268916: `TestCyclesSettleOnceAThinLineIsNoLongerFull` lets its authority receive faster after 90 s of the rebuild | Yes. Its set-up could outlast its wait. | Yes. See the notes below. |
+| b667184f: each call of the test of handovers during a call has two minutes to itself | Yes. One deadline for many calls told a slow host as a hang. | Yes. The calls, their orders and the assertions are the same, and a call that hangs still fails. The old deadline bounded no promise. The loop over requests still ends with the first call that makes fewer. |
+| `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` has a line half as fast | Yes. A fix had ended the failure at its old rate, and the bug is still open. | Not as it stood, since no test was left at the old rate. `TestHistoryComesThoughSendBuffersTakeAlmostAsLongAsACallWaits` now has that rate, and must pass. It passed all of 3,300 runs, on its fake clock. At the new rate the bug showed in the one run that was made. |
+| `TestBugsThatAllNodesShareAreCaught` plants eight more bugs, and runs three more histories with each | No. | Yes. The old bugs and the words that must be found are the same. A new history could now be the one that shows an old bug, but it is still the audit that must name it. |
+| `TestGoodRecordsPass`, `TestBrokenRecordsFail`, `TestASecondCertificateIsFoundPastTheCouncilsEnd` and `deploy.txtar` have more cases | No. | Stricter. No old case changed. The script's new steps are refused, and so change no file for the later ones. |
+| `korvane check` judges reads, retries of events and second ends of a reservation more closely | Yes. It passed wrong records. | Stricter. The rules for events only add failures. A read must now be possible at one moment of a window that is no longer than it was. |
+| The tests of outlooks, in the council and the authority, pack their chunks | No. An outlook takes packed chunks now. | Yes. The obligations and the assertions are the same. |
+| `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` counts bytes, and no longer obligations | No. The bound is now kept in bytes, by the count itself. | Yes. It holds the kept chunks to the bound in bytes with wide terms, and still demands room for the latest cycle. It also demands that such a count says that it did not fit. |
+| The SDK's `archivist` has a hook, and `fakeGovernance` serves a motion | No. New tests need them. | Yes. The old tests set neither. |
+| A `line` of test/hostile has a client for sides. In test/watch, `create` and `korvane` call more general helpers, and a comment changed in `TestEveryAlertIsRaisedByItsFault`. | No. New tests need them. | Yes. The old callers get the same genesis, program and calls. |
+| `localnet` refuses a folder that it did not make, and starts no node whose key is gone | Yes. `korvane up` has the same code. | Yes. Every node that has its key is still started and awaited. A missing key is an error, unless the node has retired or its handover is proved. |
+
+**The thin line, against its form at 5d364da.** The workload, the kills, the minute and the assertion are the same. A rebuild that ends within 90 s, as the usual one of 77 s does, runs exactly as it did.
+One that took from 90 s to two minutes was thin throughout, and now has a fast end. By then its line has been full for longer than in the usual run, and what the authority sends is never sped up.
+[One run with the stall put back](../bugs/ci-history-outgrows-a-thin-line.md#the-attempt-to-break-it) took that path and failed, as it should. This reader did not run the test again.
+
+A slow host cannot fail it in any new way. At least 30 s of the wait are left when the line widens, and they carry 375 MB, where 57 MB was the most that a rebuild received with the usual workload.
+The earlier wait for 21 cycles is as it was, and ran out only on a quarter of the cores that are demanded. If the timer fires at the very moment at which it is stopped, the line may stay wide, which could let one run pass but cannot fail it.
