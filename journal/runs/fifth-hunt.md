@@ -1,18 +1,61 @@
 # A fifth hunt
 
-The whole system was divided among reviewers who had written none of it. Each began at 5d364da.
+The whole system was divided among reviewers who had written none of it. The hunt began at 5d364da.
+
+These are the bugs that it found, with those that came to light as its fixes were attacked and its tests were run. All are fixed. Those that begin with `ci` were in tests.
+The sections below say what each reviewer tried, and did not reach.
+
+| id | what was wrong |
+| --- | --- |
+| [api-full-call-in-json](../bugs/api-full-call-in-json.md) | A full call in JSON was refused if it spelt out every field. |
+| [api-light-callers-keep-their-places](../bugs/api-light-callers-keep-their-places.md) | Of thousands of light callers, those who had gone ahead once always did. |
+| [api-list-of-numbers-in-pieces](../bugs/api-list-of-numbers-in-pieces.md) | One message with a list of numbers in pieces took a core for a minute. |
+| [audit-acknowledged-with-other-terms](../bugs/audit-acknowledged-with-other-terms.md) | A history passed in which one identity was acknowledged with two sets of terms. |
+| [audit-amendments-differ-past-the-end](../bugs/audit-amendments-differ-past-the-end.md) | Past the council's end, shards and ledgers with different amendments passed. |
+| [audit-certificate-not-followed](../bugs/audit-certificate-not-followed.md) | A history passed in which the council or a ledger did not do what a certificate said. |
+| [audit-mandate-of-a-former-key](../bugs/audit-mandate-of-a-former-key.md) | A history passed in which a venue traded under a mandate that had ended with its key. |
+| [audit-reservation-and-its-certificate](../bugs/audit-reservation-and-its-certificate.md) | A history passed in which a reservation was locked after its certificate, or had both verdicts. |
+| [audit-transaction-applied-twice](../bugs/audit-transaction-applied-twice.md) | A history passed in which one signed mint was applied twice. |
+| [check-leader-left-down](../bugs/check-leader-left-down.md) | The check failed a good record in which a former leader stayed down. |
+| [check-read-out-of-order](../bugs/check-read-out-of-order.md) | The check passed a read that no order of the events allows. |
+| [check-refused-retry](../bugs/check-refused-retry.md) | The check passed the refusal of a retry of an applied event. |
+| [check-release-of-no-reservation](../bugs/check-release-of-no-reservation.md) | The check failed a good record of a release that named a deposit. |
+| [check-reservation-ended-twice](../bugs/check-reservation-ended-twice.md) | The check passed two applied draws of one reservation. |
+| [ci-freed-ports](../bugs/ci-freed-ports.md) | More tests called a port that they had freed. |
+| [ci-history-outgrows-a-thin-line](../bugs/ci-history-outgrows-a-thin-line.md) | A test's set-up took longer the more history there was. |
+| [ci-one-deadline-for-many-calls](../bugs/ci-one-deadline-for-many-calls.md) | A test of the SDK ran out of time without hanging. |
+| [core-blocked-behind-the-next-lock](../bugs/core-blocked-behind-the-next-lock.md) | A reservation that a commit left waiting went behind the next cycle's lock. |
+| [core-blocked-out-of-order](../bugs/core-blocked-out-of-order.md) | Reservations that waited for a lock were tried out of order. |
+| [core-late-deposit-misses-exchange](../bugs/core-late-deposit-misses-exchange.md) | A deposit before the cut-off did not count for an exchange by age. |
+| [core-withdrawal-called-a-knock-on](../bugs/core-withdrawal-called-a-knock-on.md) | A member that had withdrawn what it needed was said not to be at fault. |
+| [days-silent-restore](../bugs/days-silent-restore.md) | A standby that was stuck in its first restore did not say why. |
+| [edge-funding-doubt-untold](../bugs/edge-funding-doubt-untold.md) | Funding gave an upper bound as if it were the shortfall. |
+| [edge-low-amount-called-complete](../bugs/edge-low-amount-called-complete.md) | Beside two liars, the SDK could call an open amount complete that was too low. |
+| [edge-open-amounts-in-a-long-halt](../bugs/edge-open-amounts-in-a-long-halt.md) | One member could hold up others' reads of open amounts at an authority without a shard. |
+| [edge-open-amounts-memory](../bugs/edge-open-amounts-memory.md) | A count of open amounts could take eight times the memory that is promised. |
+| [edge-open-amounts-without-a-shard](../bugs/edge-open-amounts-without-a-shard.md) | Open amounts could not be read while three authorities each lacked a shard. |
+| [edge-reason-too-long](../bugs/edge-reason-too-long.md) | A sese.024 with the longest names was not valid. |
+| [intake-bundle-mended-for-a-worker](../bugs/intake-bundle-mended-for-a-worker.md) | An authority with workers saved a bundle that the others called malformed. |
+| [intake-long-name-copied-for-each-worker](../bugs/intake-long-name-copied-for-each-worker.md) | A bundle's venue name could fill a call, and went to every worker. |
+| [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md) | A shard restored bytes that no shard would write. |
+| [lab-up-after-a-destroyed-key](../bugs/lab-up-after-a-destroyed-key.md) | `korvane up` could not start once a retired key was destroyed. |
+| [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md) | `korvane up` overwrote the files of a network that runs elsewhere. |
+| [log-late-precommit-stops-height](../bugs/log-late-precommit-stops-height.md) | One Byzantine node could stop a group's log for good. |
+| [log-lock-outlives-skipped-round](../bugs/log-lock-outlives-skipped-round.md) | A node kept an old lock for good, and a bare quorum decided nothing. |
+| [log-lock-release-races-start](../bugs/log-lock-release-races-start.md) | Releasing a lock raced with CometBFT's start. |
+| [ops-final-after-a-restart](../bugs/ops-final-after-a-restart.md) | A restored authority called a cycle final that a ledger had not applied. |
+| [ops-genesis-overwritten](../bugs/ops-genesis-overwritten.md) | `genesis` and `roster --save` overwrote another network's genesis. |
+| [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md) | `korvane status` judged lateness by the cycle of the genesis. |
+| [peers-retired-word](../bugs/peers-retired-word.md) | A node still counted what a peer had said, after it had learnt of that peer's handover. |
+| [sdk-retired-figures](../bugs/sdk-retired-figures.md) | A retired node's figure still counted after the SDK had learnt of its handover. |
+| [sdk-token-of-a-wrong-clock](../bugs/sdk-token-of-a-wrong-clock.md) | A handle was still refused after its host's clock had been put right. |
+| [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md) | A watch of verdicts stopped listening to a seat for good. |
 
 ## What earlier fixes had left
 
 One reviewer searched the journal for what a fix or its second reader had left, apart from the audit, and held each against the promises.
 
-| id | what was found |
-| --- | --- |
-| [edge-open-amounts-without-a-shard](../bugs/edge-open-amounts-without-a-shard.md) | Open amounts could not be read while three authorities each lacked a shard. |
-| [edge-low-amount-called-complete](../bugs/edge-low-amount-called-complete.md) | Two liars and two laggards could have too low an open amount pass for a complete one. |
-| [edge-funding-doubt-untold](../bugs/edge-funding-doubt-untold.md) | Funding gave an upper bound as if it were the shortfall. |
-| [days-silent-restore](../bugs/days-silent-restore.md) | A restore that waited for a blob did not say so. |
-| [api-light-callers-keep-their-places](../bugs/api-light-callers-keep-their-places.md) | Beyond 1,664 light callers, members did not get equal rows. |
+This found [edge-open-amounts-without-a-shard](../bugs/edge-open-amounts-without-a-shard.md), [edge-low-amount-called-complete](../bugs/edge-low-amount-called-complete.md), [edge-funding-doubt-untold](../bugs/edge-funding-doubt-untold.md), [days-silent-restore](../bugs/days-silent-restore.md) and [api-light-callers-keep-their-places](../bugs/api-light-callers-keep-their-places.md).
 
 The liars of test/byzantine had fallen behind the format of a request for a chunk. They took the wrong flag for the one that asks for a hash, and two of their own requests no longer parsed. They now use the present format.
 
@@ -28,10 +71,7 @@ The liars of test/byzantine had fallen behind the format of a request for a chun
 
 One reviewer read all the product code of the consensus, the transport, pace, config, quorum, the inbox, internal/storage and internal/base, and the rules of CometBFT that the engine relies on.
 
-| id | what was found |
-| --- | --- |
-| [log-lock-outlives-skipped-round](../bugs/log-lock-outlives-skipped-round.md) | A node that skipped a round kept an old lock for good, and a bare quorum decided nothing. |
-| [log-late-precommit-stops-height](../bugs/log-late-precommit-stops-height.md) | One Byzantine node could stop a log for good, with a precommit that it had held back. |
+This found [log-lock-outlives-skipped-round](../bugs/log-lock-outlives-skipped-round.md) and [log-late-precommit-stops-height](../bugs/log-late-precommit-stops-height.md).
 
 **By test.** None of these exploratory tests is kept.
 
@@ -42,17 +82,12 @@ One reviewer read all the product code of the consensus, the transport, pace, co
   In four, an index's merge could not remove a file, and the store then called older blobs missing until it was opened again. That is what `Store.Err` describes. By reading, a node fetches such a blob, fails to store it, and stops.
 
 **Not reached.** The schedules of rounds were all of the first height, and had no handover. The faults in the stores did not include a power cut. The transport, pace, the configuration, the inbox, the audit log and internal/base were only read, and no cluster of real processes was run.
+
 ## The audit, statements and the SDK
 
 One reviewer read all of the audit, the statements and the SDK, and the shards' and the council's rules against which the audit keeps its books.
 
-| id | what was found |
-| --- | --- |
-| [audit-amendments-differ-past-the-end](../bugs/audit-amendments-differ-past-the-end.md) | Past the council's end, a history passed whose shards and ledgers had different amendments. |
-| [sdk-retired-figures](../bugs/sdk-retired-figures.md) | A retired node's figure counted after its handover was known, and could stall a handle or shorten an export. |
-| [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md) | A watch of verdicts never listened again to a seat whose holder had lied, or had retired in silence. |
-| [sdk-token-of-a-wrong-clock](../bugs/sdk-token-of-a-wrong-clock.md) | A handle was still refused after its clock had been put right. |
-| [edge-reason-too-long](../bugs/edge-reason-too-long.md) | A sese.024 with the longest names was not valid. |
+This found [audit-amendments-differ-past-the-end](../bugs/audit-amendments-differ-past-the-end.md), [sdk-retired-figures](../bugs/sdk-retired-figures.md), [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md), [sdk-token-of-a-wrong-clock](../bugs/sdk-token-of-a-wrong-clock.md) and [edge-reason-too-long](../bugs/edge-reason-too-long.md).
 
 **Run, in tests that were not kept.**
 
@@ -73,11 +108,7 @@ One reviewer read all of the audit, the statements and the SDK, and the shards' 
 
 One reviewer read all the product code of protocol, intake, machine, shards, apiserver, feed, timeline, logtail and placement, with docs/PROTOCOL.md beside it. Nothing was found in which data is lost or nodes diverge.
 
-| id | what was found |
-| --- | --- |
-| [intake-bundle-mended-for-a-worker](../bugs/intake-bundle-mended-for-a-worker.md) | An authority with workers saved a bundle that the others called malformed. |
-| [api-full-call-in-json](../bugs/api-full-call-in-json.md) | A call of 4,096 rows in JSON was refused if it spelt out every field. |
-| [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md) | A shard restored bytes that no shard would write, which failed its fuzzer. |
+This found [intake-bundle-mended-for-a-worker](../bugs/intake-bundle-mended-for-a-worker.md), [api-full-call-in-json](../bugs/api-full-call-in-json.md) and [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md).
 
 PROTOCOL.md also left closing balances out of the kinds that evidence can have, though nodes keep and serve such evidence.
 
@@ -97,17 +128,12 @@ These runs found nothing else. Only the fuzzers are kept.
 
 The reviewer first [followed the guide and the runbook](guide-and-runbook-after-the-fixes.md#again-at-c411a3e). Nothing was found wrong in a node.
 
-| bug | what was wrong |
-| --- | --- |
-| [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md) | `korvane up` overwrote a real network's genesis and `node.toml`, and could run its keys a second time. |
-| [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md) | `korvane status` judged lateness by the genesis's cycle, though a motion had changed it. |
-| [lab-up-after-a-destroyed-key](../bugs/lab-up-after-a-destroyed-key.md) | `korvane up` could not start once a retired key had been destroyed. |
-| [check-leader-left-down](../bugs/check-leader-left-down.md), [check-release-of-no-reservation](../bugs/check-release-of-no-reservation.md) | `korvane check` failed two kinds of good record. |
+This found [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md), [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md), [lab-up-after-a-destroyed-key](../bugs/lab-up-after-a-destroyed-key.md), [check-leader-left-down](../bugs/check-leader-left-down.md) and [check-release-of-no-reservation](../bugs/check-release-of-no-reservation.md).
 
 **By test, on real processes.**
 
 - 112 small random workloads were replayed, checked and audited. They had odd names and ids, amounts around 2^63, retries, conflicts, rows at the very cut-off, repeated events, and outages up to whole groups, with random mixes of the replay's flags.
-  Five failed the check, all for the second of its bugs above. In one of those, finality reached 34 s while three clusters shared four cores of a host with a load over 100. Alone it took 7 s, which is the length of its outage, and three copies at once took 23 to 26 s.
+  Five failed the check, all for check-release-of-no-reservation. In one of those, finality reached 34 s while three clusters shared four cores of a host with a load over 100. Alone it took 7 s, which is the length of its outage, and three copies at once took 23 to 26 s.
 - Six more were played by two drivers on a network from `korvane init`, three of them divided into shares. All passed.
 - 900 single changes were made to two real records. The check passed 13 of them: 12 reads with a cycle or a total that was off by one, and one second request to end a reservation. It allows such answers where events race or an account has not moved. They were not traced one by one.
 - `korvane demo` was run whole, interrupted at three points, and left up while nodes were killed, cut off and brought back through the console. The page was looked at in a browser.
@@ -122,10 +148,7 @@ The reviewer first [followed the guide and the runbook](guide-and-runbook-after-
 One reviewer planted 49 bugs in the rules of intake, governance and the council about dates, holds, urgent marks, sides, mandates and limits, each in the nodes and in the audit alike.
 Each ran on 6 to 30 mixed histories, with more new keys and mandates than usual and a low limit of dated obligations. A history that differed from the sound one and still passed was held against AUDIT.md and A1.
 
-| id | what was found |
-| --- | --- |
-| [audit-acknowledged-with-other-terms](../bugs/audit-acknowledged-with-other-terms.md) | A second version of a trade, or a side that did not agree with it, could be acknowledged unnoticed. |
-| [audit-mandate-of-a-former-key](../bugs/audit-mandate-of-a-former-key.md) | A venue could trade unnoticed under a mandate that had ended with its key. |
+This found [audit-acknowledged-with-other-terms](../bugs/audit-acknowledged-with-other-terms.md) and [audit-mandate-of-a-former-key](../bugs/audit-mandate-of-a-former-key.md).
 
 **Caught, in at least one history:** those about settlement dates, last days, the time for acceptance, members' limits of dated obligations, mandates' limits, lost holds and lost cancellations.
 
@@ -143,10 +166,7 @@ No bug was planted in the venues' totals, or in intake's limits for a cycle.
 
 One reviewer read all the product code of both ledgers, the council, governance, netting with its search, and the services of authorities and ledger replicas.
 
-| id | what was found |
-| --- | --- |
-| [core-late-deposit-misses-exchange](../bugs/core-late-deposit-misses-exchange.md) | A deposit before the cut-off did not count, if all that it allowed was an exchange by age or urgency. |
-| [core-blocked-out-of-order](../bugs/core-blocked-out-of-order.md) | Reservations that waited for a lock were tried out of order, so that an older one could be refused. |
+This found [core-late-deposit-misses-exchange](../bugs/core-late-deposit-misses-exchange.md) and [core-blocked-out-of-order](../bugs/core-blocked-out-of-order.md).
 
 Each has a test that failed before its fix. Nothing was found in which data is lost or nodes diverge.
 
@@ -164,16 +184,13 @@ While cycles wait, that fix also aborts a first attempt for money that came long
 On quiet cores the test [passed with and without that fix](../bugs/core-late-deposit-misses-exchange.md#what-it-adds-to-the-lag), in the same time.
 
 **Not reached.** Netting was only read, since earlier hunts had tested it against plain sums. No new fault was run on real processes.
+
 ## Fuzzers, queues and timelines
 
 One reviewer tried to break the three fixes of the hunt in the protocol and intake, ran the fuzzers, and tested what that hunt had only read.
 
-| id | what was found |
-| --- | --- |
-| [api-list-of-numbers-in-pieces](../bugs/api-list-of-numbers-in-pieces.md) | One request without a token, or one liar's response to the SDK, took a core for many seconds. |
-| [ops-final-after-a-restart](../bugs/ops-final-after-a-restart.md) | A restored authority called a cycle final that a ledger had not applied. |
-| [intake-long-name-copied-for-each-worker](../bugs/intake-long-name-copied-for-each-worker.md) | A bundle's venue name of 4 MiB was hashed and sent for every worker. |
-| [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md#the-attempt-to-break-it) | The council restored one list out of order too. |
+This found [api-list-of-numbers-in-pieces](../bugs/api-list-of-numbers-in-pieces.md), [ops-final-after-a-restart](../bugs/ops-final-after-a-restart.md) and [intake-long-name-copied-for-each-worker](../bugs/intake-long-name-copied-for-each-worker.md).
+The council restored one list out of order too: see [intake-snapshot-read-loosely](../bugs/intake-snapshot-read-loosely.md#the-attempt-to-break-it).
 
 These runs found nothing else. Only the fuzzers are kept.
 
@@ -192,10 +209,7 @@ Leases and the allowances of no-op rows were only read again, and no process wit
 
 A second reviewer planted 38 more bugs in the nodes and the audit alike, and the four that had not been judged. Each ran on 8 random histories, with the state machines' assertions turned off.
 
-| id | what was found |
-| --- | --- |
-| [audit-certificate-not-followed](../bugs/audit-certificate-not-followed.md) | The council could settle a cycle without a commit, and a ledger keep a lock or a reservation after its certificate, unnoticed. |
-| [audit-transaction-applied-twice](../bugs/audit-transaction-applied-twice.md) | In a long history, one signed mint could be applied twice unnoticed. |
+This found [audit-certificate-not-followed](../bugs/audit-certificate-not-followed.md) and [audit-transaction-applied-twice](../bugs/audit-transaction-applied-twice.md).
 
 **Caught, in at least one history:** wrong mints, burns, transfers and draws, overdrafts, a second certificate, a verdict for one ledger alone, a commit without both locks, and the venues' total of dated obligations.
 So were both bugs in requests to cancel, and the lot that falls due a day early once the next rule does not put it back.
@@ -211,6 +225,7 @@ So were both bugs in requests to cancel, and the lot that falls due a day early 
 
 **Honest histories.** About 380 mixed ones passed before the two fixes, in a run that its own time limit ended. After them passed 150 of payments and reservations, 400 with many new keys whose audit logs ended at random moments,
 and `TestSeatsChangeHandsAndReservationsSurvive` on real processes.
+
 ## The changes that the check had passed, and what commands overwrite
 
 The 13 changed records of the hunt in the commands were not kept. So the same kinds of change were made to every read and every event of five other real records.
@@ -246,9 +261,7 @@ The first 300 histories failed because the oracle counted reserved amounts as fu
 
 One reviewer looked at the places where a node counts its peers' words, and read checkpoints, state sync, archives, the scrub, the attester, the inbox, the registrar, the transport's admission, the audit log, placement and leases.
 
-| id | what was found |
-| --- | --- |
-| [peers-retired-word](../bugs/peers-retired-word.md) | In nine places a retired key was still counted or heard after its handover was known. A node could take a forged checkpoint, period, block or chunk of terms. |
+This found [peers-retired-word](../bugs/peers-retired-word.md).
 
 **By test, on real processes, after the fix.**
 
