@@ -212,6 +212,25 @@ func TestALiarCannotHideBehindACancelledReply(t *testing.T) {
 	})
 }
 
+// docs/PROMISES.md says that another peer is asked after 30 timeouts, whatever comes.
+func TestTheSecondPeerThatPadsGainsNoMoreThanTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		var open []*Download
+		for liar := range 2 {
+			open = append(open, m.Begin(liar, Group{Faults: 2}))
+			began := time.Now()
+			for !m.AllSlow(timeoutOfABatch, open...) {
+				time.Sleep(time.Millisecond)
+				open[liar].Progress()
+			}
+			if held := time.Since(began); held > 30*timeoutOfABatch {
+				t.Errorf("liar %d held the fetch for %v", liar, held)
+			}
+		}
+	})
+}
+
 // Were it forgotten, all the peers would be asked for everything again.
 func TestAThinLineIsRememberedThoughFewRepliesFitInFiveMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

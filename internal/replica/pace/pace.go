@@ -133,6 +133,7 @@ func (d *Download) Silence() time.Duration {
 // AllSlow reports whether another peer should be asked for what these downloads are fetching. The
 // timeout is how long a nearby peer may be silent. Each further download doubles the time that all
 // of them are given to finish, since they may be slow only because they share a link.
+// While all of them may be Byzantine, that does not lift the limit of longest timeouts.
 func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	if len(downloads) == 0 {
 		return true
@@ -157,6 +158,9 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 			transfer = time.Duration(carried) * perChunk
 		}
 		earned := min(timeout+transfer, longest*timeout) << (len(downloads) - 1)
+		if !IncludeHonest(downloads) {
+			earned = min(earned, longest*timeout)
+		}
 		silence := timeout
 		if d.chunks > 0 {
 			silence += perChunk
