@@ -21,3 +21,8 @@ The real and modelled records of [the attempt on the rule for reads](check-read-
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading, a second reader found no lawful record that now fails. The council marks a reservation as ending when it orders the first draw or release, so another id gets `NOT_HELD` even in the same block, or while the ledger is out of reach.
+The driver sends each event under its own id, and records `applied` only for that id's answer. Tries under one id are merged before ends are counted, and an end with other columns is refused.

@@ -35,3 +35,6 @@ The node's whole folder may be missing if the empty file is there, or if the gen
 `TestUpStartsWithoutTheKeyOfANodeThatWasReplacedUnseen` replaces a node that is down, on real processes. Before this fix the second start failed for the missing key. `TestAMissingKeyIsAnErrorWithoutAHandover` is its neighbour.
 
 The cost is that a key which is missing for another reason is reported 30 s after the other nodes are ready, and no longer at once. If too many keys are missing for them to become ready, it takes the five minutes that `korvane up` waits.
+
+By reading, a second reader found no fault in the second fix. A node is retired only on a handover of its own seat that the client has verified, so a liar cannot have a lost key passed over.
+A start that fails or is cancelled still reports its own error beside the missing key. The test waits for states, and not for times.

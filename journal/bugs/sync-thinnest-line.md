@@ -84,5 +84,21 @@ By test:
 
 By reading, a peer that is dead or cut off loses its calls as soon as before, since the transport ends them. Each watcher of a silent call ends with its call, and the socket is given its listener before anything reads it again after the handshake.
 
-The fifth fix has had no such attempt by a second reader. It gives a liar no new power, by its author's reading: one chunk in every 4 s already kept silence from making room.
+The fifth fix gives a liar no new power, by reading: one chunk in every 4 s already kept silence from making room.
 With it, its test and six other tests of lines passed 130 runs each. The three rebuilds over slow links passed on real processes, and the thinnest took 207 s, as it did before.
+
+A second reader ran a new node's sixteen fetches of 1 MiB of history on a fast line in a model, with and without the fifth fix. These are the medians and the longest of fifteen runs, in seconds:
+
+| peers | without | with |
+| --- | --- | --- |
+| honest, with a round trip of 30 ms | 0.5, 0.5 | 0.5, 0.5 |
+| honest, 600 ms | 3.2, 3.2 | 3.3, 3.3 |
+| honest, 2 s | 8.8, 8.8 | 10.3, 10.3 |
+| honest, 4.5 s | 19.8, 19.8 | 27.4, 27.4 |
+| two are silent | 2.8, 3.0 | 2.9, 3.2 |
+| two send a chunk every 0.9 s | 4.6, 5.8 | 4.6, 5.7 |
+| two pad | 64, 100 | 38, 102 |
+
+A checkpoint's chunks fared alike. With replies of one part, which never end the wait for a long reply, a distant node took up to a quarter longer, and the worst of fifteen checkpoints beside two silent peers took 23 s in place of 7 s.
+A real checkpoint has only one chunk so short. A distant link thus costs up to two more round trips, and no promise gives a time for that. The fix stays.
+The last row showed an older bug, which is [peers-second-padder](peers-second-padder.md).

@@ -474,6 +474,11 @@ Each was read for a race that it could lose.
 | The other five | Nothing, by reading. They wait for states, and not for times. The audit's own tests show that any changed byte of an export is found. |
 
 `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate. Its second reading is [below](#the-last-changes-and-those-that-had-no-second-reading).
+`TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` is expected to fail, and now has a line half as fast, since [a further fix](../bugs/sync-thinnest-line.md) lets it pass at the old rate.
+A second reader ran both rates eight times. At 3 s a chunk the fetch failed every time without that fix, and never with it. At 6 s it failed every time either way, for the same reason. So the test still shows the open bug, and its assertion and leeway are the same.
+`TestHistoryComesThoughTheLineBearsOnlyOneFetch` guards what was fixed. Its rate failed in eight runs of eight without the fix, and passed in all with it. The README's figures agree with these runs.
+
+The wait that was added to `TestALeaguesSidesUseOnlyItsOwnLimits` had a second reading too. It names the last withdrawal, and the only row after that is refused and changes nothing. The list is still read once, and must be exactly as before, so the test is as strict.
 
 ## Freed ports, a thin line's width, and split locks
 
