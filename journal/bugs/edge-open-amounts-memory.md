@@ -36,8 +36,28 @@ The council's tests of outlooks are given packed chunks, and their assertions ar
 
 Each obligation is packed and unpacked once more. No message or stored format changes.
 Four million obligations fit while they average 28 bytes. That covers the largest amounts, but not together with more than 16,383 members or securities, or with a block for every obligation.
-Each chunk is charged 192 bytes, even if it is empty. So a count is also incomplete after 600,000 chunks, which is a halt of 8 days with 256 shards or of 104 days with 20. It was seven times as long.
+Each chunk is charged 352 bytes, even if it is empty. So a count is also incomplete after 327,000 chunks, which is a halt of 4 days with 256 shards or of 56 days with 20. It was thirteen times as long.
 
 ## The attempt to break it
 
-Only its author has tried.
+One fault was shown by a test, and is fixed. A chunk was charged 192 bytes, but a kept one has a slot in two maps, which may be less than half full and do not shrink.
+`TestAnOutlookOfVeryManySmallChunksTakes128MBAtMost` (long) held 170 MB in the second count of 554,535 chunks. The charge is now 352 bytes, and it holds 89 MB. The worst of four other sizes of chunk held 109 MB.
+
+By test, with nothing found:
+
+- The former code and the new gave the same runs, sums, overruns and completeness for 24,000 random books, of which 5,862 were incomplete. These had up to five shards, queued and packed chunks in any interleaving, holds, cancellations and modifications, and the largest heights, venues, ids, amounts and counts of mandates. That test needs the former code, so it is not kept.
+- Two counts that shared packed chunks left their bytes unchanged. The race detector saw nothing while the tally went on beside a count.
+- Both memory tests passed in shuffled runs of their package with `GOGC` at 10 and at 800, and on one core. The first gave the same figures each time. No test of the package is parallel, and each measures after a full collection.
+
+Decoding and counting 20 shards' chunks took these times on four busy cores, at the best of three. A caller may wait five times as long, because of the pause after a count.
+
+| obligations beyond the tally | before | after |
+| --- | --- | --- |
+| 82,000 plain ones | 4 ms | 5 ms |
+| 82,000 from venues | 6 ms | 13 ms |
+| 1.3 million plain ones | 40 ms | 76 ms |
+| 1.3 million from venues | 70 ms | 188 ms |
+| the same, each in a run of its own | 966 ms | 270 ms |
+
+By reading: a refused chunk always makes the count incomplete, and `GetOverruns` then answers with the largest `AfterCycle`, for which the SDK counts on no new trade's proceeds.
+One more cost remains. A count that passes the bound in bytes may drop all the kept chunks that it has not come to, and fetch them again. Its answer is incomplete either way.

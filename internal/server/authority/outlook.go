@@ -23,8 +23,9 @@ const (
 	outlookRows = 1 << 22
 	// outlookBytes is the most memory for an outlook's packed chunks and the kept ones together. The rest of 128 MB is for those being read.
 	outlookBytes = 110 << 20
-	// chunkOverhead is what it takes to list a chunk in an outlook, and among the kept ones.
-	chunkOverhead = 192
+	// chunkOverhead is the most that it takes to list a chunk: 60 bytes in an outlook, and 146 in each map of kept ones.
+	// A map may be less than half full, and does not shrink when a chunk moves to the other.
+	chunkOverhead = 352
 	// The authority's own shards are asked for chunks of this length, since eight are read at once.
 	ownChunkRows = maxChunk / 4
 	// After each outlook there is a pause of outlookRest times what it took, and of minOutlookRest at least.

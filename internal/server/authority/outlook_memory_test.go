@@ -66,3 +66,27 @@ func TestAnOutlookAndItsKeptChunksTake128MBAtMost(t *testing.T) {
 		})
 	}
 }
+
+// In a very long halt the chunks take less memory than their lists. The second outlook moves each kept one from one map to another.
+func TestAnOutlookOfVeryManySmallChunksTakes128MBAtMost(t *testing.T) {
+	const cycles = 600_000
+	terms := netting.Obligation{Buyer: 1, Seller: 2, Security: 3, Quantity: 1_000_000, Cash: 100_000_000}
+	chunk := intake.Chunk{Terms: []netting.Obligation{terms}, Runs: []intake.Run{{Height: 1, Venue: 1, Count: 1}}}.Encode()
+	w := story.New(t)
+	o := &outlooks{asking: make(chan struct{}, peerChunksAtOnce)}
+	o.fromPeers = func(context.Context, shards.ChunkRequest) []byte { return chunk }
+	before := liveBytes()
+	for range 2 {
+		view := w.Council.NewTally().Outlook()
+		fitted, err := o.fill(t.Context(), view, 1, func(ctx context.Context, _ shards.ChunkRequest, take chunkTaker) error {
+			return o.readAtPeers(ctx, shards.ChunkRequest{Cycle: 1, Count: maxChunk}, cycles, take)
+		})
+		held := liveBytes() - before
+		t.Logf("%d chunks: %d MB", len(o.kept.used), held/1e6)
+		if err != nil || fitted || held > 128e6 {
+			t.Errorf("the outlook holds %d MB, and says %t, %v", held/1e6, fitted, err)
+		}
+		runtime.KeepAlive(view)
+		o.kept.endOutlook(false)
+	}
+}
