@@ -531,3 +531,12 @@ One that took from 90 s to two minutes was thin throughout, and now has a fast e
 
 A slow host cannot fail it in any new way. At least 30 s of the wait are left when the line widens, and they carry 375 MB, where 57 MB was the most that a rebuild received with the usual workload.
 The earlier wait for 21 cycles is as it was, and ran out only on a quarter of the cores that are demanded. If the timer fires at the very moment at which it is stopped, the line may stay wide, which could let one run pass but cannot fail it.
+
+## Packed chunks in outlooks
+
+See [edge-open-amounts-memory](../bugs/edge-open-amounts-memory.md). These are the changes of 010a1229.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` goes through a count, and bounds bytes | It tested a bound that has moved into the count. | Yes, by test. It fails if stale chunks are never dropped, if bytes are not bounded, or if an overflow is called complete. It still demands room for new chunks, and passed 100 runs. |
+| The other tests of outlooks, in council and in authority, are given packed chunks | No. The types changed. | Yes, by reading. No input or assertion changed. `TestAnOutlookIsBoundedHoweverManyShardsThereAre` cannot fetch more than it allows, since at most eight fetches are refused. |
