@@ -21,7 +21,8 @@ type MandateStatus struct {
 	// Open has the sums that the limits bound, over the obligations that have no outcome yet.
 	// They may be above limits that have since been lowered.
 	Open protocol.Limits
-	// Incomplete says that Open may be too low, because some authorities' councils are behind their shards.
+	// Incomplete says that Open may be too low, because fewer than three authorities with a whole count gave that figure or less.
+	// A count is not whole if the authority's council is far behind its shards.
 	Incomplete bool
 }
 
