@@ -174,6 +174,25 @@ func TestALongQueueGoesAheadOfTheNextLock(t *testing.T) {
 		wantFinal(t, w, requests[len(requests)-1], protocol.MemberSuspended)
 		story.Want(t, "settled", w.Council.Settled(), w.Council.Closed())
 	})
+	t.Run("neither a ledger that blocks all again nor a newer request prolongs the wait", func(t *testing.T) {
+		w, requests := blocked(t, 520)
+		w.Report(titleNet)
+		w.Instruct(titleNet)
+		w.Report(titleNet)
+		newer := w.Reserve("eve", "cyd", cash, 1)
+		// The commit has taken 256 along. The first receipt calls for 256 more, and the second for the rest and the lock.
+		for _, asked := range [][]protocol.Request{requests[:256], {newer}} {
+			story.Want(t, "attempts", len(w.Council.Cycle(2).Attempts), 0)
+			var falsehood protocol.Report
+			for _, q := range asked {
+				falsehood.Results = append(falsehood.Results, protocol.Result{Digest: w.Net.ReservationDigest(&q), Outcome: protocol.Blocked})
+			}
+			w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, w.Council.Received(reserve)+1, falsehood)))
+			story.Want(t, "blocked", w.Council.Blocked(&asked[0]), true)
+		}
+		w.Expire()
+		wantAttempts(t, w, 2, "deadline")
+	})
 }
 
 func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
