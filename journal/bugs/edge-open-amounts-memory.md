@@ -59,5 +59,8 @@ Decoding and counting 20 shards' chunks took these times on four busy cores, at 
 | 1.3 million from venues | 70 ms | 188 ms |
 | the same, each in a run of its own | 966 ms | 270 ms |
 
+A further reader tried the charge of 352 bytes, and found nothing. Chunks of 0, 4, 7 and 12 obligations were each counted four times, with a failed count and a later start among them, and held 99 MB at most.
+By reading, a slot takes 57 bytes in a map that is at least seven sixteenths full, which is within the 146 that are charged.
+
 By reading: a refused chunk always makes the count incomplete, and `GetOverruns` then answers with the largest `AfterCycle`, for which the SDK counts on no new trade's proceeds.
 One more cost remains. A count that passes the bound in bytes may drop all the kept chunks that it has not come to, and fetch them again. Its answer is incomplete either way.

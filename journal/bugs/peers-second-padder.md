@@ -23,4 +23,12 @@ The three rebuilds over slow links passed on real processes, and the thinnest to
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+Nothing was found.
+
+By test: without the fix its test fails as is told above. It runs on a fake clock, so it has no race to lose.
+
+By reading: the first padder reaches its limit before the second does, so it cannot cover for the second. One that ends its reply and is asked again has a new download with the same limit, and does not count as two peers.
+A ledger has only one Byzantine replica, whose time was never doubled alone. The change can only make another peer be asked sooner, and cancels no reply, so an honest peer on a thin line still finishes.
+
+The limit is still doubled once one of the peers that are being asked must be honest. Liars cannot use that, since the honest peer's reply ends the fetch, and if it has nothing the limit applies again.
+If that peer is silent too, two padders can put off the fourth peer for up to 90 timeouts. That takes three faulty authorities, which is more than the budget.
