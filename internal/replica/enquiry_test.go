@@ -93,6 +93,7 @@ type unlinked struct{ transport.Network }
 
 func (unlinked) Alive(int) bool                                           { return false }
 func (unlinked) Handle(transport.Topic, func(int, []byte))                {}
+func (unlinked) AfterLate(func(int, [32]byte))                            {}
 func (unlinked) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
 
 func TestAHandoverDoesNotWaitForEverForADistantGroup(t *testing.T) {

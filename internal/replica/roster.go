@@ -112,6 +112,7 @@ func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers
 	r.notices = enquirer{config: n.Config, read: n.Enquire}
 	r.roster, _ = n.Net().RosterOf(0)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
+	n.Links.AfterLate(r.forgetLate)
 	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
 		epoch, err := wire.Parse(request, (*wire.Reader).Uint32)
 		return appendHandovers(nil, n.Net().HandoversAfter(epoch)), err
@@ -122,8 +123,25 @@ func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers
 }
 
 // OnPeerReplaced adds a function that forgets what a node of this group has said. It is given that node's place in the group,
-// once the seat has changed hands and the link to the retired key has ended. Call it before the node runs.
+// once the seat has changed hands and the link to the retired key has ended, and again, on any goroutine, after each message
+// that outlasts such a link. Call it before the node runs.
 func (r *Registrar) OnPeerReplaced(forget func(peer int)) { r.forgets = append(r.forgets, forget) }
+
+// forget drops what a seat's holder has said, if that is a peer.
+func (r *Registrar) forget(seat protocol.NodeID) {
+	if seat.Group() == r.Group && seat != r.ID {
+		for _, forget := range r.forgets {
+			forget(seat.Index())
+		}
+	}
+}
+
+// forgetLate follows a message that outlasted its link. If the key is retired, its word may have been noted after it was forgotten.
+func (r *Registrar) forgetLate(from int, key [32]byte) {
+	if seat := protocol.NodeID(from); from < protocol.Nodes && r.Net().Node(seat).LinkKey != key {
+		r.forget(seat)
+	}
+}
 
 func (r *Registrar) hear(list []byte) {
 	handovers, _ := wire.Parse(list, readHandovers)
@@ -223,11 +241,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 		}
 	}
 	for _, h := range fresh {
-		if seat := h.Change.Node; seat.Group() == r.Group && seat != r.ID {
-			for _, forget := range r.forgets {
-				forget(seat.Index())
-			}
-		}
+		r.forget(h.Change.Node)
 	}
 	return writeSealed(rostersPath(c), appendHandovers(nil, handovers))
 }

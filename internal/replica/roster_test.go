@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -161,6 +162,77 @@ func TestTheLogIsToldThatAPeerHasBeenReplaced(t *testing.T) {
 	for began := time.Now(); !slices.Equal((<-sent).msg, echoless); {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the log still echoes the retired peer")
+		}
+	}
+}
+
+// dawdling links hold up each report of progress on its way into the handler.
+type dawdling struct {
+	*transport.Transport
+	holdUp func()
+}
+
+func (l dawdling) Handle(topic transport.Topic, h func(int, []byte)) {
+	l.Transport.Handle(topic, func(from int, msg []byte) {
+		if topic == TopicProgress {
+			l.holdUp()
+		}
+		h(from, msg)
+	})
+}
+
+// Ending a link does not wait for its handlers. A link may also end while its key keeps the seat, and nothing is forgotten then.
+func TestAWordThatOutlastsItsLinkIsForgottenIfItsKeyIsRetired(t *testing.T) {
+	const g, nowhere = protocol.TitleNet, "127.0.0.1:1"
+	for retired, want := range map[bool]int{true: 0, false: 1} {
+		id, peer, keys := g.Node(3), g.Node(1), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
+		c := cast.New(func(genesis *protocol.Genesis) {
+			genesis.TitleNet.Replicas[1].LinkKey = protocol.Key(linkKey(1)[32:])
+			genesis.TitleNet.Replicas[3] = keys.Info("", "")
+		})
+		peers := make([]transport.Peer, protocol.Nodes)
+		peers[peer] = transport.Peer{Key: c.Net.Node(peer).LinkKey, Address: nowhere}
+		held, released := make(chan struct{}), make(chan struct{})
+		links := dawdling{holdUp: sync.OnceFunc(func() {
+			close(held)
+			<-released
+		})}
+		var n *Node
+		for started := false; !started; {
+			spare := must(net.Listen("tcp", "127.0.0.1:0"))
+			spare.Close()
+			peers[id] = transport.Peer{Key: c.Net.Node(id).LinkKey, Address: spare.Addr().String()}
+			links.Transport = must(transport.New(transport.Config{Self: int(id), Peers: peers, Key: keys.Link, Listen: peers[id].Address}))
+			n = must(Open(Options{
+				Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: slices.Repeat([]string{nowhere}, protocol.Nodes)},
+				Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }, Links: links,
+			}, noRole{}, Alone{}))
+			defer n.Registrar.consensusLog.Close()
+			started = links.Start() == nil // Somebody else may have taken the port.
+		}
+		sender := must(transport.New(transport.Config{Self: int(peer), Peers: peers, Key: linkKey(1), Listen: "127.0.0.1:0"}))
+		defer sender.Close()
+		must(0, sender.Start())
+		began := time.Now()
+		for arrived := false; !arrived; {
+			sender.Send(int(id), transport.Urgent, TopicProgress, progress{applied: 9}.encode())
+			select {
+			case <-held:
+				arrived = true
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+
+		if retired {
+			c.Succeed(peer)
+			must(0, n.Registrar.adopt(t.Context()))
+		} else {
+			links.Link(int(peer), transport.Peer{})
+		}
+		close(released)
+		links.Close() // It waits for the handler.
+		if _, reports := n.Health.lag.vouched(g, began); reports != want {
+			t.Errorf("with its key retired: %v, %d reports of the peer's count", retired, reports)
 		}
 	}
 }

@@ -42,6 +42,8 @@ func (l *memoryLinks) Serve(topic transport.Topic, serve func(int, []byte) ([]by
 	l.servers[topic] = serve
 }
 
+func (*memoryLinks) AfterLate(func(int, [32]byte)) {}
+
 func (*memoryLinks) Start() error             { return nil }
 func (*memoryLinks) Post([]byte)              {}
 func (*memoryLinks) Rest(bool)                {}

@@ -234,6 +234,9 @@ func (in *inbound) deliver(topic Topic, msg []byte) {
 		heard := p.ctx.Err() == nil && (p.Only == 0 || topic == p.Only) // A link ends a moment before its connections.
 		if h != nil && heard && in.current() {                          // Its successor may have delivered later messages.
 			h(p.index, msg)
+			if late := p.transport.late; late != nil && p.ctx.Err() != nil {
+				late(p.index, p.Key)
+			}
 		}
 	})
 }

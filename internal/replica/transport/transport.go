@@ -85,6 +85,9 @@ type Network interface {
 	// Handle sets the handler for a topic's messages, before Start. It owns msg.
 	// It runs on the reader of that peer's lane, which waits for it, within the peer's [PeerCores].
 	Handle(topic Topic, h func(from int, msg []byte))
+	// AfterLate sets a function, before Start, that follows each message whose link had ended by the time its handler returned.
+	// It is given the key of that link, and runs on the same reader.
+	AfterLate(f func(from int, key [32]byte))
 	// Serve sets the handler for a topic's requests, before Start. It runs on
 	// goroutines of its own, within a quota for each other node. Its reply is shared
 	// as in Send, and the caller gets its error as a [RemoteError].
@@ -96,7 +99,7 @@ type Network interface {
 	// node's processor. Alive then turns false up to a second later.
 	Rest(resting bool)
 	// Link sets a peer's key and address, at any time. If either changes, the old
-	// connections end. With no address, the peer is neither dialled nor accepted.
+	// connections end. With no address, the peer is neither dialled nor accepted. It does not wait for handlers.
 	Link(peer int, to Peer)
 	// Post sets the notice that anyone may read with [Enquire], at any time.
 	Post(notice []byte)
@@ -144,6 +147,7 @@ type Transport struct {
 	resting  atomic.Bool
 	handlers [256]func(from int, msg []byte)
 	servers  [256]func(from int, request []byte) ([]byte, error)
+	late     func(from int, key [32]byte)
 
 	quotas  quotas
 	budgets [256]*budgets // By node. They outlast its connections, and need linking.
@@ -219,6 +223,14 @@ func (m *Transport) Handle(topic Topic, h func(from int, msg []byte)) {
 		panic(fmt.Sprintf("transport: handler for topic %d set twice or after Start", topic))
 	}
 	m.handlers[topic] = h
+}
+
+// AfterLate implements [Network].
+func (m *Transport) AfterLate(f func(from int, key [32]byte)) {
+	if m.listener != nil || m.late != nil {
+		panic("transport: AfterLate called twice or after Start")
+	}
+	m.late = f
 }
 
 // Serve implements [Network].

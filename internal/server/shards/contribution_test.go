@@ -51,6 +51,7 @@ func (p fixedProcess) Trusted() bool { return p.trusted }
 type noLinks struct{ transport.Network }
 
 func (noLinks) Handle(transport.Topic, func(int, []byte))                {}
+func (noLinks) AfterLate(func(int, [32]byte))                            {}
 func (noLinks) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
 
 func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T) {
