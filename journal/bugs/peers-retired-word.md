@@ -63,7 +63,25 @@ These held, by reading:
 - **The signing guard and pruning.** Forgetting can only take a peer out of the guard's count, and can only lower the floor and the height up to which peers are taken to have pruned.
 - **Locks.** The log's callback is an atomic addition and a signal that never waits. The others take one lock each, while the registrar holds none.
 
-One gap is left, by reading, and no test shows it. Ending a link does not wait for a handler that has already been called. If that goroutine is held up from then until the registrar has forgotten the peer, its message still counts.
-A retired key gets one such message for each lane of each link. To wait for the handlers there could deadlock, since the scheduler changes links under the lock that its own handler takes.
-
 With the further fix, `TestWorkersFollowAHandover`, `TestSeatsChangeHandsAndReservationsSurvive` and `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst` passed.
+
+The ending of the workers' links held in its turn:
+
+- **By a test that was not kept,** under the race detector and on a real transport: links were set during a stream of reviews, 30 times over. Nothing deadlocked, and no link to the retired key came back.
+  A link that was set with a stale key cut off the heir's worker, and the next review linked it again.
+- **By reading.** Locks are taken in one order: the scheduler's, the router's, the transport's. None of them waits for a handler. Every review links all the workers that it wants, whatever it has linked before.
+
+## A message that outlasts its link
+
+Ending a link does not wait for a handler that has already been called. If that goroutine was held up until the registrar had forgotten the peer, its message counted as the heir's. A retired key had one such message for each lane of each link.
+`TestAWordThatOutlastsItsLinkIsForgottenIfItsKeyIsRetired`, in replica, holds up a report of progress on a real link, and failed before this fix.
+
+To wait for the handlers while a link is ended could deadlock, since the scheduler changes links under the lock that its own handler takes. So nothing waits.
+The transport looks at the link again when a handler has returned. If it has ended, and its key is retired, that same goroutine has the peer forgotten once more. If it has not, the registrar's forgetting is still to come.
+
+The cost is one look at a context for each message. What the heir has said by then is forgotten too, and is sent again unasked. A link that ends while its key keeps the seat has nothing forgotten, which the test also shows.
+
+Such a message still counts from when its handler notes it until the second forgetting, which follows with no wait but for the locks of those who forget.
+That is the same moment that any message has between the end of its link and the first forgetting. What was decided within it is not taken back.
+
+With this fix, `TestWorkersFollowAHandover`, `TestSeatsChangeHandsAndReservationsSurvive` and `TestRetiredKeysSignInVain` passed.
