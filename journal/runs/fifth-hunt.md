@@ -298,3 +298,23 @@ the cause, and the exchanges by age and by urgency. Nothing was asked of the fig
 The first two runs failed because the oracle put trades that were too small for their shapes straight into batches, past the check that refuses them.
 
 **Not reached.** Replaced keys, matched sides, the totals and the limits on new obligations, retention, amounts near 2^63, a ledger that claims a lock that it did not make, and real processes.
+
+## The oracle with keys, sides, totals and retention
+
+A third reviewer gave [the same oracle](#the-oracle-with-dates-venues-shapes-and-amendments) a model of intake, and found no bug. The model was written with PROTOCOL.md and the shard's code both in view, so it is less independent than the council's.
+
+It judged the reason in the answer to every obligation, bundled trade, cancellation, side, withdrawal and request to cancel, and the cycle and the match in an acknowledgement. Rows were sent again as they were, with other cash, with new keys and with former ones.
+Amendments replaced members' and venues' keys, and changed the limit on obligations and two of the totals. The retention cut-off moved when it was due, also during backlogs and after repairs. Most histories had amounts of up to 2^63-1.
+In a quarter to a third of them one ledger lied, which now included claiming locks that it had refused. An honest ledger stops at a commit that it has not locked, so the lying one was changed to go on.
+
+| what was run | result |
+| --- | --- |
+| 2,349 histories of ten cycles, over half of them with several rows to a batch | passed |
+| 1,463 of sixteen cycles, most with a backlog | passed |
+| 828 with many trades to a cycle, tight totals, and new rows signed by former keys | passed |
+| 314 without a lying ledger that ended in an audit | passed |
+| Four bugs planted in the shard | One was found at once. Two were found only by the mix with tight totals, which was added for them. The fourth was not found: it removed a check of a side's key that, by reading, the sweep before each batch repeats. |
+
+Two runs failed through faults of the oracle. One expected a dated trade to be remembered for longer than D4 says, and in the same run the lying ledger stopped as described above. One added days to a date as to a number, which goes wrong at the end of January.
+
+**Not reached.** The limit on modifications, the terms that a conflict names, several keys replaced by one motion, the dropping of forgotten records from a disk, and real processes.
