@@ -85,3 +85,24 @@ Such a message still counts from when its handler notes it until the second forg
 That is the same moment that any message has between the end of its link and the first forgetting. What was decided within it is not taken back.
 
 With this fix, `TestWorkersFollowAHandover`, `TestSeatsChangeHandsAndReservationsSurvive` and `TestRetiredKeysSignInVain` passed.
+
+### The attempt to break the second forgetting
+
+A second reader found no fault, and changed no code.
+
+**By test:**
+
+- `TestAWordThatOutlastsItsLinkIsForgottenIfItsKeyIsRetired` fails if `AfterLate` is not set, and fails in its other case if the key is not compared.
+- In a test that was not kept, a key flooded two lanes of a real link into a slow handler, before and after its handover. It was forgotten three times: once by the registrar, and once for each lane.
+  It was then linked as the outgoing validator and cut off four times, while over 500 of its messages were heard. Nothing more was forgotten, and none of its reports counted. All five runs passed under the race detector.
+
+**By reading:**
+
+- **Deadlock.** The forgetting begins when the handler has returned and released its locks. It takes the meter's lock and then the scheduler's, never both, and the log's part does not wait.
+  The reader still holds its lane, but the ending of a link does not wait for that.
+- **Races.** The list of those who forget is complete before the links start, and each entry was already safe beside the handlers.
+- **Forgetting the heir over and over.** An ended link delivers nothing more, and the router and the registrar link a seat only to the latest key that they know.
+  To forget the heir's routes may end the links to its workers, but those have the present key, so nothing follows from them. The heir's status and routes come again unasked.
+- **The outgoing validator** has a number beyond the seats, and is never forgotten in this way.
+- **Stand-ins for the links,** with the `long` tag too. Only `newRegistrar` calls `AfterLate`, straight after `Handle`, so only a stand-in with a `Handle` of its own could newly meet a nil interface.
+  Four of those have an empty `AfterLate`, and the rest wrap real links. The adversary's twin has a transport of its own, so none is set twice.

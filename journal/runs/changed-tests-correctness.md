@@ -540,3 +540,12 @@ See [edge-open-amounts-memory](../bugs/edge-open-amounts-memory.md). These are t
 | --- | --- | --- |
 | `TestTheKeptChunksAreBoundedThoughEveryOutlookFails` goes through a count, and bounds bytes | It tested a bound that has moved into the count. | Yes, by test. It fails if stale chunks are never dropped, if bytes are not bounded, or if an overflow is called complete. It still demands room for new chunks, and passed 100 runs. |
 | The other tests of outlooks, in council and in authority, are given packed chunks | No. The types changed. | Yes, by reading. No input or assertion changed. `TestAnOutlookIsBoundedHoweverManyShardsThereAre` cannot fetch more than it allows, since at most eight fetches are refused. |
+
+## Late messages, and a long queue
+
+See [peers-retired-word](../bugs/peers-retired-word.md) and [core-blocked-behind-the-next-lock](../bugs/core-blocked-behind-the-next-lock.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 3ea53e6a: the stand-ins `unlinked`, `logWires`, `memoryLinks` and `noLinks` have an empty `AfterLate` | No. The interface grew, and they would have panicked. | Yes, by reading. None of them ends a link, so none has a late message to report. No input or assertion changed. |
+| 533dac9a: `TestALongQueueGoesAheadOfTheNextLock` has a third case | No. | Stricter, by test. The old cases are the same. Only the new one fails if the lock waits for every blocked reservation, or if one that was asked again is not marked so. It also fails if the lock never waits. It uses no real clock. |
