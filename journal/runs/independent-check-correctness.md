@@ -181,6 +181,30 @@ The same reader made them again on b146ab6, which has the first fixes of the fif
 
 The run at the brief's scale was made on neither commit.
 
+## The full check, on 54c18d7
+
+A reader who wrote none of the service made these runs, each once and with a fresh seed. **No promise was broken and no run stalled,** in 106 faults.
+The markets had 106,599 obligations acknowledged, and the run at the brief's size 11,520,000. Up to five runs were on a busy host at once, and no two shared a core:
+eight cores for the scale, eight for the market with every fault, and four for each other run.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 91 -play scale` | two authorities down | 11,520,000 obligations in 288 cycles | Passed. |
+| `-seed 92 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 80,593 obligations in 207 cycles | Passed. |
+| `-seed 93 -faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 13,019 obligations in 97 cycles | Passed. |
+| `-seed 94 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 571 commands | Passed. |
+| `-seed 95 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 46 power cuts | 6,120 obligations in 46 cycles | Passed. |
+| `-seed 96 -play days -days 36 -workers 1` | 26, with 2 handovers | 172 beliefs about trades | Passed. |
+| `-seed 97 -play clerks -duration 1s` | 23, with 3 handovers | 923 commands | Passed. |
+| `-seed 98 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 9 | 6,867 obligations in 59 cycles | Passed. |
+
+**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 74, 74, 77 and 68 ms in the four quarters, and the worst was 159, 197, 159 and 119 ms.
+A cycle had 12,270 legs on average. The medians on bb4dc4f were 57 to 63 ms, also with eight cores. The host's load was not held equal, so these two runs do not say whether the service has slowed.
+
+**K2 is again shown only in part,** since every cycle at the brief's size committed at its first attempt. An abort for a shortfall was seen only in small cycles: 42 times in the market with every fault.
+Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
+B3, A1 and C1 are judged no further than the section on 4bddbec says, and the last table of this page names the other rows that are judged only in part.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
