@@ -132,8 +132,9 @@ func (h *Handle) SignMandate(m *protocol.Mandate) error {
 }
 
 // SubmitMandates sends any number of mandates that their members have signed, at most one for each member and
-// venue. A mandate whose result has no reason is in force. One that is ahead of its turn has no answer until
-// the mandates before it are taken. Beside an error it still returns the results that it has.
+// venue. A mandate whose result has no reason is in force, and no later read shows an older one. One that is
+// ahead of its turn has no answer until the mandates before it are taken.
+// Beside an error it still returns the results that it has.
 func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandate) ([]Result, error) {
 	results := make([]Result, len(mandates))
 	messages := make([]*pb.Mandate, len(mandates))
@@ -150,7 +151,7 @@ func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandat
 	for part := range slices.Chunk(sendable, api.MaxRequests) {
 		p := poll[Result]{
 			client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: len(part),
-			need: believed(protocol.Council), write: true, same: equal[Result],
+			need: protocol.Council.Quorum(), write: true, same: equal[Result],
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Result], error) {
 				return h.submitMandatesTo(ctx, n, pick(messages, pick(part, rows)))
 			},
@@ -187,6 +188,11 @@ func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.M
 		}
 		// Honest nodes differ for a moment, while one has taken a member's next mandate and another has not.
 		ballots[i] = ballot[Result]{value: Result{Reason: reason, Answered: true}, need: believed(protocol.Council), dated: reason.Dated(), fleeting: true}
+		// Once five have reached the mandate's number, three honest ones have, and no read finds five that agree on an older mandate.
+		ballots[i].reached = reason == protocol.OK || reason == protocol.BadMandateNumber
+		if reason == protocol.OK {
+			ballots[i].needReached = protocol.Council.Quorum()
+		}
 	}
 	return ballots, nil
 }

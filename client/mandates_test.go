@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +27,44 @@ func (f fakeMandates) GetMandates(ctx context.Context, r *pb.GetMandatesRequest)
 	return respond(ctx, f.node, r.Pass, &pb.GetMandatesResponse{Mandates: []*pb.MandateStatus{
 		{Mandate: &pb.Mandate{Member: "alice", Venue: "XAMS", Number: 1}, Live: true, OpenCash: 100 + uint64(f.node.id)},
 	}})
+}
+
+func (f fakeMandates) SubmitMandates(ctx context.Context, r *pb.SubmitMandatesRequest) (*pb.SubmitMandatesResponse, error) {
+	return respond(ctx, f.node, r.Pass, &pb.SubmitMandatesResponse{Results: slices.Repeat([]*pb.Result{{}}, len(r.Mandates))})
+}
+
+// Two liars say that a revocation is in force as soon as one honest authority has it, and then list the mandate that it ended.
+// The other four lag: each has the revocation only once it has been asked something.
+func TestAReadAfterAMandateIsInForceNeverShowsTheOneBefore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	revoked := func(m *pb.GetMandatesResponse) {
+		m.Mandates[0] = &pb.MandateStatus{Mandate: &pb.Mandate{Member: "alice", Venue: "XAMS", Number: 2, Revoke: true}}
+	}
+	w.give(byzantineIn(revoked), council, 3) // The liars are 1 and 2, which are asked first.
+	for _, i := range []int{0, 4, 5, 6} {
+		var caughtUp atomic.Bool
+		w.give(func(_ context.Context, response proto.Message) error {
+			switch m := response.(type) {
+			case *pb.SubmitMandatesResponse:
+				if !caughtUp.Swap(true) {
+					return api.Error(protocol.NotReady)
+				}
+			case *pb.GetMandatesResponse:
+				if caughtUp.Swap(true) {
+					revoked(m)
+				}
+			}
+			return nil
+		}, council, i)
+	}
+	w.turns[council].Store(0)
+	w.must(w.alice.GiveMandate(w.ctx, &protocol.Mandate{Member: "alice", Venue: "XAMS", Number: 2, Revoke: true}))
+	w.turns[council].Store(0)
+	mandates, err := w.alice.Mandates(w.ctx, "")
+	if w.must(err); mandates[0].Live {
+		t.Errorf("after her revocation alice sees mandate %d live", mandates[0].Number)
+	}
 }
 
 func TestAnOpenAmountThatIsTooLowIsNotCalledComplete(t *testing.T) {

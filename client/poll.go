@@ -30,6 +30,10 @@ type ballot[V any] struct {
 	dated bool
 	// fleeting says that an honest node may give another answer a moment later, though the call is a write.
 	fleeting bool
+	// reached says that the node's reads now show what the row writes, or something later.
+	reached bool
+	// needReached is how many nodes must say so, whatever else they say, before this ballot wins.
+	needReached int
 	// putOff is why the node has said nothing, if it gave a reason.
 	putOff protocol.Reason
 }
@@ -415,6 +419,9 @@ func (p *poll[V]) count(row int) (winner *ballot[V], lacking int) {
 				short--
 			}
 		}
+		if b.needReached > 0 {
+			short = max(short, b.needReached-p.reached(row))
+		}
 		if short == 0 && !b.partial {
 			return b, 0
 		}
@@ -426,6 +433,16 @@ func (p *poll[V]) count(row int) (winner *ballot[V], lacking int) {
 		return nil, p.need
 	}
 	return nil, lacking
+}
+
+// reached counts the nodes whose reads show what the row writes, or something later.
+func (p *poll[V]) reached(row int) (count int) {
+	for i := range p.voters {
+		if b := p.voters[i].on(row); b != nil && b.reached {
+			count++
+		}
+	}
+	return count
 }
 
 func (v *voter[V]) on(row int) *ballot[V] {

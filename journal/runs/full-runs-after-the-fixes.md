@@ -94,3 +94,13 @@ The race detector was then run by itself on that commit, and passed.
 ## CI on 5d364da
 
 In a run by hand, the lint, `go test ./...` and the long suites passed. That run was stopped for lack of time during the race detector's stage, in which nothing had failed. The CI service then passed all of it, in 27 minutes.
+
+## CI on 29e4f1c, on 20 cores of a busy host
+
+The lint, `go test ./...` and the race detector passed. One test failed in the long suites, and it was right.
+
+| failed | cause |
+| --- | --- |
+| `TestVenuesAndTheirMembersAreNotDeceived` | A bug in the SDK: [sdk-mandate-read-before-its-write](../bugs/sdk-mandate-read-before-its-write.md). |
+
+An earlier run of the lint alone failed to compile, because commits were merged into its checkout while it ran.

@@ -62,6 +62,7 @@ var (
 // MandateServiceClient is a client for the korvane.v1.MandateService service.
 type MandateServiceClient interface {
 	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe each result from three.
+	// A read may show the mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
 	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
@@ -78,6 +79,7 @@ func NewMandateServiceClient(client *connect.Client) MandateServiceClient {
 // MandateServiceHandler is an implementation of the korvane.v1.MandateService service.
 type MandateServiceHandler interface {
 	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe each result from three.
+	// A read may show the mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
 	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
