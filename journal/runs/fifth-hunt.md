@@ -48,6 +48,7 @@ The sections below say what each reviewer tried, and did not reach.
 | [ops-status-cycle-of-the-genesis](../bugs/ops-status-cycle-of-the-genesis.md) | `korvane status` judged lateness by the cycle of the genesis. |
 | [peers-retired-word](../bugs/peers-retired-word.md) | A node still counted what a peer had said, after it had learnt of that peer's handover. |
 | [peers-second-padder](../bugs/peers-second-padder.md) | The second of two peers that padded held a fetch twice as long as is promised. |
+| [sdk-mandate-read-before-its-write](../bugs/sdk-mandate-read-before-its-write.md) | Beside two liars, a read could show the mandate that had just been replaced. |
 | [sdk-retired-figures](../bugs/sdk-retired-figures.md) | A retired node's figure still counted after the SDK had learnt of its handover. |
 | [sdk-token-of-a-wrong-clock](../bugs/sdk-token-of-a-wrong-clock.md) | A handle was still refused after its host's clock had been put right. |
 | [sdk-watch-loses-seats](../bugs/sdk-watch-loses-seats.md) | A watch of verdicts stopped listening to a seat for good. |
