@@ -67,6 +67,34 @@ func TestAReadAfterAMandateIsInForceNeverShowsTheOneBefore(t *testing.T) {
 	}
 }
 
+// The wait for five must need no word from the two that may be faulty, even while honest authorities differ.
+func TestAMandateIsAnsweredWhateverTwoAuthoritiesDo(t *testing.T) {
+	t.Parallel()
+	says := func(reason protocol.Reason) vice {
+		return byzantine(func(m *pb.SubmitMandatesResponse) { m.Results[0] = &pb.Result{Refusal: api.Refusal(reason, "")} })
+	}
+	for name, fault := range map[string]vice{
+		"silent":       silent,
+		"not ready":    refusing(protocol.NotReady),
+		"quota spent":  says(protocol.QuotaSpent),
+		"key replaced": says(protocol.KeyReplaced),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			w.give(fault, council, 1, 2)
+			for overtaken, node := range []int{0, 3, 4, 5, 6} {
+				w.turns[council].Store(0)
+				err := w.alice.GiveMandate(w.ctx, &protocol.Mandate{Member: "alice", Venue: "XAMS", Number: 2, Revoke: true})
+				if overtaken < 3 && err != nil || overtaken >= 3 && !errors.Is(err, ErrOvertaken) {
+					t.Errorf("%d of five honest authorities have a later mandate, and alice is told: %v", overtaken, err)
+				}
+				w.give(says(protocol.BadMandateNumber), council, node)
+			}
+		})
+	}
+}
+
 func TestAnOpenAmountThatIsTooLowIsNotCalledComplete(t *testing.T) {
 	whole := func(cash, face uint64) MandateStatus {
 		return MandateStatus{Open: protocol.Limits{Cash: cash, Face: face}}

@@ -29,3 +29,30 @@ The simplest cure is to believe only five who say that the mandate is in force. 
 
 ## The attempt to break it
 
+A reader who did not write the fix found no fault in it.
+
+By test:
+
+- `TestVenuesAndTheirMembersAreNotDeceived` passed in two runs of two. It had failed only once, so that shows little more than that the fix does not stall it.
+- The fix's own test failed in 20 runs of 20 against the old `SubmitMandates`, and passed 20 times under the race detector with the new one.
+- The new `TestAMandateIsAnsweredWhateverTwoAuthoritiesDo` has two authorities stay silent, put the call off, or refuse falsely, while none to four of the honest five have a later mandate. Every call is answered rightly. With the cure that was dropped, it hangs.
+- The three tests in test/office/mandates_test.go and the command's scripts for venues pass.
+
+By reading:
+
+- The diagnosis fits the log. The one mandate listed has open amounts far below 2^62, so only its number can have been wrong. The replay gives only number 1, and the test gives the others one at a time, so the read cannot have been ahead. The liars of that test acknowledge every mandate at once, and list the true terms of a node that may lag.
+- Five honest authorities end by saying that the mandate is in force, or `BAD_MANDATE_NUMBER`, or one refusal. Both of the first two count towards five, and three of five agree on one of them. A refusal still takes three. A spent quota puts the call off as it did before, and a suspension of the member is judged as it was.
+- If the key is replaced during the wait for the fifth, the call can end with a refusal of that key, although the mandate was in force for a moment. The new key has ended it by then. A lost answer could do the same before.
+- `SetMandate` and `RevokeMandate` always began with a read from five, so they need no more authorities than they did. Only the replay and one benchmark call `SubmitMandates` without that read, and both do so as they set up.
+- A mandate that is sent again after a later one can still be called in force by two liars and one authority that lags. That answer was true a moment before, and the fix does not change it.
+
+The same mistake was looked for elsewhere in the SDK, by reading alone:
+
+| write | why a later read keeps its promise |
+| --- | --- |
+| a ledger transaction | Its result has a version, below which the handle reads no positions. |
+| an obligation, a side, a hold | Five sign the acknowledgement, and `UNKNOWN` takes five. Any other status is documented to lag, and `Modify` names the version that it replaces. |
+| a reservation | It is answered after the ledger's receipt, so five have signed its instruction, and `UNKNOWN` cannot make five. Its state, the list and positions are documented to lag. One that the council itself has refused may read as unknown for a moment, which also says that nothing is held. |
+| a ballot | It waits for five, and motions are read from five. |
+
+Two tests list reservations soon after making them, and do not wait: `TestAThiefsReservationsAreLimitedListedAndReleased` and `TestScripts/members`. In each, a later request is ordered and answered before the list is read, so three authorities would have to lag by all of that. Neither was made to fail, and neither was changed.
