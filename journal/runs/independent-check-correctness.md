@@ -205,6 +205,27 @@ A cycle had 12,270 legs on average. The medians on bb4dc4f were 57 to 63 ms, als
 Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
 B3, A1 and C1 are judged no further than the section on 4bddbec says, and the last table of this page names the other rows that are judged only in part.
 
+## The check again, on 4759ea4
+
+One fix to the SDK came after the check on 54c18d7: [sdk-mandate-read-before-its-write](../bugs/sdk-mandate-read-before-its-write.md).
+A reader who wrote none of the service made these runs, each once and with a fresh seed. **No promise was broken and no run stalled,** in 105 faults.
+The markets had 105,783 obligations acknowledged. Up to six runs were on a busy host at once, and no two shared a core: eight cores for the market with every fault, and four for each other run.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 101 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 77,606 obligations in 170 cycles | Passed. |
+| `-seed 102 -play clerks -duration 1s` | 23, with 3 handovers | 1,031 commands | Passed. |
+| `-seed 103 -play days -days 36 -workers 1` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
+| `-seed 104 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 568 commands | Passed. |
+| `-seed 105 -faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 12,556 obligations in 91 cycles | Passed. |
+| `-seed 106 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 45 power cuts | 8,669 obligations in 62 cycles | Passed. |
+| `-seed 107 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 10 | 6,952 obligations in 55 cycles | Passed. |
+
+**The run at the brief's scale was not repeated,** because the nodes' code is unchanged since 54c18d7. So K2, K3 and K6 were not exercised. Every other row that the check has a rule for was exercised in at least one run.
+
+**Only the clerks reach the code that changed,** through `korvane mandate`, since the markets send their mandates without the SDK. The clerks gave and revoked a mandate 55 times, 21 of them in the run with liars, and each stayed revoked.
+They do not read a mandate through the SDK straight after giving it. So these runs found nothing that the fix broke, and it is the fix's own test that shows the bug to be gone.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
