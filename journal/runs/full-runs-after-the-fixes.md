@@ -104,3 +104,10 @@ The lint, `go test ./...` and the race detector passed. One test failed in the l
 | `TestVenuesAndTheirMembersAreNotDeceived` | A bug in the SDK: [sdk-mandate-read-before-its-write](../bugs/sdk-mandate-read-before-its-write.md). |
 
 An earlier run of the lint alone failed to compile, because commits were merged into its checkout while it ran.
+
+## CI on 8b4a074
+
+All of it passed at the first try, by hand in 28 minutes and at the CI service in 27. The 13 tests that mount file systems passed in 5 minutes.
+On a fresh clone and two cores, `go test ./...` passed in 9 minutes and the demo in 56 s.
+
+Some drafts and exploratory tests of [the fifth hunt](fifth-hunt.md) failed by their own mistakes or time limits. Not all of their outputs were kept.
