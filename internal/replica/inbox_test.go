@@ -75,6 +75,7 @@ func (w logWires) Call(_ context.Context, to int, topic transport.Topic, request
 func (logWires) Alive(int) bool                                           { return true }
 func (logWires) Handle(transport.Topic, func(int, []byte))                {}
 func (logWires) AfterLate(func(int, [32]byte))                            {}
+func (logWires) Lingers(int, [32]byte) bool                               { return false }
 func (logWires) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
 
 // An entry that was ordered before its turn must be ordered again without waiting for a

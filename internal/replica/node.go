@@ -72,6 +72,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Validators: n.Registrar.validators(0),
 		Handover:   n.Registrar.handover,
 		Retired:    n.Registrar.retiredKey,
+		Replacing:  n.Registrar.Replacing,
 		Key:        o.Config.Keys.Vote,
 		Net:        links,
 		Admit:      func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },

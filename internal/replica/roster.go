@@ -101,6 +101,8 @@ type Registrar struct {
 	hosting      atomic.Bool // there is an outgoing validator
 	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
 	dismissals atomic.Uint32
+	// forgotten is the last roster up to which the retired keys' links have ended, and their words are forgotten.
+	forgotten atomic.Pointer[protocol.Roster]
 
 	roster *protocol.Roster // the last that the node has acted on
 	posted [3]uint32        // the epochs by which the notice and the outgoing validator were chosen
@@ -111,6 +113,7 @@ func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers
 	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1)}
 	r.notices = enquirer{config: n.Config, read: n.Enquire}
 	r.roster, _ = n.Net().RosterOf(0)
+	r.forgotten.Store(r.roster)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
 	n.Links.AfterLate(r.forgetLate)
 	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
@@ -141,6 +144,17 @@ func (r *Registrar) forgetLate(from int, key [32]byte) {
 	if seat := protocol.NodeID(from); from < protocol.Nodes && r.Net().Node(seat).LinkKey != key {
 		r.forget(seat)
 	}
+}
+
+// Replacing reports whether what is noted of a peer, which it names by its place in the group, may be a retired key's word.
+// That is so from when the handover is known until the last forgetting has returned. Whoever is about to decide something for good
+// asks this first, and then reads its notes. It takes no lock.
+func (r *Registrar) Replacing(peer int) bool {
+	seat, latest := r.Group.Node(peer), r.Net().Roster()
+	if latest.Since(seat) == 0 || seat == r.ID {
+		return false
+	}
+	return !latest.Keeps(r.forgotten.Load(), seat) || r.Links.Lingers(int(seat), latest.Node(seat).LinkKey)
 }
 
 func (r *Registrar) hear(list []byte) {
@@ -243,6 +257,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 	for _, h := range fresh {
 		r.forget(h.Change.Node)
 	}
+	r.forgotten.Store(latest)
 	return writeSealed(rostersPath(c), appendHandovers(nil, handovers))
 }
 

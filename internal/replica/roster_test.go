@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -163,6 +165,65 @@ func TestTheLogIsToldThatAPeerHasBeenReplaced(t *testing.T) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the log still echoes the retired peer")
 		}
+	}
+}
+
+// lingering links say that a handler of a retired key is still running, for as long as they are told to.
+type lingering struct {
+	relinking
+	running *atomic.Bool
+}
+
+func (l lingering) Lingers(int, [32]byte) bool { return l.running.Load() }
+
+// The guard is never taken back. Here it needs two peers, and one of them speaks after its handover is known: before the
+// registrar has acted on that, or by a message that has outlasted its link.
+func TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard(t *testing.T) {
+	const g = protocol.TitleNet
+	for _, late := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			id, other, peer, keys := g.Node(3), g.Node(0), g.Node(1), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
+			c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[3] = keys.Info("", "") })
+			sent := make(chan wired, 1024)
+			links := lingering{relinking{logWires{self: id, queues: &[protocol.Nodes]chan wired{}}, map[int]protocol.Key{}}, new(atomic.Bool)}
+			links.queues[other] = sent
+			n := must(Open(Options{
+				Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+				Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }, Links: links,
+			}, noRole{}, Alone{}))
+			log := n.Registrar.consensusLog
+			defer func() { must(0, errors.Join(log.Close(), n.Fetcher.Blobs.Close(), n.Fetcher.lasting.Close())) }()
+			// The node's own status, once it has been heard and echoed, serves as a peer's answer.
+			log.Receive(other.Index(), slices.Clone((<-sent).msg))
+			answer := (<-sent).msg
+			passesOnTheWordOf := func(seat protocol.NodeID) bool {
+				log.Receive(seat.Index(), slices.Clone(answer))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := log.CaughtUp(ctx)
+				return err == nil
+			}
+			if passesOnTheWordOf(other) {
+				t.Fatal("one peer was enough")
+			}
+
+			retired := c.Net.Node(peer).LinkKey
+			c.Succeed(peer)
+			if late {
+				links.running.Store(true)
+				must(0, n.Registrar.adopt(t.Context()))
+			}
+			if passesOnTheWordOf(peer) {
+				t.Errorf("the guard was passed on the retired key's word. Its message was late: %v", late)
+			}
+
+			must(0, n.Registrar.adopt(t.Context()))
+			n.Registrar.forgetLate(int(peer), retired)
+			links.running.Store(false)
+			if !passesOnTheWordOf(peer) {
+				t.Error("the heir's word does not count")
+			}
+		})
 	}
 }
 

@@ -44,10 +44,11 @@ func (l *memoryLinks) Serve(topic transport.Topic, serve func(int, []byte) ([]by
 
 func (*memoryLinks) AfterLate(func(int, [32]byte)) {}
 
-func (*memoryLinks) Start() error             { return nil }
-func (*memoryLinks) Post([]byte)              {}
-func (*memoryLinks) Rest(bool)                {}
-func (*memoryLinks) Link(int, transport.Peer) {}
+func (*memoryLinks) Lingers(int, [32]byte) bool { return false }
+func (*memoryLinks) Start() error               { return nil }
+func (*memoryLinks) Post([]byte)                {}
+func (*memoryLinks) Rest(bool)                  {}
+func (*memoryLinks) Link(int, transport.Peer)   {}
 
 func (l *memoryLinks) Alive(peer int) bool {
 	return peer < protocol.Nodes && l.up.Load() && l.all[peer].up.Load()

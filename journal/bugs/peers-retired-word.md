@@ -40,8 +40,9 @@ One cure failed. To delete the noted heights that too few others vouch for let a
 - authority: `TestARetiredAuthorityHasNoSayInAChunkOfTerms`
 - shardrouter: `TestNoCallGoesToARetiredKeyThatIsStillLinked`
 
-Each failed before the fix, with empty bodies for the two methods that are new. `TestAPeersWordIsForgottenOnceItsLinkHasEnded` and `TestARetiredAuthorityHasNoSayInHowMuchOfTheLogIsPruned` were written with the fix.
-`TestTheLogIsToldThatAPeerHasBeenReplaced` fails if the log is not registered with the registrar. No test shows that the scheduler is.
+Each failed before the fix, with empty bodies for the two methods that are new. `TestAPeersWordIsForgottenOnceItsLinkHasEnded` and `TestARetiredAuthorityHasNoSayInHowMuchOfTheLogIsPruned` were written with the fix,
+and were later seen to fail with it undone. With no forgetting in `adopt`, the first found one report of progress left. With an empty `forgetRoutes`, the second found the floor still at 900.
+`TestTheLogIsToldThatAPeerHasBeenReplaced` fails if the log is not registered with the registrar, and `TestTheSchedulerIsToldThatAPeerHasBeenReplaced` if the scheduler is not.
 
 Two runs failed for faults in the new tests: a stand-in for the log lacked a method, and a stand-in for the links was changed while a call still read it.
 
@@ -81,8 +82,7 @@ The transport looks at the link again when a handler has returned. If it has end
 
 The cost is one look at a context for each message. What the heir has said by then is forgotten too, and is sent again unasked. A link that ends while its key keeps the seat has nothing forgotten, which the test also shows.
 
-Such a message still counts from when its handler notes it until the second forgetting, which follows with no wait but for the locks of those who forget.
-That is the same moment that any message has between the end of its link and the first forgetting. What was decided within it is not taken back.
+Such a message still counted from when its handler noted it until the second forgetting. That was enough for a lasting decision: see [peers-retired-word-for-a-moment](peers-retired-word-for-a-moment.md).
 
 With this fix, `TestWorkersFollowAHandover`, `TestSeatsChangeHandsAndReservationsSurvive` and `TestRetiredKeysSignInVain` passed.
 

@@ -35,6 +35,7 @@ type message struct {
 // peer is what the driver knows about another node.
 type peer struct {
 	tenure      uint32 // Of the holder whom all this is about.
+	replacing   bool   // See Config.Replacing.
 	status      status
 	height      uint64 // The last block that it seems to have.
 	heardAt     time.Time
@@ -99,14 +100,15 @@ func newDriver(l *Log) *driver {
 // members leaves out the outgoing validator.
 func (d *driver) members() []peer { return d.known[:d.chain.size] }
 
-// forgetReplaced starts afresh with each peer that has been replaced, so that the retired key bears nobody out.
+// forgetReplaced starts afresh with each peer that has been or is being replaced, so that the retired key bears nobody out.
 func (d *driver) forgetReplaced() {
 	for i := range d.known {
+		replacing := i < d.chain.size && d.cfg.Replacing(i) // The tenure rises before this turns false, so it is read afterwards.
 		p, tenure := &d.known[i], d.peers[i].tenure.Load()
-		if p.tenure == tenure {
+		if p.tenure == tenure && p.replacing == replacing {
 			continue
 		}
-		*p = peer{tenure: tenure, held: p.held, heldWeight: p.heldWeight}
+		*p = peer{tenure: tenure, replacing: replacing, held: p.held, heldWeight: p.heldWeight}
 		if call := slices.IndexFunc(d.open, func(f *fetch) bool { return f.Peer == i }); call >= 0 {
 			d.open[call].cancel()
 			d.open = slices.Delete(d.open, call, call+1)
@@ -267,7 +269,7 @@ func (d *driver) guard() {
 
 func (d *driver) handle(m message) {
 	d.forgetReplaced()
-	seated := m.tenure == d.known[m.from].tenure
+	seated := m.tenure == d.known[m.from].tenure && !d.known[m.from].replacing
 	switch body := m.body.(type) {
 	case status:
 		if seated {

@@ -106,6 +106,9 @@ type Config struct {
 	// Retired, if set, reports whether a key is known to have lost its place, even
 	// by a handover that this node has not found in the log.
 	Retired func(node int, key ed25519.PublicKey) bool
+	// Replacing, if set, reports whether a member's messages may be those of a retired key, for which [Log.Replaced] is yet
+	// to be called. That member's word counts for nothing meanwhile.
+	Replacing func(node int) bool
 	// MaxBacklog, unless zero, replaces the number of bytes that may wait for readers. See [Log.Applied].
 	MaxBacklog int64
 	// WasteAllowance, unless zero, replaces the number of bytes that a maker may waste. See [Log.Blame].
@@ -183,6 +186,9 @@ func Open(cfg Config) (*Log, error) {
 	}
 	if cfg.Vet == nil {
 		cfg.Vet = func(_ int, _ []byte, take func()) { take() }
+	}
+	if cfg.Replacing == nil {
+		cfg.Replacing = func(int) bool { return false }
 	}
 	chain, err := newChain(cfg.Chain, cfg.Validators)
 	if err != nil {

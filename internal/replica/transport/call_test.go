@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,6 +110,24 @@ func TestARetiredKeysLastMessagesAreNotDelivered(t *testing.T) {
 	in.deliver(topicTest, nil)
 	if delivered != 1 {
 		t.Errorf("%d messages were delivered, and one came before the handover", delivered)
+	}
+}
+
+func TestAnEndedLinkLingersUntilItsLastMessageHasBeenDealtWith(t *testing.T) {
+	t.Parallel()
+	m := unstarted(t, 1)
+	in := &inbound{peer: m.peer(0), evicted: make(chan struct{})}
+	retired, heir := in.peer.Key, publicOf(9)
+	var seen []bool
+	m.Handle(topicTest, func(int, []byte) {
+		m.Link(0, Peer{Key: heir, Address: "127.0.0.1:1"})
+		m.Link(0, Peer{Key: heir, Address: "127.0.0.1:2"})
+		seen = append(seen, m.Lingers(0, heir), m.Lingers(0, retired), m.Lingers(2, heir))
+	})
+	m.AfterLate(func(int, [32]byte) { seen = append(seen, m.Lingers(0, heir)) })
+	in.deliver(topicTest, nil)
+	if seen = append(seen, m.Lingers(0, heir)); !slices.Equal(seen, []bool{true, false, false, true, false}) {
+		t.Errorf("in the handler for the heir, its own key and another node, then while it is forgotten, and afterwards: %v", seen)
 	}
 }
 

@@ -230,6 +230,8 @@ func (in *inbound) deliver(topic Topic, msg []byte) {
 		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
 	}
 	p.metered(p.budgets.messages[in.Lane], len(msg), func() {
+		p.delivering.Add(1)
+		defer p.delivering.Add(-1)
 		h := p.transport.handlers[topic]
 		heard := p.ctx.Err() == nil && (p.Only == 0 || topic == p.Only) // A link ends a moment before its connections.
 		if h != nil && heard && in.current() {                          // Its successor may have delivered later messages.

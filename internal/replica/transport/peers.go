@@ -46,6 +46,8 @@ func (m *Transport) put(at int, p *peer) {
 	next := maps.Clone(m.table())
 	if old := next[at]; old != nil {
 		old.drop()
+		ended := append(slices.Clone(*m.ended.Load()), old)
+		m.ended.Store(new(slices.DeleteFunc(ended, func(p *peer) bool { return p.delivering.Load() == 0 })))
 		old.room.links.Add(-1)
 		delete(next, at)
 	}
@@ -57,6 +59,11 @@ func (m *Transport) put(at int, p *peer) {
 		}
 	}
 	m.peers.Store(&next)
+}
+
+// Lingers implements [Network].
+func (m *Transport) Lingers(node int, key [32]byte) bool {
+	return slices.ContainsFunc(*m.ended.Load(), func(p *peer) bool { return p.index == node && p.Key != key && p.delivering.Load() > 0 })
 }
 
 func (m *Transport) newPeer(at int, to Peer) *peer {

@@ -88,6 +88,9 @@ type Network interface {
 	// AfterLate sets a function, before Start, that follows each message whose link had ended by the time its handler returned.
 	// It is given the key of that link, and runs on the same reader.
 	AfterLate(f func(from int, key [32]byte))
+	// Lingers reports whether a handler, or the function given to AfterLate, may still be running for an ended link
+	// of a node that had another key than this one. It takes no lock.
+	Lingers(node int, key [32]byte) bool
 	// Serve sets the handler for a topic's requests, before Start. It runs on
 	// goroutines of its own, within a quota for each other node. Its reply is shared
 	// as in Send, and the caller gets its error as a [RemoteError].
@@ -143,7 +146,8 @@ type Transport struct {
 	process  uint64
 	tls      *tls.Config
 	peers    atomic.Pointer[table]
-	linking  sync.Mutex // Held to replace peers, and to start or close.
+	ended    atomic.Pointer[[]*peer] // Those that were delivering a message when they were replaced.
+	linking  sync.Mutex              // Held to replace peers, and to start or close.
 	resting  atomic.Bool
 	handlers [256]func(from int, msg []byte)
 	servers  [256]func(from int, request []byte) ([]byte, error)
@@ -185,6 +189,9 @@ type peer struct {
 	delivery  [lanes]chan struct{} // Holds a token while a lane's handler runs, whatever the connection.
 	calling   chan struct{}        // Holds a token for each call of ours.
 
+	// delivering counts a message from before its link is looked at. So once it is zero after the link has ended, no handler runs again.
+	delivering atomic.Int32
+
 	mu    sync.Mutex
 	in    [lanes][]*inbound // Oldest first.
 	calls map[*call]bool
@@ -208,6 +215,7 @@ func New(c Config) (*Transport, error) {
 	m.tls.DynamicRecordSizingDisabled = true
 	m.quotas.of = map[[2]int]*quota{}
 	m.peers.Store(&table{})
+	m.ended.Store(new([]*peer))
 	for i, other := range c.Peers {
 		if i != c.Self && other.Address != "" && (other.Key == m.key || slices.ContainsFunc(c.Peers[:i], func(p Peer) bool { return p.Key == other.Key && p.Address != "" })) {
 			return nil, fmt.Errorf("transport: node %d shares its key with another", i)

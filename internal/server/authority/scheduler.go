@@ -209,10 +209,19 @@ func (f *scheduler) live() (numbers []int) {
 
 func (f *scheduler) floor() uint64 {
 	f.review()
+	return f.knownFloor()
+}
+
+// knownFloor goes by the reports and routes that have been heard so far.
+func (f *scheduler) knownFloor() uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	others := f.routes
-	others[f.node.ID] = placement.Routes{}
+	for peer := range others {
+		if peer == f.node.ID.Index() || f.node.Registrar.Replacing(peer) {
+			others[peer] = placement.Routes{}
+		}
+	}
 	return f.placement.Floor(others[:], time.Now())
 }
 
