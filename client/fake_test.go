@@ -165,6 +165,7 @@ func (w *world) serve(id protocol.NodeID, l net.Listener, link [32]byte) *fake {
 	rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
 	rpc.RegisterRouteServiceHandler(services, f)
 	rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
+	rpc.RegisterProofServiceHandler(services, fakeProofs{node: f})
 	connecthttp.Mount(mux, services)
 	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
 	go f.server.ServeTLS(l, "", "")

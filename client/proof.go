@@ -97,6 +97,10 @@ func (c *Client) outdated(p protocol.CommitProof) bool {
 // Renew returns the same proof with its commits proved afresh, so that it is valid for a reader who knows the present
 // roster. The result is permanent if a handover has followed the outcome. Any member can renew any proof, of any age.
 func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protocol.OutcomeProof, error) {
+	// A client that had not heard of the proof's own handovers would take a certificate in place of a path to one.
+	// The authorities are heard first, so that a false file cannot teach it handovers that retired keys have signed.
+	h.client.confirmRoster(ctx, protocol.Council)
+	_ = h.client.Network().Learn(old.Handovers...) // Those that do not hold are replaced below.
 	renewed := *old
 	renewed.Commits = nil
 	for _, commit := range old.Commits {
