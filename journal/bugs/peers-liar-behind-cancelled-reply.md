@@ -43,3 +43,6 @@ That test and the one of this bug bring the meter to the same state, an overtake
 By reading, even those would not close the bug for authorities. One of two liars can let itself be overtaken and go on sending, while the other is asked and withholds.
 
 A third look, by reading alone, found no cure either. While the meter cannot tell the two cases apart, any wait that is short enough for the promise also has the honest reply that waits asked for again.
+
+A fourth attempt allowed a wait only for what the cancelled replies can have left unsent, which is 128 KiB for each (`maxUnsent`). That passes this bug's test, which has one such reply, and the models of thin lines.
+But it fails the same test as the second attempt, with the same words. By arithmetic it is no cure either: each further cancelled reply adds a second at 1 Mbit/s, and two already make the hold longer than is promised. It was undone.

@@ -30,6 +30,8 @@ These were tried later, on the code as it is now:
 - **The collector's vector code under signals.** The host has AVX-512, with which this version of Go scans small objects, so a register that a signal had spoilt could cost a mark.
   Twelve goroutines copied maps of 24-byte objects and checked signatures, while their threads were sent 8.5 million signals. In 19,979 collections, a quarter of them with `gccheckmark=1` and `clobberfree=1`, nothing went wrong.
 - **The SDK's outbox,** with 7,200 submissions of which over half were abandoned, under `-race`, `-d=checkptr=2` and `clobberfree=1`. There was no report.
+- **The same ending under the race detector,** which its earlier run had not reached. This bug's test ran seven times with `-race`, `-d=checkptr=2` in every package and `clobberfree=1`, three of them with `gccheckmark=1`. There was no report.
+- **What else the test's program links** (by listing). The libraries of the nodes' consensus bring more assembly and `unsafe`, but that test starts the log only in other processes. Five more searches of issue trackers found no report that fits.
 
 ## Fix
 

@@ -70,6 +70,12 @@ Until its first long reply, a node makes one long fetch at a time, unless chunks
   A liar could keep a call open for 43 minutes with no chunk, where docs/PROMISES.md allows 20 s. It broke that promise and still left a floor, so it was undone.
 - Asking no more than three peers at once changed nothing by itself, and with the fifth fix it ended all twelve fetches at 0.044 Mbit/s. It was left out, since it too leaves a floor, and two liars
   and one slow honest peer could then keep a node from asking the quick ones.
+- Resting each peer whose call had stalled, for a random time that doubles with each stall, was tried in the model, with four fetches of each kind at each rate. A liar gains nothing by it, since it rests only itself.
+  With rests of up to two hours, all fetches of history and of chunks ended at 0.044 Mbit/s, where none did without it, but no fetch of batches did. With rests of up to 80 s, nothing ended there.
+  So it leaves a floor too, and a node whose line had recovered could ask nobody for hours. It was left out.
+
+By arithmetic, no rule about whom to ask can remove the floor. One part of 32 KiB in 20 s needs 0.013 Mbit/s, and three times that while two liars must be asked beside an honest peer.
+Each link's heartbeats and echoes, ten of each a second, need about as much again with their packets' headers, and the model has none of those. A cure needs both to shrink with the line, which is a new protocol between nodes.
 
 ## The attempt to break it
 
