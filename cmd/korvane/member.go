@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -64,7 +66,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		}
 		c.connections = client.New(c.network, client.FailFast())
 		defer c.connections.Close()
-		if err := c.amended(cmd.Context(), c.identify); err != nil {
+		if err := c.identifyAsAmended(cmd.Context()); err != nil {
 			return err
 		}
 		return c.conclude(act(cmd.Context(), args))
@@ -99,17 +101,33 @@ func (c *caller) refresh(ctx context.Context) error {
 	return err
 }
 
-// amended runs a check, and again by the latest configuration version if it fails. So what the genesis
-// alone allows needs no network, and can be signed offline.
-func (c *caller) amended(ctx context.Context, check func() error) error {
-	fault := check()
-	if refused, ok := errors.AsType[*client.RefusedError](fault); fault == nil || ok && !refused.Reason.Dated() {
-		return fault
+// identifyAsAmended identifies the caller by the genesis, and by the latest configuration version if that fails.
+// So what the genesis alone allows needs no network, and can be signed offline.
+func (c *caller) identifyAsAmended(ctx context.Context) error {
+	fault := c.identify()
+	if fault == nil {
+		return nil
 	}
-	if c.refresh(ctx) != nil {
-		return fmt.Errorf("%w\n(The authorities could not be asked whether an amendment has changed that)", fault)
+	genesis := c.network
+	switch err := c.refresh(ctx); {
+	case err == nil:
+		return c.identify()
+	case c.issues == nil && c.holdsUnlistedKey(genesis):
+		return withExitCode(fmt.Errorf("%s does not list %q with this key, and the authorities could not be asked whether an amendment does: %w", c.genesis, c.member, err))
 	}
-	return check()
+	return fault
+}
+
+// holdsUnlistedKey reports whether the caller has a key that a motion could have given to a member or a venue.
+func (c *caller) holdsUnlistedKey(genesis *protocol.Network) bool {
+	for _, folder := range []string{"members", "venues"} {
+		key, err := config.ReadKey(cmp.Or(c.key, filepath.Join(filepath.Dir(c.genesis), folder, url.PathEscape(c.member)+".key")))
+		if err == nil {
+			return !slices.ContainsFunc(genesis.Members, func(m protocol.MemberInfo) bool { return m.Key == key.Public() }) &&
+				!slices.ContainsFunc(genesis.Venues, func(v protocol.VenueInfo) bool { return v.Key == key.Public() })
+		}
+	}
+	return false
 }
 
 // identify reads the caller's key, and checks that it is the one listed.
