@@ -139,7 +139,7 @@ This found [lab-up-in-another-folder](../bugs/lab-up-in-another-folder.md), [ops
 - Six more were played by two drivers on a network from `korvane init`, three of them divided into shares. All passed.
 - 900 single changes were made to two real records. The check passed 13 of them: 12 reads with a cycle or a total that was off by one, and one second request to end a reservation. It allows such answers where events race or an account has not moved. They were not traced one by one.
 - `korvane demo` was run whole, interrupted at three points, and left up while nodes were killed, cut off and brought back through the console. The page was looked at in a browser.
-- `korvane up` was killed or interrupted at ten moments of its first start, and run again. One second run was refused because the folder was still locked, just after the kill. The others were ready.
+- `korvane up` was killed or interrupted at ten moments of its first start, and run again. One second run was refused because the folder was still locked, just after the kill ([the cause](sixth-hunt.md#the-commands-and-the-users-documents)). The others were ready.
 
 **Read, with nothing else found.** All of `cmd/korvane`, `status` with `may-destroy`, `deploy`, `tradefile`, the console with its login and its page, the replay, and most of the check and of `localnet`.
 

@@ -98,3 +98,20 @@ A third reader followed what that walk had left. Nine parties set up each networ
 | A build of format 17 on a folder of format 18 | It exited with 1 and named both formats. No file had changed. |
 
 Not tried: a stuck log at the council, an upgrade of workers, systemd and Prometheus.
+
+## The last procedures, at 8b4a074
+
+A fourth reader followed those. Nine parties set up the network from their own folders, with four shards and cycles of 2 s. Every authority had a worker, and five of them had no standby. All 22 processes had loopback addresses of their own, and a trade was submitted about every second.
+
+| procedure | result |
+| --- | --- |
+| A rolling upgrade of all seven authorities and their workers, from e98137c | As written. Each process was ready within about a second. Every trade was acknowledged at its first try, and `korvane evidence` named nobody. |
+| The council's log stuck in a handover, three times over, with two authorities down and the old node killed as the seat changed hands | Status said `STALLED` and named the handover, `may-destroy key` said "not yet", and `/readyz` gave the reason. Each remedy was tried once: the old node back, the old node back in the folder and at the addresses that the new one had taken, and another authority back. Each ended with a yes within seconds. Four submissions exited with 5 meanwhile, and were repeated. All 280 trades settled once, and the history passed its audit. |
+| Destroying the retired keys | **The runbook forgot the workers' copies:** [ops-retired-key-at-workers](../bugs/ops-retired-key-at-workers.md). |
+| Prometheus, with `deploy/prometheus.yml` and the alerts | `promtool` passed both files, and the metrics of an authority, a worker and a replica. No alert was pending before the upgrade or after it. In a stall of a minute `KorvaneDown` and `KorvaneIntakeSlow` fired, and those for a late cycle, an old lock, no spare signer and readiness were pending. At the end the only alerts were of the replaced nodes' processes. |
+| The units | `systemd-analyze verify` passed, and showed that the common settings apply. **Three signals would have left a node down:** [ops-units-leave-a-killed-node-down](../bugs/ops-units-leave-a-killed-node-down.md). |
+| The console's login | Without a session, every call was refused, also by odd paths. So were an empty password, another name with the right password, a logout without the token or from another site, and the cookie after its logout. Of 20 guesses at once from one address, with forged `X-Forwarded-For`, five were tried. |
+
+The comment on `metrics_listen` in `node.toml` said that the metrics name no amount. It now agrees with OPERATING.md.
+
+Not tried: the units under a running systemd.
