@@ -37,3 +37,28 @@ The refusal is true, and changes nothing, so the code is unchanged. systemd wait
 **Read, with nothing else found.** The commands of members, issuers and operators, `tradefile`, `deploy`, `statement`, the judging in `status`, the console's server, the Node example, and the folders and processes of `localnet`.
 
 **Not reached.** `demo`, `replay`, `check`, the console's page, and the faults and relays of `localnet`. The guide was left to its test, which passed. A first try to run that lacked the tag `long`, and built nothing.
+
+## Power cuts in the stores, links that change, and a retired key's last word
+
+One reviewer read the stores, the audit log, the transport's dialling and calls, the configuration, pace, the tally, the inbox, the registrar, the leases, and the log's driver, store and periods.
+
+This found [peers-retired-word-for-a-moment](../bugs/peers-retired-word-for-a-moment.md), and nothing else. Two tests of [peers-retired-word](../bugs/peers-retired-word.md) were seen to fail with its fix undone, and the scheduler's registration now has a test.
+
+**By test.** None of these exploratory tests is kept, and none failed on the real code.
+
+- **A power cut before every sync.** A model of a disk kept what had been synced, and a random part of the other sectors, lengths and names. Each such image was opened and compared with what had been acknowledged.
+  Runs also went on from an image, or after a failed sync, so cuts fell during recoveries too.
+  - Two stores of blobs and an archive had about 12,400 cuts, amid puts, moves, checkpoints, merges and archived days. The audit log is records in such an archive, and was not run by itself.
+  - The block store had about 14,500, amid appends, prunings, backfills, damaged blocks and clearings.
+  - Five syncs were left out on purpose, one at a time, and each was caught within a second.
+- **Dialling.** Over real connections and under the race detector, 2,100 random steps cut paths silently, restarted a node, changed its addresses or replaced its key.
+  Messages stayed whole and in order, none came twice, and every healed path was linked again. In 469 handovers no retired key was heard once `Lingers` was false, though 215 of them had a handler still running.
+- **The inbox.** Four whole replicas took up to 89 instructions, some of them at each limit of length, in 113 schedules on a fake clock. Up to 59% of shares and replies were lost, replicas were cut off,
+  and two authorities sent other claims, wrong items and wrong chunks. Every connected replica took them all, and no log held a false entry.
+- **Byzantine rounds.** The harness of [log-lock-outlives-skipped-round](../bugs/log-lock-outlives-skipped-round.md) ran 1,143 new schedules of two to five heights, a third of them with a handover. None forked, stalled or broke a lock.
+- **Pace.** In 3,000 random histories two dripping peers never made a fast line seem thin, or held a download beyond its limit.
+- **The configuration.** 2,000 files with awkward characters in their settings, and as many lists of shards, were read back as they were written.
+
+Five tests of test/faults about handovers passed on real processes with the fix, once each.
+
+**Not reached.** Leases were only read. The power cuts at every sync were of the stores alone, and not of a whole node.
