@@ -244,6 +244,10 @@ func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 // decided adds the wanted outcomes of the cursor's cycle, from the cursor on.
 func (r *reading) decided(ctx context.Context, exceptionsOnly bool, wanted func(*Row, council.Status) bool) error {
 	cycle := r.page.Next.Cycle
+	// Even a page of older obligations may name a security that the shard does not know until it has cut this cycle.
+	if _, closed := intake.Batches(r.source.Records, cycle); !closed {
+		return ErrEarly
+	}
 	for from := r.page.Next.First; from <= cycle && !r.ended; {
 		// An older cycle matters only if something of it was still due, which would be an exception.
 		first := cycle

@@ -1,11 +1,15 @@
 package shards
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/server/feed"
@@ -72,5 +76,75 @@ func TestFeedsDoNotWaitForTheCutoffOfACycleThatWasCutEarly(t *testing.T) {
 	cycle := time.Duration(net.CycleMS) * time.Millisecond
 	if wait := untilLull(net, now, func() uint64 { return early }); wait > cycle/2 {
 		t.Errorf("with cycles of %v, and %v until the next cut-off, feeds wait for %v", cycle, net.Cutoff(early+1).Sub(now), wait)
+	}
+}
+
+// The council can settle cycles with its peers' terms while its own shard is stuck. A whole page of such a cycle may be
+// of older obligations, and may name as short a security that was listed after the shard's last cut.
+func TestAShardThatHasNotCutACycleGivesNoPageOfIt(t *testing.T) {
+	const pageOfOutcomes, listed = 4096, "US0378331005"
+	carrying := func() *story.World {
+		w := story.New(t, func(g *protocol.Genesis) {
+			g.Exclusion = protocol.ExcludeMember
+			g.CarryCycles = 5
+			g.RaiseLimits(2 * pageOfOutcomes)
+		})
+		trades := make([]protocol.Obligation, pageOfOutcomes)
+		for i := range trades {
+			trades[i] = w.NewTrade("ada", "bob", "GILT", 1, 1)
+		}
+		w.Deposit("bob", "GILT", pageOfOutcomes)
+		w.Submit(trades...)
+		w.Settle()
+		return w
+	}
+	stuck, level := carrying(), carrying()
+	level.Enact(protocol.List{ISIN: listed, FaceValue: 100})
+	level.Run()
+	level.Deposit("ada", protocol.CashName, pageOfOutcomes)
+	level.Deposit("bob", protocol.CashName, 1)
+	level.Trade("bob", "ada", listed, 1, 1)
+	level.Settle()
+
+	ada, _ := level.Net.Member("ada")
+	from := feed.Cursor{Cycle: level.Council.Settled()}
+	decided := func(standing bool) func(context.Context, uint64, intake.Ref) (council.Outcomes, error) {
+		return func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
+			return council.OutcomeQuery{Cycle: cycle, From: council.StretchOf(from), Standing: standing}.Answer(level.CouncilRecords), nil
+		}
+	}
+	firstLine := func(w *story.World, read func(*feed.Feed) (feed.Page, error)) string {
+		cache, err := feed.OpenCache(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		shard := w.Shards[0]
+		page, err := read(feed.New(feed.Source{
+			Network: shard.Network, Records: w.Records[shard], Outcomes: decided(false), Unsettled: decided(true),
+			Turn: func(_ context.Context, work func()) error {
+				work()
+				return nil
+			},
+			IndexTurn: func(_ context.Context, work func(machine.Records, feed.Batches)) error {
+				work(w.Records[shard], w.Blob)
+				return nil
+			},
+		}, cache))
+		if err != nil {
+			return err.Error()
+		}
+		return outcomeMessages(shard.Network(), "ada", page.Outcomes)[0].Status.Shortfall.Asset
+	}
+	for name, read := range map[string]func(*feed.Feed) (feed.Page, error){
+		"outcomes": func(f *feed.Feed) (feed.Page, error) {
+			return f.Outcomes(t.Context(), feed.Reader(ada), from, from.Cycle)
+		},
+		"exceptions": func(f *feed.Feed) (feed.Page, error) {
+			return f.Exceptions(t.Context(), feed.Reader(ada), from, from.Cycle)
+		},
+		"unsettled": func(f *feed.Feed) (feed.Page, error) { return f.Unsettled(t.Context(), feed.Reader(ada), from, 1) },
+	} {
+		story.Want(t, name+" at a shard that is level", firstLine(level, read), listed)
+		story.Want(t, name+" at one that is stuck", firstLine(stuck, read), feed.ErrEarly.Error())
 	}
 }
