@@ -17,7 +17,7 @@ import (
 )
 
 // diskFormat is the version of all that is in a data folder.
-const diskFormat = 18
+const diskFormat = 19
 
 // writeSealed replaces a file, durably, by the data and then its hash.
 func writeSealed(path string, data []byte) error { return disk.WriteFile(path, seal(data)) }

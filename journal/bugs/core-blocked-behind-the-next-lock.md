@@ -25,7 +25,7 @@ council: `TestWhatACommitLeftWaitingGoesAheadOfTheNextLock` printed `final false
 ## Cost
 
 A cycle that is cut while the queue drains waits one round trip to the ledger for each 256 reservations beyond the first 512. That is 14 for one member's 4,096, and nearly 9,600 if 600 members all had full queues.
-That many round trips would take minutes, and the cycle would be late. It was not measured on real processes.
+That many round trips would take minutes, and the cycle would be late. It was not measured on real processes at the time. [core-long-queue-delays-the-lock](core-long-queue-delays-the-lock.md) has since measured it, and cut it to about 150.
 No lock stands meanwhile, and only what was ordered no later than the verdict counts, so newer requests cannot prolong the wait.
 
 An old log would be replayed differently, which disk format 18 prevents. No snapshot or signed bytes have another form.

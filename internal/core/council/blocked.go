@@ -13,9 +13,20 @@ import (
 // A blocked reservation counts towards its member's [protocol.MaxReservations], which bounds the queue.
 // It keeps its place there until it is answered or dropped, so that reservations are asked again in order of arrival.
 
-// maxAskedAgain is how many blocked reservations one instruction may carry, since a verdict travels in it too.
-// The rest follow in later instructions, which the receipts call for.
-const maxAskedAgain = 256
+// These bound how many blocked reservations one instruction carries. The rest follow in later instructions, which the receipts call for.
+const (
+	fewAskedAgain = 256
+	maxAskedAgain = 1 << 14 // At most 5 MB.
+)
+
+// mayAskAgain returns how many blocked reservations the present block's instruction may carry. A verdict takes only a few along, so
+// that it is not held up. Otherwise the queue must drain about as fast as members can fill it, since the next cycle's lock waits for that.
+func (s *stream) mayAskAgain() int {
+	if s.hasVerdict {
+		return fewAskedAgain
+	}
+	return min(max(len(s.queue)/2, fewAskedAgain), maxAskedAgain)
+}
 
 // latestVerdict returns the instruction with the latest verdict on a cycle, which may be the present block's.
 func (s *stream) latestVerdict() uint64 {
@@ -47,14 +58,14 @@ func (c *Council) askAgain(ledger protocol.Group) {
 	if !s.hasVerdict && !s.heard {
 		return // The block may have no entry with an effect, and then no audit would see it.
 	}
-	verdict := s.latestVerdict()
+	verdict, limit := s.latestVerdict(), s.mayAskAgain()
 	for _, o := range s.queue {
 		if !o.queued || o.behind >= verdict {
 			continue
 		}
 		// One that the ledger takes ahead of the verdict may come back blocked, and must then go before those that follow.
 		mayComeBack := !o.blocked && s.received+1 < verdict
-		if mayComeBack || s.askedAgain == maxAskedAgain {
+		if mayComeBack || s.askedAgain >= limit {
 			break
 		}
 		if o.blocked && c.unblock(o) {

@@ -1,9 +1,12 @@
 package council_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -180,7 +183,7 @@ func TestALongQueueGoesAheadOfTheNextLock(t *testing.T) {
 		w.Instruct(titleNet)
 		w.Report(titleNet)
 		newer := w.Reserve("eve", "cyd", cash, 1)
-		// The commit has taken 256 along. The first receipt calls for 256 more, and the second for the rest and the lock.
+		// The commit has taken 256 along. The first receipt calls for 260 more, and the second for the rest and the lock.
 		for _, asked := range [][]protocol.Request{requests[:256], {newer}} {
 			story.Want(t, "attempts", len(w.Council.Cycle(2).Attempts), 0)
 			var falsehood protocol.Report
@@ -193,6 +196,41 @@ func TestALongQueueGoesAheadOfTheNextLock(t *testing.T) {
 		w.Expire()
 		wantAttempts(t, w, 2, "deadline")
 	})
+}
+
+// A league can have a lock block thousands of reservations in each block of the log. If they left the
+// queue by a few hundred in each round trip, it could make every cycle later than the one before.
+func TestALongQueueHoldsUpTheNextLockForOnlyAFewRoundTrips(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("bob", "GILT", 2)
+	var requests []protocol.Request
+	for _, member := range []string{"dee", "eve"} {
+		w.Deposit(member, cash, 1)
+		w.Trade(member, "bob", "GILT", 1, 1)
+		for i := range protocol.MaxReservations {
+			requests = append(requests, w.Request(protocol.Request{Action: protocol.Margin, ID: fmt.Sprint(i), Member: member, Beneficiary: "cyd", Asset: cash, Amount: 1}))
+		}
+	}
+	w.Cut()
+	for some := range slices.Chunk(requests, machine.MaxRows) {
+		w.Block(protocol.Council, cast.FromMembers(some...))
+	}
+	w.Cut()
+	w.Instruct(titleNet, reserve)
+	w.Report(reserve)
+	story.Want(t, "blocked", w.Council.Blocked(&requests[len(requests)-1]), true)
+
+	w.Report(titleNet)
+	story.Want(t, "the reservations that the commit takes along", w.Council.OpenRequestsAt(reserve), 256)
+	trips := 0
+	for ; len(w.Council.Cycle(2).Attempts) == 0 && !w.Quiet(); trips++ {
+		w.Exchange()
+	}
+	story.Want(t, "the round trips between the commit and the next lock", trips, 2)
+	w.Run()
+	for _, q := range requests {
+		wantFinal(t, w, q, protocol.Shortfall)
+	}
 }
 
 func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
