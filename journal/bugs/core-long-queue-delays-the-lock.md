@@ -6,8 +6,8 @@ On real processes, 40 members each had 4,096 reservations blocked by a lock. Aft
 At that rate 600 full queues take over six minutes, which is longer than a cycle. With the 200 ms that finality takes between distant sites, about 95 members would be enough.
 
 That run kept the lock standing by pausing TitleNet, but a league needs no fault. What it sends just after a cut-off is ordered behind the lock, and the commit waits behind that.
-Each authority lets in 32,768 requests for a ledger at once, so the seven together can have over 200,000 blocked by one lock. Those that are then refused leave their places free for the next cycle.
-So a league could make settlement fall further behind in every cycle. That breaks promise 19, and K2 and K3. No answer was wrong.
+Each authority lets in 32,768 requests for a ledger at once, and as many again in calls that name both. So by reading, the seven together can have some 450,000 blocked by one lock. Those that are then refused leave their places free for the next cycle.
+With short cycles or distant sites, a league could therefore make settlement fall further behind in every cycle. That breaks promise 19, and K2 and K3. No answer was wrong.
 
 ## Cause
 
@@ -22,14 +22,14 @@ A queue of up to 512 is served exactly as before.
 
 council: `TestALongQueueHoldsUpTheNextLockForOnlyAFewRoundTrips` has two full queues, and printed `got 31, want 2` before the fix.
 
-The first case was run again, and the next commit came after 3.5 s. The queue had taken 16 s to fill.
+The first case was run again, and the next commit came after 3.5 s. The queue had taken 16 s to fill. With 20 members and the longest names it came after 2.2 s, and the history passed its audit.
 The model in [the sixth hunt](../runs/sixth-hunt.md#the-ledgers-the-councils-requests-governance-and-modifications-against-models) checked the order and the answers, with 1 and 3 in place of the two limits.
 
 A second case had the 40 members send 82,000 requests at each of ten cut-offs, 6 s apart, with no fault. That is far more than the 15 nodes could check on their four cores, so cycles were late with the fix too.
 
 | build | the worst lateness |
 | --- | --- |
-| without the fix, twice | 93 s and 73 s. One cycle took from the 28th second until long after the flood had ended, and the rest then followed at once. |
+| without the fix, twice | 93 s and 73 s. One cycle took from about the 30th second until 25 to 45 s after the flood had ended, and the rest then followed at once. |
 | with the fix | 61 s |
 
 ## Cost

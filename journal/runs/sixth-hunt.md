@@ -62,3 +62,25 @@ This found [peers-retired-word-for-a-moment](../bugs/peers-retired-word-for-a-mo
 Five tests of test/faults about handovers passed on real processes with the fix, once each.
 
 **Not reached.** Leases were only read. The power cuts at every sync were of the stores alone, and not of a whole node.
+
+## The ledgers, the council's requests, governance and modifications against models
+
+One reviewer read the ledgers, governance, the council's handling of requests, attempts and causes, most of intake's matching and limits, and the protocol's changes and schedule.
+The models below follow PROTOCOL.md and GOVERNANCE.md, but were written after that reading. Every state machine was restored from its snapshot before each block. The tests were not kept, since they need lower limits than the program's.
+
+Measuring the wait for blocked reservations found [core-long-queue-delays-the-lock](../bugs/core-long-queue-delays-the-lock.md). No lost data and no wrong answer was found.
+
+| what was run | result |
+| --- | --- |
+| About 4,000 histories of mints, burns, transfers, reservations, draws and releases among locks, cover, deadlines and late receipts. They reused ids, replayed rows, used former keys and filled the ledgers' queues. Motions replaced keys, admitted, suspended, delisted, halted and released. The model judged every answer, receipt and stage, past positions, statements' balances, and the order of what waits. | passed |
+| Two bugs planted in the council's queue | The model found them in the 8th and the 67th history. |
+| About 320 histories of motions with up to four changes, among them several keys of members and operators. They had repairs, changes of the cycle's length, cuts of several cycles, lapses at the boundaries, leftovers, full lists and replayed ballots. | passed |
+| 600 histories of modifications with versions, the member's limit and the total, shapes, former keys, and several keys replaced by one motion. Each trade's outcome was held against its holds, and each had a conflict in a random set of terms. | passed |
+| A flood of reservation requests on real processes, with calls that resubmit less often | It made no clear difference, since the cores went to checking signatures. The change was not kept. |
+
+Three runs failed through faults of the models. One put a trade that was too small for its shape past the check that refuses it. One allowed 100 round trips for a backlog of 101 cycles.
+One did not notice a reservation that was dropped in the block of a deadline.
+
+By reading, a forgotten record is only archived, and the records of used ids are never archived. A motion cannot replace more than one seat.
+
+**Not reached.** Netting and its search were not read again. The models had no lying ledger, no amounts near 2^63, and no quotas, venues or handovers. What an urgent mark does to netting was left to [the earlier oracle](fifth-hunt.md#netting-and-the-council-against-an-oracle).
