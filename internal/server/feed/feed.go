@@ -180,8 +180,15 @@ func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last 
 // Unsettled returns a page of a member's obligations that were carried or waiting after the
 // cursor's cycle, or saved since by a batch up to the last. It leaves out those whose
 // cancellation is sure to win. The council must have committed that cycle.
+//
+// A last batch from before that cycle's cut stands for the cut. Otherwise the page would mix the cycle's obligations with older holds.
 func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
-	page, err := f.unsettled(ctx, reader, from, lastBatch)
+	committed, closed := intake.Batches(f.source.Records, from.Cycle)
+	if !closed {
+		return Page{}, ErrEarly
+	}
+	lastBatch = max(lastBatch, committed)
+	page, err := f.unsettled(ctx, reader, from, committed, lastBatch)
 	if err != nil || len(page.Outcomes) == 0 {
 		return page, err
 	}
@@ -193,11 +200,11 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 	})
 }
 
-func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
+func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, committed, lastBatch uint64) (Page, error) {
 	records, settled := f.source.Records, from.Cycle
 	lastCycle := settled
 	// The last batch of a quiet shard may be archived, and its cycle matters only if that has yet to settle.
-	if committed, _ := intake.Batches(records, settled); lastBatch > committed {
+	if lastBatch > committed {
 		filing, ok := intake.Filed(records, lastBatch)
 		if !ok {
 			return Page{}, ErrEarly

@@ -226,6 +226,26 @@ func TestATradeThatIsCancelledBeforeItsDateIsNotCountedWhileCyclesWait(t *testin
 	story.Want(t, "unsettled", lines, []line{{id: today.TradeID, status: w.Status(today)}})
 }
 
+// Two Byzantine authorities and one that lags can have a reader name a batch from long before the cycle that the ledgers have applied.
+func TestWhatACycleLeftOpenHasNoHoldThatWasReleasedBeforeItsCut(t *testing.T) {
+	w := story.New(t)
+	sale := w.DatedTrade(protocol.Timing{MayHold: true}, "ada", "bob", "GILT", 1, 1)
+	w.Modify(sale, protocol.SellerParty, protocol.Conditions{Hold: true})
+	old := w.Shards[0].LastBatch()
+	w.Settle()
+	w.Modify(sale, protocol.SellerParty, protocol.Conditions{})
+	w.Settle()
+	w.Modify(sale, protocol.BuyerParty, protocol.Conditions{Hold: true})
+
+	for batch, want := range map[uint64]protocol.Party{0: 0, old: 0, w.Shards[0].LastBatch(): protocol.BuyerParty} {
+		page, err := open(t, w).Unsettled(t.Context(), 1, Cursor{Cycle: 2}, batch)
+		if err != nil || len(page.Outcomes) != 1 {
+			t.Fatalf("by batch %d: %+v, %v", batch, page, err)
+		}
+		story.Want(t, fmt.Sprint("who holds the sale, by batch ", batch), page.Outcomes[0].Conditions.HeldBy, want)
+	}
+}
+
 func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
 	w := story.New(t)
 	w.Trade("ada", "bob", "GILT", 1, 1)
