@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/client"
@@ -14,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/sim/plant"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // holdingProgram builds korvane with one change: netting waits at a chosen book, as testdata/hold.go says.
@@ -100,11 +102,27 @@ func TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack(t *testing.T) {
 	}
 
 	// Five ballots are counted, the next cut enacts their motion, and the client learns the sealed amendment.
-	c.must(c.Enact(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}))
+	newKey := edsig.NewKey(protocol.Leaf([]byte("fay")))
+	c.must(c.Enact(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}, protocol.Admit{Member: "fay", Key: newKey.Public()}))
 	if !c.sdk.Network().Suspended(eve) {
 		t.Error("the client has not learnt of the suspension")
 	}
 	read()
+
+	// The council has yet to take that amendment. It lists reservations all the same, to a newcomer whose client lacks it and to a member whose client has it.
+	outdated := client.New(c.net)
+	defer outdated.Close()
+	for open, err := range outdated.As("fay", newKey).Reservations(c.ctx, "") {
+		t.Fatalf("the newcomer's reservations: %q, %v", open.Request.ID, err)
+	}
+	var listed []string
+	for open, err := range h.Reservations(c.ctx, "") {
+		c.must(err)
+		listed = append(listed, open.Request.ID)
+	}
+	if !slices.Equal(listed, []string{pledge.ID}) {
+		t.Errorf("the open reservations are %q", listed)
+	}
 
 	// The council now takes the same blocks itself, and the audit finds the instructions that it works out with no delay.
 	c.must(os.Remove(hold))

@@ -16,23 +16,20 @@ func (s *service) ListReservations(ctx context.Context, request *pb.ListReservat
 		return nil, err
 	}
 	defer leave()
+	// A council that is netting may lack the latest amendments. Members keep their numbers, and one that it does not know has no reservations there.
+	query, reason := holdingsQuery(s.node.Net(), request)
+	if reason != protocol.OK {
+		return nil, api.Error(reason)
+	}
 	var net *protocol.Network
 	var page []*council.Holding
-	var reason protocol.Reason
 	response := new(pb.ListReservationsResponse)
 	read := func(c *council.Council) {
-		var query council.HoldingsQuery
 		net = c.Network()
-		query, reason = holdingsQuery(net, request)
-		if reason == protocol.OK {
-			page, response.More = c.HoldingsOf(query)
-		}
+		page, response.More = c.HoldingsOf(query)
 	}
 	if s.ReadCores.Do(ctx, request.Pass.Member, func() { s.council.View(read) }) != nil {
 		return nil, api.Error(protocol.RetryLater)
-	}
-	if reason != protocol.OK {
-		return nil, api.Error(reason)
 	}
 	for _, h := range page {
 		response.Reservations = append(response.Reservations, &pb.OpenReservation{
