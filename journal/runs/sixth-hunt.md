@@ -84,3 +84,18 @@ One did not notice a reservation that was dropped in the block of a deadline.
 By reading, a forgotten record is only archived, and the records of used ids are never archived. A motion cannot replace more than one seat.
 
 **Not reached.** Netting and its search were not read again. The models had no lying ledger, no amounts near 2^63, and no quotas, venues or handovers. What an urgent mark does to netting was left to [the earlier oracle](fifth-hunt.md#netting-and-the-council-against-an-oracle).
+## The SDK and funding
+
+One reviewer read all of the SDK, and the nodes' side of its reads, for answers that two liars and a lagging node could make false.
+This found [edge-funding-released-hold](../bugs/edge-funding-released-hold.md) and [edge-reservations-during-netting](../bugs/edge-reservations-during-netting.md).
+
+**Run, in tests that were not kept.**
+
+- Funding on real processes, in four runs of six halts that passed a midnight. In each halt 24 members with empty accounts made plain, dated, shaped, matched and venues' trades, held, released and cancelled them, and changed mandates, while counterparties were suspended.
+  Each deposited exactly `short`. In 576 such reads and about 4,300 outcomes, of which about 360 were over a mandate or a dated limit, nobody was ever short. No node lied.
+- Fake nodes with as many random liars as may be, random lags, lost answers and broken streams. All 1,418 reads of positions, 5,701 verdicts and 828 pages of feeds were true, in order, and no older than what the handle had returned.
+- Fourteen kinds of call while netting was held back behind an amendment. A first draft failed because its own motion was malformed.
+
+**Seen, and left.** A reservation's result has no version, as PROTOCOL.md says. So beside one lying replica and one that lags, a funding read just after it can still count the pledged funds as free.
+
+**Not reached.** Handovers were only read again, and were in no random run. Nor were liars at the writes, the statuses or the lists.
