@@ -84,6 +84,7 @@ One did not notice a reservation that was dropped in the block of a deadline.
 By reading, a forgotten record is only archived, and the records of used ids are never archived. A motion cannot replace more than one seat.
 
 **Not reached.** Netting and its search were not read again. The models had no lying ledger, no amounts near 2^63, and no quotas, venues or handovers. What an urgent mark does to netting was left to [the earlier oracle](fifth-hunt.md#netting-and-the-council-against-an-oracle).
+
 ## The SDK and funding
 
 One reviewer read all of the SDK, and the nodes' side of its reads, for answers that two liars and a lagging node could make false.
