@@ -100,3 +100,24 @@ This found [edge-funding-released-hold](../bugs/edge-funding-released-hold.md) a
 **Seen, and left.** A reservation's result has no version, as PROTOCOL.md says. So beside one lying replica and one that lags, a funding read just after it can still count the pledged funds as free.
 
 **Not reached.** Handovers were only read again, and were in no random run. Nor were liars at the writes, the statuses or the lists.
+
+## What one node answers while it is disturbed
+
+One reviewer read all the product code of internal/server and api, for answers that could be wrong after a restart, a state sync or a shard's move, and for anything that is acknowledged before it is durable.
+
+This found [edge-feed-of-a-stuck-shard](../bugs/edge-feed-of-a-stuck-shard.md), which stopped a process and gave no wrong answer.
+
+**By test, on real processes, in a test that was not kept.** Every council process, worker and replica was asked by itself, without pause and throughout the faults. Each answer that holds for good was compared with the first that any process gave to the same question.
+That covered feeds, exceptions, unsettled obligations, last batches, ended statuses, rows' proofs, cycles, ended reservations, shortfalls, timelines, audit logs' heads, balances, movements, finality, verdicts and positions.
+In spells without business, so were open statuses, sides, open amounts, overruns, lists of reservations, motions, the overview and the exposure. No process was allowed to call an obligation unknown once it had settled that obligation's cycle.
+
+| runs | faults | comparisons, without those of single statuses | differences |
+| --- | --- | --- | --- |
+| Five of the story of `TestManyDaysWithEveryFeature`, with no worker, one or two | That story's own. Also single processes killed, wiped or paused, council processes that became standbys, and in one run archive folders that went away. | about 480,000 | none |
+| Three under load, with cycles of a second and short logs | Partitions of up to 15 s, thin links, listings, pauses, wiped processes, standbys and moves. Some calls were cancelled within 4 ms. The logs show 23 rebuilds from peers' checkpoints. | about 75,000 | none |
+
+Two more runs under load ended early by their own mistake, since they narrowed a link that had no cap. The first draft of the bug's test failed because its ISIN had no check digit.
+
+**By reading only.** A tally that is used again after a state sync within one cycle, the order of storing and vouching, a worker's lease while its council process restarts, and the API's queues and limiters.
+
+**Not reached.** No node lied in these runs. No cycle was long enough for a second stretch or a full page, and no holder was kept behind its council on purpose.
