@@ -97,14 +97,10 @@ func (c *Client) outdated(p protocol.CommitProof) bool {
 // Renew returns the same proof with its commits proved afresh, so that it is valid for a reader who knows the present
 // roster. The result is permanent if a handover has followed the outcome. Any member can renew any proof, of any age.
 func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protocol.OutcomeProof, error) {
-	// A client that had not heard of the proof's own handovers would take a certificate in place of a path to one.
-	// The authorities are heard first, so that a false file cannot teach it handovers that retired keys have signed.
-	h.client.confirmRoster(ctx, protocol.Council)
-	_ = h.client.Network().Learn(old.Handovers...) // Those that do not hold are replaced below.
 	renewed := *old
 	renewed.Commits = nil
 	for _, commit := range old.Commits {
-		fresh, err := h.ProveCommit(ctx, commit.Proposal.Cycle)
+		fresh, err := h.renewCommit(ctx, commit.Proposal.Cycle, old.Handovers)
 		if err != nil {
 			return nil, err
 		}
@@ -115,6 +111,20 @@ func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protoc
 		return nil, &FalseProofError{Cause: err}
 	}
 	return &renewed, nil
+}
+
+// renewCommit is ProveCommit for a proof that comes with handovers, of which the client and the authority that answers may not
+// have heard. They are learnt only after that answer, so that any which retired keys have forged do not come before the true ones.
+func (h *Handle) renewCommit(ctx context.Context, cycle uint64, handovers []protocol.Handover) (*protocol.CommitProof, error) {
+	fresh, err := h.ProveCommit(ctx, cycle)
+	if err != nil || fresh.Permanent() {
+		return fresh, err
+	}
+	_ = h.client.Network().Learn(handovers...) // The renewed proof has only those that hold.
+	if h.client.outdated(*fresh) {
+		return h.ProveCommit(ctx, cycle)
+	}
+	return fresh, nil
 }
 
 // A FalseProofError says that a proof does not fit the proposals that were really committed.

@@ -43,6 +43,13 @@ func firstTradeSettled() *protocol.OutcomeProof {
 
 func headOf(leaves ...protocol.Hash) protocol.TreeHead { return protocol.NewTree(leaves).Head() }
 
+// handoverAfter returns a first handover of a seat, which has only the proof's first commit.
+func (w *world) handoverAfter(proof *protocol.OutcomeProof, seat protocol.NodeID) protocol.Handover {
+	transition := w.handover(nil, seat, "127.0.0.1:1").Transition
+	transition.Commits = headOf(protocol.CommitLeaf(w.Network().ProposalDigest(&proof.Commits[0].Proposal)))
+	return protocol.Handover{Attestation: w.fakes[0].attest(transition.Claim(1)), Transition: transition}
+}
+
 // The client has not heard of the handover, and the authority that it asks first has not either, or hides it.
 func TestRenewingAPermanentProofAgainLeavesItPermanent(t *testing.T) {
 	w := newWorld(t)
@@ -50,9 +57,7 @@ func TestRenewingAPermanentProofAgainLeavesItPermanent(t *testing.T) {
 		w.canvass(w.seats(council), protocol.Authorities, func() {}) // Unlike a probe, it leaves no call under way.
 	}
 	old := firstTradeSettled()
-	transition := w.handover(nil, cash.Node(0), "127.0.0.1:1").Transition
-	transition.Commits = headOf(protocol.CommitLeaf(w.Network().ProposalDigest(&old.Commits[0].Proposal)))
-	old.Handovers = []protocol.Handover{{Attestation: w.fakes[0].attest(transition.Claim(1)), Transition: transition}}
+	old.Handovers = []protocol.Handover{w.handoverAfter(old, cash.Node(0))}
 	for _, f := range w.fakes[1:protocol.Authorities] {
 		f.handovers.Store(&old.Handovers)
 	}
@@ -60,5 +65,24 @@ func TestRenewingAPermanentProofAgainLeavesItPermanent(t *testing.T) {
 	renewed, err := w.alice.Renew(w.ctx, old)
 	if w.must(err); !renewed.Permanent() {
 		t.Error("the proof was permanent, and now rests on a certificate")
+	}
+}
+
+// Five former keys have forged the file's handover. Every authority knows the true one, but none has answered the client's probe in time.
+func TestAFalseProofTeachesNoHandoverBeforeAnAuthorityHasAnswered(t *testing.T) {
+	w := newWorld(t)
+	over := make(chan struct{})
+	close(over)
+	w.probes.begun[council], w.probes.done[council] = thisMoment(), over
+	forged := firstTradeSettled()
+	truth := []protocol.Handover{w.handoverAfter(forged, cash.Node(0))}
+	for _, f := range w.fakes {
+		f.handovers.Store(&truth)
+	}
+	forged.Handovers = []protocol.Handover{w.handoverAfter(forged, cash.Node(1))}
+	renewed, err := w.alice.Renew(w.ctx, forged)
+	w.must(err)
+	if seat := renewed.Handovers[0].Change.Node; seat != cash.Node(0) {
+		t.Errorf("the client believes that %s has changed hands", seat)
 	}
 }
