@@ -13,18 +13,27 @@ The SDK refuses a certificate for a cycle that a known handover covers. But `Ren
 
 ## Fix
 
-`Renew` learns the proof's handovers before it asks for the commits. It first gives the authorities their usual moment to tell of theirs, so that a file which retired keys have forged does not come before them.
+If an authority gives a certificate, `Renew` learns the proof's handovers, and asks again if one of them covers the cycle. That answer has told the client of the true handovers, so a file which retired keys have forged does not come before them.
 
 ## Tests
 
 client: `TestRenewingAPermanentProofAgainLeavesItPermanent` printed `the proof was permanent, and now rests on a certificate` in 20 runs of 20, and passed 100 after the fix.
 A draft failed in only 14 of 20 before the fix, because a probe that was still under way could bring the handover.
 
+client: `TestAFalseProofTeachesNoHandoverBeforeAnAuthorityHasAnswered` printed `the client believes that reserve/1 has changed hands` in 20 runs of 20 with the first cure, and passed 20 with the code from before it.
+Both tests passed 100 runs with the present fix.
+
 ## Cost
 
-The proof's handovers are verified once more. No format changed.
+The proof's handovers may be verified once more, and a commit asked for twice. No format changed.
 
 ## The attempt to break it
 
-By its author's reading alone. Handovers that do not hold are ignored, as they were before, and the renewed proof has the client's own. A client that hears from no honest authority in that moment can be taught a false handover by a file that five
-former keys have signed, as it can by any node, or by `VerifyOutcome` on the same file. `Prove` has no earlier proof to lose.
+**The first cure made one case worse, as a second reviewer showed by test.** It learnt the file's handovers before it asked for any commit, once the authorities had had half a second to tell of theirs.
+If none answered so soon, a file that five former keys had signed gave the client a false roster for good, though every node was honest. `Renew` then returned a proof with the false handover.
+No promise covers five such keys at a reader who has not heard of their retirement, but `Renew` had not been open to a mere file before.
+
+By reading, a handover that does not hold, or that rivals a known one, is ignored, and the renewed proof has the client's own. A file costs at most one more call for each of its two commits.
+Five former keys can still deceive such a reader through a node that answers first, or through `VerifyOutcome` offline, as PROMISES.md says.
+
+The same mistake was looked for wherever handovers are learnt. `Prove` has no earlier proof to lose, `roster --save` keeps the handovers of the file that it replaces, and an export's header is made afresh.

@@ -121,3 +121,29 @@ Two more runs under load ended early by their own mistake, since they narrowed a
 **By reading only.** A tally that is used again after a state sync within one cycle, the order of storing and vouching, a worker's lease while its council process restarts, and the API's queues and limiters.
 
 **Not reached.** No node lied in these runs. No cycle was long enough for a second stretch or a full page, and no holder was kept behind its council on purpose.
+## Exports, the divided audit, statements and workloads
+
+One reviewer attacked the fix of [sdk-renewal-undoes-permanence](../bugs/sdk-renewal-undoes-permanence.md), and mended a case that it had made worse. Nothing else was found.
+
+None of these tests was kept.
+
+| run | what came of it |
+| --- | --- |
+| On real processes under a messy workload: six handovers, pruned logs, six wiped nodes and a kill of all. Meanwhile 53 exports into one folder, from the first genesis, of which 21 were ended by a signal at a random moment. | The folder passed its audit after each, and a divided one 14 times. One export and two statements exited with 4, for no answer. The two whose messages were kept could reach no node of a ledger, as when all are killed. |
+| In that run, 159 statements in all formats, of which 33 were ended by a signal | 112 repeats had the same bytes, and 234 openings and closings matched. |
+| In that run, each node was asked alone for balances, movements, times, outcomes and signed heads, since one wrong answer would be enough beside liars | 41,890 repeated answers were equal. No member was given a signed head or an audit log. |
+| Three cycles' statements in all formats, 14 times over by new clients, beside two authorities and a replica of each ledger that lied about every part of them | The bytes were equal, and had no lie. |
+| Statements before and after their days were archived, with workers, and with as many nodes down as may be | 296 files were equal, and the export passed. |
+| 600 exports of files from different moments of two histories that fork, some of them damaged, missing or misnamed | The divided audit gave the same report as the undivided each time. 209 passed, and the others had 17 kinds of finding. |
+| 1,238 generated workloads at the bounds of every option | Each was the same on one core and on three, and after loading. The check passed the model's record of all 1,105 that were played, and judged 3,315 spoiled ones alike whole and in shares. |
+| A workload with CRLF, every field quoted, further columns and keys, odd names and ids, and faults | The replay and the check passed, and Python's reader took the record. |
+
+Two drafts failed by their own faults. One waited for lies from authorities that its clients never asked, though its statements and its three exports beside the liars were sound. The other proposed a motion that had lapsed by the nodes' shifted clocks.
+
+**Seen, and left.**
+
+- A workload's reader takes CRLF inside a quoted field as LF. The format allows no control character in a trade id, and such a row is refused either way.
+- By reading, a shard's report from an older export can be told from the right one only where that shard's file is there too. Otherwise it counts just as the older file would, which fails if it lacks a cut that was netted.
+- By reading, a damaged shard's report has no header. If only that header has the handovers that retire another file's signers, the undivided audit names those signers and the divided one the damage. Both fail the export.
+
+**Not reached.** Handovers and archived days were not in one run. No power was cut, and no audit log was long enough to be vouched for on its way. The replay's drivers, venues and sides were not read.
