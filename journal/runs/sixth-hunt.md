@@ -121,6 +121,7 @@ Two more runs under load ended early by their own mistake, since they narrowed a
 **By reading only.** A tally that is used again after a state sync within one cycle, the order of storing and vouching, a worker's lease while its council process restarts, and the API's queues and limiters.
 
 **Not reached.** No node lied in these runs. No cycle was long enough for a second stretch or a full page, and no holder was kept behind its council on purpose.
+
 ## Exports, the divided audit, statements and workloads
 
 One reviewer attacked the fix of [sdk-renewal-undoes-permanence](../bugs/sdk-renewal-undoes-permanence.md), and mended a case that it had made worse. Nothing else was found.
