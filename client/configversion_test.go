@@ -19,9 +19,14 @@ type fakeGovernance struct {
 	rpc.UnimplementedGovernanceServiceHandler
 	knows  atomic.Pointer[pb.GetAmendmentsResponse]
 	motion atomic.Pointer[pb.Docket]
+	// keyReplaced makes it refuse to list the motions.
+	keyReplaced atomic.Bool
 }
 
 func (f *fakeGovernance) GetMotions(context.Context, *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
+	if f.keyReplaced.Load() {
+		return nil, api.Error(protocol.BadPass)
+	}
 	return &pb.GetMotionsResponse{Dockets: []*pb.Docket{f.motion.Load()}}, nil
 }
 
@@ -120,6 +125,31 @@ func TestOnlyAProvenAmendmentIsLearnt(t *testing.T) {
 	w.must(w.Refresh(w.ctx))
 	if _, ok := w.Network().Member("carol"); !ok {
 		t.Fatal("a true amendment was not learnt")
+	}
+}
+
+// The authorities forget old motions, and list none for a key that has been replaced, which the awaited motion may have done.
+func TestAnEnactedMotionIsKnownWithoutTheListOfMotions(t *testing.T) {
+	change := protocol.ReplaceOperator{Authority: 0, Key: key("successor").Public()}
+	enacted := protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}
+	listed := protocol.Motion{Lapses: 2, Changes: []protocol.Change{protocol.Halt{}}}
+	for _, refusal := range []protocol.Reason{protocol.UnknownMotion, protocol.BadPass} {
+		w := newWorld(t)
+		w.tell(1, w.amendment(9, change, 5), 0, 1, 2, 3, 4, 5, 6)
+		for _, f := range w.fakes[:protocol.Authorities] {
+			f.governance.motion.Store(&pb.Docket{Motion: listed.Append(nil), State: pb.Docket_STATE_LAPSED})
+			f.governance.keyReplaced.Store(refusal == protocol.BadPass)
+		}
+		operator, digest := &Operator{handle: w.alice}, w.Network().MotionDigest(enacted)
+
+		got, err := operator.Await(w.ctx, digest)
+		if want := (MotionStatus{Digest: digest, State: Enacted, Approvers: []int{0, 1, 2, 3, 4}, Cycle: 8}); err != nil || !sameMotionStatus(got, want) {
+			t.Errorf("the enacted motion is %+v: %v", got, err)
+		}
+		_, err = operator.Await(w.ctx, protocol.Hash{1})
+		if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Reason != refusal {
+			t.Errorf("another motion gets %v, and not %s", err, refusal)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func sameMotionStatus(a, b MotionStatus) bool {
 	return a.Digest == b.Digest && a.State == b.State && a.Cycle == b.Cycle && slices.Equal(a.Approvers, b.Approvers)
 }
 
-// Motion returns the motion with this digest, or a [RefusedError] if it is not among Motions.
+// Motion returns the motion with this digest, or a [RefusedError] if it is neither among Motions nor enacted.
 func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (MotionStatus, error) {
 	motionStatuses, err := o.Motions(ctx)
 	if i := slices.IndexFunc(motionStatuses, func(d MotionStatus) bool { return d.Digest == digest }); i >= 0 {
@@ -128,7 +129,32 @@ func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (MotionStat
 	} else if err == nil {
 		err = &RefusedError{Reason: protocol.UnknownMotion}
 	}
+	if _, refused := errors.AsType[*RefusedError](err); !refused {
+		return MotionStatus{}, err
+	}
+	// The list leaves out old motions, and is closed to a key that this very motion may have replaced. Amendments are public, and kept for good.
+	c := o.handle.client
+	if err := c.Refresh(ctx); err != nil {
+		return MotionStatus{}, err
+	}
+	if d, enacted := enactedStatus(c.Network(), digest); enacted {
+		return d, nil
+	}
 	return MotionStatus{}, err
+}
+
+func enactedStatus(net *protocol.Network, digest protocol.Hash) (_ MotionStatus, enacted bool) {
+	for _, a := range net.Amendments() {
+		if net.MotionDigest(a.Motion) != digest {
+			continue
+		}
+		d := MotionStatus{Digest: digest, Motion: a.Motion, State: Enacted, Cycle: a.Cycle - 1}
+		for _, approval := range a.Approvals {
+			d.Approvers = append(d.Approvers, int(approval.Signer))
+		}
+		return d, true
+	}
+	return MotionStatus{}, false
 }
 
 // Await returns a motion's status once it has ended. If it was enacted, [Client.Network] then has it.

@@ -262,6 +262,14 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 	if err == nil && v.wait && d.State != client.Enacted {
 		err = exitError{error: fmt.Errorf("the motion is %s", d.State), code: exitNo}
 	}
+	return cutShort(err)
+}
+
+// cutShort keeps the refusal of an operator's auth token from passing for the end of a motion.
+func cutShort(err error) error {
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Reason == protocol.BadPass {
+		return fmt.Errorf("the motion may still be open, but the authorities answer %s: your key has been replaced, or this computer's clock is wrong", refused.Reason)
+	}
 	return err
 }
 

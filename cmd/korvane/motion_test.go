@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,16 @@ func TestARepairIsPrintedWithNoTimeAtWhichItLapses(t *testing.T) {
 		err := v.printMotionStatus(client.MotionStatus{State: client.Open, Motion: protocol.Motion{Lapses: 1000, Changes: []protocol.Change{change}}})
 		if err != nil || strings.Contains(out.String(), `"lapses"`) != timed {
 			t.Errorf("%q is printed as %s (%v)", change, &out, err)
+		}
+	}
+}
+
+// Code 3 would tell whoever waits that the motion is never enacted, though it may be open, and be enacted at the next cut.
+func TestAWaitThatLosesItsKeyIsNoVerdictOnTheMotion(t *testing.T) {
+	for reason, isNo := range map[protocol.Reason]bool{protocol.BadPass: false, protocol.UnknownMotion: true} {
+		chosen, _ := errors.AsType[exitError](withExitCode(cutShort(&client.RefusedError{Reason: reason})))
+		if (chosen.code == exitNo) != isNo {
+			t.Errorf("%s chooses the exit code %d", reason, chosen.code)
 		}
 	}
 }
