@@ -138,17 +138,26 @@ func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, al
 		}
 	})
 	end()
-	// A member, a security or a key may be newer than the genesis. With no network to ask, the genesis stands.
-	if slices.ContainsFunc(reasons, protocol.Reason.Dated) && c.refresh(ctx) == nil {
+	// A member, a security or a key may be newer than the genesis. Only the authorities can say that it is not.
+	var unanswered, doubt error
+	if slices.ContainsFunc(reasons, protocol.Reason.Dated) {
+		unanswered = c.refresh(ctx)
 		parallel.Each(len(chunks), func(chunk int) { check(c.network, chunk) })
 	}
 	for i, reason := range reasons {
-		if row := &f.Rows[i]; row.Fault == nil && reason != protocol.OK && reason != allowed {
-			column := tradefile.Blame(c.network, &row.Obligation, reason, c.member)
+		row := &f.Rows[i]
+		if row.Fault != nil || reason == protocol.OK || reason == allowed {
+			continue
+		}
+		column := tradefile.Blame(c.network, &row.Obligation, reason, c.member)
+		if reason.Dated() && unanswered != nil {
+			row.Fault = f.Errorf(row, column, "%s, unless an amendment has changed that", reason)
+			doubt = fmt.Errorf("the amendments could not be fetched: %w", unanswered)
+		} else {
 			row.Fault = f.Errorf(row, column, "%w", &client.RefusedError{Reason: reason})
 		}
 	}
-	if err := errors.Join(ctx.Err(), faultsOf(f)); err != nil {
+	if err := errors.Join(ctx.Err(), faultsOf(f), doubt); err != nil {
 		return err
 	}
 	f.CSV = f.CSV && !c.json

@@ -20,3 +20,10 @@ Five commands in `offline.txtar`. Before the fix the first exited with 1. The co
 ## Cost
 
 While the authorities do not answer, a wrong key that nobody has gets 4. It gets 1 once they do.
+
+## The attempt to break it
+
+On real processes, a new member's read got 4 with three authorities out and with all seven down. While they answered, a replaced key of a new member or venue got 1.
+**`sign` and `countersign` had the same mistake,** for the counterparty's name or key: see [edge-sign-without-an-answer](edge-sign-without-an-answer.md).
+`mint`, `positions`, `cancel`, `mandate`, `prove` and `roster` each gave a true answer, 4 or 5. By reading, every other command that fetches the amendments passes the failure on.
+A newcomer's command needs five authorities even if it only asks a ledger. It says so, and no promise is broken.
