@@ -17,8 +17,13 @@ It says to stop the old workers, to destroy their copies of the key, and to give
 
 ## Tests
 
-None, since only the runbook changed. `korvane may-destroy key` was seen to answer for a worker's `node.toml` too.
+`TestTheRunbookGivesUpAKeyAtTheWorkersToo` fails with the former runbook. It only checks that both steps speak of workers, and `deploy.txtar` shows that they hold the key.
+`korvane may-destroy key` was seen to answer for a worker's `node.toml` too.
 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+By reading only. A worker's folder is the one place to which `korvane join` copies a node's key, and the step names it.

@@ -20,3 +20,8 @@ They have `Restart=always`. Codes 1 and 78 still leave a node down, and so does 
 ## Cost
 
 A plain `kill` no longer keeps a node down. Use `systemctl stop`.
+
+## The attempt to break it
+
+Nothing was found. On real processes, a retired authority and a retired replica exited with 78, and did so again when they were started again. An unknown setting, a missing `node.toml` and a data folder in use each gave 1.
+By the manual, `RestartPreventExitStatus` holds whatever `Restart` says. No procedure stops a node with a plain `kill`. This was not run under systemd either.
