@@ -148,3 +148,20 @@ Two drafts failed by their own faults. One waited for lies from authorities that
 - By reading, a damaged shard's report has no header. If only that header has the handovers that retire another file's signers, the undivided audit names those signers and the divided one the damage. Both fail the export.
 
 **Not reached.** Handovers and archived days were not in one run. No power was cut, and no audit log was long enough to be vouched for on its way. The replay's drivers, venues and sides were not read.
+## Governance as operators and members meet it
+
+This found [edge-enacted-motion-called-refused](../bugs/edge-enacted-motion-called-refused.md) and [edge-sign-without-an-answer](../bugs/edge-sign-without-an-answer.md). Nothing was found wrong in a node.
+
+**By hand, on 15 real processes.** Members kept the first genesis throughout. For most of the run, two authorities and one replica of each ledger were paused or killed.
+
+- A new member, security, venue and key were used at once in trades, sides, mandates, reservations, statements and proofs.
+- In a halt, members submitted, cancelled, held, paid and pledged. A suspension with a release, a reinstatement and a new cycle length followed, and then the resumption. Each trade ended as GOVERNANCE.md says.
+- With both ledgers stalled, motions replaced a member's and a venue's key, admitted a member, released a reservation and delisted a security. A transfer that was repeated under the new key moved nothing again.
+- An authority and a replica were replaced in a halt. `may-destroy key` said yes only after the handover, and never for the newcomer. `may-destroy disk` said not yet while too few others answered.
+- `status` gave 0, 7 with no signer to spare, and 3 when halted, late or stalled.
+
+**Read.** The governance state machine, the SDK's amendments, roster and operator, the judging in `status` and `may-destroy`, and each command's use of the configuration version.
+
+**Not reached.** No Byzantine node, worker, wrong clock, stuck handover or overload was run.
+
+**Failed runs.** One script named the wrong folders and put two nodes in one motion, which was rightly refused. One draft of a test did not compile. The others were the new tests before their fixes.
