@@ -36,3 +36,24 @@ The run before the fix also ended in a panic, because the first test did not yet
 ## Cost
 
 Two atomic additions for each message, and a few atomic loads for each event of the log. The heir's status is not counted until the retired key's last handler has returned, and is sent again unasked. No format has changed.
+
+## The attempt to break it
+
+A second reader found no fault, and changed no code.
+
+**By test:**
+
+- The three tests passed 40 times under the race detector. Each failed when `Replacing` and `Lingers` were made false.
+- A key filled a real link with empty messages behind a handler that was held up, and was then replaced. What had been read is still counted on its way to being dropped, so `Lingers` flickers until that is used up.
+  On the urgent lane this ended within 1 ms. On the bulk lane it ended after 2.7 s, and was true in 0.15% of the polls. Each flicker that the log sees costs the heir one status, or one open call for blocks.
+  The windows of the closed connections bound it, and it errs towards not counting, so it was left.
+- On real processes, one authority's seat changed hands 18 times while five others were paused, killed, cut off and had their power cut. Two authorities were then killed, and a third was restarted.
+  It passed its guard, which took the last heir's word, and a cycle settled.
+
+**By reading:**
+
+- **`Replacing` ends.** Whoever learns of a handover wakes the registrar, or its next question to a peer does. No handler waits for the log's driver, for a state machine's lock or for the archive folder, so none waits for the heir's word.
+  A key is never listed twice, so the heir's own ended links do not count.
+- **What is dropped comes again.** Each status is sent again and carries its echo. A period is offered again for as long as a status lacks it, and routes are told again.
+- **Others who take a peer's word.** Offers of checkpoints, chunks of terms and notices are compared with the roster when they are used. The tally may count a retired key's share until the registrar acts,
+  but the attestation names its epoch, and the log and the SDK judge that for themselves. Earlier blocks prove themselves. Leases rest only on an authority's own processes.

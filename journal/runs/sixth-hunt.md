@@ -165,3 +165,23 @@ This found [edge-enacted-motion-called-refused](../bugs/edge-enacted-motion-call
 **Not reached.** No Byzantine node, worker, wrong clock, stuck handover or overload was run.
 
 **Failed runs.** One script named the wrong folders and put two nodes in one motion, which was rightly refused. One draft of a test did not compile. The others were the new tests before their fixes.
+
+## Leases, and the power of single processes
+
+One reviewer [tried to break the last fix](../bugs/peers-retired-word-for-a-moment.md#the-attempt-to-break-it), and then ran what had only been read. Nothing was found, and no code has changed.
+
+**By test, on real processes.** The exploratory test is not kept. Every process of every authority had a disk of its own, which kept no more than POSIX promises. In the kept tests a worker shares the disk of its council process.
+Authorities had no worker, one or two, with and without a standby. Trades and sides were sent throughout. Every process of a signer, at six of the authorities, was asked directly for what that signer had just acknowledged.
+
+- Two runs had 127 pauses of 1.2 to 4.2 s, 54 kills, 46 partitions and 40 jumps of the clock by up to an hour, with up to five authorities hurt at once. One of them also had 18 handovers.
+  They had 247 power cuts of a single process, of which 169 fell in a sync that was picked at random and held up. About a third of the cuts were followed by another during the recovery.
+- A third run had two authorities down, so that no signer could hide a loss. It had 88 cuts, of all council processes, all workers, both, or a random half.
+- None of 76,000 answers called unknown what its authority had signed, and no authority's last batch went back. Nobody had evidence of contradictory signatures, and the audits passed, with at least the 4,394 acknowledged trades.
+  Eleven processes exited with 1 before they could be killed. Each reason that was read was the disk's failure. Two reasons of the first run were not kept.
+- One run failed on purpose. With a worker's trust never running out, and no wait for the log before `UNKNOWN`, it found a false `UNKNOWN` within a minute.
+
+`TestWhatWasAcknowledgedOutlivesBlackOuts` passed on the strict disk with one worker each, through 42 cuts that met 17 of its 18 kinds of trapped sync.
+
+**By reading.** An old holder may go on signing until it hears of a move. It signs only what its shard has derived from the log, or batches that it has stored, so two holders cannot contradict each other.
+
+**Not reached.** The syncs were sampled, and not each was cut in turn. The runs with separate disks had one shard. No worker was cut off from its own council process while both ran, and no host's monotonic clock was stopped.
