@@ -4,6 +4,7 @@ package main
 // The checker's own client sends to them as to the others, but hears nothing that they say. The SDK and the commands hear it all.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,8 +45,13 @@ var liarFaults = []fault{
 func (e *episode) corrupt(nodes []int, program string, attacks func(node int) string) (reform func()) {
 	began := now()
 	e.turn(nodes)
+	var names []string
+	for _, id := range ids(nodes) {
+		names = append(names, id.String())
+	}
 	for _, node := range nodes {
-		e.cluster.Configure(protocol.NodeID(node), localnet.NodeOptions{Binary: e.programs[program], Env: []string{"KORVANE_ATTACKS=" + attacks(node)}, ClockOffset: clockOffset(node), MayFail: true})
+		env := []string{"KORVANE_ATTACKS=" + attacks(node), "KORVANE_LIARS=" + strings.Join(names, " ")}
+		e.cluster.Configure(protocol.NodeID(node), localnet.NodeOptions{Binary: e.programs[program], Env: env, ClockOffset: clockOffset(node), MayFail: true})
 	}
 	e.each("start", nodes, e.start)
 	return func() { e.reform(nodes, began) }
@@ -111,6 +117,7 @@ func lie(atCouncil, atLedgers string) func(*episode) {
 			log, err := os.ReadFile(e.cluster.LogPath(protocol.NodeID(node)))
 			breaches := e.breaches(log, groupOf(node))
 			e.observe(ownBusiness, "a liar gets nothing from an honest node that it should not", len(breaches) == 0 && err == nil, nodeName(node), breaches[:min(1, len(breaches))], err)
+			e.observe(progress, "no liar cuts its attack short by a panic of its own", !bytes.Contains(log, []byte("\npanic: ")), nodeName(node))
 		}
 		reform()
 	}

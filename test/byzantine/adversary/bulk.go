@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -62,7 +63,10 @@ func (l *adversary) trueBatches() *scrapbook[intake.Batch] {
 	batches := newScrapbook[intake.Batch]()
 	l.hearing = append(l.hearing, func(m message) bool {
 		if m.topic == replica.TopicBatch && l.honest(m.peer) {
-			batches.add(must(intake.ParseBatch(l.net, m.body)))
+			// The adversary knows only the names of the genesis.
+			if b, err := intake.ParseBatch(l.net, m.body); !errors.Is(err, intake.ErrUnknownName) {
+				batches.add(must(b, err))
+			}
 		}
 		return true
 	})

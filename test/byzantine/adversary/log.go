@@ -186,8 +186,13 @@ func (l *adversary) oldEntries() *scrapbook[[]byte] {
 	return entries
 }
 
-// honest knows that the tests make the first nodes of a group Byzantine.
-func (l *adversary) honest(id protocol.NodeID) bool { return id.Index() >= id.Group().Faults() }
+// honest takes the first nodes of each group to be the Byzantine ones, unless it was told which they are.
+func (l *adversary) honest(id protocol.NodeID) bool {
+	if len(l.liars) > 0 {
+		return !slices.Contains(l.liars, id.String())
+	}
+	return id.Index() >= id.Group().Faults()
+}
 
 // thefts returns rows that move the first member's holdings to the second, under a
 // signature that is well formed, and so costs as much to check as a real one.

@@ -3,6 +3,7 @@
 //
 // It is started as "korvane node" is, and KORVANE_ATTACKS lists what it does. Its log says "told" for
 // each attack that was really sent, and "breach" if one ever worked.
+// KORVANE_LIARS names the Byzantine nodes, if they are not the first of each group.
 package main
 
 import (
@@ -74,7 +75,7 @@ func main() {
 	process.Adjust = func(o *replica.Options) {
 		l := &adversary{
 			Network: o.Links, Node: o.Config, net: o.Config.Network, group: o.Config.ID.Group(), options: o, log: o.Log,
-			counts: map[string]uint{},
+			liars: strings.Fields(os.Getenv("KORVANE_LIARS")), counts: map[string]uint{},
 		}
 		o.Links = l
 		watchSignatures(l)
@@ -117,6 +118,7 @@ type adversary struct {
 	group   protocol.Group
 	options *replica.Options
 	log     *slog.Logger
+	liars   []string
 
 	// These are fixed before Start.
 	sending  []func(message) []message // each says what to send instead
