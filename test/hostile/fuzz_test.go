@@ -34,7 +34,9 @@ import (
 // A fuzzing run starts a cluster, and so does each of its workers. Each cluster waits for four cores of its own,
 // so these need eight cores or more, and -parallel 1 or 2:
 //
-//	go test -tags long ./test/hostile -run '^$' -fuzz Endpoints -parallel 1
+//	go test -tags long ./test/hostile -run '^$' -fuzz Endpoints -parallel 1 -fuzzminimizetime 0
+//
+// Without the last flag, nearly all of the time goes to shrinking the first few inputs that reach new code.
 
 // A patient is a node of the cluster that runs in this process, so that the fuzzer sees
 // what its inputs reach, and can speak to it as any peer.
