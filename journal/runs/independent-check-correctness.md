@@ -226,6 +226,59 @@ The markets had 105,783 obligations acknowledged. Up to six runs were on a busy 
 **Only the clerks reach the code that changed,** through `korvane mandate`, since the markets send their mandates without the SDK. The clerks gave and revoked a mandate 55 times, 21 of them in the run with liars, and each stayed revoked.
 They do not read a mandate through the SDK straight after giving it. So these runs found nothing that the fix broke, and it is the fix's own test that shows the bug to be gone.
 
+## The check again, on 8b4a074
+
+A reader who wrote none of the service made these runs, each once and with a fresh seed. **No promise was broken and no run stalled,** in 106 faults.
+The markets had 108,066 obligations acknowledged. The market with every fault had eight cores, and each other run had four of its own.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 111 -faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 10,051 obligations in 86 cycles | Passed. |
+| `-seed 112 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 576 commands | Passed. |
+| `-seed 113 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 49 power cuts | 8,587 obligations in 73 cycles | Passed. |
+| `-seed 114 -play days -days 36 -workers 1` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
+| `-seed 115 -play clerks -duration 1s` | 23, with 3 handovers | 910 commands | Passed. |
+| `-seed 116 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 11 | 8,354 obligations in 67 cycles | Passed. |
+| `-seed 117 -duration 5m -workers 2 -rate 200 -cycle 2s` | 28, with 3 handovers | 81,074 obligations in 218 cycles | Passed. |
+
+The run at the brief's scale was not made, so K2, K3 and K6 were not exercised. Every other row that the check has a rule for was exercised in at least one run.
+The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
+
+**The liars who send what might crash the others were crashing themselves.** Their logs in the two runs with liars had 16 panics, all in the adversary's own code, which the check excused.
+The adversary took the first two seats to be the Byzantine ones, whereas the check draws its liars, so each parsed the other's malformed batches as true ones. It also panicked on an honest batch with a name that the genesis lacks.
+A liar was started again after each panic, so that attack was made with gaps, and probably was in the earlier runs on this page too. The check now tells the adversary who lies, the adversary passes over such a batch, and a liar's panic fails the run.
+The tests in test/byzantine name no liars, and get the first seats as before.
+
+These runs have the same service. The first has the new rule, but does not tell the adversary who lies. The others have the whole change, and the last three are mixes that no earlier run had.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 118 -play clerks -faults liars -only crash -duration 1s` | 1 | 102 commands | **F1 reported, as was meant:** a liar panicked three times. Nothing else was broken. |
+| `-seed 119 -faults liars -only crash -duration 40s -rate 60 -cycle 2s` | 2 | 4,223 obligations in 40 cycles | Passed, with no panic. |
+| `-seed 120 -play clerks -faults liars -only crash -duration 30s` | 2 | 228 commands | Passed, with no panic. |
+| `-seed 121 -midnight 2m -duration 1s -rate 60 -cycle 2s -workers 1` | 25 | 21,443 obligations in 176 cycles | Passed. |
+| `-seed 122 -faults liars -midnight 90s -duration 1s -rate 60 -cycle 2s -workers 1` | 7, with 22 nodes corrupted | 13,870 obligations in 80 cycles | Passed, with no panic. |
+| `-seed 123 -play clerks -duration 1s -workers 2` | 28, with 3 handovers | 1,250 commands | Passed. |
+
+Days with liars were not run, because `-play days` deals its own faults whatever `-faults` says.
+
+A reading of the judges found these rows to be judged less than their labels suggest. Where it could be done, the records and the logs of the thirteen runs were searched for what the judge would miss.
+
+| row | what cannot fail | what the runs show |
+| --- | --- | --- |
+| V1, for clerks | The rule that a mandate stays revoked also passes if it is still in force under its old number, since the authority that is asked may lag. | All 105 revoked mandates were gone. A clerk's own `korvane mandate` that gives one never exited with 0 in the two runs where that was counted, since its answers are lost on purpose. |
+| X3, N1 | Exit code 75 is excused at any time, so a node that found damage where none was done would pass. | Two nodes stopped for damage, each for a wrong checksum and in a run that damages disks. One was traced, and its disk had been damaged. |
+| 18 | Only how a node stops is judged. One that ran on after a failed sync would be caught only if the power cut then lost what it had acknowledged. | There were 56 exits, of authorities and of TitleNet's replicas. All had code 1 and named the cause. |
+| C6 | The statement's command is killed at a random moment in two cycles, which is unlikely to be while it writes. | 17 of 26 had finished before the signal. `TestAStatementIsWholeOrAbsentAfterABlackOut` is the better evidence. |
+
+The two fuzzers of test/hostile ran on eight cores, with `-fuzztime 3m -parallel 1`, and **found nothing.**
+
+| target | inputs | new coverage | remark |
+| --- | --- | --- | --- |
+| `FuzzPeerTopics` | 557,833 | 72 | Its count stood still for about a third of the time. |
+| `FuzzEndpoints` | 16,234 | 3 | Its count stood still for a minute at a time, which is how long Go shrinks an input. So this run shows little. |
+| `FuzzEndpoints`, with `-fuzzminimizetime 0` | 9,438 | 1,823 | It ran at about 50 inputs a second, each with its 40 damaged copies. The test's comment now gives this flag. |
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
