@@ -168,26 +168,30 @@ func TestARetiredAuthorityHasNoSayInAnOpenAmount(t *testing.T) {
 
 // The handover becomes known while the last two authorities are asked. Of the five that have answered, one is then retired and two lie.
 func TestOpenAmountsAreReadAgainAfterAHandoverAmidTheLastFigures(t *testing.T) {
-	w := newWorld(t)
-	handover := w.handover(nil, council.Node(0), "127.0.0.1:1")
-	w.give(byzantine(func(m *pb.GetMandatesResponse) {
-		m.Mandates[0].OpenCash = 0
-		m.Incomplete = true
-	}), council, 0, 1, 2)
-	w.give(func(ctx context.Context, _ proto.Message) error {
-		if deadline, _ := ctx.Deadline(); time.Until(deadline) <= lastFiguresPatience {
-			return errors.Join(api.Error(protocol.NotReady), w.Network().Learn(handover))
-		}
-		if w.Network().Epoch() == 0 {
-			return api.Error(protocol.NotReady)
-		}
-		return nil
-	}, council, 5, 6)
-	// On a busy host the last two authorities may be too late for one read.
-	for w.Network().Epoch() == 0 {
+	// On a busy host the last two authorities may be too late. The handover may then become known only after the read.
+	for tries := 1; ; tries++ {
+		w := newWorld(t)
+		handover := w.handover(nil, council.Node(0), "127.0.0.1:1")
+		w.give(byzantine(func(m *pb.GetMandatesResponse) {
+			m.Mandates[0].OpenCash = 0
+			m.Incomplete = true
+		}), council, 0, 1, 2)
+		w.give(func(ctx context.Context, _ proto.Message) error {
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) <= lastFiguresPatience {
+				return errors.Join(api.Error(protocol.NotReady), w.Network().Learn(handover))
+			}
+			if w.Network().Epoch() == 0 {
+				return api.Error(protocol.NotReady)
+			}
+			return nil
+		}, council, 5, 6)
+		began := time.Now()
 		mandates, err := w.alice.Mandates(w.ctx, "")
-		if w.must(err); w.Network().Epoch() == 1 && mandates[0].Open.Cash < 100 {
-			t.Errorf("every honest authority has counted 100 or more, and alice sees %d", mandates[0].Open.Cash)
+		if w.must(err); mandates[0].Open.Cash >= 100 {
+			return
+		}
+		if inTime := time.Since(began) < lastFiguresPatience; inTime && w.Network().Epoch() == 1 || tries == 30 {
+			t.Fatalf("every honest authority has counted 100 or more, and alice sees %d", mandates[0].Open.Cash)
 		}
 	}
 }
