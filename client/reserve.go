@@ -104,8 +104,8 @@ type reservationPage struct {
 
 // Reservations lists the open reservations that the member has made or that are in its favour.
 // Unless holder is empty, it lists only those that the holder made. Three authorities agree on each
-// page. Pages are read at different moments: a reservation that is open throughout is listed exactly
-// once, and one that is made or ended meanwhile may be missing.
+// page, which may lag like any read. Pages are read at different moments: a reservation that is open
+// at all of those is listed exactly once, and one that is made or ended meanwhile may be missing.
 func (h *Handle) Reservations(ctx context.Context, holder string) iter.Seq2[OpenReservation, error] {
 	return func(yield func(OpenReservation, error) bool) {
 		if !carriable(holder) {

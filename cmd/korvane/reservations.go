@@ -164,7 +164,8 @@ func reservationsCommand() *cobra.Command {
 		Use:   "reservations",
 		Short: "List the open reservations that you made, or that are in your favour",
 		Long: `Reservations prints one line for each that a ledger holds. Three authorities agree
-on every page. One that is made or ended while the list is read may be missing.`,
+on every page, which may lag like any read. One that is made or ended just before
+the list is read, or meanwhile, may be missing.`,
 		Example: "  korvane reservations --member M0002 --holder M0001",
 		Args:    cobra.NoArgs,
 	}

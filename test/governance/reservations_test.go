@@ -19,6 +19,23 @@ func (c *cluster) reservations(reader *client.Handle, holder string) (ids []stri
 	return ids
 }
 
+// awaitLaggards waits until every authority has applied all that any of them has now. Until then, a read may lag.
+func (c *cluster) awaitLaggards() {
+	c.Helper()
+	info := func(authority int) client.Info {
+		said, err := c.client.UnconfirmedInfo(c.ctx, protocol.Council.Node(authority))
+		c.must(err)
+		return said
+	}
+	var height uint64
+	for i := range protocol.Authorities {
+		height = max(height, info(i).Height)
+	}
+	for i := range protocol.Authorities {
+		c.until(func() bool { return info(i).Applied >= height })
+	}
+}
+
 // A thief pledges one cent to an accomplice as often as it can. The owner lists the pledges, and one motion frees them all.
 func TestAThiefsReservationsAreLimitedListedAndReleased(t *testing.T) {
 	t.Parallel()
@@ -34,6 +51,7 @@ func TestAThiefsReservationsAreLimitedListedAndReleased(t *testing.T) {
 	c.want(results[protocol.MaxReservations-1].Applied(), true)
 	c.want(results[protocol.MaxReservations].Reason, protocol.TooManyReservations)
 
+	c.awaitLaggards()
 	for _, party := range []string{"robbed", "suspect"} {
 		ids := c.reservations(c.as(party), "")
 		c.want(len(ids), protocol.MaxReservations)
