@@ -17,3 +17,19 @@ Each call has the two minutes to itself. The calls and the assertions are the sa
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A reader who did not write the fix found no fault in it.
+
+By test, each once, in throwaway builds:
+
+- With a pause of 3 s before each call, the old form of `Funding` failed after 123 s with the very words above. The new form passed in 246 s.
+- With every authority silent, the new form failed after 120 s. So it still tells a hang.
+
+By reading:
+
+- The pause comes before the call's own stopwatch, so it does not switch the assertions off. A single call that takes 3 s does, for the rest of its subtest. That is older than the fix, and cannot fail a sound build.
+- No fake node uses the world's deadline, as the run of 246 s also shows.
+- The file's other tests make one or two calls in each world. No test of the SDK makes its world before it waits in `t.Parallel`, which would use up the deadline.
+- Among the cluster tests added since 5d364da, `TestADividedAuditNamesTheSameFirstFinding` has the most calls under one deadline, 129 short commands. It is unchanged.

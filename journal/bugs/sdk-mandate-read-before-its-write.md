@@ -55,4 +55,4 @@ The same mistake was looked for elsewhere in the SDK, by reading alone:
 | a reservation | It is answered after the ledger's receipt, so five have signed its instruction, and `UNKNOWN` cannot make five. Its state, the list and positions are documented to lag. One that the council itself has refused may read as unknown for a moment, which also says that nothing is held. |
 | a ballot | It waits for five, and motions are read from five. |
 
-Two tests list reservations soon after making them, and do not wait: `TestAThiefsReservationsAreLimitedListedAndReleased` and `TestScripts/members`. In each, a later request is ordered and answered before the list is read, so three authorities would have to lag by all of that. Neither was made to fail, and neither was changed.
+Two tests list reservations soon after making them, and do not wait: `TestAThiefsReservationsAreLimitedListedAndReleased` and `TestScripts/members`. In each, a later request is ordered and answered before the list is read, so three authorities would have to lag by all of that. The first was later [made to fail, and changed](../runs/tests-that-fail-now-and-then.md#lists-of-reservations). The second cannot fail so.

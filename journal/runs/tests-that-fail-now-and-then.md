@@ -114,3 +114,38 @@ Three mistakes were found by reading and then forced: [two about ports](../bugs/
 
 The new tests that run in one process were each run 20 times with 1, 2 and 32 threads, with and without the race detector, on overloaded cores. The SDK's test of every read against a handover is too heavy for that, and finished eight times.
 One run of it failed, by [a deadline that many calls shared](../bugs/ci-one-deadline-for-many-calls.md). One loop of the API server's tests reached the 280 s that it was given after 14 of its 20 runs, all of which had passed. The other two loops under the race detector had taken 247 and 261 s.
+
+## The tests that changed between 5d364da and 8b4a074
+
+These runs were made on four cores of a shared host. The changes were read for races that a test has to win, but for most of those in the tests of pure state machines and of the checker of records.
+The new quick tests of client, replica, consensus, transport, pace, authority and localnet then ran 15 to 150 times with 1, 4 and 32 threads, and 4 to 40 times under the race detector. None failed.
+The new cluster tests were read and not run again.
+
+### Lists of reservations
+
+A list is believed from three authorities, and so may lack a reservation that was acknowledged a moment ago. No promise forbids that: "Not promised" already said at bfd13bc that a read may lag, and promise 16 orders only positions.
+So a test has to allow for it. The SDK's comment and the command's help now say so too, as those of the other reads do.
+
+**`TestAThiefsReservationsAreLimitedListedAndReleased` could fail.** In a throwaway build, each authority that was serving no call of `Reserve` applied the last receipt 3 s late. One run of three then listed 3,072 reservations of 4,096.
+The test now waits until every authority has applied all that any had ordered. It then reads each list once, with the same assertions. It passed six times on that build.
+Two earlier builds delayed four fixed authorities by 1.5 and by 8 s, and the old form passed on both. The likely reason is that the SDK asks a node last once it has been slow.
+
+**`TestScripts/members` cannot fail so, and is unchanged.** Between its reservations and its lists, a ledger refuses a third. Five authorities have signed that instruction, and so have applied the receipts before it. The other two cannot make three.
+It passed twice on each of those two earlier builds.
+
+### A handover that came after the read
+
+`TestOpenAmountsAreReadAgainAfterAHandoverAmidTheLastFigures` has a fake authority tell the client of a handover during a call that the SDK waits for only one second. If the fake was later than that, the handover could come between the read and the test's look at the epoch, and a right answer was called wrong.
+This was found by reading. With both delays planted it failed three times of three.
+A wrong figure now fails the test at once if the read took less than that second and the handover is known. Otherwise it tries again in a new world, and fails at the thirtieth try.
+It passed with the planted delays, 150 times without, and 20 times under the race detector. Without the SDK's second read it fails 20 times of 20.
+
+### `TestChangesOfMembersAndSecurities` under a planted lag
+
+The run [above](#other-dates-and-hours-and-nodes-that-lag) had waited about four minutes for its turn, and was cut off by the limit given to that command before it reached its own. Its cause was the backlog, and the test is unchanged.
+
+| build | cycles | result |
+| --- | --- | --- |
+| as it is | 250 ms | It passed in 40 s of its 300. |
+| Four authorities and two replicas of each ledger apply each new block 60 ms late. | 750 ms | It passed in 77 s, so the lag alone breaks nothing. |
+| They are as late with every block, even while they catch up. | 750 ms | It was cut off at 260 s, waiting for a wiped authority. That one could apply hardly more blocks than were made, and in 144 s came from 39 cycles behind to 24. |
