@@ -149,3 +149,14 @@ The run [above](#other-dates-and-hours-and-nodes-that-lag) had waited about four
 | as it is | 250 ms | It passed in 40 s of its 300. |
 | Four authorities and two replicas of each ledger apply each new block 60 ms late. | 750 ms | It passed in 77 s, so the lag alone breaks nothing. |
 | They are as late with every block, even while they catch up. | 750 ms | It was cut off at 260 s, waiting for a wiped authority. That one could apply hardly more blocks than were made, and in 144 s came from 39 cycles behind to 24. |
+
+### `TestShortRun` on shared cores
+
+It is unchanged. With four cores to itself it passed, and kept them 74 to 92% busy in most samples while its cluster ran. So it has little to spare, and its load does not shrink when settlement falls behind.
+Beside four busy loops it failed twice of twice with "gave up waiting for recovery at every node", as it did [beside compilers](../bugs/core-late-deposit-misses-exchange.md#what-it-adds-to-the-lag).
+
+- In the second run that was a plain backlog. Cycles of about a second settled 2 to 8 s apart until the end, when they were 137 s late.
+- The first run had the same backlog, but **one thing in it is not explained**. About 30 s after two authorities and two replicas had come back with old or empty disks, the last cycle became final, and no other did in the remaining 95 s.
+  Its record was deleted before that was noticed, and three authorities' logs show no cause. The second run did not reach that fault. So it is not known whether this was overload alone.
+
+After its cluster has stopped, the test judges its doctored records on all the cores that it may use. That took about 140 s of all four.
