@@ -249,11 +249,11 @@ The adversary took the first two seats to be the Byzantine ones, whereas the che
 A liar was started again after each panic, so that attack was made with gaps, and probably was in the earlier runs on this page too. The check now tells the adversary who lies, the adversary passes over such a batch, and a liar's panic fails the run.
 The tests in test/byzantine name no liars, and get the first seats as before.
 
-These runs have the same service. The first has the new rule, but does not tell the adversary who lies. The others have the whole change, and the last three are mixes that no earlier run had.
+These runs have the same service. The first has the new rule, but does not tell the adversary who lies. The others have the whole change, and the last three are mixes of flags that no earlier run had in just that form.
 
 | flags | faults | load | verdict |
 | --- | --- | --- | --- |
-| `-seed 118 -play clerks -faults liars -only crash -duration 1s` | 1 | 102 commands | **F1 reported, as was meant:** a liar panicked three times. Nothing else was broken. |
+| `-seed 118 -play clerks -faults liars -only crash -duration 1s` | 1 | 102 commands | **F1 reported, as was meant:** a liar panicked six times. Nothing else was broken. |
 | `-seed 119 -faults liars -only crash -duration 40s -rate 60 -cycle 2s` | 2 | 4,223 obligations in 40 cycles | Passed, with no panic. |
 | `-seed 120 -play clerks -faults liars -only crash -duration 30s` | 2 | 228 commands | Passed, with no panic. |
 | `-seed 121 -midnight 2m -duration 1s -rate 60 -cycle 2s -workers 1` | 25 | 21,443 obligations in 176 cycles | Passed. |
@@ -266,7 +266,7 @@ A reading of the judges found these rows to be judged less than their labels sug
 
 | row | what cannot fail | what the runs show |
 | --- | --- | --- |
-| V1, for clerks | The rule that a mandate stays revoked also passes if it is still in force under its old number, since the authority that is asked may lag. | All 105 revoked mandates were gone. A clerk's own `korvane mandate` that gives one never exited with 0 in the two runs where that was counted, since its answers are lost on purpose. |
+| V1, for clerks | The rule that a mandate stays revoked also passes if it is still in force under its old number, since the authority that is asked may lag. | All 105 revoked mandates were gone. A clerk's own `korvane mandate` that gives one never exited with 0 in the two runs in which that was counted, since its answers are lost on purpose. |
 | X3, N1 | Exit code 75 is excused at any time, so a node that found damage where none was done would pass. | Two nodes stopped for damage, each for a wrong checksum and in a run that damages disks. One was traced, and its disk had been damaged. |
 | 18 | Only how a node stops is judged. One that ran on after a failed sync would be caught only if the power cut then lost what it had acknowledged. | There were 56 exits, of authorities and of TitleNet's replicas. All had code 1 and named the cause. |
 | C6 | The statement's command is killed at a random moment in two cycles, which is unlikely to be while it writes. | 17 of 26 had finished before the signal. `TestAStatementIsWholeOrAbsentAfterABlackOut` is the better evidence. |
@@ -278,6 +278,13 @@ The two fuzzers of test/hostile ran on eight cores, with `-fuzztime 3m -parallel
 | `FuzzPeerTopics` | 557,833 | 72 | Its count stood still for about a third of the time. |
 | `FuzzEndpoints` | 16,234 | 3 | Its count stood still for a minute at a time, which is how long Go shrinks an input. So this run shows little. |
 | `FuzzEndpoints`, with `-fuzzminimizetime 0` | 9,438 | 1,823 | It ran at about 50 inputs a second, each with its 40 damaged copies. The test's comment now gives this flag. |
+
+The service changed while these runs were made, so two more were made on ddb06c2, with four cores each. The rest of the check was not repeated there.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 124 -faults basic -duration 1s -rate 60 -cycle 2s -workers 1` | 9, with 3 handovers | 6,373 obligations in 61 cycles | Passed. |
+| `-seed 125 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 704 commands | Passed. |
 
 ## On bfd13bc
 
