@@ -47,27 +47,11 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 		return nil, err
 	}
 	defer leave()
-	net := s.node.Net()
-	if request.Cycle == 0 || request.Cycle > net.LastCycle() {
+	if request.Cycle == 0 || request.Cycle > s.node.Net().LastCycle() {
 		return nil, api.Error(protocol.Malformed)
 	}
 
-	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_OPEN, CutoffMs: net.Cutoff(request.Cycle).UnixMilli()}
-	var cycle council.Cycle
-	s.council.View(func(c *council.Council) {
-		cycle = c.Cycle(request.Cycle)
-		// An abort may travel with a lock that is still being netted. The reader gets the cycle as it was before that abort.
-		if last := len(cycle.Attempts) - 1; last >= 0 && c.Withholds(cycle.Attempts[last].Instruction) {
-			cycle = council.Cycle{Attempts: cycle.Attempts}
-			cycle.Attempts[last].Verdict = 0
-			cycle.Attempts[last].Cause = council.NoCause
-		}
-		if request.Cycle <= c.Settled() {
-			response.State = pb.GetCycleResponse_STATE_COMMITTED
-		} else if request.Cycle <= c.Closed() {
-			response.State = pb.GetCycleResponse_STATE_SETTLING
-		}
-	})
+	cycle, response := readCycle(s.council.View, s.node.Net, request.Cycle)
 	response.Settled = cycle.Settled
 	response.Carried = cycle.Carried
 	response.Rejected = cycle.Rejected
@@ -90,6 +74,28 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	}
 	proofs.Wait()
 	return response, nil
+}
+
+// readCycle returns a cycle's record, and a response that has its state and its cut-off.
+func readCycle(view func(func(*council.Council)), latest func() *protocol.Network, number uint64) (cycle council.Cycle, _ *pb.GetCycleResponse) {
+	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_OPEN}
+	view(func(c *council.Council) {
+		cycle = c.Cycle(number)
+		// An abort may travel with a lock that is still being netted. The reader gets the cycle as it was before that abort.
+		if last := len(cycle.Attempts) - 1; last >= 0 && c.Withholds(cycle.Attempts[last].Instruction) {
+			cycle = council.Cycle{Attempts: cycle.Attempts}
+			cycle.Attempts[last].Verdict = 0
+			cycle.Attempts[last].Cause = council.NoCause
+		}
+		if number <= c.Settled() {
+			response.State = pb.GetCycleResponse_STATE_COMMITTED
+		} else if number <= c.Closed() {
+			response.State = pb.GetCycleResponse_STATE_SETTLING
+		}
+	})
+	// The schedule is read last, since the view may have waited for a checkpoint that has another.
+	response.CutoffMs = latest().Cutoff(number).UnixMilli()
+	return cycle, response
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {

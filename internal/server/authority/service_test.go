@@ -1,0 +1,27 @@
+package authority
+
+import (
+	"testing"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// A read waits while the council restores its peers' checkpoint, which may be many cycles and amendments further on.
+func TestACycleThatCommitsDuringAReadHasItsOwnCutoff(t *testing.T) {
+	const number = 3
+	w := story.New(t)
+	afterAStateSync := func(read func(*council.Council)) {
+		w.Enact(protocol.SetCycle{MS: 2 * w.Net.CycleMS})
+		for w.Run(); w.Council.Settled() < number; {
+			w.Settle()
+		}
+		read(w.Council)
+	}
+
+	_, response := readCycle(afterAStateSync, func() *protocol.Network { return w.Council.Network() }, number)
+	story.Want(t, "the state", response.State, pb.GetCycleResponse_STATE_COMMITTED)
+	story.Want(t, "the cut-off", response.CutoffMs, w.Council.Network().Cutoff(number).UnixMilli())
+}
