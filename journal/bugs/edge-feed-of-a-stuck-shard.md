@@ -27,3 +27,14 @@ In internal/server/shards, `TestAShardThatHasNotCutACycleGivesNoPageOfIt` asks a
 ## Cost
 
 A shard that is behind now says `early` for a cycle's first pages, as it already did for the last. Each page takes one more look-up. No format changed.
+
+## The attempt to break it
+
+Nothing was found.
+
+**By reading.** No page can stay `early` once the shard has caught up. A shard writes a record for every cycle that is cut, with or without traffic, and a repair of the schedule renumbers none.
+A restore hides no record from a reader, and an archived one is recalled or reported as out of reach, never as missing. A process answers for a shard that has moved only from the height of the move.
+
+The check is made twice for `GetUnsettled`, since [edge-funding-released-hold](edge-funding-released-hold.md) needs the cut's batch first, and for the whole feed. Only the exceptions rest on this one alone. The second look-up is harmless, and was left.
+
+**By test.** Shards were [kept behind their councils](../runs/sixth-hunt.md#parts-of-one-authority-at-different-heights) on real processes, while members, securities and venues were added. No process stopped, and every page equalled the first that any process had given.

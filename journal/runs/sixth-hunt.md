@@ -185,3 +185,27 @@ Authorities had no worker, one or two, with and without a standby. Trades and si
 **By reading.** An old holder may go on signing until it hears of a move. It signs only what its shard has derived from the log, or batches that it has stored, so two holders cannot contradict each other.
 
 **Not reached.** The syncs were sampled, and not each was cut in turn. The runs with separate disks had one shard. No worker was cut off from its own council process while both ran, and no host's monotonic clock was stopped.
+
+## Parts of one authority at different heights
+
+One reviewer attacked the fix of [edge-feed-of-a-stuck-shard](../bugs/edge-feed-of-a-stuck-shard.md), and looked for other places where one moment's configuration version or roster is used with another moment's data.
+
+This found [edge-cutoff-from-before-a-sync](../bugs/edge-cutoff-from-before-a-sync.md), and nothing that stops a process.
+
+**By test, on real processes, in a test that was not kept.** A build was used whose state machines could each be held. For two to four cycles at a time, one authority's shards were held, another's council, and one replica of each ledger.
+Every cut added a member, a security and a venue, which then traded, fell short, pledged and gave mandates. Every process was asked by itself throughout, also by the newcomers, for every kind of read but the audit logs' contents, routes, handovers and evidence. It was also sent retries of rows and requests.
+
+| workers | rule of exclusion | further faults | amendments | comparisons, without those of single statuses |
+| --- | --- | --- | --- | --- |
+| one | `member` | none | 21 | about 58,000 |
+| two | the default | a held process was killed, and sometimes wiped | 24 | about 54,000 |
+| none | `member` | the same, with three rebuilds from peers' checkpoints | 24 | about 80,000 |
+
+No process stopped, and no answer that holds for good differed. The first run failed by its own mistake, since it took the last batch for fixed while it sent retries.
+In a fourth run the check of a shortfall's names was taken out of `GetStatus` on purpose, and a worker panicked within 40 s.
+
+**By reading.** The indexes into members, securities, venues and rosters, and the panics beside them, in internal/server, intake, the council's tally and outlook, and the protocol. Also what the SDK indexes by a node's word in its submissions, statuses, lists, pages and proofs.
+
+**Seen, and left.** An authority whose shard is behind its council gives an open trade's holds, and a mandate's open amounts, with only what that shard has. An authority that lags as a whole may give as little, and such answers are not promised to be the latest.
+
+**Not reached.** No node lied in these runs, and none had a handover or an archived day. The panics of netting and of the ledgers' books were not read again.
