@@ -25,3 +25,7 @@ The record of the failed run keeps every promise once it is given a note of the 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+[Another reader](../runs/changed-tests-correctness.md) found that neither a node nor load can widen the allowance.

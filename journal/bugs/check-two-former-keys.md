@@ -26,3 +26,7 @@ All eight runs now pass.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A [second reader](../runs/changed-tests-correctness.md#the-models-of-two-former-keys) found both models as strict as they were.

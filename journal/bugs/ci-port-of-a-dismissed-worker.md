@@ -19,3 +19,7 @@ A dismissed worker's port is kept until the test ends, and hangs up on every cal
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A [second reading](../runs/changed-tests-correctness.md#two-pages-and-a-dismissed-workers-port) found the assertions the same. The same mistake was later found in other tests, which is [ci-freed-ports](ci-freed-ports.md).

@@ -31,3 +31,7 @@ An offer of a checkpoint also carries its first day that is not archived, for wh
 
 A council or a ledger takes at most one more checkpoint for each day that it settles, and only if it is busy then. When checkpoints fall is part of the protocol.
 The reply to `TopicOffers` has up to five more bytes for each offer. No signed bytes changed.
+
+## The attempt to break it
+
+A test against this fix found [days-backlog-rebuild-waits](days-backlog-rebuild-waits.md).

@@ -209,3 +209,26 @@ In a fourth run the check of a shortfall's names was taken out of `GetStatus` on
 **Seen, and left.** An authority whose shard is behind its council gives an open trade's holds, and a mandate's open amounts, with only what that shard has. An authority that lags as a whole may give as little, and such answers are not promised to be the latest.
 
 **Not reached.** No node lied in these runs, and none had a handover or an archived day. The panics of netting and of the ledgers' books were not read again.
+## The documents as promises
+
+One reviewer held PROMISES, PROTOCOL, ARCHITECTURE, WORKERS, AUDIT, STATEMENTS, SIZING and the README against the code. No bug was found in the code, and none of it has changed.
+
+**By script.** Every test that those documents name exists, and so does every link and heading, and each flag that is shown beside a command. The 72 reasons are those of PROTOCOL.md. Every call and topic has a row in the table of costs, and every promise has a row of tests.
+`deadcode` finds nothing that neither the program nor a test reaches. No logic in the program was doubled since bfd13bc, by a search for runs of six lines.
+
+**By reading.** The named limits and most of the timeouts were compared with their constants. So were the encodings and the orders of checks of members' rows, motions, steps and receipts,
+the shard's answers and totals, the council's attempts and requests, the ledgers' quotas and queues, the API's limiters, and the statements' codes.
+
+| what a document said | what is true, and is now said |
+| --- | --- |
+| Of sides that a Byzantine authority has copied, only one that completes a pair is not counted as a retry. | So is one that is left unmatched, since 30da83fb. The warning had outlived its bug. |
+| A member may have 32 statement calls at once. | It may have 8, since a call counts as 4 rows. The cost is lower than was stated, and a further call gets `RETRY_LATER`. |
+| An origin's storage quota is 64 MB. | Each worker has at least 16 MB, so an authority with over four workers has more in all. No process has more than was stated. |
+| A statement's `cause` is `root` or `knock-on`. | It may also name who holds the trade. |
+| PROTOCOL.md gave a motion up to 256 changes of any kind, and a claim of kind 5 a count of 0. It left `first_cycle` out of `BAD_MODIFICATION`. | A motion replaces one node at most, and that count is the entry's stream. |
+
+**Promises that are narrower than at bfd13bc.** Each is the cost of a fix. A former key's retry of a row that saved nothing loses its old answer (G2, G3, [intake-3](../bugs/intake-3.md)).
+Members and venues now share totals, of which each is sure only of its portion (P6, L2, [known-2](../bugs/known-2.md), [sync-3](../bugs/sync-3.md)), and the default limits are lower.
+No entry was added to "Not promised".
+
+**Not reached.** Measured figures were not measured again, and the named tests were not read. Of netting, the transport, consensus and the audit, little but the constants was read, and of the SDK only its window and its feed.
