@@ -197,9 +197,9 @@ Every cut added a member, a security and a venue, which then traded, fell short,
 
 | workers | rule of exclusion | further faults | amendments | comparisons, without those of single statuses |
 | --- | --- | --- | --- | --- |
-| one | `member` | none | 21 | about 58,000 |
+| one | `member` | none | 21 | about 61,000 |
 | two | the default | a held process was killed, and sometimes wiped | 24 | about 54,000 |
-| none | `member` | the same, with three rebuilds from peers' checkpoints | 24 | about 80,000 |
+| none | `member` | the same, with three rebuilds from peers' checkpoints | 24 | about 77,000 |
 
 No process stopped, and no answer that holds for good differed. The first run failed by its own mistake, since it took the last batch for fixed while it sent retries.
 In a fourth run the check of a shortfall's names was taken out of `GetStatus` on purpose, and a worker panicked within 40 s.
