@@ -157,6 +157,8 @@ Beside four busy loops it failed twice of twice with "gave up waiting for recove
 
 - In the second run that was a plain backlog. Cycles of about a second settled 2 to 8 s apart until the end, when they were 137 s late.
 - The first run had the same backlog, but **one thing in it is not explained**. About 30 s after two authorities and two replicas had come back with old or empty disks, the last cycle became final, and no other did in the remaining 95 s.
-  Its record was deleted before that was noticed, and three authorities' logs show no cause. The second run did not reach that fault. So it is not known whether this was overload alone.
+  Its record was deleted before that was noticed, and three authorities' logs show no cause. The second run did not reach that fault.
+- A third run dealt only that fault, with two workers at every authority, beside the same loops. It gave up too, and no cycle became final for 136 s. The council's log stood at one height for over 35 s, at the end of which all seven were signing, and each of one cycle's three attempts took 32 to 57 s.
+  Within a minute of giving up, cycles settled a second or two apart. So it was no deadlock. Why a starved council takes so long over one block was not found.
 
 After its cluster has stopped, the test judges its doctored records on all the cores that it may use. That took about 140 s of all four.
