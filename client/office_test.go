@@ -241,6 +241,53 @@ func TestFundingCountsAllThatIsSaved(t *testing.T) {
 	})
 }
 
+// Replicas 0, 2 and 3 have signed the receipt of a reservation at version 25. Replica 0 now denies that, and replica 1 lags.
+func TestFundingCountsAReservationThatWasJustAnswered(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i, version := range []uint64{24, 24, 25, 25} {
+		w.fakes[cash.Node(i)].version.Store(version)
+		w.fakes[cash.Node(i)].reached.Store(version)
+	}
+	w.give(byzantineIn(func(m *pb.GetPositionsResponse) {
+		if m.Version == 25 {
+			m.Positions[0] = &pb.Position{Asset: protocol.CashName, Available: 5, Locked: 20, Reserved: 20}
+		}
+	}), cash, 2, 3)
+	w.eachTurn(cash, func() {
+		alice := w.As("alice", key("alice"))
+		_, err := alice.Reserve(w.ctx, protocol.Request{ID: "m"})
+		w.must(err)
+		f, err := alice.Funding(w.ctx, nil)
+		w.must(err)
+		if free := f.Needs[0].Holds; free != 5 {
+			t.Errorf("funding counts on %d, of which only 5 are not pledged", free)
+		}
+	})
+}
+
+func TestOneReplicaCannotKeepAHandleFromCatchingUp(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*fake){
+		"names a future": func(f *fake) { f.reached.Store(math.MaxUint64) },
+		"names the past": func(f *fake) { f.reached.Store(0) },
+		"is down":        func(f *fake) { f.server.Close() },
+	} {
+		w := newWorld(t)
+		for i := range cash.Size() {
+			w.fakes[cash.Node(i)].reached.Store(25)
+		}
+		fault(w.fakes[cash.Node(0)])
+		w.eachTurn(cash, func() {
+			alice := w.As("alice", key("alice"))
+			w.must(alice.CatchUp(w.ctx))
+			if got := alice.floorFor(cash, Query{}).version; got != 25 {
+				t.Errorf("beside a replica that %s, the handle has caught up to version %d", name, got)
+			}
+		})
+	}
+}
+
 func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
 	t.Parallel()
 	against(t, protocol.TitleNet, map[string]vice{

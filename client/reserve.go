@@ -13,8 +13,8 @@ import (
 // Reserve makes, draws or releases any number of reservations, whose requests
 // are already signed, and returns a result for each that three authorities agree
 // on. Beside an error it still returns the results that it has. A result has no
-// version, so a position read just after it may not show it yet. A reservation whose
-// funds a cycle has locked is answered once the cycle lets go of them.
+// version, so call [Handle.CatchUp] before a read of positions that must show it, as [Handle.Funding] does.
+// A reservation whose funds a cycle has locked is answered once the cycle lets go of them.
 func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]Result, error) {
 	results := make([]Result, len(requests))
 	messages := make([]*pb.ReservationRequest, len(requests))

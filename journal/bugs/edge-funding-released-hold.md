@@ -22,3 +22,11 @@ feed: `TestWhatACycleLeftOpenHasNoHoldThatWasReleasedBeforeItsCut` saw the selle
 ## Cost
 
 None. No format and no signed bytes changed.
+
+## The attempt to break it
+
+A reader who did not write the fix found no fault in it. By test, the fix's own test fails without it, and the funding tests of test/office pass with it.
+
+By reading, a shard that has cut a cycle has answered all the batches of that cut, so the holds are there. Cycle 0 counts as cut. A hostile reader gains nothing, since it could always name the cut's batch.
+The other figures of the read are no older than its cycle, or are only lower bounds: `GetOverruns` judges only trades that were saved after that cut, and the last closed cycle is raised by the trades that are listed.
+The positions could be older than a reservation, which is [sdk-funding-misses-a-reservation](sdk-funding-misses-a-reservation.md).

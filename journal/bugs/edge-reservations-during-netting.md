@@ -26,3 +26,11 @@ A newcomer's positions, and so its funding, wait until the ledgers have taken th
 ## Cost
 
 None. No format and no signed bytes changed.
+
+## The attempt to break it
+
+A reader who did not write the fix found no fault in it. By test, its test passed four runs of four, and failed with the fix undone.
+
+By reading, the council looks reservations up in a map, so a member's number that it lacks gives an empty page. The names on a page come from the council's own version, which has them all.
+The authority's other reads were searched for the council's version. Mandates, ballots and amendments use the lookahead. Open amounts and overruns give nothing for a member or a venue that the council lacks.
+The operator's view lists motions as the council has them, so it lags while netting runs, but is true of that moment.

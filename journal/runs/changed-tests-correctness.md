@@ -549,3 +549,11 @@ See [peers-retired-word](../bugs/peers-retired-word.md) and [core-blocked-behind
 | --- | --- | --- |
 | 3ea53e6a: the stand-ins `unlinked`, `logWires`, `memoryLinks` and `noLinks` have an empty `AfterLate` | No. The interface grew, and they would have panicked. | Yes, by reading. None of them ends a link, so none has a late message to report. No input or assertion changed. |
 | 533dac9a: `TestALongQueueGoesAheadOfTheNextLock` has a third case | No. | Stricter, by test. The old cases are the same. Only the new one fails if the lock waits for every blocked reservation, or if one that was asked again is not marked so. It also fails if the lock never waits. It uses no real clock. |
+
+## Reservations while netting is held back
+
+See [edge-reservations-during-netting](../bugs/edge-reservations-during-netting.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 13499e05: the motion of `TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack` also admits a member, and two lists of reservations follow | No. | Stricter, by test. Every old call and assertion is as it was, and the test fails with the fix undone. It wins no race: five authorities have reported the enactment, so at most two can lack the newcomer's key, and the reservation was made cycles before. |
