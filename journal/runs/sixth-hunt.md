@@ -232,3 +232,18 @@ Members and venues now share totals, of which each is sure only of its portion (
 No entry was added to "Not promised".
 
 **Not reached.** Measured figures were not measured again, and the named tests were not read. Of netting, the transport, consensus and the audit, little but the constants was read, and of the SDK only its window and its feed.
+
+## The SDK beside liars, at writes, statuses and lists
+
+A second reviewer tried to break the two fixes of "The SDK and funding", and could not. What that section saw and left breaks B3, and is now fixed as [sdk-funding-misses-a-reservation](../bugs/sdk-funding-misses-a-reservation.md).
+
+**Run, in a test that was not kept.** In 900 worlds of fake nodes, up to two authorities and one replica had been replaced, and new clients began from the genesis. The retired nodes and as many others as may be Byzantine told one random lie,
+refused the call, or were silent. Honest nodes were late, failed now and then, or lagged in their statuses. All 20,162 answers to 23 kinds of call were true, and 3,062 of them were to obligations, cancellations, transactions and reservations.
+Of 538 writes that a deadline cut short, none that an honest node had received was called unsent. With one liar more than the budget in each group, the test failed at once, as it should.
+
+Three earlier runs failed through faults of the fakes. In the first they confirmed any side with a known reference. In the first two they listed one at a place that does not fit its parties.
+In the third they signed acknowledgements with retired keys, which the SDK rightly never took. Its seeds passed once they did not.
+
+**Seen, and left.** Beside liars, a list of reservations or a plain read of positions can be from just before a reservation that has been answered. The promises allow that lag, and the bug's file has the cases.
+
+**Not reached.** Mandates, ballots and modifications were not written in the random run, and no handover happened during one of its calls.
