@@ -103,7 +103,7 @@ func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, arg
 }
 
 func (v *voter) waitFlag(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&v.wait, "wait", false, "wait, however long, for the motion to end; exit with 3 unless it is enacted")
+	cmd.Flags().BoolVar(&v.wait, "wait", false, "wait, however long, for the motion to end; exit with 0 if it is enacted, and with 3 if it has lapsed or is void")
 }
 
 func proposeCommand() *cobra.Command {
@@ -176,7 +176,7 @@ first with korvane motion show: an approval cannot be taken back. Approving agai
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
 		d, err := v.operator.Motion(ctx, digest)
 		if err != nil {
-			return beforeWriting(err)
+			return beforeWriting(v.notKnown(err))
 		}
 		return v.approve(ctx, d.Motion)
 	})
@@ -234,6 +234,16 @@ func motionArg(digest *protocol.Hash) cobra.PositionalArgs {
 func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 	digest := v.connections.Network().MotionDigest(m)
 	err := v.send(ctx, protocol.Council, func(ctx context.Context) error { return v.operator.Approve(ctx, m) })
+	if v.wait && refusedAs(err, protocol.MotionClosed) {
+		// Five others may have been quicker, and the wait is for the outcome.
+		if err := v.connections.Refresh(ctx); err != nil {
+			return fmt.Errorf("motion %x has ended, and may have been enacted: %w", digest, err)
+		}
+		if v.connections.Network().Enacted(digest) {
+			v.cmd.PrintErrf("%s: this approval came too late to be counted.\n", v.cmd.CommandPath())
+			return v.show(ctx, digest)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("motion %x: %w", digest, err)
 	}
@@ -262,13 +272,30 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 	if err == nil && v.wait && d.State != client.Enacted {
 		err = exitError{error: fmt.Errorf("the motion is %s", d.State), code: exitNo}
 	}
-	return cutShort(err)
+	return cutShort(v.notKnown(err))
+}
+
+func refusedAs(err error, reason protocol.Reason) bool {
+	refused, ok := errors.AsType[*client.RefusedError](err)
+	return ok && refused.Reason == reason
+}
+
+// notKnown keeps a motion that the authorities do not list from passing for one that has ended. A proposal that got no answer can still open it.
+func (v *voter) notKnown(err error) error {
+	switch {
+	case !refusedAs(err, protocol.UnknownMotion):
+		return err
+	case v.wait:
+		return exitError{code: exitNoAnswer, error: errors.New("the authorities list no such motion, and have not enacted it: " +
+			"its proposal may still be on its way, or it ended long ago, or the digest is wrong")}
+	}
+	return fmt.Errorf("%w A proposal that got no answer may still be on its way", err)
 }
 
 // cutShort keeps the refusal of an operator's auth token from passing for the end of a motion.
 func cutShort(err error) error {
-	if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Reason == protocol.BadPass {
-		return fmt.Errorf("the motion may still be open, but the authorities answer %s: your key has been replaced, or this computer's clock is wrong", refused.Reason)
+	if refusedAs(err, protocol.BadPass) {
+		return fmt.Errorf("the motion may still be open, but the authorities answer %s: your key has been replaced, or this computer's clock is wrong", protocol.BadPass)
 	}
 	return err
 }
