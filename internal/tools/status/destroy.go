@@ -85,7 +85,7 @@ func (r *Report) addHandover(s *observations, g protocol.Group) {
 
 func (r *Report) addArchives(s *observations, g protocol.Group) {
 	var lacking []string
-	for _, id := range nodesOf(g, s.ready) {
+	for _, id := range nodesOf(g, s.answers) {
 		if days := s.infos[id].MissingArchiveDays; days > 0 {
 			lacking = append(lacking, fmt.Sprintf("%s (%d days)", id, days))
 		}

@@ -67,7 +67,7 @@ func (r *Report) addIntake(s *observations) {
 		waitSeconds:         seconds(waitAt),
 	}
 	// One or two authorities are believed about themselves alone. Members' calls go on to the others.
-	slow := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.ready(id) && waitAt(s.infos[id]) > slowIntake })
+	slow := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.answers(id) && waitAt(s.infos[id]) > slowIntake })
 	if len(slow) > 0 && !r.Intake.slow() {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Intake has not kept up for more than %v at %s.", slowIntake, list(slow)))
 	}

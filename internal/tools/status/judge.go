@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,9 @@ import (
 // A cycle is late a tenth of its length after its cut-off, within these bounds.
 const minGrace, maxGrace = 2 * time.Second, 30 * time.Second
 
+// latestDueMS bounds a cut-off that only a liar has given, since JSON has no year after 9999.
+const latestDueMS = 1 << 47
+
 var titles = [...]string{protocol.Council: "Council", protocol.TitleNet: "TitleNet", protocol.ReserveLedger: "ReserveLedger"}
 
 func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.NodeID) {
@@ -25,9 +29,12 @@ func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.
 	return ids
 }
 
-func (s *observations) ready(id protocol.NodeID) bool {
-	return s.errs[id] == nil && s.infos[id].Signing && s.infos[id].GenesisHash == s.network.ID
+// answers reports whether a node has answered as one of this network. It is believed about its own troubles.
+func (s *observations) answers(id protocol.NodeID) bool {
+	return s.errs[id] == nil && s.infos[id].GenesisHash == s.network.ID
 }
+
+func (s *observations) ready(id protocol.NodeID) bool { return s.answers(id) && s.infos[id].Signing }
 
 // vouched returns the highest figure that some honest node has reached. If too few answer
 // for that, it is the lowest that any gives.
@@ -88,10 +95,14 @@ func (s *observations) judge() Report {
 		r.addGroup(s, g)
 		r.addHandover(s, g)
 		r.addArchives(s, g)
-		if len(nodesOf(g, s.ready)) == 0 {
+		ready := nodesOf(g, s.ready)
+		if len(ready) == 0 {
 			continue
 		}
-		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return uint64(i.Due.UnixMilli()) })))
+		if len(ready) <= g.Faults() {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s's figures are unconfirmed: they are only the word of %s.", titles[g], list(ready)))
+		}
+		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return min(uint64(i.Due.UnixMilli()), latestDueMS) })))
 		r.Final = min(r.Final, s.settled(g))
 		if r.Due.IsZero() || due.Before(r.Due) {
 			r.Due = due
@@ -209,7 +220,10 @@ func (r *Report) addShards(s *observations) {
 
 // addCouncil takes the word of the first authority that signs or, if none does, that answered.
 func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
-	told := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.overviews[id] != nil })
+	told := nodesOf(protocol.Council, func(id protocol.NodeID) bool {
+		o := s.overviews[id]
+		return o != nil && !math.IsNaN(o.LockAgeMs) && !math.IsInf(o.LockAgeMs, 0) // JSON has no such numbers.
+	})
 	if len(told) == 0 {
 		for _, id := range nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.refused[id] }) {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s refuses the watch key: it is not that node's, or one of the two clocks is wrong.", id))

@@ -1,7 +1,9 @@
 package status
 
 import (
+	"encoding/json"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,16 @@ func TestJudge(t *testing.T) {
 		}, Settling, 2, "Shards [0] take no obligations"},
 		"a node knows that it is behind": {func(s *observations) { s.infos[4].Behind = true }, Settling, 1, "4 behind"},
 		"a node lacks archived history":  {func(s *observations) { s.infos[8].MissingArchiveDays = 3 }, Settling, 2, "! Archived history is missing at titlenet/1 (3 days)"},
+		"a node that is catching up lacks archived history": {func(s *observations) {
+			s.infos[2].Signing, s.infos[2].MissingArchiveDays = false, 3
+		}, Settling, 1, "! Archived history is missing at authority/2 (3 days)"},
+		"rows wait at an authority that has stopped signing": {func(s *observations) {
+			s.infos[2].Signing, s.infos[2].Intake.OldestWait = false, time.Minute
+		}, Settling, 1, "! Intake has not kept up for more than 5s at authority/2."},
+		"only two authorities sign, and may both lie": {func(s *observations) {
+			s.kill(2, 3, 4, 5, 6)
+			s.edit(0, 1, func(i *client.Info) { i.ClosedCycle, i.SettledCycle = 99, 99 })
+		}, Stalled, -3, "! Council's figures are unconfirmed: they are only the word of authority/0, authority/1."},
 		"rows wait at three authorities": {func(s *observations) {
 			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
 		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
@@ -118,5 +130,27 @@ func TestByzantineNodesCannotHaveAnHonestProposerNamed(t *testing.T) {
 	}
 	if r := s.judge(); len(r.Warnings) > 0 {
 		t.Error(r)
+	}
+}
+
+// JSON has no form for some numbers and times, so one of those would cost the whole report, and its exit code.
+func TestAByzantineNodeCannotKeepTheReportFromBeingPrinted(t *testing.T) {
+	for name, lie := range map[string]func(*observations){
+		"an age that is no number": func(s *observations) { s.overviews[0] = &pb.GetOverviewResponse{LockAgeMs: math.NaN()} },
+		"an endless age":           func(s *observations) { s.overviews[0] = &pb.GetOverviewResponse{LockAgeMs: math.Inf(1)} },
+		"a cut-off before the year 0, from a ledger's last replica": func(s *observations) {
+			s.kill(8, 9, 10)
+			s.infos[7].Due = time.UnixMilli(-1 << 50)
+		},
+		"a cut-off after the year 9999, from the last node": func(s *observations) {
+			s.edit(1, protocol.Nodes-1, func(i *client.Info) { i.Signing = false })
+			s.infos[0].Due = time.UnixMilli(1 << 50)
+		},
+	} {
+		s := well()
+		lie(s)
+		if _, err := json.Marshal(s.judge()); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
