@@ -99,7 +99,8 @@ func (s *observations) judge() Report {
 		if len(ready) == 0 {
 			continue
 		}
-		if len(ready) <= g.Faults() {
+		// Among fewer than a quorum, a figure need not lie between two honest ones.
+		if len(ready) < g.Quorum() {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s's figures are unconfirmed: they are only the word of %s.", titles[g], list(ready)))
 		}
 		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return min(uint64(i.Due.UnixMilli()), latestDueMS) })))

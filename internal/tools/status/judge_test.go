@@ -87,6 +87,10 @@ func TestJudge(t *testing.T) {
 			s.kill(2, 3, 4, 5, 6)
 			s.edit(0, 1, func(i *client.Info) { i.ClosedCycle, i.SettledCycle = 99, 99 })
 		}, Stalled, -3, "! Council's figures are unconfirmed: they are only the word of authority/0, authority/1."},
+		"two of four authorities that sign can make a cycle seem late": {func(s *observations) {
+			s.kill(4, 5, 6)
+			s.edit(0, 1, func(i *client.Info) { i.Due = time.UnixMilli(1) })
+		}, Stalled, -1, "! Council's figures are unconfirmed"},
 		"rows wait at three authorities": {func(s *observations) {
 			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
 		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
