@@ -23,3 +23,10 @@ On real processes, with two authorities out, an operator then changed its own ke
 ## Cost
 
 To ask for an unknown motion takes one more round of calls to the authorities.
+
+## The attempt to break it
+
+**Two more cases were found on real processes:** see [edge-wait-without-a-verdict](edge-wait-without-a-verdict.md). The SDK's test fails with the fix undone.
+
+By reading, two liars cannot make a motion look enacted or lapsed. A listed state takes five equal lists, and an amendment takes five operators' approvals and the council's seal.
+With one honest authority that is ahead they can refuse a key and hide the amendment that replaced it. The command then gives no verdict.

@@ -21,3 +21,11 @@ On real processes, both files were then countersigned with three authorities dow
 ## Cost
 
 On a computer that is kept offline, a misspelt name or a false signature gets 4, where it got 3. The message still names the row and the reason.
+
+## The attempt to break it
+
+Nothing was found. By test, with no network at all, 20,000 rows were signed in 0.3 s and countersigned in 0.5 s. With one more row for an unknown member, nothing was signed, and the command exited with 4 as quickly.
+With all nodes silent, members of the genesis still signed without waiting. A newcomer's trade got 4 with all nodes down, and was countersigned with three authorities down.
+
+By reading, a liar can hold back the latest amendments, so a signature by a key that has since been replaced can be countersigned in an outage. The same has always held for the genesis's keys, and the authorities refuse such a row.
+The terms that are signed depend on no amendment.

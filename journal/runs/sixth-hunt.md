@@ -247,3 +247,31 @@ In the third they signed acknowledgements with retired keys, which the SDK right
 **Seen, and left.** Beside liars, a list of reservations or a plain read of positions can be from just before a reservation that has been answered. The promises allow that lag, and the bug's file has the cases.
 
 **Not reached.** Mandates, ballots and modifications were not written in the random run, and no handover happened during one of its calls.
+## Every command's exit code, and `status` beside liars
+
+This found [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md), [ops-status-ignores-a-node-that-catches-up](../bugs/ops-status-ignores-a-node-that-catches-up.md) and [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md).
+
+**On real processes, in a test that was not kept.** 52 forms of the commands of members, issuers and operators ran in each situation below but the last. In the outages they ran as a caller of the genesis and as a newcomer. Three situations also had a member with a new key.
+After each fault, a write that had exited with 4 was looked for, except for mandates and `release-hold`, and none had been saved. Each command that had exited with 5 or 130 was repeated, and then gave its usual answer.
+
+| situation | writes | reads | `sign`, `countersign` |
+| --- | --- | --- | --- |
+| All nodes down | 4 | 4 | 0, or 4 for a name or key that came by a motion |
+| Three authorities and two replicas of each ledger down, or all but two and one silent | 5 once sent, and otherwise 4 | the answer, or 4 | 0, or 4 for such a name or key |
+| All links between nodes cut, so that a write is taken and not answered | 5 | the answer, or 4 | 0 |
+| Ctrl-C, before sending and after | 130 | 130 | 0 or 130 |
+| A newcomer, a new key, or a genesis from before five handovers | 0 | 0 | 0 |
+| A suspended member | 3 for new business | 0 | 0 |
+| A replaced key | 5 once sent, and otherwise 3; an operator's motions get 1 | 3, or 1 for an operator's motions | 0, and the row is refused later |
+| A date from before the network began | 3 | 0, or 3 from `prove` | 0 |
+| A forgotten date, for the 12 commands that name a trade or a side | 6 | 0, or 6 from `prove` | 0 |
+
+`verify` needed no node. `may-destroy` says "not yet" with 3 when no node answers, and `evidence` exits with 0 if any does, as their help says.
+`status` said `LATE` in the healthy runs, in which 60 commands at once shared four cores with two networks whose cycles were a second long. Alone, it said `SETTLING`.
+
+**`status`.** In 100,000 reports on a network that was well, late, halted, overloaded, ahead, without a shard or with wrong clocks, as many nodes as may lie gave random and extreme answers. After the fixes, they never changed the state, a cycle's number or the cut-off.
+The existing tests of lost workers, wrong clocks, missing archives and a stuck handover passed with the fixes, once each.
+
+Two drafts failed by their own faults. One split members' names at their spaces. One waited for the authorities to archive history in a network without trades.
+
+**Not reached.** The commands that need no network or that run one, a venue as the caller, and a real Byzantine process beside `status`.
