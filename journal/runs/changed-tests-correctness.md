@@ -557,6 +557,7 @@ See [edge-reservations-during-netting](../bugs/edge-reservations-during-netting.
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | 13499e05: the motion of `TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack` also admits a member, and two lists of reservations follow | No. | Stricter, by test. Every old call and assertion is as it was, and the test fails with the fix undone. It wins no race: five authorities have reported the enactment, so at most two can lack the newcomer's key, and the reservation was made cycles before. |
+
 ## Motions and signatures without an answer
 
 See [edge-enacted-motion-called-refused](../bugs/edge-enacted-motion-called-refused.md) and [edge-sign-without-an-answer](../bugs/edge-sign-without-an-answer.md).

@@ -247,6 +247,7 @@ In the third they signed acknowledgements with retired keys, which the SDK right
 **Seen, and left.** Beside liars, a list of reservations or a plain read of positions can be from just before a reservation that has been answered. The promises allow that lag, and the bug's file has the cases.
 
 **Not reached.** Mandates, ballots and modifications were not written in the random run, and no handover happened during one of its calls.
+
 ## Every command's exit code, and `status` beside liars
 
 This found [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md), [ops-status-ignores-a-node-that-catches-up](../bugs/ops-status-ignores-a-node-that-catches-up.md) and [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md).
