@@ -37,3 +37,7 @@ By reading, a handover that does not hold, or that rivals a known one, is ignore
 Five former keys can still deceive such a reader through a node that answers first, or through `VerifyOutcome` offline, as PROMISES.md says.
 
 The same mistake was looked for wherever handovers are learnt. `Prove` has no earlier proof to lose, `roster --save` keeps the handovers of the file that it replaces, and an export's header is made afresh.
+
+A third reviewer found nothing against the second cure. By test, each of its three steps is needed: one of the two tests failed 30 runs of 30 when the file's handovers were not learnt, when the commit was not asked for again, or when they were learnt first.
+By reading, the first answer may be permanent by fewer handovers than the file has, may hide them all, or may be for the first of two commits. In each case a permanent proof stays so.
+An authority that tells of a handover and cannot prove it gives no answer, so the file is not learnt on its word.

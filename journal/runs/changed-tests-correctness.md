@@ -566,3 +566,11 @@ See [edge-enacted-motion-called-refused](../bugs/edge-enacted-motion-called-refu
 | --- | --- | --- |
 | 294a5b1a: `fakeGovernance` can refuse to list the motions | No. A new test needs that. | Yes, by reading. No old test sets it. The new one fails with the fix undone. |
 | 9f87e292: `offline.txtar` has two more commands, and `governance.txtar` one | No. | Stricter, by test. No old line changed. The first script fails with the fix undone, and the second if a certain refusal is doubted too. Its motion has only four approvals at that point, so it cannot lose a race. |
+
+## A renewal's handover
+
+See [sdk-renewal-undoes-permanence](../bugs/sdk-renewal-undoes-permanence.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 949e6825: `TestRenewingAPermanentProofAgainLeavesItPermanent` takes its handover from `handoverAfter` | No. A new test needs the same three lines. | Yes, by test. The handover and the assertion are the same. It failed 30 runs of 30 without the learning, and as many without the second call. With the fix it passed 200 under the race detector. |

@@ -276,3 +276,23 @@ The existing tests of lost workers, wrong clocks, missing archives and a stuck h
 Two drafts failed by their own faults. One split members' names at their spaces. One waited for the authorities to archive history in a network without trades.
 
 **Not reached.** The commands that need no network or that run one, a venue as the caller, and a real Byzantine process beside `status`.
+
+## Kinds of mistake, across all packages
+
+No bug was found. The client, the commands, the protocol and the nodes were searched for one kind of mistake at a time. Analyzers gave the leads. Most were judged from their own line, and the doubtful ones by reading the code around them.
+
+| kind | by reading | by test |
+| --- | --- | --- |
+| What is written and cannot be read back | The decoders' bounds, narrowing conversions outside netting, and counters of 32 bits or fewer. The nearest limit is that of one message between nodes, which holds about 6,000 handovers. | A check that no item is shorter than its list's stated minimum held in the simulator and in nine packages' short tests. 1,100 handovers came back from a genesis file, and 3,000 amendments with 30,000 securities from their encoding in a snapshot. |
+| Growth without bound | Every map or list in a field that is added to and never cut. Those that last go by member, node, state machine or handover. | Real processes settled 800 daily cycles without trades. One node of each group was then rebuilt with its archive, all were restarted, and the audit passed. |
+| Ignored errors | Those in the stores, the replica, the servers, the state machines and the audit, and every error that is turned into nil. | |
+| The order of a map, and floating point | Every loop over a map in the state machines sorts its result, or feeds nothing that is agreed. Neither they nor the protocol use floating point. | |
+| Reused buffers | Those of intake, the council's lots, the index's blocks, the signature memo and the links. | |
+| The calendar and time zones | Dates are only ever moved through the calendar, in UTC. | Seeds with dates ran over the midnights that end 31 December, and 28 and 29 February 2028. The two fault tests of forgotten dates and of dated trades ran over the new year at UTC+14, and over the leap day at UTC−12. The short tests of the SDK and the tools passed at UTC+14, and those of the commands at UTC−12. |
+
+Reading amendments back takes time that grows with their square: 0.3 s for 1,000 of ten securities each, and 7.8 s for 3,000 on a crowded machine. A restart pays that, and so does a command that has to learn them all. It breaks no promise.
+
+**Failed runs.** The first run over 800 days gave up after the usual two minutes, at cycle 409. Its log shows a steady three cycles a second to the end, with no warning. The run in the table had no workers, and six minutes.
+Two runs of seeds were stopped, with no output, by a limit of 90 s on shared cores. Without the seeds of handovers they passed in 147 s and 31 s. Two drafts did not build, and one selected no test.
+
+**Not reached.** Conversions and reused buffers inside netting and its search, years of history with trades in it, and hundreds of handovers between real processes.
