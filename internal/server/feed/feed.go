@@ -149,11 +149,11 @@ func (f *Feed) Outcomes(ctx context.Context, reader Reader, from Cursor, last ui
 	r := f.newReading(reader, from)
 	for batches := uint64(0); r.page.Next.Cycle <= last && batches < r.limits.batches; {
 		cycle := r.page.Next.Cycle
-		before, _ := intake.Batches(f.source.Records, cycle-1)
 		through, closed := intake.Batches(f.source.Records, cycle)
 		if !closed {
 			return Page{}, ErrEarly
 		}
+		before, _ := intake.Batches(f.source.Records, cycle-1) // Only now is it sure to be cut.
 		batches += cycleBatches + through - before
 		if err := r.decided(ctx, false, always); err != nil || r.ended {
 			return r.page, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -299,6 +300,46 @@ func TestWhatIsToComeIsEarly(t *testing.T) {
 	_, errOutcomes := f.Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1)
 	_, errUnsettled := f.Unsettled(t.Context(), 0, Cursor{}, 1)
 	story.Want(t, "errors", []error{errOutcomes, errUnsettled}, []error{ErrEarly, ErrEarly})
+}
+
+// catchingUp is the records of a shard that is behind for so many reads, and then restores its peers' checkpoint.
+type catchingUp struct {
+	machine.Records
+	behind machine.Records
+	reads  int
+}
+
+func (r *catchingUp) Get(key []byte) ([]byte, bool) {
+	if r.reads == 0 {
+		return r.Records.Get(key)
+	}
+	r.reads--
+	return r.behind.Get(key)
+}
+
+func TestAPageEndsInTheSamePlaceIfItsShardCatchesUpMeanwhile(t *testing.T) {
+	w := story.New(t)
+	for range 8 {
+		w.Trade("ada", "bob", "GILT", 1, 1)
+	}
+	behind := maps.Clone(w.Records[w.Shards[0]].(machine.Memory))
+	for range 3 {
+		w.Settle()
+	}
+	read := func(readsBehind int) (Page, error) {
+		f := open(t, w)
+		f.limits.batches = 2 * cycleBatches
+		f.source.Records = &catchingUp{Records: f.source.Records, behind: behind, reads: readsBehind}
+		return f.Outcomes(t.Context(), 0, Cursor{Cycle: 2}, 3)
+	}
+
+	level, err := read(0)
+	story.Want(t, "where a level shard's page ends", []any{level.Next, err}, []any{Cursor{Cycle: 4}, nil})
+	for reads := 1; reads <= 3; reads++ {
+		if page, err := read(reads); !errors.Is(err, ErrEarly) {
+			story.Want(t, fmt.Sprint("where it ends after ", reads, " reads behind"), []any{page.Next, err}, []any{level.Next, nil})
+		}
+	}
 }
 
 func TestAFirstPageNeedsOnlyTheStartOfItsCycle(t *testing.T) {
