@@ -24,3 +24,13 @@ In internal/server/authority, `TestACycleThatCommitsDuringAReadHasItsOwnCutoff` 
 ## Cost
 
 None. No format and no signed bytes changed.
+
+## The attempt to break it
+
+**By test.** Its test fails with the fix undone, and has no goroutine or clock.
+
+The fix had left the check of the cycle's number on the older schedule. If cycles became longer during the read, a number in the trillions passed that check and was given a cut-off that had overflowed.
+The number is now checked by the schedule that gives the cut-off, so a call with a bad number waits for the council like any other. `TestACycleIsRefusedByTheScheduleThatWouldGiveItsCutoff` got a negative cut-off before that.
+
+**By reading.** The later schedule cannot be wrong for the state that was read, since no amendment or repair changes the cut-off of a cycle that is closed.
+A council's configuration version changes only in a block or a restore, and both tell the node before they let a reader in. The end of a job does not change it. The operator's timelines already read the schedule last.

@@ -47,11 +47,10 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 		return nil, err
 	}
 	defer leave()
-	if request.Cycle == 0 || request.Cycle > s.node.Net().LastCycle() {
-		return nil, api.Error(protocol.Malformed)
+	cycle, response, err := readCycle(s.council.View, s.node.Net, request.Cycle)
+	if err != nil {
+		return nil, err
 	}
-
-	cycle, response := readCycle(s.council.View, s.node.Net, request.Cycle)
 	response.Settled = cycle.Settled
 	response.Carried = cycle.Carried
 	response.Rejected = cycle.Rejected
@@ -77,7 +76,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 }
 
 // readCycle returns a cycle's record, and a response that has its state and its cut-off.
-func readCycle(view func(func(*council.Council)), latest func() *protocol.Network, number uint64) (cycle council.Cycle, _ *pb.GetCycleResponse) {
+func readCycle(view func(func(*council.Council)), latest func() *protocol.Network, number uint64) (cycle council.Cycle, _ *pb.GetCycleResponse, _ error) {
 	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_OPEN}
 	view(func(c *council.Council) {
 		cycle = c.Cycle(number)
@@ -94,8 +93,12 @@ func readCycle(view func(func(*council.Council)), latest func() *protocol.Networ
 		}
 	})
 	// The schedule is read last, since the view may have waited for a checkpoint that has another.
-	response.CutoffMs = latest().Cutoff(number).UnixMilli()
-	return cycle, response
+	net := latest()
+	if number == 0 || number > net.LastCycle() {
+		return council.Cycle{}, nil, api.Error(protocol.Malformed)
+	}
+	response.CutoffMs = net.Cutoff(number).UnixMilli()
+	return cycle, response, nil
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
