@@ -296,3 +296,34 @@ Reading amendments back takes time that grows with their square: 0.3 s for 1,000
 Two runs of seeds were stopped, with no output, by a limit of 90 s on shared cores. Without the seeds of handovers they passed in 147 s and 31 s. Two drafts did not build, and one selected no test.
 
 **Not reached.** Conversions and reused buffers inside netting and its search, years of history with trades in it, and hundreds of handovers between real processes.
+## Changes between two reads of one call
+
+One reviewer attacked the fix of [edge-cutoff-from-before-a-sync](../bugs/edge-cutoff-from-before-a-sync.md), and mended a case that it had opened.
+The same reviewer went through the calls that members, operators, peers and workers can make, and asked what a block, a state sync, a repair, a handover or a new retention cut-off does between any two of a call's reads.
+
+This found [edge-page-cut-short-by-a-sync](../bugs/edge-page-cut-short-by-a-sync.md).
+
+| calls | what they read, in order | why a change in between does no harm |
+| --- | --- | --- |
+| `GetCycle`, `GetReservation` | one view of the council, the schedule, the certificates' records | A closed cycle keeps its cut-off, and a certificate is proved only as the item of its instruction. |
+| `ListReservations`, `GetExposure`, `GetMotions`, `GetAmendments`, `CastBallot`, `GetOverview`, `GetSides`, `ListSides`, `GetLastBatch`, `WatchVerdicts` | at most a version for checking names, then one view for each answer | Numbers of names never change. |
+| `Reserve`, `PlaceOrders`, `SubmitMandates`, `Submit` | a version for the signatures, a wait for the log, then the answer | The state machine's keys are held against that version. A batch that a state sync skips is given up. |
+| `GetStatus`, `FindObligation` | the last commit, the shard, a wait for the log if a row is unknown, the outcomes up to a commit, the shard's holds | An ending comes from the records of a cycle that was already committed. Whether a trade is forgotten is read in the view that misses it. |
+| `GetOutcomes`, `GetUnsettled` | the last commit, the cut or the batch, the shard's version, then records | Records are written once, and later ones are passed over by their cycle or batch. The bug above was the exception. |
+| the three proofs, `ListTimelines`, `ListShortfalls` | a status or the last commit, then the roster or the schedule, then records | The commit is read first, so all that follows is at least as late. A trade that is forgotten meanwhile gives `NOT_READY`. |
+| `GetOverruns`, `GetMandates` | the shards' heights or the mandates, the tally, the chunks, the council | A commit in between is noticed, and the call is refused. A repair changes no sum. |
+| `GetPositions` | a wait for the version, then one view | A version that a state sync has dropped gives `NOT_KEPT`. |
+| the three calls for statements | the last cycle that is filed or timed, the ledger's version, then records | Those two marks are raised after their records are written, and a restore holds up the reader. |
+| `SignTape`, `ReadTape` | a wait for the log, the head, then records | The head is raised after its record is written. |
+| peers' and workers' calls for terms and outcomes | a height or the last commit, one view, then records | The reply is cut at that height, or is of a cycle that was already committed. |
+| their calls for blocks, blobs, items, checkpoints and handovers | records or an open file; for a worker, blocks and then handovers | What does not match its hash or its signatures is refused, and a worker gets the keys with the blocks that need them. |
+
+**By test, in a test that was not kept.** Twelve random histories had plain and dated trades, holds, cancellations, cuts without commits and changes of the cycle's length.
+The records were moved from one moment to a later one after each read in turn, for about 49,000 pages of all three kinds, 19,000 queries of the council's outcomes and 61,000 statements.
+Before the fix 173 pages were cut short, each with true rows. Afterwards no answer differed, and no index that such a read had left behind gave another page. A first draft failed because its trades had stale dates.
+
+The rest of the table is by reading.
+
+**Seen, and left.** An open trade's holds can be of a later moment than its state, and a mandate's open amounts of a later one than its limits. Each part was true during the call, and neither answer is promised to last.
+
+**Not reached.** The test moved whole blocks, and had no repair, handover or archived day. No change was placed in a gap on real processes.
