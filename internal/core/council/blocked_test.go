@@ -2,9 +2,11 @@ package council_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -231,6 +233,58 @@ func TestALongQueueHoldsUpTheNextLockForOnlyAFewRoundTrips(t *testing.T) {
 	for _, q := range requests {
 		wantFinal(t, w, q, protocol.Shortfall)
 	}
+}
+
+// A ledger refuses for good an instruction whose short steps come to more than a blob, so even the longest queue goes in bounded parts.
+func TestTheLongestQueueIsRepeatedInOrderAndInBoundedParts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs 36,864 requests")
+	}
+	longest := func(i int) string { return fmt.Sprintf("%0*d", protocol.MaxName, i) }
+	const members = 9 // Half of their reservations would be too many for one instruction.
+	w := story.New(t, func(g *protocol.Genesis) {
+		for m := range members {
+			g.Members = append(g.Members, protocol.MemberInfo{Name: longest(m), Key: cast.Key(longest(m))})
+		}
+	})
+	const amount = math.MaxInt64 / members
+	w.Deposit("bob", "GILT", members)
+	var requests []protocol.Request
+	for m := range members {
+		w.Deposit(longest(m), cash, amount)
+		w.Trade(longest(m), "bob", "GILT", 1, 1)
+		for i := range protocol.MaxReservations {
+			requests = append(requests, w.Request(protocol.Request{Action: protocol.Margin, ID: longest(i), Member: longest(m), Beneficiary: longest(0), Asset: cash, Amount: amount}))
+		}
+	}
+	w.Cut()
+	var entries [][]byte
+	for some := range slices.Chunk(requests, machine.MaxRows) {
+		entries = append(entries, cast.FromMembers(some...))
+	}
+	w.Block(protocol.Council, entries...)
+	w.Instruct(titleNet, reserve)
+	w.Report(reserve)
+	before := len(w.Instructions[reserve])
+	w.Run()
+
+	var repeated []protocol.Request
+	var counts []int
+	for _, instruction := range w.Instructions[reserve][before:] {
+		earlier := len(repeated)
+		for _, item := range instruction.Items {
+			if step, ok := protocol.ReadStep(wire.NewReader(item)).(protocol.Reserve); ok {
+				repeated = append(repeated, step.Request)
+			}
+		}
+		counts = append(counts, len(repeated)-earlier)
+		if size := len(machine.ManifestsOf(instruction.Items).Append(nil)); size > 5_000_000 {
+			t.Errorf("%v has %d bytes", instruction.Claim.Slot, size)
+		}
+	}
+	story.Want(t, "the most that one instruction repeats", slices.Max(counts), 16384)
+	story.Want(t, "whether each is repeated once, in order of arrival", slices.Equal(repeated, requests), true)
+	wantFinal(t, w, requests[len(requests)-1], protocol.Shortfall)
 }
 
 func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
