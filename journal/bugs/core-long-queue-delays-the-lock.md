@@ -41,4 +41,13 @@ An old log with a longer queue than 512 would be replayed differently, so the di
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+A second reviewer could not break it.
+
+**By reading.** The tightest limit on an instruction is the 48 MiB of a blob, which must hold all its short steps. The repeats add 4.7 MB to those, with the longest names and amounts.
+Long legs do not count, since they go in chunks. The most beside them is about 42 MB. That needs a block with over 32 MiB of receipts, all for reservations that a motion released while they were being locked.
+So the sum fits, and so also fits a reply, a volume and a part of an audit log, which allow more. The repeats add 0.6 MB of results to a receipt, and the receipt's limit counts each step.
+No call of the API carries an instruction or a receipt, and no decoder bounds their lists but by their bytes. No encoding has changed, so neither have the vectors.
+
+**By test.** `TestTheLongestQueueIsRepeatedInOrderAndInBoundedParts` reaches the limit of 16,384 with the longest names, and checks the size and the order of arrival. With the limit taken out it printed `got 18432, want 16384`.
+
+The lateness that was left in the second case was not only that of a small host. It led to [api-requests-crowd-out-batches](api-requests-crowd-out-batches.md).

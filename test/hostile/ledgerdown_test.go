@@ -14,49 +14,84 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Twenty members leave as many calls waiting for the cash ledger as one authority will take.
+// startWithout starts a cluster with a league of so many members, and kills these ledgers.
+func startWithout(t *testing.T, members int, ledgers ...protocol.Group) (c *cluster, league []string) {
+	for i := range members {
+		league = append(league, fmt.Sprint("waiting", i))
+	}
+	c = start(t, league...)
+	for _, ledger := range ledgers {
+		for i := range protocol.Replicas {
+			check(t, c.Kill(ledger.Node(i)))
+		}
+	}
+	return c, league
+}
+
+// leaveWaiting reports whether an authority took a full call, which has copies of one request for each of these assets.
+func (c *cluster) leaveWaiting(t *testing.T, l *line, member, id string, assets ...string) bool {
+	var requests []*pb.ReservationRequest
+	for _, asset := range assets {
+		q := margin(member, trudy, id+asset)
+		q.Asset = asset
+		requests = append(requests, api.FromRequest(c.signRequest(q, member)))
+	}
+	authToken := c.authToken(member, protocol.Council)
+	waiting, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	go func() {
+		for pause(waiting, 20*time.Millisecond) {
+			got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: requests[0].Id})
+			if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
+				hangUp()
+			}
+		}
+	}()
+	_, err := l.Reserve(waiting, &pb.ReserveRequest{Pass: authToken, Requests: slices.Repeat(requests, api.MaxRequests/len(requests))})
+	if waiting.Err() == nil && api.ReasonOf(err) != protocol.RetryLater {
+		t.Fatalf("a call to a ledger that is down ended with %v", err)
+	}
+	return waiting.Err() != nil
+}
+
+// fillRoom has one member after another leave a call waiting, until one is turned away. It returns how many were taken.
+func (c *cluster) fillRoom(t *testing.T, l *line, league []string, assets ...string) (calls int) {
+	for calls < len(league) && c.leaveWaiting(t, l, league[calls], "full", assets...) {
+		calls++
+	}
+	return calls
+}
+
+// A league leaves as many calls waiting for the cash ledger as one authority will take.
 func TestALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
 	t.Parallel()
-	var members []string
-	for i := range 20 {
-		members = append(members, fmt.Sprint("waiting", i))
-	}
-	c, ctx := start(t, members...), t.Context()
-	for i := range protocol.Replicas {
-		check(t, c.Kill(protocol.ReserveLedger.Node(i)))
-	}
+	c, league := startWithout(t, 40, protocol.ReserveLedger)
 	l := c.dial(t, authority, binary)
-	// leaveWaiting reports whether the authority took a call of so many copies of one request.
-	leaveWaiting := func(member, id string, rows int) bool {
-		authToken, request := c.authToken(member, protocol.Council), api.FromRequest(c.signRequest(margin(member, trudy, id), member))
-		waiting, hangUp := context.WithCancel(ctx)
-		defer hangUp()
-		go func() {
-			for pause(waiting, 20*time.Millisecond) {
-				got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: id})
-				if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
-					hangUp()
-				}
-			}
-		}()
-		_, err := l.Reserve(waiting, &pb.ReserveRequest{Pass: authToken, Requests: slices.Repeat([]*pb.ReservationRequest{request}, rows)})
-		if waiting.Err() == nil && api.ReasonOf(err) != protocol.RetryLater {
-			t.Fatalf("a call to a ledger that is down ended with %v", err)
-		}
-		return waiting.Err() != nil
-	}
-	for _, member := range members {
-		leaveWaiting(member, "first", api.MaxRequests)
-		leaveWaiting(member, "second", api.MaxRequests)
-	}
-	if leaveWaiting(bob, "cash", api.MaxRequests) {
+	c.fillRoom(t, l, league, cash)
+	if c.leaveWaiting(t, l, bob, "cash", cash) {
 		t.Fatal("the calls that wait for the cash ledger have not used up its room")
 	}
 
 	onBonds := margin(ada, bob, "bonds")
 	onBonds.Asset = bond
 	rows := slices.Repeat([]*pb.ReservationRequest{api.FromRequest(c.signRequest(onBonds, ada))}, api.MaxRequests)
-	response, err := l.Reserve(ctx, &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: rows})
+	response, err := l.Reserve(t.Context(), &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: rows})
 	check(t, err)
 	refusedRow(t, "Ada's reservation on the other ledger", response.Results[0].Refusal, protocol.OK)
+}
+
+// An authority's batches share its room in the log's pool with its requests, and wait behind them.
+// When a league could fill that room, other members' obligations went unacknowledged for minutes.
+func TestALeaguesRequestsLeaveRoomInTheLogForBatches(t *testing.T) {
+	t.Parallel()
+	const roomInPool, longestRequest = 8 << 20, 290
+	c, league := startWithout(t, 100, protocol.TitleNet, protocol.ReserveLedger)
+	l := c.dial(t, authority, binary)
+	calls := 0
+	for _, assets := range [][]string{{cash}, {bond}, {cash, bond}} {
+		calls += c.fillRoom(t, l, league[calls:], assets...)
+	}
+	if bytes := calls * api.MaxRequests * longestRequest; bytes > roomInPool/2 {
+		t.Errorf("an authority has taken %d full calls, which could need %d bytes of its %d", calls, bytes, roomInPool)
+	}
 }

@@ -40,6 +40,9 @@ func (a *authority) Timely(mandates []protocol.Mandate) bool {
 	return 2*len(takers) >= len(mandates)
 }
 
+// mandateRows bounds the mandates in progress. Only one of a member for each venue is on its way to the log.
+const mandateRows = 32 << 10
+
 // A mandateService takes and lists mandates. It reads them from the lookahead, so that a revocation need not wait for netting.
 type mandateService struct {
 	*service
@@ -56,7 +59,7 @@ type mandateService struct {
 func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService {
 	return &mandateService{
 		service:  s,
-		writes:   apiserver.NewLimiter(s.node, waitingRows).Share(memberRows),
+		writes:   apiserver.NewLimiter(s.node, mandateRows).Share(memberRows),
 		overruns: apiserver.NewLimiter(s.node, overrunCalls*overrunRows).Share(memberOverrunCalls * overrunRows),
 		cores:    apiserver.NewCores(0.5),
 		inFlight: &apiserver.InFlight[protocol.Mandate]{ID: func(m *protocol.Mandate) string { return m.Venue }},

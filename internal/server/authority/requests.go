@@ -15,8 +15,9 @@ import (
 const (
 	// maxOpenRequests bounds what piles up for one ledger while it is out of reach.
 	maxOpenRequests = 1 << 16
-	// waitingRows bounds the rows of the calls that wait for one set of ledgers.
-	waitingRows = 32 << 10
+	// waitingRows bounds the rows of the calls that wait for one set of ledgers. Batches queue behind those rows for
+	// the log, and share this node's room in its pool with them. So all three sets together are about a block.
+	waitingRows = 4 << 10
 	// memberRows bounds one member's rows in progress. Requests go through the log, where a cut-off queues behind them.
 	memberRows = 2 * api.MaxRequests
 )
@@ -39,14 +40,14 @@ func (l ledgerSet) backlogged(c *council.Council, limit int) bool {
 // requestLimiters bound the calls to Reserve. A call keeps its room until its ledgers have answered. Each set
 // of ledgers therefore has room of its own, so that calls to a ledger that is down cannot take the other's.
 type requestLimiters struct {
-	// byMember only enforces each member's share. It is larger than all of byLedgers together.
+	// byMember only enforces each member's share. It is far larger than all of byLedgers together, since it also counts the calls in their lines.
 	byMember  *apiserver.Limiter
 	byLedgers map[ledgerSet]*apiserver.Limiter
 }
 
 func newRequestLimiters(n *replica.Node) requestLimiters {
 	return requestLimiters{
-		byMember: apiserver.NewLimiter(n, 4*waitingRows).Share(memberRows),
+		byMember: apiserver.NewLimiter(n, 128<<10).Share(memberRows),
 		byLedgers: map[ledgerSet]*apiserver.Limiter{
 			{titleNet: true}:                apiserver.NewLimiter(n, waitingRows),
 			{reserve: true}:                 apiserver.NewLimiter(n, waitingRows),

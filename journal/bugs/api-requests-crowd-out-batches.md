@@ -1,0 +1,38 @@
+# api-requests-crowd-out-batches: a league's reservation requests could keep other members' obligations unacknowledged for minutes
+
+## How it showed
+
+On real processes, members kept every authority's three limiters of `Reserve` full with good, new requests, each member within its quotas. That takes 48 members at a time. Cycles were five minutes long, and there was no fault.
+Another member's one obligation had no acknowledgement after 188 s, when the run ended. With cycles of 10 s it had none after 272 s, and one cycle had not settled after 260 s. That breaks promise 19. No answer was wrong.
+
+The 15 nodes shared four cores, so an authority had a quarter of the two that SIZING.md asks for. Hosts of that size were not tried, and would be several times quicker. But the queue is as long on any host.
+
+## Cause
+
+Each authority let in 98,304 requests at once, which is 10 to 28 MB. Its room in the log's pool is 8 MiB, and its batches need the same room and wait in the same queue. So a batch was turned away or stood behind many full blocks.
+Every call also looks up and submits its rows again twice a second, so the longer the queue was, the more slowly it moved. The receipts that a cycle needs are ordered first, but are applied only after the blocks before them.
+
+## Fix
+
+Each of the three limiters has 4,096 rows in place of 32,768, which together is about one block. A member may still have 2,048 in progress. The limiter of mandates keeps its size, since only one mandate of a member for each venue is ever on its way.
+
+## Tests
+
+test/hostile: `TestALeaguesRequestsLeaveRoomInTheLogForBatches` printed `an authority has taken 96 full calls` before the fix. It counts what is let in, and measures no time. The first cases were run again on the same four cores.
+
+| | before | after |
+| --- | --- | --- |
+| another member's acknowledgement | none in 188 s | 12 s at the flood's start, and then 0.6 to 6 s |
+| requests answered in a second | 1,100 | 2,900 |
+| a cycle of three attempts, with a ledger changed so that its locks block every request | not settled after 230 s | 42 s and 57 s, or up to 29 s of an authority's processor time |
+
+So the worst cycle that was found takes a twentieth of the processor time that the smallest authority has in five minutes, and lateness does not grow with the default cycle.
+
+## Cost
+
+`RETRY_LATER` comes sooner. Four full calls fill a limiter, and a call that skips the line has at most 16 rows, where it had 128. An authority answers at most 4,096 requests for one ledger in a round trip, or in a second while a lock blocks them.
+No format has changed.
+
+## The attempt to break it
+
+Nobody else has tried yet. The limiter of `PlaceOrders` was read and left, since no batch waits in a ledger's log. A Byzantine authority needs no limiter, and can order as many of a league's requests as their quotas allow. That was not run.
