@@ -327,3 +327,18 @@ The rest of the table is by reading.
 **Seen, and left.** An open trade's holds can be of a later moment than its state, and a mandate's open amounts of a later one than its limits. Each part was true during the call, and neither answer is promised to last.
 
 **Not reached.** The test moved whole blocks, and had no repair, handover or archived day. No change was placed in a gap on real processes.
+
+## Floods of requests, forgotten records on a disk, and small books
+
+One reviewer tried to break [core-long-queue-delays-the-lock](../bugs/core-long-queue-delays-the-lock.md#the-attempt-to-break-it), and could not. Measuring the lateness that it left found [api-requests-crowd-out-batches](../bugs/api-requests-crowd-out-batches.md).
+
+| what was run, in tests that were not kept | result |
+| --- | --- |
+| 98 histories of 45 long cycles, with dates, sides, holds, cancellations, backlogs and changes of `fail_days`. Each state machine had a real archive, which dropped its days' indexes and was reopened or wiped at random, beside a twin with all its records in memory. Every acknowledged row was sent again in each cycle until it was forgotten, and now and then after that. | The twins agreed. No answer or ending changed, nothing was forgotten early or came back, and no block needed an archived record. |
+| 102,000 books of up to ten obligations with amounts of up to 2^63-1, whole and peeled, half of them with urgent marks. Legs, reasons and due exchanges were checked in big integers, and the bound on value against every subset. | passed |
+
+A draft of the first failed, because it set `trade_days` to 0.
+
+**Seen, and left.** A trade that settles long before its distant last day is remembered after that cycle's outcomes are archived. Its status is then still right, but is read from cold storage. No open trade's status was.
+
+**Not reached.** The moving of blobs to the archive folder was only read. The histories had no venues, shapes or new keys.
