@@ -46,6 +46,11 @@ func main() {
 			err = errors.New("-midnight is only for the market")
 		}
 	}
+	flag.Visit(func(f *flag.Flag) {
+		if (f.Name == "faults" || f.Name == "only") && (s.scene == days || s.scene == "scale") {
+			err = fmt.Errorf("-%s is only for the market and the clerks, since -play %s has faults of its own", f.Name, s.scene)
+		}
+	})
 	if err == nil && s.dir == "" && *record == "" {
 		s.dir, err = os.MkdirTemp("", "korvane-independent-")
 	}
