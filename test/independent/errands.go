@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/client"
@@ -276,13 +277,15 @@ func (c *clerk) fundInAHalt(round int) {
 // grantAndRevoke gives a mandate whose answers are lost, and from another desk revokes it as soon as it is in force.
 func (c *clerk) grantAndRevoke(round int) {
 	limit := uint64(1000 + round)
-	// granted returns the number under which an authority has this round's mandate in force, or 0.
-	granted := func() uint64 {
+	// ask returns the number of the last mandate or revocation at some authority, and whether this round's mandate is in force there.
+	ask := func() (uint64, bool) {
 		list, _ := c.insist(c.ctx, groups[council], 1, 1, &pb.GetMandatesRequest{Pass: c.authToken(c.name, council), TermsOnly: true}).(*pb.GetMandatesResponse)
-		if i := slices.IndexFunc(list.GetMandates(), func(s *pb.MandateStatus) bool { return s.Live && s.Mandate.GetCashLimit() == limit }); i >= 0 {
-			return list.Mandates[i].Mandate.Number
+		for _, s := range list.GetMandates() {
+			if s.Mandate.GetVenue() == oldVenue {
+				return s.Mandate.Number, s.Live && s.Mandate.CashLimit == limit
+			}
 		}
-		return 0
+		return 0, false
 	}
 	c.door.losing.Store(true)
 	waiting, returned := context.WithCancel(c.ctx)
@@ -292,7 +295,9 @@ func (c *clerk) grantAndRevoke(round int) {
 	}()
 	var number uint64
 	for number == 0 && sleep(waiting, cycle/10) {
-		number = granted()
+		if last, inForce := ask(); inForce {
+			number = last
+		}
 	}
 	for t := (transcript{Code: 4}); number != 0 && t.Code != 0 && sleep(c.ctx, cycle/10); {
 		t = c.command(noMishap, "", "mandate --member %s %s --revoke --genesis %s", c.name, oldVenue, c.cluster.GenesisPath())
@@ -301,8 +306,13 @@ func (c *clerk) grantAndRevoke(round int) {
 	<-waiting.Done()
 	if number != 0 {
 		c.awaitCut(c.known().open(now()))
-		again := granted()
-		c.observe(mandatesBind, "a mandate that was given once stays revoked, though its answer was lost", again <= number, "number", number, "came back as", again)
+		last, inForce := ask()
+		// Five authorities have taken the revocation, but the one that answers may lag. Only answers count, so an outage uses up no tries.
+		for tries := 0; last <= number && tries < 600 && sleep(c.ctx, 100*time.Millisecond); tries++ {
+			last, inForce = ask()
+		}
+		c.observe(mandatesBind, "a revocation that the command reports has been taken", last > number, "number", number, "is still followed by nothing")
+		c.observe(mandatesBind, "a mandate that was given once stays revoked, though its answer was lost", last <= number || !inForce, "number", number, "came back as", last)
 	}
 }
 
