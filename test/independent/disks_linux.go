@@ -108,6 +108,7 @@ func (e *episode) writeUntilOneStops(group int, most time.Duration) {
 func (e *episode) failSyncs(group int) {
 	nodes := groups[group]
 	e.excuse(nodes, "no space left on device|input/output error")
+	e.markDamaged(nodes)
 	e.each("fail syncs", nodes, func(id protocol.NodeID) error { return e.disks[id].FillPool(0) })
 	e.writeUntilOneStops(group, time.Minute)
 	sleep(e.ctx, cycle)

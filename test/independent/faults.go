@@ -209,9 +209,17 @@ func (e *episode) rollback(nodes []int) {
 	e.forgot(nodes)
 }
 
+// markDamaged lets nodes ask for a restart from now on.
+func (e *episode) markDamaged(nodes []int) {
+	for _, node := range nodes {
+		e.damaged[node].Store(true)
+	}
+}
+
 // damage flips a bit in, cuts short or removes about a fifth of each node's files.
 func (e *episode) damage(nodes []int) {
 	e.kill(nodes)
+	e.markDamaged(nodes)
 	seed := e.dice.Uint64()
 	e.each("damage", nodes, func(id protocol.NodeID) error {
 		dice := rand.New(rand.NewPCG(seed, uint64(id)))

@@ -193,7 +193,7 @@ func (j *judge) notes() {
 		if i >= 0 {
 			text = crashes[i].Text
 		}
-		j.hold(staysUp, "a node ends only when it is killed, or to start again", i < 0, text)
+		j.hold(staysUp, "a node ends only when it is killed, or to repair damage that was really done", i < 0, text)
 	}
 	span := time.Duration(j.entries[len(j.entries)-1].Got-j.entries[0].Got) * time.Microsecond
 	j.heading = fmt.Sprintf("A run with %s: %d entries over %s.\n%s.",

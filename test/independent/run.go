@@ -71,6 +71,10 @@ type run struct {
 	disks    *disks
 	// excuses has, for a node whose disk is failing, a pattern for the complaint with which it may stop.
 	excuses [nodeCount]atomic.Value
+	// damaged marks a node whose files were ever damaged. A wipe does not clear it, since an old disk may be put back.
+	damaged [nodeCount]atomic.Bool
+	// closing is set when the run is over, and the nodes are told to stop.
+	closing atomic.Bool
 	sdk     *client.Client
 	secrets sync.Map // private keys, by their public keys
 	today   time.Time
@@ -188,6 +192,7 @@ func play(ctx context.Context, s settings) (err error) {
 		return err
 	}
 	defer func() {
+		r.closing.Store(true)
 		err = errors.Join(err, r.cluster.Close())
 		if r.disks != nil {
 			err = errors.Join(err, r.disks.unmount())
@@ -209,13 +214,15 @@ func play(ctx context.Context, s settings) (err error) {
 	return perform(ctx)
 }
 
-// noteExit records a node that has ended by itself. That is a crash, unless it lies, asks for a restart, retires, or has a failing disk.
+// noteExit records a node that has ended by itself. That is a crash, unless it lies, retires, has a failing disk,
+// or asks for a restart when its disk was damaged or the run is over.
 func (r *run) noteExit(exit localnet.Exit) {
 	complaint, _ := r.excuses[exit.Node].Load().(string)
 	switch {
 	case exit.Code == localnet.RetiredCode && exit.Worker == 0:
 		r.retirements[exit.Node].Add(1)
-	case exit.Code == localnet.RetiredCode || exit.Code == localnet.RestartCode || r.lying[exit.Node].Load():
+	case exit.Code == localnet.RetiredCode || r.lying[exit.Node].Load():
+	case exit.Code == localnet.RestartCode && (r.damaged[exit.Node].Load() || complaint != "" || r.closing.Load()):
 	case complaint != "":
 		r.observe(diskFailure, "a node whose disk fails stops with exit code 1, and says why", exit.Code == 1 && regexp.MustCompile(complaint).MatchString(exit.Log), exit, exit.Log)
 	default:
