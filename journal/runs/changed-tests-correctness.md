@@ -574,3 +574,16 @@ See [sdk-renewal-undoes-permanence](../bugs/sdk-renewal-undoes-permanence.md).
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | 949e6825: `TestRenewingAPermanentProofAgainLeavesItPermanent` takes its handover from `handoverAfter` | No. A new test needs the same three lines. | Yes, by test. The handover and the assertion are the same. It failed 30 runs of 30 without the learning, and as many without the second call. With the fix it passed 200 under the race detector. |
+
+## Liars that crashed themselves
+
+See [the independent check](independent-check-correctness.md). These are the changes of 2e6bf560.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The adversary is told who lies | Yes, for the independent check, whose liars are in any seats. | Yes, by reading. Only that check sets `KORVANE_LIARS`. test/byzantine and test/watch get the first seats, as before. |
+| It passes over a batch with a name that it does not know | Yes. An amendment makes such a batch honest. | Yes, by reading. Any other error still panics. A run that met such a batch used to crash, so no run that passed has changed, and each attack must still be logged as made. |
+| A panic of the adversary fails the independent check | No. It is a new rule. | Stricter. It cannot fail CI, since no test deals the liars' faults. It does not see a fatal error of the runtime, or a panic of the liar that trickles. |
+
+Every long test of test/byzantine passed once on 1f1af765, but for the one that needs `-replays`. That took two runs. The first was given Go's default limit of ten minutes by mistake, shared its places
+with other clusters, and was cut off with three tests unfinished and none failed. The second ran those three.

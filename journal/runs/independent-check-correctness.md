@@ -260,7 +260,7 @@ These runs have the same service. The first has the new rule, but does not tell 
 | `-seed 122 -faults liars -midnight 90s -duration 1s -rate 60 -cycle 2s -workers 1` | 7, with 22 nodes corrupted | 13,870 obligations in 80 cycles | Passed, with no panic. |
 | `-seed 123 -play clerks -duration 1s -workers 2` | 28, with 3 handovers | 1,250 commands | Passed. |
 
-Days with liars were not run, because `-play days` deals its own faults whatever `-faults` says.
+Days with liars were not run, because `-play days` deals its own faults whatever `-faults` said. That mix is now refused.
 
 A reading of the judges found these rows to be judged less than their labels suggest. Where it could be done, the records and the logs of the thirteen runs were searched for what the judge would miss.
 
@@ -285,6 +285,21 @@ The service changed while these runs were made, so two more were made on ddb06c2
 | --- | --- | --- | --- |
 | `-seed 124 -faults basic -duration 1s -rate 60 -cycle 2s -workers 1` | 9, with 3 handovers | 6,373 obligations in 61 cycles | Passed. |
 | `-seed 125 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 704 commands | Passed. |
+
+### Two of those judges are now stricter
+
+| row | the rule now | the planted bug |
+| --- | --- | --- |
+| V1, for clerks | After the command has reported a revocation, some authority must list a later number than the mandate's. Since one may lag, up to 600 more answers are awaited, over a minute or more. An outage uses up none of them. | The SDK reports a revocation and sends nothing. |
+| X3, N1 | Exit code 75 is a crash, unless that node's disk is failing, was damaged or had failed syncs earlier in the run, or the run is over. | A replica asks for a restart once, two seconds after its first start. |
+
+With both bugs planted, `TestClerks` passed as it was, and now reports V1 and X3 and nothing else. Without them, `TestShortRun`, `TestClerks` and `TestDays` each passed once. None of those three damages a disk, so none excuses an exit with 75 before its end.
+By reading, that code comes only from an archive's index that cannot be read or merged, or an archived record that cannot be recalled. A kill, a wipe or an old copy of a disk should cause neither.
+
+`-seed 126 -only "d disks" -duration 60s -rate 60 -cycle 2s -workers 1` passed, with 8 damaged disks and 14 old ones. No node asked for a restart in it, so the excuse is shown only by `TestANodeMayAskForARestartOnlyIfItsOwnDiskWasHarmed`.
+**No exit with 75 was found that damage does not explain.** The second of the two above could not be traced, since its log was not kept.
+
+**18 is judged as before.** On a thin volume a sync fails only if it needs a new block, and a node may have nothing to sync once its peers have stopped. So a rule that a node must stop could blame a sound one.
 
 ## On bfd13bc
 
