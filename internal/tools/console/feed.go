@@ -105,7 +105,7 @@ func (v *view) advance() {
 	for _, group := range v.report.Groups {
 		for _, node := range group.Nodes {
 			if node.Name == v.report.Council.Source {
-				committed = min(node.Settled, v.report.Committed)
+				committed = min(node.Settled, max(v.report.Committed, v.report.LeastCommitted))
 			}
 		}
 	}

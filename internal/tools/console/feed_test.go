@@ -18,3 +18,15 @@ func TestNoOtherAuthorityCanMoveTheTimelineIntoTheFuture(t *testing.T) {
 		t.Errorf("the timeline begins with cycle %d, and not %d", v.first, want)
 	}
 }
+
+func TestTheTimelineHasTheLatestCyclesWhileTooFewAuthoritiesSign(t *testing.T) {
+	v := view{first: 1, report: status.Report{
+		LeastCommitted: 1000,
+		Council:        &status.Council{Source: "authority/0"},
+		Groups:         []status.Group{{Nodes: []status.Node{{Name: "authority/0", Settled: 1000}}}},
+	}}
+	v.advance()
+	if want := uint64(1000 - Shown + 1); v.first != want {
+		t.Errorf("the timeline begins with cycle %d, and not %d", v.first, want)
+	}
+}

@@ -15,9 +15,6 @@ import (
 // A cycle is late a tenth of its length after its cut-off, within these bounds.
 const minGrace, maxGrace = 2 * time.Second, 30 * time.Second
 
-// latestDueMS bounds a cut-off that only a liar has given, since JSON has no year after 9999.
-const latestDueMS = 1 << 47
-
 var titles = [...]string{protocol.Council: "Council", protocol.TitleNet: "TitleNet", protocol.ReserveLedger: "ReserveLedger"}
 
 func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.NodeID) {
@@ -36,23 +33,33 @@ func (s *observations) answers(id protocol.NodeID) bool {
 
 func (s *observations) ready(id protocol.NodeID) bool { return s.answers(id) && s.infos[id].Signing }
 
-// vouched returns the highest figure that some honest node has reached. If too few answer
-// for that, it is the lowest that any gives.
-func (s *observations) vouched(g protocol.Group, figure func(client.Info) uint64) uint64 {
-	var figures []uint64
+// figures returns what the nodes of a group that sign say, lowest first.
+func (s *observations) figures(g protocol.Group, figure func(client.Info) uint64) (figures []uint64) {
 	for _, id := range nodesOf(g, s.ready) {
 		figures = append(figures, figure(s.infos[id]))
 	}
-	if len(figures) == 0 {
-		return 0
-	}
 	slices.Sort(figures)
-	return figures[max(0, len(figures)-1-g.Faults())]
+	return figures
 }
 
-func (s *observations) settled(g protocol.Group) uint64 {
-	return s.vouched(g, func(i client.Info) uint64 { return i.SettledCycle })
+// vouched returns the highest figure that some honest node has reached. If too few sign for that, it is zero.
+func (s *observations) vouched(g protocol.Group, figure func(client.Info) uint64) uint64 {
+	figures := s.figures(g, figure)
+	if len(figures) <= g.Faults() {
+		return 0
+	}
+	return figures[len(figures)-1-g.Faults()]
 }
+
+// agreed returns the vouched figure, and whether liars cannot have lowered it either. That always holds while a quorum signs.
+func (s *observations) agreed(g protocol.Group, figure func(client.Info) uint64) (uint64, bool) {
+	figures, vouched := s.figures(g, figure), s.vouched(g, figure)
+	return vouched, len(figures) > g.Faults() && figures[g.Faults()] <= vouched
+}
+
+func settledCycle(i client.Info) uint64 { return i.SettledCycle }
+
+func (s *observations) settled(g protocol.Group) uint64 { return s.vouched(g, settledCycle) }
 
 func (s *observations) health(id protocol.NodeID) Health {
 	g, info := id.Group(), s.infos[id]
@@ -85,33 +92,61 @@ func (s *observations) signs(id protocol.NodeID) bool {
 	return health == Signing || health == InHandover
 }
 
+// final returns the last cycle that every group has settled. A group in which too few sign to vouch for that can only lower it.
+// One that is wholly silent leaves only the others to go by, and the report says that it is.
+func (s *observations) final() uint64 {
+	final, vouched := uint64(math.MaxUint64), false
+	for _, g := range protocol.Groups {
+		switch figures := s.figures(g, settledCycle); {
+		case len(figures) > g.Faults():
+			final, vouched = min(final, s.settled(g)), true
+		case len(figures) > 0:
+			final = min(final, figures[0])
+		}
+	}
+	if !vouched {
+		return 0
+	}
+	return final
+}
+
+// awaited returns the oldest cycle that is not final, and its cut-off, by the groups that agree on both. Both are zero if none does.
+func (s *observations) awaited() (cycle uint64, due time.Time) {
+	for _, g := range protocol.Groups {
+		settled, cycleAgreed := s.agreed(g, settledCycle)
+		dueMS, dueAgreed := s.agreed(g, func(i client.Info) uint64 { return uint64(i.Due.UnixMilli()) })
+		if !cycleAgreed || !dueAgreed {
+			continue
+		}
+		if cycle == 0 || settled+1 < cycle {
+			cycle = settled + 1
+		}
+		if at := time.UnixMilli(int64(dueMS)); due.IsZero() || at.Before(due) {
+			due = at
+		}
+	}
+	return cycle, due
+}
+
 func (s *observations) judge() Report {
 	r := Report{Network: s.network.Name, Currency: s.network.Currency, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
 	r.Closed = s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle })
 	r.Committed = s.settled(protocol.Council)
-	// A ledger that is wholly silent leaves only the other to go by, and the report says that it is.
-	r.Final = ^uint64(0)
+	r.Final = s.final()
+	if figures := s.figures(protocol.Council, settledCycle); len(figures) > 0 {
+		r.LeastCommitted = figures[0]
+	}
+	r.councilUnknown = len(nodesOf(protocol.Council, s.ready)) <= protocol.Council.Faults()
 	for _, g := range protocol.Groups {
 		r.addGroup(s, g)
 		r.addHandover(s, g)
 		r.addArchives(s, g)
-		ready := nodesOf(g, s.ready)
-		if len(ready) == 0 {
-			continue
-		}
-		// Among fewer than a quorum, a figure need not lie between two honest ones.
-		if len(ready) < g.Quorum() {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s's figures are unconfirmed: they are only the word of %s.", titles[g], list(ready)))
-		}
-		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return min(uint64(i.Due.UnixMilli()), latestDueMS) })))
-		r.Final = min(r.Final, s.settled(g))
-		if r.Due.IsZero() || due.Before(r.Due) {
-			r.Due = due
+		if ready := nodesOf(g, s.ready); len(ready) > 0 && len(ready) < g.Quorum() {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s's figures may be too low or missing, since it is heard only from %s.", titles[g], list(ready)))
 		}
 	}
-	if r.Due.IsZero() {
-		r.Final = 0
-	}
+	var awaited uint64
+	awaited, r.Due = s.awaited()
 	overview := r.addCouncil(s)
 	r.addShards(s)
 	r.addClocks(s)
@@ -123,14 +158,14 @@ func (s *observations) judge() Report {
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)
 	when := "Nothing can settle."
 	if overdue {
-		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", r.Final+1, late.Round(time.Second))
+		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", awaited, late.Round(time.Second))
 	}
 	halted := s.vouched(protocol.Council, func(i client.Info) uint64 { return map[bool]uint64{true: 1}[i.Halted] }) == 1
 	switch {
 	case !slices.Contains(s.errs[:], nil):
 		r.State = Unreachable
 		r.Headline = "No node answers."
-		r.WaitingFor = []string{fmt.Sprintf("The network is not running, or cannot be reached from here: %v", s.errs[0])}
+		r.WaitingFor = []string{fmt.Sprintf("The network is not running, or cannot be reached from here: %.200q", s.errs[0].Error())}
 	case r.State == Stalled:
 		r.Headline = when
 	case tooEarly:

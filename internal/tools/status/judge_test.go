@@ -86,11 +86,11 @@ func TestJudge(t *testing.T) {
 		"only two authorities sign, and may both lie": {func(s *observations) {
 			s.kill(2, 3, 4, 5, 6)
 			s.edit(0, 1, func(i *client.Info) { i.ClosedCycle, i.SettledCycle = 99, 99 })
-		}, Stalled, -3, "! Council's figures are unconfirmed: they are only the word of authority/0, authority/1."},
-		"two of four authorities that sign can make a cycle seem late": {func(s *observations) {
+		}, Stalled, -3, "Too few authorities sign to vouch for the council's cycles or its intake.\nCycles: 10 final."},
+		"two of four authorities that sign cannot make a cycle seem late": {func(s *observations) {
 			s.kill(4, 5, 6)
 			s.edit(0, 1, func(i *client.Info) { i.Due = time.UnixMilli(1) })
-		}, Stalled, -1, "! Council's figures are unconfirmed"},
+		}, Stalled, -1, "STALLED: Nothing can settle."},
 		"rows wait at three authorities": {func(s *observations) {
 			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
 		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
@@ -156,5 +156,50 @@ func TestAByzantineNodeCannotKeepTheReportFromBeingPrinted(t *testing.T) {
 		if _, err := json.Marshal(s.judge()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// While a group lacks its quorum, its liars can be half of those that sign, or all of them.
+func TestLiarsAmongFewSignersCannotInventAFigure(t *testing.T) {
+	for name, down := range map[string][]protocol.NodeID{
+		"four authorities sign":    {4, 5, 6},
+		"three authorities sign":   {3, 4, 5, 6},
+		"two authorities sign":     {2, 3, 4, 5, 6},
+		"two replicas sign":        {9, 10},
+		"one replica signs":        {8, 9, 10},
+		"nobody but liars answers": {2, 3, 4, 5, 6, 8, 9, 10, 11, 12, 13, 14},
+	} {
+		for _, lie := range []client.Info{
+			{ClosedCycle: 99, SettledCycle: 99, Due: time.UnixMilli(2e12), Intake: client.IntakeBacklog{WaitingRows: 99, OldestWait: time.Hour}},
+			{ClosedCycle: 10, SettledCycle: 10, Due: time.UnixMilli(1)},
+			{Due: well().infos[0].Due},
+		} {
+			s := well()
+			s.kill(down...)
+			for _, id := range []protocol.NodeID{0, 1, 7} {
+				lie.Signing, lie.Hears = true, s.infos[id].Hears
+				s.infos[id] = lie
+			}
+			r := s.judge()
+			if max(r.Closed, r.Committed, r.Final) > 10 || r.Intake != (Intake{}) || r.Headline != "Nothing can settle." || !r.Due.IsZero() && !r.Due.Equal(well().infos[0].Due) {
+				t.Errorf("%s, and the cut-off is said to be at %v:\n%s", name, r.Due, r)
+			}
+			s.at = s.at.Add(2 * time.Minute)
+			if r := s.judge(); !r.Due.IsZero() && r.Headline != "Cycle 11 is 1m0s past its cut-off." {
+				t.Errorf("%s, a minute after the cut-off of cycle 11:\n%s", name, r)
+			}
+		}
+	}
+}
+
+// An error may be a node's own words, and a terminal obeys some characters.
+func TestANodesErrorCannotRewriteTheReport(t *testing.T) {
+	s := well()
+	for id := range protocol.NodeID(protocol.Nodes) {
+		s.kill(id)
+	}
+	s.errs[0] = errors.New("\x1b[2J\u009bH\r\nSETTLING: Cycle 10 is final on both ledgers." + strings.Repeat(" ", 2000))
+	if text := s.judge().String(); strings.ContainsAny(text, "\x1b\u009b\r") || strings.Count(text, "\n") != 2 || len(text) > 500 {
+		t.Errorf("the report is %q", text)
 	}
 }

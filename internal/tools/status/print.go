@@ -48,9 +48,16 @@ func (r Report) String() string {
 	}
 	_ = w.Flush() // A builder takes everything.
 
-	fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
-	fmt.Fprintf(&b, "Intake: %d rows waiting, the oldest for %.1f s. Members being refused for lack of room: %d.\n",
-		r.Intake.WaitingRows, r.Intake.OldestWaitSeconds, r.Intake.RefusedMembers)
+	if r.councilUnknown {
+		b.WriteString("\nToo few authorities sign to vouch for the council's cycles or its intake.\n")
+		if r.Final > 0 {
+			fmt.Fprintf(&b, "Cycles: %d final.\n", r.Final)
+		}
+	} else {
+		fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
+		fmt.Fprintf(&b, "Intake: %d rows waiting, the oldest for %.1f s. Members being refused for lack of room: %d.\n",
+			r.Intake.WaitingRows, r.Intake.OldestWaitSeconds, r.Intake.RefusedMembers)
+	}
 	if r.Intake.ReportedRows > 0 {
 		fmt.Fprintf(&b, "Members say that they hold back %d more rows, and that the oldest has waited %.1f s.\n", r.Intake.ReportedRows, r.Intake.ReportedWaitSeconds)
 	}

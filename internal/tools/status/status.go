@@ -58,17 +58,23 @@ type Report struct {
 	Warnings   []string `json:"warnings"`
 
 	// The last cycles that the council has cut and committed, and that both ledgers have applied.
+	// Like the figures of intake, they are zero if too few nodes sign to vouch for any.
 	Closed    uint64 `json:"closed_cycle"`
 	Committed uint64 `json:"committed_cycle"`
 	Final     uint64 `json:"final_cycle"`
-	// Due is the cut-off of the cycle after Final.
+	// Due is the cut-off of the oldest cycle that is not final, if enough nodes agree on it.
 	Due time.Time `json:"due,omitzero"`
+	// LeastCommitted is the lowest committed cycle that any authority gives that signs. It may be a liar's word, so it is never shown.
+	LeastCommitted uint64 `json:"-"`
 
 	Intake Intake `json:"intake"`
 
 	Groups []Group `json:"groups"`
 	// Council is nil without a watch key that an authority takes.
 	Council *Council `json:"council,omitempty"`
+
+	// councilUnknown says that too few authorities sign to vouch for any figure.
+	councilUnknown bool
 }
 
 // A Group is the health of the council or of a ledger.
