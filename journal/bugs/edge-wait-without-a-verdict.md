@@ -25,3 +25,9 @@ Four commands in `governance.txtar`. Before the fix the first exited with 3. On 
 ## Cost
 
 A wait for a mistyped digest gets 4, where it got 3. So does one for a motion that lapsed and has dropped out of the list, or it gets 5 if it has sent an approval. The message names the possible causes.
+
+## The attempt to break it
+
+Nothing was found. By reading, five authorities that answer `MOTION_CLOSED` and five that report no later amendment have an honest one in common, so the fetch cannot miss the enactment.
+A motion that has just lapsed stays in the list, so a wait for it still gets 3.
+A proposal that is refused gets 3 with `--wait` too, as any refusal does, and its message says whether that is provisional.

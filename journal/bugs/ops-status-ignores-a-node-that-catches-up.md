@@ -21,3 +21,9 @@ Two cases of `TestJudge`, which had no warning before the fix.
 ## Cost
 
 `status` exits with 7 for as long as such an authority says so.
+
+## The attempt to break it
+
+Nothing was found. By reading, a liar gains nothing, since it could raise both warnings before by saying that it signs. Each names only the node that says so, and neither changes the state.
+A node that restarts gives 7 only while it says that it lacks history or that rows wait, as W2 asks. The tests that want 0 poll for it, and the independent check takes 7 as well.
+The four tests of `status` and the two of the console on real clusters in test/watch passed, once each.

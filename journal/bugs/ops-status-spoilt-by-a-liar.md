@@ -15,13 +15,27 @@ Those values went into the report unchecked. When fewer than a quorum sign, the 
 
 ## Fix
 
-An overview with such an age is left out, and the cut-off is bounded. The figures of so few nodes are called unconfirmed, and the nodes are named.
-They are still shown, since they are all that an operator has in such an outage, and the console finds the latest cycles by them.
+An overview with such an age is left out. A figure is left out, or is 0 in JSON, unless more nodes than may lie have reached it.
+A group tells which cycle is late, and by how much, only if liars can have neither raised nor lowered either. That always holds while a quorum signs.
+With fewer, a cycle's number can still be too low, and the report says so. The console finds the latest cycles by a figure that is never shown.
+
+A node's error is quoted, and cut to 200 characters.
 
 ## Tests
 
 `TestAByzantineNodeCannotKeepTheReportFromBeingPrinted` failed in all four cases before the fix, and so did two cases of `TestJudge`.
+`TestLiarsAmongFewSignersCannotInventAFigure` and `TestANodesErrorCannotRewriteTheReport` failed before the second fix.
+`TestTheTimelineHasTheLatestCyclesWhileTooFewAuthoritiesSign` guards what the console could do before it.
 
 ## Cost
 
-One more line in the report of such a group.
+One more line in the report of such a group. With five authorities down it has no cycles cut or committed, and no intake. `--json` still has what each node says of itself.
+
+## The attempt to break it
+
+The first fix kept the figures of so few nodes, and called them unconfirmed. That was a warning in place of a fix, since O1 says that they are not believed.
+By test, liars still chose the cycle and the delay in the headline, and the plain fields of the JSON. One lying replica could do so with two of its peers down.
+
+By test, the `UNREACHABLE` report printed the error of authority/0 as it came. That can be the node's own words, with escapes that clear a terminal and a line that says `SETTLING`.
+
+Both are fixed above. By reading, no other words of a node reach the text. The console shows them only as text or in a tooltip, an error has at most 2 KiB on the wire, and no metric has a peer's words for a label.

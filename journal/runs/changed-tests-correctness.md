@@ -587,3 +587,12 @@ See [the independent check](independent-check-correctness.md). These are the cha
 
 Every long test of test/byzantine passed once on 1f1af765, but for the one that needs `-replays`. That took two runs. The first was given Go's default limit of ten minutes by mistake, shared its places
 with other clusters, and was cut off with three tests unfinished and none failed. The second ran those three.
+
+## Waits for motions, and `status` beside liars
+
+See [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md) and [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 2e5f79ec: `governance.txtar` has four more commands | No. | Stricter, by test. No old line changed, and it fails with the fix undone. It wins no race: the motion's amendment has been fetched by then, and no motion has the other digest. |
+| 4ee228a5, 36e3e413: `TestJudge` has four more cases | No. | Stricter, by reading. No old case changed, and none has a real clock. Two of them asked only for a warning beside a liar's figure. They now ask that the figure is not shown. |

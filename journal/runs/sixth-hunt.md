@@ -342,3 +342,13 @@ A draft of the first failed, because it set `trade_days` to 0.
 **Seen, and left.** A trade that settles long before its distant last day is remembered after that cycle's outcomes are archived. Its status is then still right, but is read from cold storage. No open trade's status was.
 
 **Not reached.** The moving of blobs to the archive folder was only read. The histories had no venues, shapes or new keys.
+
+## Venues' and set-up commands' exit codes
+
+The attempt to break three fixes of `status` and `--wait` found two more faults, which are in [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md#the-attempt-to-break-it).
+
+On real processes, a venue ran 16 commands without a mandate and with every node down. It ran two before its admission, and submitted, awaited and proved a trade once it had mandates.
+The set-up commands were given about 35 wrong flags, files and folders. No exit code misled.
+Some wrong values, such as `keygen --as authority/9`, get 1 rather than 2. `keygen` takes a name with a control character, which by reading no genesis or motion then accepts.
+
+**Not reached.** `join` and `consent` beyond their usage, a suspended venue, and a real Byzantine process beside `status`.
