@@ -346,6 +346,7 @@ A draft of the first failed, because it set `trade_days` to 0.
 ## Venues' and set-up commands' exit codes
 
 The attempt to break three fixes of `status` and `--wait` found two more faults, which are in [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md#the-attempt-to-break-it).
+The first form of their fix failed test/layout, because it assigned two values on one line.
 
 On real processes, a venue ran 16 commands without a mandate and with every node down. It ran two before its admission, and submitted, awaited and proved a trade once it had mandates.
 The set-up commands were given about 35 wrong flags, files and folders. No exit code misled.

@@ -99,7 +99,8 @@ func (s *observations) final() uint64 {
 	for _, g := range protocol.Groups {
 		switch figures := s.figures(g, settledCycle); {
 		case len(figures) > g.Faults():
-			final, vouched = min(final, s.settled(g)), true
+			final = min(final, s.settled(g))
+			vouched = true
 		case len(figures) > 0:
 			final = min(final, figures[0])
 		}
