@@ -596,3 +596,12 @@ See [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md) and [o
 | --- | --- | --- |
 | 2e5f79ec: `governance.txtar` has four more commands | No. | Stricter, by test. No old line changed, and it fails with the fix undone. It wins no race: the motion's amendment has been fetched by then, and no motion has the other digest. |
 | 4ee228a5, 36e3e413: `TestJudge` has four more cases | No. | Stricter, by reading. No old case changed, and none has a real clock. Two of them asked only for a warning beside a liar's figure. They now ask that the figure is not shown. |
+
+## Two stricter judges of the independent check
+
+See [the record of the check](independent-check-correctness.md#two-of-those-judges-are-now-stricter).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| b3c5a634: a revocation that a clerk's command reports must be listed | It passed a revocation that did nothing. | Stricter, by reading. The old rule is kept. Only answers use up the 600 tries, so a false alarm needs every one of them to come from an authority that lags. |
+| 0a5bf928: exit code 75 is excused only for a harmed disk, or as the run ends | It excused that code always. | Stricter, by reading. The code has one source, an archive that reports a failure, so a node that gives it with a sound disk has broken X3. |
