@@ -34,3 +34,6 @@ The number is now checked by the schedule that gives the cut-off, so a call with
 
 **By reading.** The later schedule cannot be wrong for the state that was read, since no amendment or repair changes the cut-off of a cycle that is closed.
 A council's configuration version changes only in a block or a restore, and both tell the node before they let a reader in. The end of a job does not change it. The operator's timelines already read the schedule last.
+
+**A second reviewer, on that second cure.** By test, `TestACycleIsRefusedByTheScheduleThatWouldGiveItsCutoff` fails if the number alone is checked by the older schedule, and both tests fail if the schedule is read first.
+By reading, a bad number now reaches the council, where it costs one lookup of a record that is never archived, as any future cycle's number does. It is refused before any certificate is proved. Nothing more was found.

@@ -29,3 +29,6 @@ None. No format and no signed bytes changed.
 ## The attempt to break it
 
 Its author [moved the shard on after every read](../runs/sixth-hunt.md#changes-between-two-reads-of-one-call) of all three kinds of page, and found nothing more.
+
+A second reviewer found nothing either. By test, the fix's test fails with the old order of reads, and no page changed when [a repair or a new retention cut-off](../runs/sixth-hunt.md#changes-between-two-reads-of-one-call) fell between two reads.
+By reading, the test has no goroutine or clock. `Unsettled` and an index's first batch read the earlier cycle's record only after a later cut or batch has been seen, and `savedIn` checks that it is there.

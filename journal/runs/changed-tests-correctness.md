@@ -605,3 +605,11 @@ See [the record of the check](independent-check-correctness.md#two-of-those-judg
 | --- | --- | --- |
 | b3c5a634: a revocation that a clerk's command reports must be listed | It passed a revocation that did nothing. | Stricter, by reading. The old rule is kept. Only answers use up the 600 tries, so a false alarm needs every one of them to come from an authority that lags. |
 | 0a5bf928: exit code 75 is excused only for a harmed disk, or as the run ends | It excused that code always. | Stricter, by reading. The code has one source, an archive that reports a failure, so a node that gives it with a sound disk has broken X3. |
+
+## A cycle's number and its cut-off
+
+See [edge-cutoff-from-before-a-sync](../bugs/edge-cutoff-from-before-a-sync.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 4115f151: `TestACycleThatCommitsDuringAReadHasItsOwnCutoff` fails if `readCycle` returns an error | No. The function has a new result. | Yes, by test. Its set-up and both assertions are as they were. With the schedule read first it still fails, with a cut-off ten minutes early. It has no goroutine or clock. |

@@ -326,7 +326,12 @@ The rest of the table is by reading.
 
 **Seen, and left.** An open trade's holds can be of a later moment than its state, and a mandate's open amounts of a later one than its limits. Each part was true during the call, and neither answer is promised to last.
 
-**Not reached.** The test moved whole blocks, and had no repair, handover or archived day. No change was placed in a gap on real processes.
+**Repairs and retention, in a second reviewer's test that was not kept.** Eleven random histories had plain and dated trades, cancellations, 24 repairs of the schedule and 48 new retention cut-offs.
+Each of those was placed after each read in turn. Every case ran twice: once reading on, and once cut short and begun again with the same cache, as when a day is archived.
+That made about 42,000 pages, 1,200 row and outcome proofs, 450 queries for a status and 950 statements. Each was the answer of a node that was level, or was refused as early. No index that was left behind gave another page.
+The test failed, as it should, on a planted bug that let a later cancellation count. `TestReadersNeverMissARecordOnItsWayToDisk` already archives days on a real disk under its readers.
+
+**Not reached.** Both tests moved whole blocks, kept their records in memory and had no handover. They called the functions that read records, so the handlers around those were only read. No change was placed in a gap on real processes.
 
 ## Floods of requests, forgotten records on a disk, and small books
 
