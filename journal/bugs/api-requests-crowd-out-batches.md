@@ -33,6 +33,12 @@ So the worst cycle that was found takes a twentieth of the processor time that t
 `RETRY_LATER` comes sooner. Four full calls fill a limiter, and a call that skips the line has at most 16 rows, where it had 128. An authority answers at most 4,096 requests for one ledger in a round trip, or in a second while a lock blocks them.
 No format has changed.
 
+## The same mistake at a ledger
+
+A league also kept the four limiters of `PlaceOrders` at ReserveLedger full, with the longest names. Each replica had nearly the one core that SIZING.md asks for.
+Another member's transfers took 8 s and 19 s, and the third had no answer after 34 s. That limiter now has 8,192 rows in place of 32,768, and the same transfers took 1 to 6 s.
+A call that skips its line now has at most 32 rows. `TestAReplicaTakesAboutABlockOfALeaguesTransfers` in test/hostile printed `a replica has taken 20 full calls` before the fix.
+
 ## The attempt to break it
 
-Nobody else has tried yet. The limiter of `PlaceOrders` was read and left, since no batch waits in a ledger's log. A Byzantine authority needs no limiter, and can order as many of a league's requests as their quotas allow. That was not run.
+Nobody else has tried yet. A Byzantine authority needs no limiter, and can order as many of a league's requests as their quotas allow. That was not run.

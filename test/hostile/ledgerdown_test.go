@@ -95,3 +95,30 @@ func TestALeaguesRequestsLeaveRoomInTheLogForBatches(t *testing.T) {
 		t.Errorf("an authority has taken %d full calls, which could need %d bytes of its %d", calls, bytes, roomInPool)
 	}
 }
+
+// Without a quorum no call that a replica has taken can end, so only those that it turns away return.
+func TestAReplicaTakesAboutABlockOfALeaguesTransfers(t *testing.T) {
+	t.Parallel()
+	const room = 8 // full calls
+	league := leagueOf(20)
+	c := start(t, league...)
+	for i := range 2 {
+		check(t, c.Kill(protocol.ReserveLedger.Node(i)))
+	}
+	l, ended := c.dial(t, cashier, binary), make(chan error, len(league))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, member := range league {
+		rows := slices.Repeat([]*pb.Order{api.FromTransaction(c.signTransaction(transfer(member, bob, 1), member))}, api.MaxRequests)
+		request := &pb.PlaceOrdersRequest{Pass: c.authToken(member, protocol.ReserveLedger), Orders: rows}
+		go func() {
+			_, err := l.PlaceOrders(ctx, request)
+			ended <- err
+		}()
+	}
+	for taken := len(league); taken > room; taken-- {
+		if err := <-ended; api.ReasonOf(err) != protocol.RetryLater {
+			t.Fatalf("a replica has taken %d full calls, and one ended with %v", taken, err)
+		}
+	}
+}

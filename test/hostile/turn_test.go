@@ -19,7 +19,7 @@ import (
 func TestACallThatWaitsInVainIsRefusedAfterASecondAndAHalf(t *testing.T) {
 	t.Parallel()
 	const promised, travel, rounds = 1500 * time.Millisecond, 250 * time.Millisecond, 20
-	callers := leagueOf(40) // A ledger has room for 32 full calls.
+	callers := leagueOf(40) // A ledger has room for 8 full calls.
 	c := start(t, callers...)
 	for _, id := range []protocol.NodeID{
 		protocol.Council.Node(0), protocol.Council.Node(1), protocol.Council.Node(2), protocol.ReserveLedger.Node(0), protocol.ReserveLedger.Node(1),
