@@ -288,6 +288,20 @@ func TestOneReplicaCannotKeepAHandleFromCatchingUp(t *testing.T) {
 	}
 }
 
+func TestAVersionIsAwaitedAtThreeReplicasAndNoMore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i, version := range []uint64{math.MaxUint64, 25, 24, 24} {
+		w.fakes[cash.Node(i)].reached.Store(version)
+	}
+	if err := w.alice.AwaitVersion(w.briefly(), cash, 25); err == nil {
+		t.Error("two replicas were enough")
+	}
+	w.fakes[cash.Node(2)].reached.Store(26)
+	w.fakes[cash.Node(3)].server.Close()
+	w.eachTurn(cash, func() { w.must(w.alice.AwaitVersion(w.ctx, cash, 25)) })
+}
+
 func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
 	t.Parallel()
 	against(t, protocol.TitleNet, map[string]vice{

@@ -30,6 +30,8 @@ func (r Result) Provisional() bool { return r.Answered && r.Reason.Dated() }
 // SubmitTransactions has one ledger carry out any number of signed mints, burns and transfers, and
 // returns a result for each that two replicas agree on. Beside an error it still returns the results
 // that it has. A burn or a transfer whose funds a cycle has locked is answered once the cycle lets go of them.
+//
+// This handle's reads show what was applied. Another handle's are sure to only after [Handle.AwaitVersion].
 func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, transactions ...protocol.Transaction) ([]Result, error) {
 	results := make([]Result, len(transactions))
 	if !ledger.IsLedger() {
@@ -60,6 +62,29 @@ func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, 
 		h.seen.advance(ledger, floor{version: r.Version})
 	}
 	return results, err
+}
+
+// AwaitVersion returns once three replicas have applied a version of their ledger, such as that of a [Result].
+// Any three include an honest one of them, so from then on [Handle.CatchUp] and [Handle.Funding] reach that version through every handle.
+func (h *Handle) AwaitVersion(ctx context.Context, ledger protocol.Group, version uint64) error {
+	if !ledger.IsLedger() {
+		return errNotLedger(ledger)
+	}
+	p := poll[struct{}]{
+		client: h.client, group: ledger, pace: &h.client.readPace, rows: 1, need: ledger.Quorum(), same: alike[struct{}],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
+			m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
+			if err != nil {
+				return nil, err
+			}
+			if !m.Signing || m.Applied < version {
+				return []ballot[struct{}]{{putOff: protocol.NotReady}}, nil
+			}
+			return []ballot[struct{}]{{need: ledger.Quorum()}}, nil
+		},
+	}
+	_, err := p.run(ctx)
+	return err
 }
 
 func carriableTransaction(ledger protocol.Group, o protocol.Transaction) bool {

@@ -124,7 +124,12 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 			return err
 		}
 		return c.place(ctx, o.Ledger, o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), func(ctx context.Context) ([]client.Result, error) {
-			return c.SubmitTransactions(ctx, o.Ledger, o)
+			results, err := c.SubmitTransactions(ctx, o.Ledger, o)
+			if err != nil || !results[0].Applied() || kind == protocol.Mint {
+				return results, err
+			}
+			// The next command has another handle, and its funding read must not count on what has left.
+			return results, client.AfterSending(o.Ledger, c.AwaitVersion(ctx, o.Ledger, results[0].Version))
 		})
 	}, accountFlag, "asset", "amount")
 }

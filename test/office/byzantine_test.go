@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
 )
 
 // A tampering returns the response to a request. It may call the real node, which gives nothing if it fails.
@@ -72,14 +74,19 @@ func (m *market) tamperingProxy(id protocol.NodeID, procedure string, tamper tam
 
 // networkThrough returns the network as a client has it for which some nodes tamper with one procedure.
 func (m *market) networkThrough(procedure string, tamper tampering, ids ...protocol.NodeID) *protocol.Network {
+	network, err := protocol.ParseGenesis(m.genesisThrough(procedure, tamper, ids...))
+	m.must(err)
+	return network
+}
+
+// genesisThrough returns the genesis file of such a client.
+func (m *market) genesisThrough(procedure string, tamper tampering, ids ...protocol.NodeID) []byte {
 	genesis, err := os.ReadFile(m.GenesisPath())
 	m.must(err)
 	for _, id := range ids {
 		genesis = bytes.Replace(genesis, []byte(`"`+m.Network().Node(id).APIAddress+`"`), []byte(`"`+m.tamperingProxy(id, procedure, tamper)+`"`), 1)
 	}
-	network, err := protocol.ParseGenesis(genesis)
-	m.must(err)
-	return network
+	return genesis
 }
 
 // throughByzantine returns a maker of handles for Ada, each on a new client, for which one node tampers with one procedure.
@@ -161,6 +168,37 @@ func TestAReplicaCannotChangeAPositionAsOfAPastCycle(t *testing.T) {
 		m.must(err)
 		if got.Of(cash) != end.Of(cash) || got.Of(cash) == early.Of(cash) {
 			t.Errorf("asking replica %d first gave %+v, and the cycle ended with %+v", first, got, end)
+		}
+	}
+}
+
+// While two replicas lag, a third could deny the payment, and the next command's funding read would count on what has left.
+func TestACommandReportsAPaymentOnlyOnceThreeReplicasShowIt(t *testing.T) {
+	m := open(t, 0)
+	const laggingAnswers = 8
+	var answers atomic.Int64
+	lag := func(request []byte, honest func([]byte) []byte) []byte {
+		response := honest(request)
+		if answers.Add(1) > laggingAnswers {
+			return response
+		}
+		var info pb.GetInfoResponse
+		_ = proto.Unmarshal(response, &info)
+		info.Applied = 0
+		response, _ = proto.Marshal(&info)
+		return response
+	}
+	// The command finds its keys beside the genesis.
+	genesis := filepath.Join(filepath.Dir(m.GenesisPath()), "lagging.json")
+	m.must(os.WriteFile(genesis, m.genesisThrough(rpc.NodeServiceGetInfoProcedure, lag, replicasOf(protocol.ReserveLedger)[:2]...), 0o600))
+	for _, args := range [][]string{{"transfer", "--member", "ada", "--to", "cyd"}, {"burn", "--from", "ada"}} {
+		answers.Store(0)
+		args = append(args, "--asset", cash, "--amount", "1", "--genesis", genesis, "--timeout", "4m")
+		if out, err := exec.CommandContext(m.ctx, harness.Korvane(t), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", args[0], err, out)
+		}
+		if answers.Load() <= laggingAnswers {
+			t.Errorf("%s succeeded while only two replicas showed it", args[0])
 		}
 	}
 }
