@@ -27,7 +27,7 @@ That is fewer than the three honest replicas that progress needs, and the client
 
 ## The same mistake elsewhere
 
-These are by reading. The last three may lag, as the promises have always said, and were left so.
+These are by reading. The reads that do not always show it may lag, as the promises have always said, and were left so.
 
 | after | read | shows it? |
 | --- | --- | --- |
@@ -35,4 +35,15 @@ These are by reading. The last three may lag, as the promises have always said, 
 | a reservation, a draw or a release | funding, or positions after `CatchUp` | Yes, with this fix. |
 | a reservation, a draw or a release | positions without `CatchUp` | Not always. To be sure takes three replicas, and this read needs only two. |
 | a reservation, a draw or a release | its state, or the list of reservations | Not always. Two liars and an authority that lags can give those of a moment before. A reservation that a ledger has locked never reads as unknown. |
-| a ledger transaction | positions or funding, through another handle | Not always. Two replicas answer a transaction, and only one of them need be honest. |
+| a ledger transaction | positions or funding, through another handle | Not always. Two replicas answer a transaction, and only one of them need be honest. Funding does after `AwaitVersion`, and so after a command: see [sdk-funding-misses-a-transfer](sdk-funding-misses-a-transfer.md). |
+
+## The attempt to break it
+
+It held. The table's last row was a bug for the command line, and is fixed.
+
+**By test.** In 551 calls of `CatchUp`, one fake replica of each ledger was silent, refused, or named past and future versions, while an honest one lagged and seats changed hands.
+Every version included the receipt and was one that an honest replica had. The slowest call took 1.5 s for both ledgers, on a busy host.
+
+**By reading.** Once all four replicas have answered, the version is always confirmed, so a liar can only be silent, which costs one timeout for each ledger.
+A replica raises `applied` before it announces a receipt, and after a restart it is not `signing` until it has caught up. The council answers a request only once it has the receipt.
+No test that reads funding has a replica lie in `GetInfo`, so none meets the new wait.
