@@ -358,3 +358,17 @@ The set-up commands were given about 35 wrong flags, files and folders. No exit 
 Some wrong values, such as `keygen --as authority/9`, get 1 rather than 2. `keygen` takes a name with a control character, which by reading no genesis or motion then accepts.
 
 **Not reached.** `join` and `consent` beyond their usage, a suspended venue, and a real Byzantine process beside `status`.
+
+## Liars at mandates, ballots and holds, and handovers amid a call
+
+A third reviewer tried to break [sdk-funding-misses-a-reservation](../bugs/sdk-funding-misses-a-reservation.md#the-attempt-to-break-it), and could not. What it had left is fixed as [sdk-funding-misses-a-transfer](../bugs/sdk-funding-misses-a-transfer.md).
+
+**Run, in a test that was not kept.** In 551 worlds of fake nodes, up to three authorities and two replicas had been replaced. They and as many others as may be Byzantine lied at random, alike or each for itself, refused or were silent, and honest nodes lagged.
+New clients gave, set and revoked mandates, cast ballots, held a trade whose status lagged, caught up, and awaited a version. In 1,720 of the 3,723 calls the handovers became known only as the first answers came.
+Every answer to a write was true, each hold was saved once, and no call took two seconds. With one liar more than the budget, the test failed at once, as it should.
+
+Two waits for a version ended too early, and failed their run. In both, two retired replicas and a Byzantine one made a quorum for a client that began from the genesis, and no honest replica had reported the version.
+For a reader who has not heard of the handovers that is three faults in one ledger, and beyond the budget.
+A first run failed through a fault of the fakes, which went on signing with the third retired authority's key. Holds were left out of such worlds afterwards.
+
+**Not reached.** The fakes' answers to mandates and ballots were set, so no second desk wrote at the same time.
