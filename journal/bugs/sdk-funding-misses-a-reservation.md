@@ -46,4 +46,4 @@ Every version included the receipt and was one that an honest replica had. The s
 
 **By reading.** Once all four replicas have answered, the version is always confirmed, so a liar can only be silent, which costs one timeout for each ledger.
 A replica raises `applied` before it announces a receipt, and after a restart it is not `signing` until it has caught up. The council answers a request only once it has the receipt.
-No test that reads funding has a replica lie in `GetInfo`, so none meets the new wait.
+No fault test has a replica name a false version in `GetInfo`. The liars that the clerks meet fail that call, which counts as before. The tests of funding and the clerks passed.
