@@ -209,6 +209,25 @@ func TestThePageTellsOfTheCycleThatIsLate(t *testing.T) {
 	}
 }
 
+// Without a quorum of authorities, a zero may mean that nobody knows, and liars can lower the committed cycle.
+func TestThePageShowsNoFigureThatTheCouncilCannotVouchFor(t *testing.T) {
+	t.Parallel()
+	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/tools/console/web")))
+	t.Cleanup(files.Close)
+	p := open(t, chromium, files.URL+"/panels.js")
+	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => {
+		const figures = (spare, rows) => [...panels.verdict({ cycles: [], state: { status: {
+			state: "stalled", waiting_for: [], warnings: [], groups: [{ spare }], closed_cycle: 10, committed_cycle: 0,
+			intake: { waiting_rows: rows, oldest_wait_seconds: rows, reported_rows: 0, reported_wait_seconds: 0 },
+		} } }).querySelectorAll("strong")].slice(-3).map(figure => figure.textContent).join(", ");
+		document.body.textContent = "figures: " + [figures(0, 0), figures(-1, 0), figures(-1, 9)].join(" | ");
+	})`))
+	check(t, err)
+	if p.shows("body", "figures: "); p.text("body") != "figures: 0, 0 ms, 10 | –, –, – | 9, 9 s, –" {
+		t.Error(p.text("body"))
+	}
+}
+
 // A state that the page cannot describe would leave the last search's answer on the screen, and stop the page.
 func TestThePageDescribesEveryStateOfATrade(t *testing.T) {
 	t.Parallel()

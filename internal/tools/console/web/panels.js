@@ -36,6 +36,9 @@ export function verdict({ state: { status }, cycles }) {
   const tone = status.state !== "settling" ? "bad" : status.warnings.length ? "warn" : "good";
   const last = cycles.findLast(c => c.final), next = Date.parse(status.due) - Date.parse(status.at);
   const figure = (label, value) => h("div.figure", h("strong", value ?? "–"), h("span", label));
+  // While the council lacks its quorum, its figures may be too low. A zero then says nothing, and nor does the gap between two of them.
+  const quorum = status.groups[0].spare >= 0;
+  const vouched = (value, format) => quorum || value > 0 ? format(value) : undefined;
   return h(`section.card.verdict.${tone}`,
     h("div.words", { role: "status" },
       h("p.headline", h("span.state", status.state), status.headline),
@@ -44,9 +47,9 @@ export function verdict({ state: { status }, cycles }) {
     figure("obligations settled", last && count(last.settled)),
     figure("carried", status.council && count(status.council.carried)),
     figure("waiting for a date", status.council && count(status.council.waiting)),
-    figure("rows waiting at intake", count(status.intake.waiting_rows + status.intake.reported_rows)),
-    figure("their oldest wait", duration(Math.round(1000 * Math.max(status.intake.oldest_wait_seconds, status.intake.reported_wait_seconds)))),
-    status.closed_cycle - status.committed_cycle > 1
+    figure("rows waiting at intake", vouched(status.intake.waiting_rows + status.intake.reported_rows, count)),
+    figure("their oldest wait", vouched(Math.round(1000 * Math.max(status.intake.oldest_wait_seconds, status.intake.reported_wait_seconds)), duration)),
+    quorum && status.closed_cycle - status.committed_cycle > 1
       ? figure("cycles waiting", status.closed_cycle - status.committed_cycle)
       : figure("to the next cut-off", next > 0 ? `${Math.ceil(next / 1000)} s` : undefined));
 }
