@@ -91,6 +91,10 @@ func TestJudge(t *testing.T) {
 			s.kill(4, 5, 6)
 			s.edit(0, 1, func(i *client.Info) { i.Due = time.UnixMilli(1) })
 		}, Stalled, -1, "STALLED: Nothing can settle."},
+		"two of four authorities that sign can lower a figure, and the report says so": {func(s *observations) {
+			s.kill(4, 5, 6)
+			s.edit(0, 1, func(i *client.Info) { i.SettledCycle = 0 })
+		}, Stalled, -1, "! Council's figures may be too low or missing, since it is heard only from authority/0, authority/1, authority/2, authority/3."},
 		"rows wait at three authorities": {func(s *observations) {
 			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
 		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
