@@ -26,6 +26,7 @@ A node's error is quoted, and cut to 200 characters.
 `TestAByzantineNodeCannotKeepTheReportFromBeingPrinted` failed in all four cases before the fix, and so did two cases of `TestJudge`.
 `TestLiarsAmongFewSignersCannotInventAFigure` and `TestANodesErrorCannotRewriteTheReport` failed before the second fix.
 `TestTheTimelineHasTheLatestCyclesWhileTooFewAuthoritiesSign` guards what the console could do before it.
+`TestThePageShowsNoFigureThatTheCouncilCannotVouchFor` failed before the console's page was mended.
 
 ## Cost
 
@@ -39,3 +40,11 @@ By test, liars still chose the cycle and the delay in the headline, and the plai
 By test, the `UNREACHABLE` report printed the error of authority/0 as it came. That can be the node's own words, with escapes that clear a terminal and a line that says `SETTLING`.
 
 Both are fixed above. By reading, no other words of a node reach the text. The console shows them only as text or in a tooltip, an error has at most 2 KiB on the wire, and no metric has a peer's words for a label.
+
+A second attempt went through everything that reads the report.
+
+- By test, the console's page took a figure that was left out for a fact: "0 rows waiting at intake", for "0 ms". Two liars among three or four signers could also lower the committed cycle,
+  and the page then showed the gap as "cycles waiting". While the council lacks its quorum, the page now has a dash for such a zero, and does not show the gap.
+- By reading, `may-destroy` cannot say yes any earlier. For a key it uses no such figure. For a disk it needs a quorum that signs, and then no figure is left out.
+- By reading, no other command or script reads those figures, and each long test that does waits for a quorum first.
+- By reading, no other command prints a liar's words as they came. A node's error is quoted and cut in `UnansweredError`, and `evidence` prints none. A reason or a cause needs a proof, or more nodes than may lie.

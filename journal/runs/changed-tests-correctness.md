@@ -596,6 +596,7 @@ See [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md) and [o
 | --- | --- | --- |
 | 2e5f79ec: `governance.txtar` has four more commands | No. | Stricter, by test. No old line changed, and it fails with the fix undone. It wins no race: the motion's amendment has been fetched by then, and no motion has the other digest. |
 | 4ee228a5, 36e3e413: `TestJudge` has four more cases | No. | Stricter, by reading. No old case changed, and none has a real clock. Two of them asked only for a warning beside a liar's figure. They now ask that the figure is not shown. |
+| 260421f2: two cases of `TestJudge` expect other words | Yes. They accepted a liar's figure beside a warning, against O1. | Stricter about the figures, by test: their set-up, state and spare signers are the same, and both fail with the fix undone. But no test was left that asked for the warning, so a new case now does. |
 
 ## Two stricter judges of the independent check
 
