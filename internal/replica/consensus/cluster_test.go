@@ -40,6 +40,8 @@ type cluster struct {
 	quiet   bool         // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
+	// unheard, if it is set before any node starts, has every peer seem silent, although its messages arrive.
+	unheard bool
 	// maxBacklog is as in Config.
 	maxBacklog int64
 	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
@@ -213,7 +215,7 @@ func (n *node) Call(ctx context.Context, to int, request []byte, progress func()
 }
 
 func (n *node) Alive(peer int) bool {
-	return slices.ContainsFunc(n.c.nodes, func(p *node) bool { return n.calls(p) == peer && p.log.Load() != nil && p.calls(n) >= 0 })
+	return !n.c.unheard && slices.ContainsFunc(n.c.nodes, func(p *node) bool { return n.calls(p) == peer && p.log.Load() != nil && p.calls(n) >= 0 })
 }
 
 // ballotIn returns the votes in a message, if any.

@@ -89,6 +89,26 @@ func TestALargeEntryOnASlowLinkTakesFewRounds(t *testing.T) {
 	}
 }
 
+// Where messages come in bursts, a proposer seems absent at some moment of every wait, however long that has grown.
+// If the wait for it then hardly grows, every round fails, and the waits for votes double with each.
+func TestProposersThatOnlySeemAbsentTakeFewRounds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.delay = 200 * time.Millisecond
+	c.unheard = true
+	c.startAll().converge()
+	entry := c.entry(100)
+	for _, n := range c.nodes {
+		c.check(n.log.Load().Submit(entry, false))
+	}
+	c.eventually("the entry ordered", func() bool {
+		if round := c.nodes[0].log.Load().Status().Round; round > 15 {
+			t.Fatalf("it is still not ordered in round %d", round)
+		}
+		return c.timesOrdered(entry) > 0
+	})
+}
+
 // BenchmarkLargeEntryOnASlowLink orders a megabyte over 8 Mbit/s, and then another with what the timeouts have learnt.
 func BenchmarkLargeEntryOnASlowLink(b *testing.B) {
 	for _, size := range []int{4, 7} {
@@ -162,4 +182,29 @@ func TestTimeoutsGrowAreRememberedAndDecay(t *testing.T) {
 		}
 		want("when all are very late", proposeTimeout, maxRemembered)
 	})
+}
+
+func TestOnlyAProposalOfASkippedRoundShowsThatAbsenceWasMisjudged(t *testing.T) {
+	const propose = cstypes.RoundStepPropose
+	ts := newTimeouts(7, 2)
+	want := func(when string, trusted bool, wait time.Duration) {
+		t.Helper()
+		if ts.trustsAbsence() != trusted || ts.at(propose) != wait {
+			t.Errorf("%s the trust in absence is %v and the wait is %v, and not %v and %v", when, ts.trustsAbsence(), ts.at(propose), trusted, wait)
+		}
+	}
+	ts.began(timeout{Height: 2, Step: propose})
+	ts.skip(0, 0)
+	ts.skip(1, 1)
+	ts.proposalArrived(0, 1, 0)
+	ts.proposalArrived(0, 2, 7)
+	ts.proposalArrived(2, 2, 2)
+	want("after proposals of other rounds", true, proposeTimeout)
+	for range 10 {
+		ts.proposalArrived(0, 2, 0)
+	}
+	want("after copies of one that was given up", false, proposeTimeout*3/2)
+	ts.began(timeout{Height: 3, Step: propose})
+	ts.proposalArrived(1, 3, 1)
+	want("at the next height", true, proposeTimeout)
 }

@@ -41,17 +41,23 @@ const (
 // out at this height: by half at first, and then it doubles. They do not go by the round's number, which
 // can run far ahead in no time while proposers are absent. A stall thus leaves a wait of about its own length at most.
 //
+// A proposer that seems absent is hardly waited for. But on a link or a host that stutters, an honest one seems so at some
+// moment of every wait. So once a proposal has come after its round was given up for that reason, that counts as a wait
+// which was too short, and every proposer is waited for in full until the height ends.
+//
 // The next height starts from how long proposals have lately taken to arrive. Each proposer has one
 // figure, and the highest few, as many as could be Byzantine, are left out. So however those
 // proposers delay, they cannot raise the wait above what an honest proposer has needed.
 type timeouts struct {
 	faults int
 
-	mu       sync.Mutex
-	height   int64
-	expiries map[cstypes.RoundStepType]int // At that height.
-	awaited  []awaitedProposal             // Oldest first.
-	delays   []delay                       // By proposer.
+	mu        sync.Mutex
+	height    int64
+	expiries  map[cstypes.RoundStepType]int // At that height.
+	skipped   map[int]int32                 // By proposer, the last round of that height in which it was not waited for.
+	misjudged bool                          // One of those has proposed after all.
+	awaited   []awaitedProposal             // Oldest first.
+	delays    []delay                       // By proposer.
 }
 
 type awaitedProposal struct {
@@ -71,7 +77,7 @@ func (d delay) decayed() time.Duration {
 }
 
 func newTimeouts(size, faults int) *timeouts {
-	return &timeouts{faults: faults, expiries: map[cstypes.RoundStepType]int{}, delays: make([]delay, size)}
+	return &timeouts{faults: faults, expiries: map[cstypes.RoundStepType]int{}, skipped: map[int]int32{}, delays: make([]delay, size)}
 }
 
 // began notes that the consensus has started to wait at a step.
@@ -81,6 +87,8 @@ func (ts *timeouts) began(t timeout) {
 	if t.Height != ts.height {
 		ts.height = t.Height
 		clear(ts.expiries)
+		clear(ts.skipped)
+		ts.misjudged = false
 	}
 	// A quorum of votes begins a later round at about the same time everywhere. A Byzantine node can begin
 	// round 0 here alone. The proposer would then wake at our timeout, and each wait would lengthen the next.
@@ -96,10 +104,29 @@ func (ts *timeouts) waitedOut(step cstypes.RoundStepType) {
 	ts.expiries[step]++
 }
 
+// skip notes that a round's proposal is no longer waited for, because its proposer seems absent.
+func (ts *timeouts) skip(proposer int, round int32) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.skipped[proposer] = round
+}
+
+// trustsAbsence reports whether no proposer has wrongly been taken for absent at this height.
+func (ts *timeouts) trustsAbsence() bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return !ts.misjudged
+}
+
 // proposalArrived must be told only of what came from the round's own proposer, early or late.
 func (ts *timeouts) proposalArrived(proposer int, height int64, round int32) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	if skipped, ok := ts.skipped[proposer]; ok && height == ts.height && round <= skipped {
+		delete(ts.skipped, proposer)
+		ts.misjudged = true
+		ts.expiries[cstypes.RoundStepPropose]++
+	}
 	i := slices.IndexFunc(ts.awaited, func(a awaitedProposal) bool { return a.height == height && a.round == round })
 	if i < 0 {
 		return
@@ -135,8 +162,8 @@ func (l *Log) timeout(t timeout) time.Duration {
 	switch {
 	case t.Step != cstypes.RoundStepPropose && t.Step != cstypes.RoundStepPrevoteWait && t.Step != cstypes.RoundStepPrecommitWait:
 		return 0
-	case l.pointless(t):
-		// Even this grows, in case the proposer only seems to be absent.
+	case l.pointless(t) && l.timeouts.trustsAbsence():
+		// Even this grows, in case the proposer only seems to be absent, and its proposals come by way of others.
 		return time.Duration(t.Round) / time.Duration(l.chain.size) * 10 * time.Millisecond
 	case l.failed(t):
 		// This goes by the round alone. A restart resets a node's other waits, so some would begin every round long before
@@ -150,12 +177,16 @@ func (l *Log) timeout(t timeout) time.Duration {
 func (l *Log) expired(t timeout) {
 	v := l.view.Load()
 	passed := v != nil && t.Step == cstypes.RoundStepPropose && v.height == t.Height && v.round == t.Round && v.hasBlock()
-	if !passed && !l.pointless(t) && !l.failed(t) {
+	switch {
+	case passed || l.failed(t):
+	case l.pointless(t):
+		l.timeouts.skip(l.chain.proposer(t.Height, t.Round), t.Round)
+	default:
 		l.timeouts.waitedOut(t.Step)
 	}
 }
 
-// pointless reports whether nothing can come of waiting, because the round's proposer is absent.
+// pointless reports whether nothing is likely to come of waiting, because the round's proposer seems absent.
 func (l *Log) pointless(t timeout) bool {
 	return (t.Step == cstypes.RoundStepPropose || l.failed(t)) && l.absent(t.Height, t.Round)
 }
