@@ -614,3 +614,16 @@ See [edge-cutoff-from-before-a-sync](../bugs/edge-cutoff-from-before-a-sync.md).
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | 4115f151: `TestACycleThatCommitsDuringAReadHasItsOwnCutoff` fails if `readCycle` returns an error | No. The function has a new result. | Yes, by test. Its set-up and both assertions are as they were. With the schedule read first it still fails, with a cut-off ten minutes early. It has no goroutine or clock. |
+
+## Lists that lag, and a handover after the read
+
+See [the runs that led to both changes](tests-that-fail-now-and-then.md#lists-of-reservations).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 2b8a465d: `TestAThiefsReservationsAreLimitedListedAndReleased` waits until every authority has applied what any had ordered | Yes. It demanded that a read be the very latest, which "Not promised" already ruled out at bfd13bc. | Yes, by reading. The wait is for heights, and not for the right answer. Each list is still read once, with the same assertions. |
+| 69f18b66: `TestOpenAmountsAreReadAgainAfterAHandoverAmidTheLastFigures` tries a late read again in a new world | Yes. A handover just after the read made a right answer count as wrong. | Yes, by test. Without the second read it failed 20 times of 20, and as it is it passed 100 runs. The right figure needs the last two authorities, which answer only after the handover, so no try can pass by luck. |
+
+**The words about lag in 2b8a465d are no warning in place of a fix.** Promise 16 orders only positions, and promise 13 does not say how soon a reservation is listed. Neither was edited.
+At bfd13bc the protocol already took each page from three authorities, and any read could lag. The SDK's comment then said "open throughout", which could be read as more than that, and now says what the promises do.
+A motion that releases a thief's reservations names the member, and so does not depend on a list.

@@ -156,9 +156,29 @@ It is unchanged. With four cores to itself it passed, and kept them 74 to 92% bu
 Beside four busy loops it failed twice of twice with "gave up waiting for recovery at every node", as it did [beside compilers](../bugs/core-late-deposit-misses-exchange.md#what-it-adds-to-the-lag).
 
 - In the second run that was a plain backlog. Cycles of about a second settled 2 to 8 s apart until the end, when they were 137 s late.
-- The first run had the same backlog, but **one thing in it is not explained**. About 30 s after two authorities and two replicas had come back with old or empty disks, the last cycle became final, and no other did in the remaining 95 s.
-  Its record was deleted before that was noticed, and three authorities' logs show no cause. The second run did not reach that fault.
+- The first run had the same backlog, and one thing more. About 30 s after two authorities and two replicas had come back with old or empty disks, the last cycle became final, and no other did in the remaining 95 s.
+  Its record was deleted before that was noticed, and three authorities' logs show no cause. That it was the same as in the third run is an inference. The second run did not reach that fault.
 - A third run dealt only that fault, with two workers at every authority, beside the same loops. It gave up too, and no cycle became final for 136 s. The council's log stood at one height for over 35 s, at the end of which all seven were signing, and each of one cycle's three attempts took 32 to 57 s.
-  Within a minute of giving up, cycles settled a second or two apart. So it was no deadlock. Why a starved council takes so long over one block was not found.
+  Within a minute of giving up, cycles settled a second or two apart. So it was no deadlock. [The next section](#why-a-starved-council-takes-so-long-over-a-block) has the cause.
 
 After its cluster has stopped, the test judges its doctored records on all the cores that it may use. That took about 140 s of all four.
+
+### Why a starved council takes so long over a block
+
+The third run was repeated three times, with 29 processes of nodes, while the kernel's account of each thread was read every 5 s. The figures are mean numbers of cores.
+The checker's own process also carries every message between two nodes, through its relays.
+
+| the four busy loops | loops | seven council processes | other nodes | checker | threads that wait for a core | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| in the cluster's scheduling group | 0.68 | 1.03 | 1.82 | 0.39 | 48 | It passed, with about five blocks a second. |
+| each in a group of its own | 2.95 | 0.36 | 0.56 | 0.12 | 58 | It gave up. Blocks took up to 44 s. |
+| the same, with the fix below | 3.17 | 0.28 | 0.44 | 0.09 | 72 | It gave up. Blocks took up to 50 s. |
+
+Linux shares cores equally among such groups, so four loops can leave the whole cluster one core, where it asks for four. An authority's council process then has a twentieth of a core.
+Its profile showed no loop and no one task that took that: the largest shares were system calls, requests and checks of signatures.
+
+The original run was starved like the last two, and from its start. `GetInfo`, which passes no relay and does next to nothing, took a median of 213 ms before any node was stopped, and mostly 0.7 to 5 s during the stall.
+In the run that passed it took 13 to 108 ms. Both ledgers' logs crawled as well. The old and empty disks were not the cause: the second repeat needed nine rounds for its first block, before any node was stopped.
+
+A proposal often took 1 to 3 s to arrive, and a round several seconds. Each height begins with short waits, which need several failed rounds to grow that long. So the cause is lack of processor time.
+The logs of the timeouts also showed a real bug, which wasted some of those rounds: [log-proposer-only-seems-absent](../bugs/log-proposer-only-seems-absent.md).
