@@ -27,4 +27,15 @@ The two commands make one more round of calls, and a silent replica can cost the
 
 ## The attempt to break it
 
-Only its author's, by [random liars](../runs/sixth-hunt.md#liars-at-mandates-ballots-and-holds-and-handovers-amid-a-call). Nothing was found within the fault budget.
+Its author's was by [random liars](../runs/sixth-hunt.md#liars-at-mandates-ballots-and-holds-and-handovers-amid-a-call). Nothing was found within the fault budget.
+
+A second attempt found nothing either. By a throwaway test of both commands on real processes, with proxies that changed `GetInfo`:
+
+- One replica reported version 0, the highest version or each in turn, or failed, sent junk, was silent or was slow. It did so in each of the four seats, while an honest one lagged for 1.5 s. All 28 payments exited with 0 within 2 s.
+- While two replicas lagged, the timeout gave 5 and an interrupt gave 130, and both named the id. The repeat gave 0, and the amount had left once. `SHORTFALL` and `ID_REUSED` gave 3 without waiting.
+- A lagging replica was replaced during the wait, and the command went on with its successor and exited with 0. The first draft of this case timed out, because all four replicas were behind the proxy, which drops the header that tells of a handover. It passed twice with one replica reached directly.
+
+By reading:
+
+- A result's version and `applied` are both block heights of the same log. `GetInfo` takes no auth token, so the issuer waits just as a member does. Neither command takes a file.
+- The independent check's payer repeats under the named id after 5 or 130 until it has an answer, so an outage only delays it. The scripts that expect either command to succeed run it with every replica up, and the guide has neither.
