@@ -344,7 +344,13 @@ One reviewer tried to break [core-long-queue-delays-the-lock](../bugs/core-long-
 
 A draft of the first failed, because it set `trade_days` to 0.
 
-**Seen, and left.** A trade that settles long before its distant last day is remembered after that cycle's outcomes are archived. Its status is then still right, but is read from cold storage. No open trade's status was.
+**Suspected, and not a bug.** A trade that settles long before its distant last day is remembered after that cycle's outcomes are archived. In these histories its status was then read from cold storage, against D4 and Z2.
+But they asked `Council.Status`, which only the simulator and tests call. It is not told whether a trade is dated, so for one without a trail it reads the first cycle's outcomes.
+A node knows from the shard's copy that the trade is dated. It reads only the trail (`followTrails`), which is never archived, and a trade without one settled in its first cycle.
+
+A second reviewer showed this on real processes, with `TestTradesThatSettledLongBeforeTheirLastDayNeedNoArchiveFolder`. Every authority starts without its archive folder. Signed, shaped and matched trades that settled eight or nine days before
+then get their statuses, retries, cancellations and a hold. Funding is read, and the next cycle settles and has its feed. The test passed five times of five, once with workers, and no product code was changed.
+It fails with `NOT_READY` when the node is made to read dated statuses from the cycles' outcomes. Its first draft failed with `BAD_PASS`, because it kept a handle from before the clocks were moved. Venues' trades and a slow folder were not run.
 
 **Not reached.** The moving of blobs to the archive folder was only read. The histories had no venues, shapes or new keys.
 
