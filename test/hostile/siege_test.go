@@ -246,3 +246,27 @@ func TestAnswersThatAreNeverReadKeepNobodyElseOut(t *testing.T) {
 	check(t, err)
 	refusedRow(t, "Ada's obligation", response.Answers[0].Refusal, protocol.OK)
 }
+
+// A league leaves as many responses unread as a node will keep, each shorter than Ada's. So she has the most as soon as hers is made.
+func TestALeaguesUnreadAnswersCannotPushOutALongerOne(t *testing.T) {
+	t.Parallel()
+	league := leagueOf(32)
+	c := start(t, league...)
+	submit := func(member string, rows int) *pb.SubmitRequest {
+		return &pb.SubmitRequest{Pass: c.authToken(member, protocol.Council), Obligations: slices.Repeat([]*pb.Obligation{{}}, rows)}
+	}
+	reserve := func(member string, rows int) *pb.ReserveRequest {
+		return &pb.ReserveRequest{Pass: c.authToken(member, protocol.Council), Requests: slices.Repeat([]*pb.ReservationRequest{{}}, rows)}
+	}
+	for _, member := range league {
+		deaf(t.Context(), t, c, rpc.ClearingServiceSubmitProcedure, 1, binary.encode(submit(member, api.MaxRows-1)))
+		deaf(t.Context(), t, c, rpc.ClearingServiceReserveProcedure, 1, binary.encode(reserve(member, api.MaxRequests-1)))
+	}
+	l := c.dial(t, authority, binary)
+	if _, err := l.Submit(t.Context(), submit(ada, api.MaxRows)); err != nil {
+		t.Errorf("Ada's full call to Submit ended with %v", err)
+	}
+	if _, err := l.Reserve(t.Context(), reserve(ada, api.MaxRequests)); err != nil {
+		t.Errorf("Ada's full call to Reserve ended with %v", err)
+	}
+}

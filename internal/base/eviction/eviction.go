@@ -11,10 +11,13 @@ import (
 // with the oldest place loses it. Whoever comes and stays idle therefore cannot keep a newcomer out.
 type Pool struct {
 	limit int
+	// grace is how much weight must have joined after a place before it is no longer new.
+	grace int
 
 	mu     sync.Mutex
 	weight int
 	joins  uint64
+	joined uint64 // the weight of all places that have ever joined
 	owners map[string]*owner
 }
 
@@ -31,6 +34,7 @@ type Place struct {
 	// Evict must not block. It is never called once Leave has returned.
 	Evict   func()
 	turn    uint64 // when it last joined
+	ripeAt  uint64 // It is new while its pool's joined is less than this.
 	weight  int
 	owner   *owner
 	element *list.Element
@@ -39,6 +43,15 @@ type Place struct {
 // NewPool returns a pool whose places may weigh so much together.
 func NewPool(limit int) *Pool {
 	return &Pool{limit: limit, owners: map[string]*owner{}}
+}
+
+// NewPatientPool returns a pool for places that honest owners leave again at once. A place is spared until
+// others that weigh half of the limit have joined after it, unless all places are that new.
+// Otherwise a league that stays idle in light places would have every heavier one evicted as it joins.
+func NewPatientPool(limit int) *Pool {
+	c := NewPool(limit)
+	c.grace = limit / 2
+	return c
 }
 
 // Join puts a place at the back of its owner's, whether or not it was in the eviction pool already. It
@@ -55,22 +68,32 @@ func (c *Pool) Join(p *Place, name string, weight int) (places int) {
 	p.weight = weight
 	c.joins++
 	p.turn = c.joins
+	c.joined += uint64(weight)
+	p.ripeAt = c.joined + uint64(c.grace)
 	p.element = p.owner.places.PushBack(p)
 	p.owner.weight += weight
 	places = p.owner.places.Len()
 	c.weight += weight
 	for c.weight > c.limit {
-		var heaviest *owner
+		var loser *owner
 		for _, o := range c.owners {
-			if heaviest == nil || o.weight > heaviest.weight || o.weight == heaviest.weight && o.oldest().turn < heaviest.oldest().turn {
-				heaviest = o
+			if loser == nil || c.losesBefore(o, loser) {
+				loser = o
 			}
 		}
-		oldest := heaviest.oldest()
+		oldest := loser.oldest()
 		c.remove(oldest)
 		oldest.Evict()
 	}
 	return places
+}
+
+// losesBefore reports whether one owner loses its oldest place before another does.
+func (c *Pool) losesBefore(a, b *owner) bool {
+	if aRipe, bRipe := a.oldest().ripeAt <= c.joined, b.oldest().ripeAt <= c.joined; aRipe != bRipe {
+		return aRipe
+	}
+	return a.weight > b.weight || a.weight == b.weight && a.oldest().turn < b.oldest().turn
 }
 
 // Leave takes a place out of the pool, if it is in.

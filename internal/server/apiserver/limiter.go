@@ -16,7 +16,7 @@ const (
 	// minCost makes many small calls count for their overhead.
 	minCost = 4
 	// unsentFactor is how many times a limiter's capacity its unsent responses may come to. Past that, the
-	// caller who has the most loses its oldest.
+	// caller who has the most loses its oldest, but those that have only just been made are spared.
 	unsentFactor = 2
 )
 
@@ -31,7 +31,7 @@ type Limiter struct {
 
 // NewLimiter returns a limiter with room for so many rows.
 func NewLimiter(n *replica.Node, capacity int) *Limiter {
-	return &Limiter{node: n, quota: newQuota(capacity), unsent: eviction.NewPool(unsentFactor * capacity), check: memberAuthToken(n)}
+	return &Limiter{node: n, quota: newQuota(capacity), unsent: eviction.NewPatientPool(unsentFactor * capacity), check: memberAuthToken(n)}
 }
 
 // ForWatcher makes the limiter let in the node's own operator, and nobody else.

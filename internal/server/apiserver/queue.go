@@ -39,7 +39,7 @@ type Queue struct {
 func NewQueue(n *replica.Node) *Queue {
 	q := &Queue{
 		node: n, check: memberAuthToken(n), meter: &n.Monitor.Intake,
-		unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue(),
+		unsent: eviction.NewPatientPool(unsentFactor * maxWindow), fair: newFairQueue(),
 	}
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
