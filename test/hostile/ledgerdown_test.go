@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,6 +79,36 @@ func TestALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
 	response, err := l.Reserve(t.Context(), &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: rows})
 	check(t, err)
 	refusedRow(t, "Ada's reservation on the other ledger", response.Results[0].Refusal, protocol.OK)
+}
+
+// Calls that wait in the line for the cash ledger must not use up what bounds each member's share either.
+func TestTheLineForALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
+	t.Parallel()
+	c, league := startWithout(t, 500, protocol.ReserveLedger)
+	l := c.dial(t, authority, binary)
+	league = league[c.fillRoom(t, l, league, cash):]
+	fullCall := func(ctx context.Context, member, asset string) error {
+		rows := slices.Repeat([]*pb.ReservationRequest{{Asset: asset}}, api.MaxRequests)
+		_, err := l.Reserve(ctx, &pb.ReserveRequest{Pass: c.authToken(member, protocol.Council), Requests: rows})
+		return err
+	}
+
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	busy, stop := context.WithTimeout(t.Context(), 5*time.Second)
+	defer stop()
+	for _, member := range league {
+		calls.Go(func() {
+			for pause(busy, 20*time.Millisecond) {
+				_ = fullCall(busy, member, cash) // It is refused once it has waited.
+			}
+		})
+	}
+	for pause(busy, 200*time.Millisecond) {
+		if err := fullCall(t.Context(), ada, bond); err != nil {
+			t.Fatalf("Ada's call for the other ledger ended with %v", err)
+		}
+	}
 }
 
 // An authority's batches share its room in the log's pool with its requests, and wait behind them.

@@ -20,6 +20,8 @@ const (
 	waitingRows = 4 << 10
 	// memberRows bounds one member's rows in progress. Requests go through the log, where a cut-off queues behind them.
 	memberRows = 2 * api.MaxRequests
+	// endlessRows is far more than all the calls for which a node has memory can have together.
+	endlessRows = 1 << 29
 )
 
 // A ledgerSet says which ledgers must answer a call's requests.
@@ -40,14 +42,14 @@ func (l ledgerSet) backlogged(c *council.Council, limit int) bool {
 // requestLimiters bound the calls to Reserve. A call keeps its room until its ledgers have answered. Each set
 // of ledgers therefore has room of its own, so that calls to a ledger that is down cannot take the other's.
 type requestLimiters struct {
-	// byMember only enforces each member's share. It is far larger than all of byLedgers together, since it also counts the calls in their lines.
+	// byMember only enforces each member's share. It also counts the calls in the lines of byLedgers, and so must never be full.
 	byMember  *apiserver.Limiter
 	byLedgers map[ledgerSet]*apiserver.Limiter
 }
 
 func newRequestLimiters(n *replica.Node) requestLimiters {
 	return requestLimiters{
-		byMember: apiserver.NewLimiter(n, 128<<10).Share(memberRows),
+		byMember: apiserver.NewLimiter(n, endlessRows).Share(memberRows),
 		byLedgers: map[ledgerSet]*apiserver.Limiter{
 			{titleNet: true}:                apiserver.NewLimiter(n, waitingRows),
 			{reserve: true}:                 apiserver.NewLimiter(n, waitingRows),
