@@ -41,4 +41,13 @@ A call that skips its line now has at most 32 rows. `TestAReplicaTakesAboutABloc
 
 ## The attempt to break it
 
-Nobody else has tried yet. A Byzantine authority needs no limiter, and can order as many of a league's requests as their quotas allow. That was not run.
+A second reader found two older bugs by test, which the smaller limiters had made easier to reach: [api-unread-answers-push-out-longer-ones](api-unread-answers-push-out-longer-ones.md) and
+[api-line-for-one-ledger-holds-up-the-other](api-line-for-one-ledger-holds-up-the-other.md).
+
+By reading, a full call is still let in after one call of each other member, since the line serves any call that fits and one always fits an empty limiter. A call that a lock blocks gives back its room after a second, even if its caller has hung up.
+A draw or a release names its asset, so it waits only beside calls for its own ledger, and a deposit does not pass through the council. While a ledger is down, four full calls keep others for that ledger out, but none of those could be answered either, unless it is a replay or is refused.
+
+By test, two authorities had limiters of a million rows and no `maxOpenRequests`, and a league of 600 kept 90 full calls at each, for 130 s with cycles of 40 s. The 15 nodes shared four cores of a busy host.
+Another member's eleven obligations were acknowledged after 0.03 to 5 s, but one after 29 s, and a twelfth was cut short by the run's end. The first cycle settled 52 s late and the second 23 s, each in one attempt.
+So the council made progress, as the fault budget promises. The delay is bounded, since each authority has 8 MiB of the pool and the pool is served in order. For about 40 s more than 65,536 requests were open at both ledgers together.
+Had they all been for one ledger, honest authorities would have answered `Reserve` for it with `RETRY_LATER` meanwhile. A liar that also puts such requests first in its own blocks was not run.

@@ -627,3 +627,10 @@ See [the runs that led to both changes](tests-that-fail-now-and-then.md#lists-of
 **The words about lag in 2b8a465d are no warning in place of a fix.** Promise 16 orders only positions, and promise 13 does not say how soon a reservation is listed. Neither was edited.
 At bfd13bc the protocol already took each page from three authorities, and any read could lag. The SDK's comment then said "open throughout", which could be read as more than that, and now says what the promises do.
 A motion that releases a thief's reservations names the member, and so does not depend on a list.
+## Smaller limiters for requests
+
+See [api-requests-crowd-out-batches](../bugs/api-requests-crowd-out-batches.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| fee75b92: in `TestALedgerThatIsDownTakesNoRoomFromTheOther`, members leave one full call each until one is turned away, where twenty left two each | No, by reading. But it was sized for 32 calls, and most of its 40 would now wait 1.5 s each to be refused. | Yes, by test. It still proves that the cash ledger's room is used up, and then asks the same of the other ledger. With one limiter for both ledgers it fails with `RETRY_LATER`. |
