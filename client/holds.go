@@ -14,13 +14,14 @@ import (
 // A Modified says how an attempt to change the member's conditions of a trade ended.
 type Modified struct {
 	// Answer is [Answer.Saved] if the change is acknowledged. It then applies from the answer's cycle on, so an
-	// earlier cycle that is still being settled may yet settle the trade. It is not Answered if nothing was sent.
+	// earlier cycle that is still being settled may yet settle the trade. It is not Answered if no change was sent.
 	Answer
-	// Conditions are the member's after the change, if that is saved.
+	// Conditions are the member's after the change, if that is saved, or as they stand if it is Overtaken.
 	Conditions protocol.Conditions
 	// Before is the trade's status before the change. Nothing is sent unless that shows the trade to be saved and open.
 	Before Status
-	// Overtaken says that [Handle.ModifyUpTo] has left the trade alone, since the conditions in Before are of a later version.
+	// Overtaken says that [Handle.ModifyUpTo] has not made the change, since the conditions in Before are of a later version.
+	// It has saved them again as they were, so no earlier try can take effect any more.
 	Overtaken bool
 }
 
@@ -86,6 +87,7 @@ func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions)
 	}
 	var sent []int
 	var rows []protocol.Obligation
+	overtaken := map[int]bool{}
 	for i, row := range open {
 		results[row] = Modified{Before: statuses[i]}
 		if statuses[i].FirstCycle == 0 || statuses[i].Final() {
@@ -93,10 +95,11 @@ func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions)
 		}
 		id, wanted := &identities[row], statuses[i].Own
 		edit(&wanted)
-		// If the edit alters nothing, the later version may be its own first try. It is sent, since only an answer proves that the status is current.
+		// A later version is sent again as it is. Only an answer proves that the status is current, and
+		// only a new version ends an earlier try that named this one, and that somebody may have kept.
 		if own := statuses[i].Own; own.Version > versions[row] && wanted != own {
-			results[row].Overtaken = true
-			continue
+			overtaken[row] = true
+			wanted = own
 		}
 		// A status may lag. Without a new reference the row could then equal an old one, and be acknowledged as its retry.
 		rows = append(rows, id.Modification(id.PartyOf(h.name), rand.Text(), wanted))
@@ -109,6 +112,10 @@ func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions)
 			results[row].Conditions = protocol.Conditions{Version: side.Replaces + 1, Hold: side.Hold, Urgent: side.Urgent}
 		} else if answers[i].Reason == protocol.StaleVersion {
 			stale = append(stale, row)
+		}
+		if overtaken[row] && answers[i].Saved() {
+			results[row].Answer = Answer{}
+			results[row].Overtaken = true
 		}
 	}
 	return stale, err

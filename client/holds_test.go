@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -54,4 +55,81 @@ func TestAHoldThatIsPartlySavedIsNotReportedAsChangingNothing(t *testing.T) {
 	if e, ok := errors.AsType[*UnansweredError](err); !ok || !e.MaybeSaved {
 		t.Fatalf("a hold is saved, and the error says that the call changed nothing: %#v", err)
 	}
+}
+
+// A heldTrade is the log's record of alice's modifications of one trade, which all the fake authorities share.
+type heldTrade struct {
+	mu sync.Mutex
+	// saved has the modification that replaced each version.
+	saved []protocol.Side
+	// lag is how many versions the next statuses leave out. It ends with the next row that is ordered.
+	lag int
+}
+
+func (w *world) heldTrade(lag int, saved ...protocol.Side) *heldTrade {
+	trade := &heldTrade{saved: saved, lag: lag}
+	for _, f := range w.fakes[:protocol.Authorities] {
+		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			return f.answerWith(r, trade.order(api.ToObligation(r.Obligations[0]).Side))
+		}
+	}
+	w.give(byzantine(func(m *pb.GetStatusResponse) {
+		own := trade.shown()
+		m.Statuses[0] = &pb.Status{State: pb.Status_STATE_PENDING, FirstCycle: 3, Own: &pb.Conditions{Version: own.Version, Hold: own.Hold}}
+	}), council, upTo(protocol.Authorities)...)
+	return trade
+}
+
+func (h *heldTrade) order(row protocol.Side) protocol.Answer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lag = 0
+	if row.Replaces == uint64(len(h.saved)) {
+		h.saved = append(h.saved, row)
+	}
+	if h.saved[row.Replaces] != row {
+		return protocol.Answer{Reason: protocol.StaleVersion}
+	}
+	return protocol.Answer{Cycle: 3}
+}
+
+func (h *heldTrade) shown() protocol.Conditions {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	version := len(h.saved) - h.lag
+	return protocol.Conditions{Version: uint64(version), Hold: h.saved[version-1].Hold}
+}
+
+// One desk has read version 0, and another has then held the trade. The first desk's release went on to
+// replace that hold, but had no answer. It is repeated with the version that was read at first.
+func TestARepeatedReleaseIsCalledOvertakenOnlyIfItsFirstTryIsDead(t *testing.T) {
+	t.Parallel()
+	id := identity("held")
+	hold := id.Modification(protocol.BuyerParty, "other-desk", protocol.Conditions{Hold: true}).Side
+	firstTry := id.Modification(protocol.BuyerParty, "first-try", protocol.Conditions{Version: 1}).Side
+	repeat := func(w *world) Modified {
+		results, err := w.alice.ModifyUpTo(w.ctx, func(c *protocol.Conditions) { c.Hold = false }, []uint64{0}, id)
+		w.must(err)
+		return results[0]
+	}
+
+	t.Run("a liar keeps the first try for later", func(t *testing.T) {
+		w := newWorld(t)
+		trade := w.heldTrade(0, hold)
+		result := repeat(w)
+		if !result.Overtaken || result.Saved() {
+			t.Fatalf("the other desk's hold should be left alone: %+v", result)
+		}
+		trade.order(firstTry)
+		if now := trade.shown(); !now.Hold || now != result.Conditions {
+			t.Errorf("alice was told that her release changed nothing, and that she has %+v, but she has %+v", result.Conditions, now)
+		}
+	})
+	t.Run("the first try is saved, and the status lags", func(t *testing.T) {
+		w := newWorld(t)
+		w.heldTrade(1, hold, firstTry)
+		if result := repeat(w); result.Overtaken || !result.Saved() {
+			t.Errorf("the trade is released, and alice is told that it is still on hold: %+v", result)
+		}
+	})
 }

@@ -64,7 +64,7 @@ type modifiedLine struct {
 	Reason protocol.Reason `json:"reason,omitzero"`
 	// Provisional says that the refusal can end, and that the change as it was signed may then be saved.
 	Provisional bool `json:"provisional,omitzero"`
-	// Overtaken says that the trade was left alone, since its conditions are of a later version than --replaces names.
+	// Overtaken says that the change was not made, since the conditions were of a later version than --replaces names.
 	Overtaken bool          `json:"overtaken,omitzero"`
 	Before    client.Status `json:"before"`
 }
@@ -81,7 +81,7 @@ func (m modifiedLine) text(w io.Writer) {
 	case m.Saved:
 		fmt.Fprintf(w, "trade %q: from cycle %d you have it %s (version %d)\n", m.TradeID, m.Cycle, describeOwn(m.Conditions), m.Version)
 	case m.Overtaken:
-		fmt.Fprintf(w, "trade %q: not changed, since you have changed it after that version: you have it %s (version %d)\n", m.TradeID, describeOwn(m.Before.Own), m.Before.Own.Version)
+		fmt.Fprintf(w, "trade %q: not changed, since you have changed it after that version: you have it %s (version %d)\n", m.TradeID, describeOwn(m.Conditions), m.Version)
 	case m.Provisional:
 		fmt.Fprintf(w, "trade %q: not changed yet: %s: %s If this refusal ends, whoever has seen the signed change can have it saved, unless another of yours is saved first.\n",
 			m.TradeID, m.Reason, m.Reason.Advice())

@@ -29,3 +29,4 @@ One more flag, one more line on standard error, and one more read of each trade'
 
 By reading, a second reader tried a repetition that reads a lagging status, and one whose first run was saved. In the first, the row names an old version and is refused, and the next look finds the trade overtaken.
 In the second, the row repeats the present conditions, so it undoes nothing. An overtaken trade ends the command with 3, and each step of a long file gets its own versions. Nothing was found.
+A later hunt found that an overtaken trade could still be changed by the first run: see [sdk-overtaken-release-still-alive](sdk-overtaken-release-still-alive.md).
