@@ -378,3 +378,18 @@ For a reader who has not heard of the handovers that is three faults in one ledg
 A first run failed through a fault of the fakes, which went on signing with the third retired authority's key. Holds were left out of such worlds afterwards.
 
 **Not reached.** The fakes' answers to mandates and ballots were set, so no second desk wrote at the same time.
+
+## Two desks at once
+
+**Found.** [sdk-overtaken-release-still-alive](../bugs/sdk-overtaken-release-still-alive.md): a repeated release was called "not changed" while its first try could still be saved, or had been.
+
+**Run, in a test that was not kept.** In 60 worlds of fake nodes with one shared log, two clients of one member gave and revoked mandates, and held and released one trade, at the same time.
+Five authorities lagged at random. Two lied, and what they had seen was ordered later. Each client cut a call short, and then made another, 720 times for mandates and as often for holds.
+Every mandate that was reported had come into force, and had taken the number of all that were signed before the call. No repeated modification undid a later one, or left an earlier try alive. Of those, 196 were overtaken.
+With the SDK from before the fix, 24 of the 60 worlds failed, all on holds.
+
+**By reading only.** A side's withdrawal, a cancellation, a request to cancel and a ballot sign no number that another desk can take, and a second desk's are the same in effect. Nothing was found in them.
+
+**Seen, and left.** If a proposal gets no answer and no honest authority has it, `motion approve` says `UNKNOWN_MOTION`. A liar can still open that motion later, beside a second one. It then has only its mover's approval.
+
+**Not reached.** Two desks against real processes, beyond the command's script for holds, and a member's key being replaced between two tries.
