@@ -67,6 +67,28 @@ func TestFalseFiguresCostThreeAttemptsAtMost(t *testing.T) {
 	wantStates(t, w, council.Settled, funded)
 }
 
+// The same cash is on two pages, so the second attempt would pay Cyd more than a leg can hold.
+func TestFiguresThatExceedAnySupplyCostThreeAttemptsAtMost(t *testing.T) {
+	const all = math.MaxInt64
+	w := story.New(t)
+	w.SetPageSize(1)
+	w.Deposit("cyd", "GILT", 2)
+	w.Deposit("bob", cash, all)
+	w.Place(w.NewTransaction(protocol.Transfer, "bob", "ada", cash, all))
+	adas, bobs := w.Trade("ada", "cyd", "GILT", 1, all), w.Trade("bob", "cyd", "GILT", 1, all)
+	w.Cut()
+	w.Exchange()
+	w.Place(w.NewTransaction(protocol.Transfer, "ada", "bob", cash, all))
+	for len(w.Council.Cycle(1).Attempts) < 3 {
+		w.Exchange()
+	}
+	w.Withdraw("bob", cash, 1)
+	w.Run()
+	wantAttempts(t, w, 1, "deposit", "shortfall", "commit")
+	wantStates(t, w, council.Carried, adas)
+	wantStates(t, w, council.Settled, bobs)
+}
+
 func TestBalanceChecksReconcileAccountsThatNobodyTrades(t *testing.T) {
 	w := story.New(t)
 	w.Deposit("ada", "GILT", 10)

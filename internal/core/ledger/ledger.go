@@ -194,13 +194,13 @@ func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) 
 		return result, nil
 	}
 	l.pending = &pending{digest: result.Digest, cycle: p.Cycle, attempt: p.Attempt}
-	if !l.sound(part) {
+	if !l.wellFormed(part) {
 		return result, nil
 	}
 
 	legs, cover := spreadOut(part.Legs, len(l.portfolios)), spreadOut(part.Cover, len(l.portfolios))
 	refused := legs
-	if l.affords(legs) {
+	if balanced(part.Legs) && l.affords(legs) {
 		l.pending.locked = true
 		l.pending.legs = legs
 		result.Outcome = protocol.Locked
@@ -215,21 +215,32 @@ func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) 
 	return result, accountsOf(short.byAccount())
 }
 
-// sound reports whether all the accounts exist and each asset sums to zero. No
-// credit can then overflow, since no asset's supply does.
-func (l *Ledger) sound(part protocol.Part) bool {
-	var high, low uint64
-	for i, leg := range part.Legs {
-		var carry uint64
-		low, carry = bits.Add64(low, uint64(leg.Amount), 0)
-		high += uint64(leg.Amount>>63) + carry
-		lastOfAsset := i+1 == len(part.Legs) || part.Legs[i+1].Account.Asset() != leg.Account.Asset()
-		if !l.net.Holds(l.group, leg.Account) || lastOfAsset && high|low != 0 {
+// wellFormed reports whether all the accounts exist, and no cover is negative.
+func (l *Ledger) wellFormed(part protocol.Part) bool {
+	for _, leg := range part.Legs {
+		if !l.net.Holds(l.group, leg.Account) {
 			return false
 		}
 	}
 	for _, cover := range part.Cover {
 		if !l.net.Holds(l.group, cover.Account) || cover.Amount < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// balanced reports whether each asset sums to zero. No credit can then overflow, since no asset's supply does.
+// An honest council's legs fail this if its figures add up to more than any supply, for netting then caps
+// a credit. That is a shortfall like any other, and the next attempt relies on the cover being held.
+func balanced(legs []protocol.Leg) bool {
+	var high, low uint64
+	for i, leg := range legs {
+		var carry uint64
+		low, carry = bits.Add64(low, uint64(leg.Amount), 0)
+		high += uint64(leg.Amount>>63) + carry
+		lastOfAsset := i+1 == len(legs) || legs[i+1].Account.Asset() != leg.Account.Asset()
+		if lastOfAsset && high|low != 0 {
 			return false
 		}
 	}
