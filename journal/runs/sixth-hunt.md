@@ -393,3 +393,34 @@ With the SDK from before the fix, 24 of the 60 worlds failed, all on holds.
 **Seen, and left.** If a proposal gets no answer and no honest authority has it, `motion approve` says `UNKNOWN_MOTION`. A liar can still open that motion later, beside a second one. It then has only its mover's approval.
 
 **Not reached.** Two desks against real processes, beyond the command's script for holds, and a member's key being replaced between two tries.
+
+## Panics and extreme amounts in netting, the council and the books
+
+One reviewer looked for books and receipts that would stop or split the authorities, and found none. One that delays a cycle is [core-capped-leg-holds-no-cover](../bugs/core-capped-leg-holds-no-cover.md).
+
+**By reading.**
+
+| what could go wrong | why it does not |
+| --- | --- |
+| Netting's panics on an invalid obligation, an unknown rule or too many obligations | Intake checks the terms, and the rule is one of two constants. The counts are about 2^29 and 2^31. |
+| Its panics on negative funds, an account that is still short, or an asset that does not sum to zero | A receipt's balances cannot be negative, and the council's figures stop at zero and at 2^63-1. Sums have 128 bits. |
+| Narrow fields | A row whose terms do not fit is stored wide. Positions are within those counts. |
+| Reused buffers | No tally, fitting or solver outlives its cycle. The one pool, of a statement's sums, is cleared before it is returned. |
+| Cores and the order of maps | Only the search's piles follow the cores, and they are merged by age. What comes out of a map is sorted or summed. |
+| The council's panics on a second certificate or a broken invariant | A false result can end only a request or a reservation of that ledger, and only once. |
+| The books' panics on an overdraft or on a commit without a lock | Every debit is held first, and the supply bounds every credit. Only the ledger's own false receipt brings such a commit. |
+
+**By test.** None of these tests was kept.
+
+| what was run | result |
+| --- | --- |
+| 5,099 random books, from under ten obligations to 560,000, through every way of fitting. Amounts were near each field's limit and near 2^63, and funds went beyond any supply. Each was fitted on 2, 3 or 16 cores, and again on one from other lists. Another 18 large ones ran under the race detector. | No panic, fallback or difference |
+| 1,798 histories of 150 steps, in which neither ledger, one or both gave random receipts and closing balances, with a restore before every block. They had amounts near 2^63, reservations, releases, halts, suspensions and deadlines. Each honest ledger was checked in big integers. | passed |
+| Four cycles of 24,000 huge obligations and up to 38,000 legs, with supplies near 2^63 | The one with a false receipt showed the bug above. All passed after its fix. |
+| Books that are empty, wholly struck or of one obligation, under each rule | One case panicked, as follows. |
+
+**Seen, and left.** An empty book panics if it is fitted `WithoutSearch`. An authority asks for that only at an attempt whose search has panicked before, and an empty book is never searched.
+
+One draft did not build.
+
+**Not reached.** The search's relaxation, dives and annealing were run, but not read. The histories had no dates or venues, and only small books. Nothing was run on real processes.
