@@ -28,4 +28,18 @@ An overtaken trade gets one more version, which counts towards the member's modi
 
 ## The attempt to break it
 
-Its author's alone, so far: see [two desks at once](../runs/sixth-hunt.md#two-desks-at-once).
+For its author's, see [two desks at once](../runs/sixth-hunt.md#two-desks-at-once). A second reader found no broken promise.
+
+**By tests with fake nodes, which were not kept.**
+
+- A third desk's write between the status and the row stands. The row is refused as stale, and the next look finds the new conditions.
+- Two liars who agree on other conditions do not get them saved.
+- `MODIFICATION_LIMIT` and `FORGOTTEN` are reported as they are, and the trade is not called overtaken.
+- If every row is stale, the call ends with its context, and says that something may have been saved.
+
+Both cases of the kept test fail without the fix, and pass 50 runs under the race detector with it. `TestTheGuide`, `TestScripts/holds` and `TestScripts/unprinted` pass.
+
+**By reading.** The command exits with 3 at the limit, and with 6 on a forgotten date. Nothing is sent about a trade whose status shows it ended. To save the same conditions again does not move the cycle from which a hold counts.
+
+**Seen, and left.** The new version also ends another desk's unanswered change that named the same one. That desk's repetition is then called overtaken, although the conditions are as it read them.
+It is told truly how the trade stands, exits with 3, and must give its order anew. A repetition whose first run was saved has always done the same.

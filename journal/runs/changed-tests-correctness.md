@@ -634,3 +634,11 @@ See [api-requests-crowd-out-batches](../bugs/api-requests-crowd-out-batches.md).
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | fee75b92: in `TestALedgerThatIsDownTakesNoRoomFromTheOther`, members leave one full call each until one is turned away, where twenty left two each | No, by reading. But it was sized for 32 calls, and most of its 40 would now wait 1.5 s each to be refused. | Yes, by test. It still proves that the cash ledger's room is used up, and then asks the same of the other ledger. With one limiter for both ledgers it fails with `RETRY_LATER`. |
+
+## An overtaken release saves a version
+
+See [sdk-overtaken-release-still-alive](../bugs/sdk-overtaken-release-still-alive.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 81a1b384: `TestScripts/holds` expects `on hold (version 4)` from the overtaken release, where it expected version 3 | Yes, by reading. To stay at version 3 is to send nothing, which is the bug: an earlier try that names that version stays alive. | Yes, by reading. It still asks for the whole line, for the hold, for exit code 3, and for the other trade's release. Version 4 also shows that exactly one row was saved. |
