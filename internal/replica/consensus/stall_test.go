@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -177,4 +178,45 @@ func TestPrecommitsOfAnOldRoundReachThoseWhoHaveTheBlock(t *testing.T) {
 		s.give(blind, s.relay(0, cmtproto.PrecommitType, id, a, b))
 		s.requireDecision()
 	})
+}
+
+// A Byzantine proposer chooses to whom it seems absent, and to whom it sends its proposal late. If that let one node begin
+// the next round long before another, the next proposer's block would miss it, at every turn of the group.
+func TestAByzantineProposerCannotSpreadTheStartOfTheNextRound(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		round        int32
+		absentAtBoth bool // One of the two is then sent its first proposal late.
+	}{
+		"late at one, in the first turn": {round: 0, absentAtBoth: true},
+		"late at one, in a later turn":   {round: 8, absentAtBoth: true},
+		"absent at one, in a later turn": {round: 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScript(t)
+				a, b, none := s.first, s.second, types.BlockID{}
+				a.log.Load().peers[s.scripted].following.Store(true)
+				if tc.absentAtBoth {
+					b.log.Load().peers[s.scripted].following.Store(true)
+					s.give(b, s.votes(0, cmtproto.PrevoteType, none, s.scripted))
+					s.check(b.log.Load().Submit(s.entry(100), true))
+					b.sent(0, stepPrevote)
+					s.give(b, s.propose(0, "late").message())
+					if b.log.Load().timeouts.trustsAbsence() {
+						t.Fatal("the late proposal was not noticed")
+					}
+				}
+				s.give(a, s.votes(tc.round, cmtproto.PrecommitType, none, s.scripted, b.index, s.third.index))
+				s.give(b, s.votes(tc.round, cmtproto.PrecommitType, none, s.scripted, a.index, s.third.index))
+				hasGoneOn := func(n *node) bool { return n.log.Load().Status().Round > int(tc.round) }
+				s.eventually("one of them in the next round", func() bool { return hasGoneOn(a) || hasGoneOn(b) })
+				began := time.Now()
+				s.eventually("both in the next round", func() bool { return hasGoneOn(a) && hasGoneOn(b) })
+				if apart := time.Since(began); apart > voteTimeout/2 {
+					t.Errorf("they began it %v apart", apart)
+				}
+			})
+		})
+	}
 }

@@ -162,9 +162,13 @@ func (l *Log) timeout(t timeout) time.Duration {
 	switch {
 	case t.Step != cstypes.RoundStepPropose && t.Step != cstypes.RoundStepPrevoteWait && t.Step != cstypes.RoundStepPrecommitWait:
 		return 0
-	case l.pointless(t) && l.timeouts.trustsAbsence():
+	case t.Step == cstypes.RoundStepPropose && l.pointless(t) && l.timeouts.trustsAbsence():
 		// Even this grows, in case the proposer only seems to be absent, and its proposals come by way of others.
 		return time.Duration(t.Round) / time.Duration(l.chain.size) * 10 * time.Millisecond
+	case l.failed(t) && l.pointless(t) && int(t.Round) < l.chain.size:
+		// Only in the group's first turn. A Byzantine proposer can seem absent to some nodes alone, and
+		// in a later turn those would begin the next round so early that its proposal would miss them.
+		return 0
 	case l.failed(t):
 		// This goes by the round alone. A restart resets a node's other waits, so some would begin every round long before
 		// the others. It still has to grow, until the prevotes on which one node has locked reach the rest within the round.
