@@ -34,3 +34,14 @@ These are by the author of the fix.
 - By test, in a throwaway form of the first test with seven nodes, two of them stopped: five entries were ordered in 10 to 15 s, for each of five choices of the two.
 - By reading: a Byzantine proposer can seem absent and then send its proposal. That lengthens the wait once for each of its rounds, as it already could by staying linked and proposing nothing.
   It also makes a stopped proposer cost a wait at that height, as a second Byzantine one would. A node that restarts and proposes in a later round is not taken for misjudged.
+
+A second reader found that the fix also changed the last wait of a failed round, and at some nodes only. That could stall a height for over ten minutes, and is fixed as [log-rounds-begin-apart](log-rounds-begin-apart.md). Nothing else was found.
+
+- By test, on a fake clock, with seven nodes and 15 ms each way: one node was dead, and every honest node was told of a Byzantine one's late proposal at each chance. With the dead node's turn right after the liar's,
+  an entry took 142 ms on average and 606 ms at most. Without the fix those were 72 and 122 ms. Two Byzantine nodes that stay linked and propose nothing cost 217 and 856 ms, with or without the fix.
+  So the worst case within the fault budget is no worse. Two dead nodes, as in K3, cost the same as before.
+- By reading: a proposal's signature is not checked at that point, but it counts only on the authenticated link of the round's own proposer, and once for each skipped round. So nobody else can forge or replay one to any effect.
+  The switch is cleared with the first timeout of each height, is not stored, and is only touched under its mutex.
+- By test: `TestProposersThatOnlySeemAbsentTakeFewRounds` passed 296 runs of 296 under the race detector on an overloaded host, in 14 s at most. In 112 of them its process was stopped for most of the time. Both tests fail without the fix.
+- Seven tests of test/faults with dead, paused or cut-off leaders or a thin line passed. So did four plots of `TestByzantineNodesWithinTheBudgetChangeNothing`.
+- An exploratory run of the random schedules with every peer seeming silent for ever failed 69 times of 157. In each, some node had decided and another lagged. A node fetches nothing from peers that seem dead, so that set-up cannot show liveness.

@@ -642,3 +642,9 @@ See [sdk-overtaken-release-still-alive](../bugs/sdk-overtaken-release-still-aliv
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | 81a1b384: `TestScripts/holds` expects `on hold (version 4)` from the overtaken release, where it expected version 3 | Yes, by reading. To stay at version 3 is to send nothing, which is the bug: an earlier try that names that version stays alive. | Yes, by reading. It still asks for the whole line, for the hold, for exit code 3, and for the other trade's release. Version 4 also shows that exactly one row was saved. |
+
+## Peers that only seem silent
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 67a16ff3: the consensus tests' cluster has a switch, `unheard`, that makes `Alive` say no | No. One new test needs it. | Yes, by reading. Only that test sets it, before any node starts, and `Alive` is otherwise as it was. That test fails without its fix. With the switch on no node fetches blocks, so the test rightly asks only that some node orders the entry. |
