@@ -50,4 +50,4 @@ A draw or a release names its asset, so it waits only beside calls for its own l
 By test, two authorities had limiters of a million rows and no `maxOpenRequests`, and a league of 600 kept 90 full calls at each, for 130 s with cycles of 40 s. The 15 nodes shared four cores of a busy host.
 Another member's eleven obligations were acknowledged after 0.03 to 5 s, but one after 29 s, and a twelfth was cut short by the run's end. The first cycle settled 52 s late and the second 23 s, each in one attempt.
 So the council made progress, as the fault budget promises. The delay is bounded, since each authority has 8 MiB of the pool and the pool is served in order. For about 40 s more than 65,536 requests were open at both ledgers together.
-Had they all been for one ledger, honest authorities would have answered `Reserve` for it with `RETRY_LATER` meanwhile. A liar that also puts such requests first in its own blocks was not run.
+Had they all been for one ledger, honest authorities would have answered `Reserve` for it with `RETRY_LATER` meanwhile, which is [api-backlog-keeps-every-member-out](api-backlog-keeps-every-member-out.md). A liar that also puts such requests first in its own blocks was not run.

@@ -37,18 +37,27 @@ func (c *cluster) leaveWaiting(t *testing.T, l *line, member, id string, assets 
 		q.Asset = asset
 		requests = append(requests, api.FromRequest(c.signRequest(q, member)))
 	}
-	authToken := c.authToken(member, protocol.Council)
+	return c.takes(t, l, member, slices.Repeat(requests, api.MaxRequests/len(requests)))
+}
+
+// takes reports whether an authority took a call for a ledger that is down. It hangs up once the first row awaits that ledger.
+func (c *cluster) takes(t *testing.T, l *line, caller string, rows []*pb.ReservationRequest) bool {
+	authToken := c.authToken(caller, protocol.Council)
+	id, taken := rows[0].Id, pb.GetReservationResponse_STATE_LOCKING
+	if rows[0].Reservation != "" {
+		id, taken = rows[0].Reservation, pb.GetReservationResponse_STATE_ENDING
+	}
 	waiting, hangUp := context.WithCancel(t.Context())
 	defer hangUp()
 	go func() {
 		for pause(waiting, 20*time.Millisecond) {
-			got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: requests[0].Id})
-			if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
+			got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: authToken, Member: rows[0].Member, Id: id})
+			if got.GetState() == taken {
 				hangUp()
 			}
 		}
 	}()
-	_, err := l.Reserve(waiting, &pb.ReserveRequest{Pass: authToken, Requests: slices.Repeat(requests, api.MaxRequests/len(requests))})
+	_, err := l.Reserve(waiting, &pb.ReserveRequest{Pass: authToken, Requests: rows})
 	if waiting.Err() == nil && api.ReasonOf(err) != protocol.RetryLater {
 		t.Fatalf("a call to a ledger that is down ended with %v", err)
 	}
@@ -108,6 +117,64 @@ func TestTheLineForALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
 		if err := fullCall(t.Context(), ada, bond); err != nil {
 			t.Fatalf("Ada's call for the other ledger ended with %v", err)
 		}
+	}
+}
+
+// Byzantine authorities can order any number of a league's requests, faster than a ledger answers them. Here the ledger is
+// down, so that none is answered, and authorities get past their limiters by being restarted. Ada's has taken none of them.
+func TestABacklogThatOtherAuthoritiesOrderedKeepsNobodyOut(t *testing.T) {
+	t.Parallel()
+	const callsAtOnce, others = 8, 6
+	league := leagueOf(65) // Their full calls come to more than 65,536 requests for cash.
+	c := start(t, league...)
+	l, held := c.dial(t, authority, binary), margin(bob, ada, "held")
+	response, err := l.Reserve(t.Context(), &pb.ReserveRequest{Pass: c.authToken(bob, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(held, bob))}})
+	check(t, err)
+	refusedRow(t, "Bob's margin", response.Results[0].Refusal, protocol.OK)
+	for i := range protocol.Replicas {
+		check(t, c.Kill(protocol.ReserveLedger.Node(i)))
+	}
+	awaitLocking := func(l *line, member string) {
+		for pause(t.Context(), 20*time.Millisecond) {
+			got, _ := l.GetReservation(t.Context(), &pb.GetReservationRequest{Pass: c.authToken(member, protocol.Council), Member: member, Id: "0"})
+			if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
+				return
+			}
+		}
+	}
+
+	for i, member := range league {
+		round := i / callsAtOnce
+		other := protocol.Council.Node(round % others)
+		if round >= others && i%callsAtOnce == 0 {
+			check(t, c.Kill(other))
+			check(t, c.StartNode(other))
+		}
+		there := c.dial(t, other, binary)
+		if i > 0 {
+			awaitLocking(there, league[i-1])
+		}
+		var rows []*pb.ReservationRequest
+		for id := range api.MaxRequests {
+			q := margin(member, trudy, id)
+			if id == 1 && i%2 == 1 {
+				q.Asset = bond // Calls that name both ledgers have a limiter of their own.
+			}
+			rows = append(rows, api.FromRequest(c.signRequest(q, member)))
+		}
+		if !c.takes(t, there, member, rows) {
+			t.Fatalf("the league's call %d was turned away", i)
+		}
+	}
+	awaitLocking(l, league[len(league)-1])
+
+	draw := held
+	draw.Action, draw.ID, draw.Reservation = protocol.Draw, "draw", held.ID
+	if !c.takes(t, l, ada, []*pb.ReservationRequest{api.FromRequest(c.signRequest(draw, ada))}) {
+		t.Error("Ada's draw was turned away")
+	}
+	if !c.leaveWaiting(t, l, mallory, "own", cash) {
+		t.Error("the full call of a member with nothing open was turned away")
 	}
 }
 

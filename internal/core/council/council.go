@@ -84,7 +84,6 @@ type state struct {
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
 	locking  map[string]int                 // how many of them would make a reservation, by member
-	openAt   [len(protocol.Groups)]int      // how many of them are not blocked, by ledger
 	held     holdings
 	usage    machine.Usage // of each member's quota of requests
 }

@@ -179,7 +179,6 @@ func (s *state) ledgerOf(q *protocol.Request) protocol.Group {
 func (s *state) await(o *openRequest) {
 	s.open[keyOf(&o.request)] = o
 	s.awaiting[o.digest] = o
-	s.openAt[s.ledgerOf(&o.request)]++
 	if o.request.Action.Reserves() {
 		s.locking[o.request.Member]++
 	}
@@ -217,7 +216,6 @@ func (s *state) forget(o *openRequest) {
 	o.queued = false
 	delete(s.awaiting, o.digest)
 	delete(s.open, keyOf(&o.request))
-	s.openAt[s.ledgerOf(&o.request)]--
 	if o.request.Action.Reserves() {
 		s.locking[o.request.Member]--
 	}
@@ -249,9 +247,6 @@ func (c *Council) Took(q *protocol.Request) bool {
 
 // OpenRequests returns how many requests await a ledger.
 func (c *Council) OpenRequests() int { return len(c.open) }
-
-// OpenRequestsAt returns how many requests await this ledger. Those that wait for a cycle are not counted.
-func (c *Council) OpenRequestsAt(ledger protocol.Group) int { return c.openAt[ledger] }
 
 // A Stage is how far a reservation has come.
 type Stage uint8

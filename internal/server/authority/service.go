@@ -102,16 +102,9 @@ func readCycle(view func(func(*council.Council)), latest func() *protocol.Networ
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	ledgers := ledgersOf(request.Requests)
-	leave, err := s.requests.enter(ctx, request, ledgers)
+	leave, err := s.requests.enter(ctx, request, ledgersOf(request.Requests))
 	if err != nil {
 		return nil, err
-	}
-	var backlogged bool
-	s.council.View(func(c *council.Council) { backlogged = ledgers.backlogged(c, maxOpenRequests) })
-	if backlogged {
-		leave()
-		return nil, api.Error(protocol.RetryLater)
 	}
 
 	requests := make([]protocol.Request, len(request.Requests))
