@@ -148,6 +148,21 @@ func TestRefusableCommit(t *testing.T) {
 	})
 }
 
+func TestLegsThatDoNotSumToZeroHoldOnlyTheCover(t *testing.T) {
+	w := funded(t)
+	lock := lockOf(1, protocol.Part{
+		Legs:  []protocol.Leg{leg(w, "ada", cash, -100), leg(w, "bob", cash, 101)},
+		Cover: []protocol.Leg{leg(w, "ada", cash, 40)},
+	})
+	report := tell(t, w, reserve, protocol.Refused, lock)
+	story.Want(t, "the accounts with less than was asked", len(report.Changed)+len(report.Unchanged), 0)
+	w.Holds("ada", cash, 60, 40)
+
+	tell(t, w, reserve, protocol.Aborted, certify(w, lock, protocol.Abort))
+	w.Holds("ada", cash, 100, 0)
+	w.Holds("bob", cash, 0, 0)
+}
+
 func TestWrongLegs(t *testing.T) {
 	w := funded(t)
 	approved, swapped := payment(w, 1, 10), payment(w, 1, 10)
