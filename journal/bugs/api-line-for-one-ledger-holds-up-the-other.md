@@ -23,4 +23,5 @@ None. A member's share, each ledger's limiter and the memory for requests bound 
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+A second reader found nothing, by reading. That limiter no longer evicts unsent responses, but a call that was let in is also among those of its ledger's limiter. The others are refusals or empty, and count against their member's share.
+Each call also counts for 16 KiB and its size in the memory for requests until its response has gone, so there are at most 16,384. The test passed four times out of four on a busy host.

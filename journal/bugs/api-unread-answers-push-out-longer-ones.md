@@ -25,4 +25,6 @@ None in memory, since the bound is the same. A member that is slow to read can l
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+By test, a league that keeps calling can still cut off a slow reader, since a limiter's worth of empty rows is answered in about 50 ms. That is [api-busy-league-pushes-out-slow-answers](api-busy-league-pushes-out-slow-answers.md), and is open.
+By reading, the bound on memory is as it was, since the pool evicts until it is under its limit even if all places are new. New responses weigh about half of the bound at most, so one member's flood cannot push out another's response without a league's older ones.
+The test cannot lose a race, since it waits for each of the league's responses and none is made after Ada's.
