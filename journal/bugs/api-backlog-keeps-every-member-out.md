@@ -12,19 +12,25 @@ Neither got a place in any line, and every honest authority would have said the 
 
 ## Fix
 
-That rule is gone, and so is the count that the council kept for it. The limiters already bound what an authority lets pile up, since a row keeps its room until its ledger has answered, even if its caller has hung up.
-A request that a lock blocks gives its room back, but the old rule did not count those either. `MaxReservations` bounds them, and bounds what a Byzantine authority or a restart can add.
+Past 65,536, a call is refused only if a signer of its rows has more than an equal part of that number open at the ledger, which is 109 with 600 members. The council counts them by signer, and rebuilds the count from its snapshot.
+Only a member's own signed requests count against it, and it is let in again once they are answered.
 
 ## Tests
 
 test/hostile: `TestABacklogThatOtherAuthoritiesOrderedKeepsNobodyOut` printed `Ada's draw was turned away` before the fix. It makes the backlog with a ledger that is down and with restarts, so it measures no time.
-`TestHangingUpFreesNoQuota` and `TestALeaguesRequestsLeaveRoomInTheLogForBatches` show the bound that is left. `TestOneLedgersBacklogDoesNotCountAgainstTheOther` tested only the rule that is gone, and went with it.
+authority: `TestABacklogKeepsOutOnlyThoseWithMoreThanAnEqualPart` fails both under the old rule and with no rule.
 
 ## Cost
 
-Each honest authority can add up to 12,288 requests to a ledger's backlog, however long that is already. Seven can have 86,016 open together, as they could before if the calls came at once.
-An authority that restarts while a ledger is down can add as many again. A member's request still waits at the ledger behind those that were ordered before it. No format has changed.
+The backlog can pass 65,536 by an equal part for each member, and by the calls that found their signers within that part. For 600 members that are let in one after another, that is at most about 680,000 more.
+A row keeps its room in a limiter until its ledger has answered, so seven honest authorities hold at most about 100,000, and only their restarts or a Byzantine authority can go beyond that.
+`MaxReservations` bounds it all at 4,096 for each member, as it did before. A member's request still waits at the ledger behind those that were ordered before it. No format has changed.
 
 ## The attempt to break it
 
-Nobody else has tried yet.
+The first cure, e1e48680, deleted the rule and left the bound to the limiters. By reading, that weakened the promise. Each restart of an authority during a ledger's outage let the same members add a full
+limiter again, up to `MaxReservations`. Its figure of 12,288 for an authority was also too low, since a call that squeezes in can take a limiter 1,023 rows past its size, which makes 14,334. So the rule is back, with the exception above.
+
+By test, a caller that hangs up frees no room. By reading, neither does one that times out, and a row that a lock blocks gives its room back but was never counted.
+By reading, no backlog can make an instruction too long. An instruction has one block's new requests and at most 16,384 that are asked again, and a checkpoint travels in chunks.
+Three mutants of the rule failed the unit tests as they should: with no exception, with no bound, and with one ledger's backlog counted against the other.

@@ -648,3 +648,13 @@ See [sdk-overtaken-release-still-alive](../bugs/sdk-overtaken-release-still-aliv
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | 67a16ff3: the consensus tests' cluster has a switch, `unheard`, that makes `Alive` say no | No. One new test needs it. | Yes, by reading. Only that test sets it, before any node starts, and `Alive` is otherwise as it was. That test fails without its fix. With the switch on no node fetches blocks, so the test rightly asks only that some node orders the entry. |
+
+## A backlog that others have ordered
+
+See [api-backlog-keeps-every-member-out](../bugs/api-backlog-keeps-every-member-out.md).
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| e1e48680: `TestOneLedgersBacklogDoesNotCountAgainstTheOther` was deleted | No. It tested a promised bound. | No, so it is back with the bound. It now names the signer who made the backlog, and its four checks are as they were. |
+| e1e48680: `leaveWaiting` calls the new `takes` | No. The new test needs to send a draw. | Yes, by reading. Its old callers send the same rows and wait for the same state. The new test waits for states and never for a time, and each limiter gets exactly the four full calls that it has room for. |
+| e1e48680: `OpenRequestsAt` became a helper of the tests that counted afresh | No. | It is the council's own count again, so the two checks in blocked_test.go are as they were. |

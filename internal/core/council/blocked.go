@@ -40,6 +40,7 @@ func (s *stream) latestVerdict() uint64 {
 func (s *state) block(o *openRequest) {
 	ledger := s.ledgerOf(&o.request)
 	o.blocked = true
+	s.countOpen(o, -1)
 	s.streams[ledger].enqueue(o)
 }
 
@@ -98,6 +99,7 @@ func (c *Council) askAgainAheadOfLock() (allAsked bool) {
 // unblock ends a reservation's wait, and reports whether its ledger is to be asked again.
 func (c *Council) unblock(o *openRequest) (stillOpen bool) {
 	o.blocked = false
+	c.countOpen(o, 1)
 	if c.mayBeDropped(o) {
 		c.forget(o) // Like anything else that such a key has signed, it leaves its id unused.
 		return false

@@ -84,6 +84,8 @@ type state struct {
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
 	locking  map[string]int                 // how many of them would make a reservation, by member
+	openAt   [len(protocol.Groups)]int      // how many of them are not blocked, by ledger
+	openBy   map[signerAt]int               // the same, by signer too
 	held     holdings
 	usage    machine.Usage // of each member's quota of requests
 }
@@ -130,6 +132,7 @@ func newState(ch *governance.StateMachine) state {
 	return state{
 		governance: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
 		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}, locking: map[string]int{},
+		openBy: map[signerAt]int{},
 	}
 }
 

@@ -175,10 +175,23 @@ func (s *state) ledgerOf(q *protocol.Request) protocol.Group {
 	return asset.Ledger()
 }
 
+type signerAt struct {
+	signer string
+	ledger protocol.Group
+}
+
+// countOpen notes that a request has begun or ceased to await its ledger.
+func (s *state) countOpen(o *openRequest, change int) {
+	ledger := s.ledgerOf(&o.request)
+	s.openAt[ledger] += change
+	s.openBy[signerAt{signer: o.request.Signer(), ledger: ledger}] += change
+}
+
 // await leaves a request open until a ledger's receipt answers it.
 func (s *state) await(o *openRequest) {
 	s.open[keyOf(&o.request)] = o
 	s.awaiting[o.digest] = o
+	s.countOpen(o, 1)
 	if o.request.Action.Reserves() {
 		s.locking[o.request.Member]++
 	}
@@ -216,6 +229,7 @@ func (s *state) forget(o *openRequest) {
 	o.queued = false
 	delete(s.awaiting, o.digest)
 	delete(s.open, keyOf(&o.request))
+	s.countOpen(o, -1)
 	if o.request.Action.Reserves() {
 		s.locking[o.request.Member]--
 	}
@@ -247,6 +261,14 @@ func (c *Council) Took(q *protocol.Request) bool {
 
 // OpenRequests returns how many requests await a ledger.
 func (c *Council) OpenRequests() int { return len(c.open) }
+
+// OpenRequestsAt returns how many requests await this ledger. Those that wait for a cycle are not counted.
+func (c *Council) OpenRequestsAt(ledger protocol.Group) int { return c.openAt[ledger] }
+
+// OpenRequestsBy returns how many of the requests that await this ledger a member has signed.
+func (c *Council) OpenRequestsBy(signer string, ledger protocol.Group) int {
+	return c.openBy[signerAt{signer: signer, ledger: ledger}]
+}
 
 // A Stage is how far a reservation has come.
 type Stage uint8

@@ -6,12 +6,15 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
 )
 
 const (
+	// maxOpenRequests bounds what piles up for one ledger while it is out of reach. Past it, only members with few requests open are let in.
+	maxOpenRequests = 1 << 16
 	// waitingRows bounds the rows of the calls that wait for one set of ledgers. Batches queue behind those rows for
 	// the log, and share this node's room in its pool with them. So all three sets together are about a block.
 	waitingRows = 4 << 10
@@ -31,10 +34,19 @@ func ledgersOf(requests []*pb.ReservationRequest) ledgerSet {
 	}
 }
 
+// backlogged reports whether more than limit requests await one of these ledgers, and a signer of the new ones has more than an
+// equal part of that limit there. Other members are let in, or a Byzantine authority could starve them all by keeping up a backlog.
+func (l ledgerSet) backlogged(c *council.Council, requests []protocol.Request, limit int) bool {
+	equalPart := limit / len(c.Network().Members)
+	at := func(ledger protocol.Group) bool {
+		hasEnough := func(q protocol.Request) bool { return c.OpenRequestsBy(q.Signer(), ledger) > equalPart }
+		return c.OpenRequestsAt(ledger) > limit && slices.ContainsFunc(requests, hasEnough)
+	}
+	return l.titleNet && at(protocol.TitleNet) || l.reserve && at(protocol.ReserveLedger)
+}
+
 // requestLimiters bound the calls to Reserve. A call keeps its room until its ledgers have answered. Each set
 // of ledgers therefore has room of its own, so that calls to a ledger that is down cannot take the other's.
-// That also bounds what this authority lets pile up for a ledger. What other authorities have ordered keeps
-// no call out, since a Byzantine one could then starve every member.
 type requestLimiters struct {
 	// byMember only enforces each member's share. It also counts the calls in the lines of byLedgers, and so must never be full.
 	byMember  *apiserver.Limiter

@@ -102,15 +102,22 @@ func readCycle(view func(func(*council.Council)), latest func() *protocol.Networ
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	leave, err := s.requests.enter(ctx, request, ledgersOf(request.Requests))
+	ledgers := ledgersOf(request.Requests)
+	leave, err := s.requests.enter(ctx, request, ledgers)
 	if err != nil {
 		return nil, err
 	}
-
 	requests := make([]protocol.Request, len(request.Requests))
 	for i, q := range request.Requests {
 		requests[i] = api.ToRequest(q)
 	}
+	var backlogged bool
+	s.council.View(func(c *council.Council) { backlogged = ledgers.backlogged(c, requests, maxOpenRequests) })
+	if backlogged {
+		leave()
+		return nil, api.Error(protocol.RetryLater)
+	}
+
 	check := func(net *protocol.Network) []protocol.Reason {
 		return apiserver.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
 	}
