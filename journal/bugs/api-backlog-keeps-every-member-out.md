@@ -34,3 +34,7 @@ limiter again, up to `MaxReservations`. Its figure of 12,288 for an authority wa
 By test, a caller that hangs up frees no room. By reading, neither does one that times out, and a row that a lock blocks gives its room back but was never counted.
 By reading, no backlog can make an instruction too long. An instruction has one block's new requests and at most 16,384 that are asked again, and a checkpoint travels in chunks.
 Three mutants of the rule failed the unit tests as they should: with no exception, with no bound, and with one ledger's backlog counted against the other.
+
+A third reader found that the second cure divided by the number of members, and a genesis may list none. The first member to be admitted can call before the council has that amendment, which would have stopped the process.
+`TestACouncilWithoutMembersHasNoBacklog` panicked with `integer divide by zero`, and passes now. It was not tried on real processes.
+By reading, the count by signer changes exactly where the count by ledger does, also in a restore. It has at most two entries for each member, since only checked requests are counted, and it decides nothing in the state machine.

@@ -658,3 +658,4 @@ See [api-backlog-keeps-every-member-out](../bugs/api-backlog-keeps-every-member-
 | e1e48680: `TestOneLedgersBacklogDoesNotCountAgainstTheOther` was deleted | No. It tested a promised bound. | No, so it is back with the bound. It now names the signer who made the backlog, and its four checks are as they were. |
 | e1e48680: `leaveWaiting` calls the new `takes` | No. The new test needs to send a draw. | Yes, by reading. Its old callers send the same rows and wait for the same state. The new test waits for states and never for a time, and each limiter gets exactly the four full calls that it has room for. |
 | e1e48680: `OpenRequestsAt` became a helper of the tests that counted afresh | No. | It is the council's own count again, so the two checks in blocked_test.go are as they were. |
+| 436e73fa: `TestOneLedgersBacklogDoesNotCountAgainstTheOther` is back, and names a signer | No. The rule now takes the rows' signers. | Yes, by reading. Its set-up and four checks are as they were. Neither it nor `TestABacklogKeepsOutOnlyThoseWithMoreThanAnEqualPart` has a goroutine or a clock. |

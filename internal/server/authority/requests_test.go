@@ -55,3 +55,10 @@ func TestABacklogKeepsOutOnlyThoseWithMoreThanAnEqualPart(t *testing.T) {
 	story.Want(t, "a member whose requests have been answered is refused", refused("ada"), false)
 	story.Want(t, "the member that made the next backlog is refused", refused("bob"), true)
 }
+
+// A network's first member can call while the council still nets a cycle from before its admission.
+func TestACouncilWithoutMembersHasNoBacklog(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Members = nil })
+	requests := []protocol.Request{{Action: protocol.Margin, Member: "ada"}}
+	story.Want(t, "the call is refused", ledgerSet{reserve: true}.backlogged(w.Council, requests, maxOpenRequests), false)
+}
