@@ -48,3 +48,5 @@ A second attempt went through everything that reads the report.
 - By reading, `may-destroy` cannot say yes any earlier. For a key it uses no such figure. For a disk it needs a quorum that signs, and then no figure is left out.
 - By reading, no other command or script reads those figures, and each long test that does waits for a quorum first.
 - By reading, no other command prints a liar's words as they came. A node's error is quoted and cut in `UnansweredError`, and `evidence` prints none. A reason or a cause needs a proof, or more nodes than may lie.
+
+Another reader went through that change to the page, by reading only, and found nothing. With a quorum in the council it shows what it showed before.

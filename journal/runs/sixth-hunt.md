@@ -2,6 +2,39 @@
 
 The whole system was divided once more among reviewers who had written none of it. The hunt began at 8b4a074.
 
+These are the bugs that it found, with those that came to light as its fixes were attacked. All but one are fixed. None lost data, but several were wrong answers, so this was not a hunt that found none.
+The sections below say what each reviewer tried, and did not reach.
+
+| id | what was wrong |
+| --- | --- |
+| [api-backlog-keeps-every-member-out](../bugs/api-backlog-keeps-every-member-out.md) | A backlog that other authorities had ordered kept every member's requests out. |
+| [api-busy-league-pushes-out-slow-answers](../bugs/api-busy-league-pushes-out-slow-answers.md) | A league that keeps calling can have a long response to a slow reader cut off. **This one is open.** |
+| [api-line-for-one-ledger-holds-up-the-other](../bugs/api-line-for-one-ledger-holds-up-the-other.md) | Calls in line for a ledger that was down took the room of calls for the other. |
+| [api-requests-crowd-out-batches](../bugs/api-requests-crowd-out-batches.md) | A league's reservation requests could keep other members' obligations unacknowledged for minutes. |
+| [api-unread-answers-push-out-longer-ones](../bugs/api-unread-answers-push-out-longer-ones.md) | A league's unread responses had every longer response to another member cut off. |
+| [core-capped-leg-holds-no-cover](../bugs/core-capped-leg-holds-no-cover.md) | Figures beyond any supply cost a cycle a fourth attempt. |
+| [core-long-queue-delays-the-lock](../bugs/core-long-queue-delays-the-lock.md) | A league's blocked reservations could keep the next cycle waiting for minutes. |
+| [edge-cutoff-from-before-a-sync](../bugs/edge-cutoff-from-before-a-sync.md) | An authority could give a committed cycle the cut-off of an older schedule. |
+| [edge-enacted-motion-called-refused](../bugs/edge-enacted-motion-called-refused.md) | `--wait` said no to a motion that was enacted. |
+| [edge-feed-of-a-stuck-shard](../bugs/edge-feed-of-a-stuck-shard.md) | A read of exceptions could stop a process whose shard was behind its council. |
+| [edge-funding-released-hold](../bugs/edge-funding-released-hold.md) | Funding could leave out a sale for a hold that had been released cycles before. |
+| [edge-newcomer-without-an-answer](../bugs/edge-newcomer-without-an-answer.md) | An outage was reported to a new member as its own mistake. |
+| [edge-page-cut-short-by-a-sync](../bugs/edge-page-cut-short-by-a-sync.md) | A page of outcomes could end sooner than the same page at every other authority. |
+| [edge-reservations-during-netting](../bugs/edge-reservations-during-netting.md) | Reservations could not be listed while the council netted behind an amendment. |
+| [edge-sign-without-an-answer](../bugs/edge-sign-without-an-answer.md) | In an outage, a good signature was called false. |
+| [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md) | `--wait` still said no to motions that were enacted. |
+| [log-proposer-only-seems-absent](../bugs/log-proposer-only-seems-absent.md) | The wait for a proposer that seemed absent hardly grew. |
+| [log-rounds-begin-apart](../bugs/log-rounds-begin-apart.md) | A Byzantine proposer could make nodes begin the next round far apart. |
+| [ops-retired-key-at-workers](../bugs/ops-retired-key-at-workers.md) | The runbook left a retired key on every worker's host. |
+| [ops-status-ignores-a-node-that-catches-up](../bugs/ops-status-ignores-a-node-that-catches-up.md) | `status` exited with 0 while an authority said that it lacked history. |
+| [ops-status-spoilt-by-a-liar](../bugs/ops-status-spoilt-by-a-liar.md) | A Byzantine node could make `status --json` fail, or have its figures taken for the group's. |
+| [ops-units-leave-a-killed-node-down](../bugs/ops-units-leave-a-killed-node-down.md) | systemd would not restart a node after SIGTERM, SIGHUP or SIGPIPE. |
+| [peers-retired-word-for-a-moment](../bugs/peers-retired-word-for-a-moment.md) | A node could decide something for good on a retired key's word, just before it forgot that word. |
+| [sdk-funding-misses-a-reservation](../bugs/sdk-funding-misses-a-reservation.md) | Funding could count as free what the member had just pledged. |
+| [sdk-funding-misses-a-transfer](../bugs/sdk-funding-misses-a-transfer.md) | `korvane funding` could count on what `korvane transfer` had just paid away. |
+| [sdk-overtaken-release-still-alive](../bugs/sdk-overtaken-release-still-alive.md) | A release that was called "not changed" could take effect, or had. |
+| [sdk-renewal-undoes-permanence](../bugs/sdk-renewal-undoes-permanence.md) | Renewing a permanent proof could give one that expires. |
+
 ## Three open bugs, the audit and members' proofs
 
 One reviewer tried again at [sync-thinnest-line](../bugs/sync-thinnest-line.md), [peers-liar-behind-cancelled-reply](../bugs/peers-liar-behind-cancelled-reply.md) and [sdk-free-object](../bugs/sdk-free-object.md).
