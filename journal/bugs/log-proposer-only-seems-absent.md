@@ -27,6 +27,9 @@ For the rest of the height, a proposer that seems absent is waited for like any 
 
 At a height where a proposer was misjudged, each round of one that is really down costs a full wait, which is 375 ms at first. No other height changes, and no message or format does.
 
+After a stall, that full wait is as long as the stall has made it. In [one measurement](log-rounds-begin-apart.md#the-attempt-to-break-it), on a fake clock, two nodes of seven were dead, all proposals were lost for 45 s, and a misjudgement was set by hand.
+If the dead nodes' turns came next, recovery took 77 s, against 4 s before this fix. In the other six positions it took at most 6 s.
+
 ## The attempt to break it
 
 These are by the author of the fix.

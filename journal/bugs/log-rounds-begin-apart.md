@@ -27,6 +27,7 @@ With the fix, the schedule that had stalled decided within 12 s in 30 runs of 30
 ## Cost
 
 At a height where every node's round has failed once, a dead proposer's round takes as long to end as any other failed round, which is 380 ms in round 7. No message or format changes.
+This fix and the one before it also make [recovery from a stall slower](log-proposer-only-seems-absent.md#cost) in one case, which took 77 s against 4 s.
 
 ## The attempt to break it
 
@@ -38,8 +39,8 @@ A second reader compared both fixes together with the timers from before them, o
 - By test: with as many proposers dead as may be, and a quorum lost for 20 or 300 s, the next entry took at most 1.24 s from the quorum's return. The old timers took at most 0.48 s.
 - **A cost, by test:** after a misjudgement, a dead proposer costs the whole wait that a stall has built up, as a Byzantine one that stays linked always has. Two of seven were dead, all proposals were lost for 45 s, and the misjudgement was set by hand.
   If the dead nodes' turns came next, the entry took 77 s more, against 4 s with the old timers. In the other six positions it took at most 6 s.
-- **The older slowness:** if one honest node is locked on prevotes that the others never get, and the Byzantine nodes fall silent, only its own proposal can be decided. The wait for prevotes doubles in each round until then.
-  One schedule took 74 s for that, with either timers. If the locked node's turn is missed, the height takes ten minutes or more. No cure was tried.
+- **The older slowness:** if one honest node is locked on prevotes that the others do not get within that round, and the Byzantine nodes fall silent, only its own proposal can be decided. The wait for prevotes doubles in each round until then.
+  One schedule took 74 s for that, with either timers. If the locked node's turn is missed, the height takes ten minutes or more. No cure was tried, and it is open as [log-lone-lock-doubles-the-wait](log-lone-lock-doubles-the-wait.md).
 - Exploratory runs in which honest nodes also seemed absent to each other had no decision everywhere within ten minutes in some schedules. Where that changed every 300 ms it was 1 of 234, against 4 of 129 with the old timers, and that one was a missed turn.
   Where it was permanent it was 12 of 174, against 12 of 93. Of the six that were read, one was a missed turn, and in five a node lagged behind a decision, since it fetches nothing from peers that seem dead.
 - Two sweeps of stalls ran out of their 80 s on an overloaded host, and were run again with fewer cases. No run broke safety.

@@ -2,7 +2,7 @@
 
 The whole system was divided once more among reviewers who had written none of it. The hunt began at 8b4a074.
 
-These are the bugs that it found, with those that came to light as its fixes were attacked. All but one are fixed. None lost data, but several were wrong answers, so this was not a hunt that found none.
+These are the bugs that it found, with those that came to light as its fixes were attacked. All but two are fixed. None lost data, but several were wrong answers, so this was not a hunt that found none.
 The sections below say what each reviewer tried, and did not reach.
 
 | id | what was wrong |
@@ -23,6 +23,7 @@ The sections below say what each reviewer tried, and did not reach.
 | [edge-reservations-during-netting](../bugs/edge-reservations-during-netting.md) | Reservations could not be listed while the council netted behind an amendment. |
 | [edge-sign-without-an-answer](../bugs/edge-sign-without-an-answer.md) | In an outage, a good signature was called false. |
 | [edge-wait-without-a-verdict](../bugs/edge-wait-without-a-verdict.md) | `--wait` still said no to motions that were enacted. |
+| [log-lone-lock-doubles-the-wait](../bugs/log-lone-lock-doubles-the-wait.md) | One locked node can hold up a bare quorum for minutes. **This one is open.** |
 | [log-proposer-only-seems-absent](../bugs/log-proposer-only-seems-absent.md) | The wait for a proposer that seemed absent hardly grew. |
 | [log-rounds-begin-apart](../bugs/log-rounds-begin-apart.md) | A Byzantine proposer could make nodes begin the next round far apart. |
 | [ops-retired-key-at-workers](../bugs/ops-retired-key-at-workers.md) | The runbook left a retired key on every worker's host. |

@@ -3,12 +3,16 @@ package consensus
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/test/knownbug"
 )
 
 // A script leads three honest nodes through the first height, while nothing that they send arrives.
@@ -219,4 +223,71 @@ func TestAByzantineProposerCannotSpreadTheStartOfTheNextRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// lockOneOfSeven plays two Byzantine nodes of seven through round 0. They complete a quorum of prevotes at one honest node alone,
+// which is the last of the group to propose. It returns once the five honest nodes are in round 1, and the two have stopped.
+func lockOneOfSeven(t *testing.T) (c *cluster, locked *node) {
+	c = newCluster(t, 7)
+	c.setDrop(func(*node, *node, []byte) bool { return true })
+	var turn []int
+	for round := range int32(7) {
+		turn = append(turn, c.chain.proposer(1, round))
+		c.nodes[turn[round]].open()
+	}
+	s, none := script{cluster: c, scripted: turn[0]}, types.BlockID{}
+	byzantine, blind, shown := turn[:2], turn[2:4], turn[4:]
+	locked = c.nodes[turn[6]]
+	proposal := s.propose(0, "first")
+	id := proposal.proposal.BlockID
+	for _, index := range shown {
+		s.give(c.nodes[index], proposal.message())
+	}
+	for _, index := range blind {
+		s.give(c.nodes[index])
+		c.nodes[index].sent(0, stepPrevote)
+	}
+	s.give(locked, s.votes(0, cmtproto.PrevoteType, id, slices.Concat(byzantine, shown)...))
+	if !locked.sent(0, stepPrecommit).Equals(id) {
+		t.Fatal("it did not lock")
+	}
+	for _, index := range turn[2:6] {
+		s.give(c.nodes[index], s.votes(0, cmtproto.PrevoteType, id, shown...), s.votes(0, cmtproto.PrevoteType, none, turn[:4]...))
+		c.nodes[index].sent(0, stepPrecommit)
+	}
+	for _, index := range turn[2:] {
+		n := c.nodes[index]
+		s.give(n, s.votes(0, cmtproto.PrecommitType, none, turn[:6]...))
+		s.eventually("round 1", func() bool { return n.log.Load().Status().Round == 1 })
+	}
+	for _, index := range byzantine {
+		c.nodes[index].stop()
+	}
+	return c, locked
+}
+
+// One node of a bare quorum is locked, and the proposal of its next turn is lost. Every other message arrives at once.
+func TestABareQuorumWithOneLockedNodeSoonDecides(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "log-lone-lock-doubles-the-wait", `five honest nodes decided nothing`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const limit, missedTurn = 20 * time.Second, 6
+			c, locked := lockOneOfSeven(t)
+			c.setDrop(func(_, _ *node, msg []byte) bool {
+				if msg[0] != kindProposal {
+					return false
+				}
+				body, _ := c.chain.decode(msg)
+				p, ok := body.(proposed)
+				return ok && p.proposal.Round == missedTurn
+			})
+			l := locked.log.Load()
+			for began := time.Now(); l.Height() == 0; time.Sleep(100 * time.Millisecond) {
+				if time.Since(began) > limit {
+					t.Fatalf("five honest nodes decided nothing in %v, and wait %v for prevotes in round %d",
+						limit, l.timeouts.at(cstypes.RoundStepPrevoteWait), l.Status().Round)
+				}
+			}
+		})
+	})
 }
