@@ -111,3 +111,8 @@ All of it passed at the first try, by hand in 28 minutes and at the CI service i
 On a fresh clone and two cores, `go test ./...` passed in 9 minutes and the demo in 56 s.
 
 Some drafts and exploratory tests of [the fifth hunt](fifth-hunt.md) failed by their own mistakes or time limits. Not all of their outputs were kept.
+
+## CI on 5c2cae5, on 20 cores of a busy host
+
+The lint, `go test ./...`, the long suites and the race detector passed at the first try. That commit has about two thirds of the fixes of [the sixth hunt](sixth-hunt.md).
+For a short while, from 260421f to 79b64fc, test/layout failed on a line with two assignments.
