@@ -301,6 +301,31 @@ By reading, that code comes only from an archive's index that cannot be read or 
 
 **18 is judged as before.** On a thin volume a sync fails only if it needs a new block, and a node may have nothing to sync once its peers have stopped. So a rule that a node must stop could blame a sound one.
 
+## The full check, on 15bff1a
+
+A reader who wrote none of the service made these runs, each once and with a fresh seed, after the last change to the service. **No promise was broken, no run stalled and no node panicked,** in 106 faults.
+The markets had 112,536 obligations acknowledged, the run at the brief's size had 11,520,000, and the clerks gave 1,815 commands. Up to five runs were on the host at once, and no two shared a core:
+eight cores for the scale, eight for the market with every fault, and four for each other run. For their first 23 s, seeds 131, 133 and 134 shared their cores with the end of a run of CI.
+
+| flags | faults | load | verdict |
+| --- | --- | --- | --- |
+| `-seed 131 -play scale` | two authorities down | 11,520,000 obligations in 288 cycles | Passed. |
+| `-seed 132 -duration 5m -workers 2 -rate 200 -cycle 2s` | 29, with 3 handovers | 78,883 obligations in 164 cycles | Passed. |
+| `-seed 133 -play days -days 36 -workers 1` | 24, with 3 handovers | 171 beliefs about trades | Passed. |
+| `-seed 134 -play clerks -duration 1s` | 23, with 3 handovers | 1,242 commands | Passed. |
+| `-seed 135 -faults liars -duration 1s -rate 60 -cycle 2s` | 7, with 22 nodes corrupted | 18,349 obligations in 85 cycles | Passed. |
+| `-seed 136 -play clerks -faults liars -duration 1s` | 7, with 22 nodes corrupted | 573 commands | Passed. |
+| `-seed 137 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 43 power cuts | 8,051 obligations in 58 cycles | Passed. |
+| `-seed 138 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 10 | 7,253 obligations in 49 cycles | Passed. |
+
+**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 70, 60, 60 and 57 ms in the four quarters, and the worst was 158, 103, 149 and 175 ms.
+A cycle had 12,269 legs on average. The other runs ended a little after the middle of this one's cycles, so its later quarters had a quieter host, which could hide a small growth.
+
+**K2 is again shown only in part,** since every cycle at the brief's size committed at its first attempt. An abort for a shortfall was seen only in small cycles: 41 times in the four markets.
+Every row that the check has a rule for was exercised in at least one run. The seventeen that it has no rule for were exercised in none: P6, H5, V8, R6, W2, A4, T10, T11, C4, O1, O2, O3, U1, S2, S3, N6 and Z1.
+B3, A1 and C1 are judged no further than the section on 4bddbec says, and 18 and C6 no further than the section on 8b4a074 says. The last table of this page names the other rows that are judged only in part.
+The README's known issues are still open. These runs showed none of them, which is no evidence against them.
+
 ## On bfd13bc
 
 The check of 3a5bbd1 was built on the service of bfd13bc, with that commit's signed bytes (`wire.go`, `sides.go`, `configversions.go`) and without the total of dated trades. It fails there.
