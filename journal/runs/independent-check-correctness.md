@@ -318,7 +318,7 @@ eight cores for the scale, eight for the market with every fault, and four for e
 | `-seed 137 -faults disks -duration 1s -rate 60 -cycle 2s -workers 1` | 6, with 43 power cuts | 8,051 obligations in 58 cycles | Passed. |
 | `-seed 138 -faults basic -midnight 1m -duration 90s -rate 60 -cycle 2s` | 10 | 7,253 obligations in 49 cycles | Passed. |
 
-**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 70, 60, 60 and 57 ms in the four quarters, and the worst was 158, 103, 149 and 175 ms.
+**Lateness did not grow at the brief's scale (K3).** The median from cut-off to finality was 71, 61, 60 and 57 ms in the four quarters, and the worst was 158, 103, 149 and 175 ms.
 A cycle had 12,269 legs on average. The other runs ended a little after the middle of this one's cycles, so its later quarters had a quieter host, which could hide a small growth.
 
 **K2 is again shown only in part,** since every cycle at the brief's size committed at its first attempt. An abort for a shortfall was seen only in small cycles: 41 times in the four markets.
