@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -20,6 +21,7 @@ import (
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/protocol"
 )
 
@@ -151,13 +153,22 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 			return nil, err
 		}
 	}
-	damaged := func(err error) { n.Fatal(fmt.Errorf("%w: %w", ErrDamaged, err)) }
-	c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged)
+	c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), func(err error) { n.Fatal(archiveFailure(err)) })
 	if err != nil {
 		return nil, err
 	}
 	followers.byName[name] = c
 	return c, nil
+}
+
+// archiveFailure marks an archive's fatal error as damage, unless it only says that the disk is full or failing. No restart cures that.
+func archiveFailure(err error) error {
+	for _, fault := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
+		if errors.Is(err, fault) && !errors.Is(err, index.ErrDamaged) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 func (c *checkpoints) path(height uint64) string {

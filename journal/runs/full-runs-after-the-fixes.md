@@ -116,3 +116,11 @@ Some drafts and exploratory tests of [the fifth hunt](fifth-hunt.md) failed by t
 
 The lint, `go test ./...`, the long suites and the race detector passed at the first try. That commit has about two thirds of the fixes of [the sixth hunt](sixth-hunt.md).
 For a short while, from 260421f to 79b64fc, test/layout failed on a line with two assignments.
+
+## CI on 06a95ff
+
+All of it passed at the first try, in 27 minutes. On a fresh clone and two cores, `go test ./...` passed in 9 minutes and the demo in 54 s. One of the tests that mount file systems failed, and it was right.
+
+| failed | cause |
+| --- | --- |
+| `TestWhatWasAcknowledgedOutlivesFullDisks` | A bug in the nodes: [disk-full-merge-called-damage](../bugs/disk-full-merge-called-damage.md). |
