@@ -19,6 +19,7 @@ type amended struct {
 	amendments      []Amendment
 	amendmentHashes [][]Hash // what their accumulator stores for each
 	motions         []Hash   // the digest of each amendment's motion
+	switchedTo      int      // the protocol version that the latest switch has set, or zero
 
 	admitted   versionedMap[string, Member]
 	listed     versionedMap[string, Asset]

@@ -16,9 +16,6 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// Version is the version of the genesis file and of all that is signed under it.
-const Version = 1
-
 // The rules for a shortfall.
 const (
 	ExcludeObligation = "obligation" // leave out as little value as possible
@@ -49,6 +46,7 @@ const MaxShards = 256
 
 // Genesis is the public description of a network. It holds no secret.
 type Genesis struct {
+	// Version is the protocol version at which the network began. It never changes: see [Network.ProtocolVersion].
 	Version int    `json:"version"`
 	Name    string `json:"name"`
 
@@ -196,9 +194,10 @@ func NewNetwork(g Genesis) (*Network, error) {
 }
 
 func (g *Genesis) checkRules() error {
+	if err := checkVersion(g.Version); err != nil {
+		return err
+	}
 	switch {
-	case g.Version != Version:
-		return fmt.Errorf("version is %d, and this program reads %d", g.Version, Version)
 	case !validName(g.Name):
 		return errors.New("name must have 1 to 64 bytes")
 	case g.Origin < 0 || g.Origin > maxTime:

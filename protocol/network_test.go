@@ -28,6 +28,7 @@ func sign(name string, digest Hash) edsig.Signature {
 
 func testGenesis() Genesis {
 	g := DefaultGenesis("vectors")
+	g.Version = FirstVersion
 	g.Origin, g.Shards, g.Securities = 1_798_761_600_000, 4, []string{bond, "XS0000000017"}
 	var nodes []NodeInfo
 	for id := range NodeID(Nodes) {
@@ -66,7 +67,7 @@ var (
 
 func TestBadGenesisIsRefused(t *testing.T) {
 	for want, change := range map[string]func(*Genesis){
-		"version":                     func(g *Genesis) { g.Version++ },
+		"version":                     func(g *Genesis) { g.Version = Version + 1 },
 		"name":                        func(g *Genesis) { g.Name = "" },
 		"origin_ms":                   func(g *Genesis) { g.Origin = -1 },
 		"cycle_ms":                    func(g *Genesis) { g.CycleMS = 0 },

@@ -102,6 +102,9 @@ func (d *Description) keyFile() string {
 	return "operator.key"
 }
 
+// descriptionFormat is the version of the file. It does not rise with the protocol's.
+const descriptionFormat = 1
+
 // nodeIDs returns the seats of the nodes that are described.
 func (d *Description) nodeIDs() []protocol.NodeID {
 	if o, err := ParseOperator(d.Operator); err == nil {
@@ -114,8 +117,8 @@ func (d *Description) nodeIDs() []protocol.NodeID {
 }
 
 func (d *Description) check() error {
-	if d.Version != protocol.Version {
-		return fmt.Errorf("its version is %d, and this program reads %d", d.Version, protocol.Version)
+	if d.Version != descriptionFormat {
+		return fmt.Errorf("its version is %d, and this program reads %d", d.Version, descriptionFormat)
 	}
 	var err error
 	switch d.Name() {
@@ -188,7 +191,7 @@ func NodeDir(dir string, id protocol.NodeID) string {
 // Generate makes a party's keys in its folder, and completes and writes its description,
 // which comes with a name and addresses. It never replaces a key.
 func (d *Description) Generate(dir string) error {
-	d.Version = protocol.Version
+	d.Version = descriptionFormat
 	if err := d.check(); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func TestJoiningAgainForgetsNoHandover(t *testing.T) {
 	}
 	saved := c.Net.Genesis
 	saved.Handovers = []protocol.Handover{c.Succeed(protocol.Council.Node(6))}
-	description := Description{Version: protocol.Version, Member: first.Members[0].Name, Key: first.Members[0].Key}
+	description := Description{Version: descriptionFormat, Member: first.Members[0].Name, Key: first.Members[0].Key}
 	path := filepath.Join(dir, GenesisFile)
 	if err := errors.Join(WritePublic(path, saved), WritePublic(filepath.Join(dir, DescriptionFile), description)); err != nil {
 		t.Fatal(err)
@@ -44,7 +44,7 @@ func joined(t *testing.T, seat int) (j Joining, text []byte) {
 	c := cast.New()
 	j = Joining{Dir: t.TempDir(), Hash: c.Net.ID}
 	c.Succeed(protocol.Council.Node(seat))
-	description := Description{Version: protocol.Version, Member: c.Net.Members[0].Name, Key: c.Net.Members[0].Key}
+	description := Description{Version: descriptionFormat, Member: c.Net.Members[0].Name, Key: c.Net.Members[0].Key}
 	errDescription := WritePublic(filepath.Join(j.Dir, DescriptionFile), description)
 	_, errJoin := Join(c.Net, j)
 	text, errRead := os.ReadFile(filepath.Join(j.Dir, GenesisFile))

@@ -1,0 +1,10 @@
+package protocol
+
+// This file lists every branch on the protocol version, each as a predicate that says what differs. All are false in version 1.
+//
+// It matters which configuration version is asked. To settle a cycle, the council asks the one under which that cycle
+// was open, since it may be settled after a switch. To take in an entry, a state machine asks the one in force at
+// that place in its log. A node's own latest knowledge may be ahead of both, and must not decide anything replicated.
+
+// FramesChanges reports whether a motion may have changes that carry their length, which a client can skip.
+func (n *Network) FramesChanges() bool { return n.ProtocolVersion() >= 2 }

@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A network runs one protocol version at a time: that of its genesis, until a motion raises it. Each version's rules and
+// bytes are fixed for good once it is released, so every later release reads and audits what an earlier one wrote.
+const (
+	// FirstVersion is the oldest. Set Genesis.Version to it for a network that nodes of the first release can join.
+	FirstVersion = 1
+	// Version is the latest that this program knows. A new genesis starts there.
+	Version = 2
+)
+
+// ErrUnknownVersion reports a network whose protocol version is later than this program.
+var ErrUnknownVersion = errors.New("install a later release of Korvane")
+
+func checkVersion(version int) error {
+	switch {
+	case version < FirstVersion:
+		return fmt.Errorf("there is no protocol version %d", version)
+	case version > Version:
+		return fmt.Errorf("the protocol version is %d, and this program knows only up to %d: %w", version, Version, ErrUnknownVersion)
+	}
+	return nil
+}
+
+// ProtocolVersion returns the protocol version in force in this configuration version. Code that differs by version
+// does not compare it, but asks one of the predicates in branches.go.
+func (n *Network) ProtocolVersion() int { return max(n.Version, n.switchedTo) }
