@@ -52,6 +52,7 @@ import (
 type Client struct {
 	network     atomic.Pointer[protocol.Network]
 	nodes       [protocol.Nodes]atomic.Pointer[node] // see seat
+	dialer      dialer
 	failFast    bool
 	clockOffset time.Duration
 	refreshes   refreshes
@@ -82,7 +83,7 @@ func (c *Client) now() time.Time { return time.Now().Add(c.clockOffset) }
 // New returns a client of the network. It connects to each node on first use, and
 // follows seats as they change hands. The network learns those handovers too.
 func New(network *protocol.Network, options ...Option) *Client {
-	c := new(Client)
+	c := &Client{dialer: dialTCP}
 	c.network.Store(network)
 	c.submitPace.mean.Store(int64(firstSubmitPace))
 	c.refreshes.turn = make(chan struct{}, 1)

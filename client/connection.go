@@ -17,14 +17,28 @@ import (
 // severAfter is how long a call that has ended may wait to write to its connection, before that is closed.
 const severAfter = 30 * time.Second
 
-// newTransport does its own TLS, so that it can see the frames of HTTP/2. To net/http they are therefore "unencrypted".
-func newTransport(trust *tls.Config) *http.Transport {
+// A dialer makes the connection under TLS.
+type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialTCP is the usual dialer.
+func dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
 	// A handshake sends no pings. These probes tell it that the host has restarted, and the kernel of one
 	// that is only busy answers them.
 	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}
+	return (&net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes}).DialContext(ctx, network, address)
+}
+
+// DialWith has the client reach nodes through a function of the program's own, such as a proxy's. It should give up on
+// a silent host within some seconds. The client does its own TLS over the connection, and so need not trust it.
+func DialWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
+	return func(c *Client) { c.dialer = dial }
+}
+
+// newTransport does its own TLS, so that it can see the frames of HTTP/2. To net/http they are therefore "unencrypted".
+func newTransport(trust *tls.Config, connect dialer) *http.Transport {
 	transport := &http.Transport{
 		Protocols:              new(http.Protocols),
-		DialContext:            (&net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes}).DialContext,
+		DialContext:            connect,
 		TLSHandshakeTimeout:    10 * time.Second,
 		IdleConnTimeout:        time.Minute,
 		DisableCompression:     true,

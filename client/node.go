@@ -68,14 +68,14 @@ type node struct {
 	distrustedUntil time.Time
 }
 
-func newNode(network *protocol.Network, id protocol.NodeID) *node {
+func newNode(network *protocol.Network, id protocol.NodeID, through dialer) *node {
 	roster := network.Roster()
-	return dial(network, roster, id, roster.Node(id).APIAddress, tlspin.Client(roster.Node(id).LinkKey))
+	return dial(network, roster, id, roster.Node(id).APIAddress, tlspin.Client(roster.Node(id).LinkKey), through)
 }
 
 // worker returns a connection to another process of the same authority.
 func (n *node) worker(address string) *node {
-	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey))
+	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey), n.transport.DialContext)
 	w.owner = n
 	w.latest = n.latest
 	w.onConfigVersion = n.onConfigVersion
@@ -87,8 +87,8 @@ func (n *node) close() {
 	n.routes.close()
 }
 
-func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config) *node {
-	transport := newTransport(trust)
+func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config, through dialer) *node {
+	transport := newTransport(trust, through)
 	n := new(node)
 	caller := connect.NewClient(connecthttp.NewTransport(direct{node: n}, "https://"+address,
 		connecthttp.WithCodecs(boundedCodec{BinaryCodec: connectproto.NewBinaryCodec(), maxFields: n.maxFields}),

@@ -28,7 +28,7 @@ func TestHandshakeWithAHostThatRestartedIsGivenUp(t *testing.T) {
 	network, err := protocol.NewNetwork(g)
 	w.must(err)
 
-	transport := newNode(network, 0).transport
+	transport := newNode(network, 0, dialTCP).transport
 	conn, err := transport.DialContext(t.Context(), "tcp", listener.Addr().String())
 	w.must(err)
 	defer conn.Close()

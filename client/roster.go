@@ -48,7 +48,7 @@ func (c *Client) seat(id protocol.NodeID) *node {
 
 // connect returns a new connection to the latest known holder of a seat.
 func (c *Client) connect(id protocol.NodeID) *node {
-	n := newNode(c.Network(), id)
+	n := newNode(c.Network(), id, c.dialer)
 	n.latest = c.Network
 	n.onConfigVersion = func(configVersion uint32) { c.hearOfConfigVersion(id, configVersion) }
 	return n
@@ -190,7 +190,7 @@ func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int)
 			err := n.learn(ctx)
 			if errors.Is(err, tlspin.ErrWrongKey) {
 				// Its successor may have kept the address, and be the only one left to ask.
-				stranger := dial(n.network, n.roster, n.id, n.address, tlspin.Anyone())
+				stranger := dial(n.network, n.roster, n.id, n.address, tlspin.Anyone(), n.transport.DialContext)
 				defer stranger.close()
 				_ = stranger.learn(ctx) // Only what it proves counts, and not that it answered.
 			}

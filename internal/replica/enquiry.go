@@ -33,6 +33,13 @@ type lateAnswer struct {
 	at       time.Time
 }
 
+// enquireFrom returns [transport.Enquire] on a node's host.
+func enquireFrom(c *config.Node) func(context.Context, string) (transport.Notice, error) {
+	return func(ctx context.Context, address string) (transport.Notice, error) {
+		return transport.Enquire(ctx, c.Host, address)
+	}
+}
+
 // ask returns a seat's notice, or nothing.
 func (e *enquirer) ask(ctx context.Context, id protocol.NodeID) notice {
 	posted, timedOut := e.askBriefly(ctx, id)

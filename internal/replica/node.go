@@ -88,6 +88,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Config.Host.AtExit(func() { log.Close() })
 	// The log asks the registrar about handovers while it opens, so it has to come last.
 	n.Orderer.log = log
 	n.shortLog = log.Short

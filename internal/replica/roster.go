@@ -69,7 +69,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	notices := &enquirer{config: c, read: transport.Enquire}
+	notices := &enquirer{config: c, read: enquireFrom(c)}
 	for turn := 0; ; turn++ {
 		if _, listed := c.HoldsSeat(); listed {
 			return nil

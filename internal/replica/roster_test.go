@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
@@ -62,7 +63,7 @@ func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
 		conf := &config.Node{Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}
 		conf.PeerAddresses[id] = poster.address
 		patiently := func(_ context.Context, address string) (transport.Notice, error) {
-			return must(transport.Enquire(t.Context(), address)), nil
+			return must(transport.Enquire(t.Context(), host.Host{}, address)), nil
 		}
 		if got := enquire(t.Context(), patiently, conf, id).deciding; got != poster.believed {
 			t.Errorf("on the word of %s, the log is taken to be in epoch %d", who, got)

@@ -57,10 +57,10 @@ func newSelf(o Options, mirror Mirror) *Self {
 		o.Monitor = monitor.New()
 	}
 	if o.Clock == nil {
-		o.Clock = steadyclock.New(steadyclock.Source(steadyclock.Host).Shifted(o.Config.ClockOffset))
+		o.Clock = steadyclock.New(o.Config.Host.Clocks().Shifted(o.Config.ClockOffset))
 	}
 	if o.Enquire == nil {
-		o.Enquire = transport.Enquire
+		o.Enquire = enquireFrom(o.Config)
 	}
 	return &Self{Options: o, ID: o.Config.ID, Group: o.Config.ID.Group(), mirror: mirror}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
@@ -47,6 +48,8 @@ type Node struct {
 	// WorkerAddresses says where to dial a worker, if not where its authority says.
 	WorkerAddresses map[WorkerID]string
 	ClockOffset     time.Duration
+	// Host is the real machine, unless a simulation has set another.
+	Host host.Host
 
 	overridden map[protocol.NodeID]bool // under [peers]
 }

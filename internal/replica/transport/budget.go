@@ -2,12 +2,11 @@ package transport
 
 import (
 	"context"
-	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/base/idle"
 )
 
@@ -61,7 +60,7 @@ func newBudgets() *budgets {
 
 // spend runs the handler of a message of so many bytes, and charges for it.
 // It returns how long the sender must now wait before the next.
-func (b budget) spend(bytes int, handle func()) (wait time.Duration) {
+func (b budget) spend(on host.Host, bytes int, handle func()) (wait time.Duration) {
 	cost := messageCharge + time.Duration(bytes)*byteCharge
 	began := time.Now()
 	nearlyFull := b.microseconds.TokensAt(began) > float64((maxSaved - maxElapsed).Microseconds())
@@ -69,7 +68,7 @@ func (b budget) spend(bytes int, handle func()) (wait time.Duration) {
 		handle()
 		cost += min(time.Since(began), maxElapsed)
 	} else {
-		cost += processorTime(handle)
+		cost += on.ProcessorTime(handle)
 	}
 	return b.take(cost)
 }
@@ -83,28 +82,13 @@ func (b budget) take(cost time.Duration) (wait time.Duration) {
 	return wait
 }
 
-func processorTime(work func()) time.Duration {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	before := threadTime()
-	work()
-	return threadTime() - before
-}
-
-// threadTime returns the processor time that this thread has used.
-func threadTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for a clock that does not exist.
-	return time.Duration(used.Nano())
-}
-
 // metered runs a handler within a budget of this peer. It returns once the peer may be heard again.
 func (p *peer) metered(b budget, bytes int, handle func()) {
 	if p.own() {
 		handle() // A node's own processes have one operator.
 		return
 	}
-	p.slowDown(b.spend(bytes, handle))
+	p.slowDown(b.spend(p.transport.config.Host, bytes, handle))
 }
 
 // charge is for work that no handler does, such as answering a ping. It returns once the peer may be heard again.

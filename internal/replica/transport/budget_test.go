@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/base/overhead"
 )
 
@@ -17,12 +18,12 @@ func TestABudgetChargesForWorkAndNotForWaiting(t *testing.T) {
 	for _, bytes := range []int{1, shortMessage + 1} {
 		b := newBudget(cores)
 		for range 5 {
-			if wait := b.spend(bytes, func() { time.Sleep(maxElapsed) }); wait > 0 {
+			if wait := b.spend(host.Host{}, bytes, func() { time.Sleep(maxElapsed) }); wait > 0 {
 				t.Errorf("handlers of %d bytes that only slept made their sender wait %v", bytes, wait)
 			}
 		}
-		wait := b.spend(bytes, func() {
-			for until := threadTime() + maxSaved + 200*time.Millisecond; threadTime() < until; {
+		wait := b.spend(host.Host{}, bytes, func() {
+			for until := host.ThreadTime() + maxSaved + 200*time.Millisecond; host.ThreadTime() < until; {
 			}
 		})
 		if wait < 100*time.Second {
@@ -34,9 +35,9 @@ func TestABudgetChargesForWorkAndNotForWaiting(t *testing.T) {
 func TestMessagesThatNoHandlerTakesAreChargedToo(t *testing.T) {
 	b := newBudget(0.001)
 	for range maxSaved / (MaxMessage * byteCharge) {
-		b.spend(MaxMessage, func() {})
+		b.spend(host.Host{}, MaxMessage, func() {})
 	}
-	if wait := b.spend(2*MaxMessage, func() {}); wait <= 0 {
+	if wait := b.spend(host.Host{}, 2*MaxMessage, func() {}); wait <= 0 {
 		t.Error("a sender has used more than its budget, and need not wait")
 	}
 }

@@ -195,13 +195,15 @@ func nobodyListens(err error) bool {
 var errOvertaken = errors.New("another attempt is ahead")
 
 func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) (*outbound, error) {
-	raw, err := (&net.Dialer{Timeout: knockTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	raw, err := d.peer.transport.config.Host.Dialer(&net.Dialer{Timeout: knockTimeout, KeepAlive: -1})(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	// We close a connection only when we no longer want what is still in it. A
 	// reset drops that, and does not tie up the port for a minute.
-	raw.(*net.TCPConn).SetLinger(0)
+	if socket, ok := raw.(interface{ SetLinger(int) error }); ok {
+		_ = socket.SetLinger(0) // If that fails, it closes in the usual way.
+	}
 	raw.SetDeadline(time.Now().Add(knockTimeout))
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := &corked{Conn: raw}

@@ -11,6 +11,8 @@ import (
 	"io"
 	"net"
 	"slices"
+
+	"korvane.example/korvane/internal/base/host"
 )
 
 // enquiry takes the place of the TLS handshake, none of which begins with this byte. A challenge follows it.
@@ -70,8 +72,8 @@ func (m *Transport) answerEnquiry(raw net.Conn) {
 
 // Enquire reads the notice of whoever listens for peers at an address. The enquirer shows no key, so
 // this works between nodes that do not know each other.
-func Enquire(ctx context.Context, address string) (Notice, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func Enquire(ctx context.Context, from host.Host, address string) (Notice, error) {
+	raw, err := from.Dialer(new(net.Dialer))(ctx, "tcp", address)
 	if err != nil {
 		return Notice{}, err
 	}

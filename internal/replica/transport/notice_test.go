@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"korvane.example/korvane/internal/base/host"
 )
 
 func TestAnUnauthenticatedClientReadsTheNotice(t *testing.T) {
@@ -13,7 +15,7 @@ func TestAnUnauthenticatedClientReadsTheNotice(t *testing.T) {
 	a, b := newPair(t).linked()
 	for _, notice := range []string{"", "news"} {
 		a.Post([]byte(notice))
-		if got, err := Enquire(t.Context(), a.listener.Addr().String()); err != nil || string(got.Body) != notice || got.Key != a.key {
+		if got, err := Enquire(t.Context(), host.Host{}, a.listener.Addr().String()); err != nil || string(got.Body) != notice || got.Key != a.key {
 			t.Errorf("read %+v, error %v", got, err)
 		}
 	}
@@ -34,7 +36,7 @@ func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
 	relay := func(change func(answer []byte) []byte) error {
 		ended := make(chan error, 1)
 		go func() {
-			_, err := Enquire(t.Context(), between.Addr().String())
+			_, err := Enquire(t.Context(), host.Host{}, between.Addr().String())
 			ended <- err
 		}()
 		near, err := between.Accept()

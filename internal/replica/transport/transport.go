@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/overhead"
 	"korvane.example/korvane/internal/base/tlspin"
@@ -132,6 +133,7 @@ type Config struct {
 	Peers  []Peer
 	Key    ed25519.PrivateKey
 	Listen string
+	Host   host.Host
 	// Genesis is a hash that both ends of a link must agree on.
 	Genesis [32]byte
 	Log     *slog.Logger // Nil logs nothing.
@@ -254,7 +256,7 @@ func (m *Transport) Start() error {
 	if m.listener != nil || m.ctx.Err() != nil {
 		return errors.New("transport: started twice or after Close")
 	}
-	listener, err := net.Listen("tcp", m.config.Listen)
+	listener, err := m.config.Host.Listen(m.config.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)
 	}

@@ -8,7 +8,11 @@ import (
 
 // limitUnsent applies maxUnsent. If the kernel refuses, cancelling only takes longer to have its effect.
 func limitUnsent(c net.Conn) {
-	if raw, err := c.(*net.TCPConn).SyscallConn(); err == nil {
+	socket, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	}
 }

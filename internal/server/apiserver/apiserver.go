@@ -70,7 +70,7 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *
 	mux.HandleFunc("GET /readyz", n.Monitor.ServeReadiness)
 
 	n.Go(func(ctx context.Context) error {
-		port, err := net.Listen("tcp", n.Config.APIListen)
+		port, err := n.Config.Host.Listen(n.Config.APIListen)
 		if err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (a *authority) Elsewhere(shard int) *connect.Client {
 	known, ok := a.forwarders.Load(address)
 	if !ok {
 		transport := &http.Transport{
-			DialContext:     (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			DialContext:     a.node.Config.Host.Dialer(&net.Dialer{Timeout: 5 * time.Second}),
 			TLSClientConfig: tlspin.Sibling(a.node.Config.Keys.Link), TLSHandshakeTimeout: 10 * time.Second,
 			ForceAttemptHTTP2: true, MaxConnsPerHost: 2, IdleConnTimeout: time.Minute, DisableCompression: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},

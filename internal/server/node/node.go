@@ -83,17 +83,26 @@ func (p Process) Run(ctx context.Context) error {
 		go warmHeap(c.Network, c.ID.Group())
 	}
 
-	options := replica.Options{Config: c, Log: log, Monitor: watched, Fatal: func(err error) {
-		if errors.Is(err, replica.ErrRetired) {
-			log.Warn("stopping for good", "err", err)
-			os.Exit(exitRetired)
-		}
-		log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
-		if errors.Is(err, replica.ErrDamaged) {
-			os.Exit(exitRestart)
-		}
-		os.Exit(1)
-	}}
+	return Serve(ctx, replica.Options{Config: c, Log: log, Monitor: watched, Fatal: func(err error) { os.Exit(Farewell(log, err)) }}, p.Adjust)
+}
+
+// Farewell logs why a node must stop, and returns the code with which its process exits.
+func Farewell(log *slog.Logger, err error) int {
+	if errors.Is(err, replica.ErrRetired) {
+		log.Warn("stopping for good", "err", err)
+		return exitRetired
+	}
+	log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
+	if errors.Is(err, replica.ErrDamaged) {
+		return exitRestart
+	}
+	return 1
+}
+
+// Serve runs a node until ctx ends. It touches nothing that belongs to the whole program, so one program can hold
+// many. It makes the links, and then lets adjust, unless that is nil, change the options.
+func Serve(ctx context.Context, options replica.Options, adjust func(*replica.Options)) error {
+	c, log := options.Config, options.Log
 	if err := replica.AwaitSeat(ctx, c, log); ctx.Err() != nil {
 		return nil // It was told to stop.
 	} else if err != nil {
@@ -104,8 +113,8 @@ func (p Process) Run(ctx context.Context) error {
 		return err
 	}
 	options.Links = router
-	if p.Adjust != nil {
-		p.Adjust(&options)
+	if adjust != nil {
+		adjust(&options)
 	}
 	switch {
 	case c.Worker != 0:

@@ -68,11 +68,12 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	}
 	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
 	links, err := transport.New(transport.Config{
-		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.ID, Log: log,
+		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Host: c.Host, Genesis: c.Network.ID, Log: log,
 	})
 	if err != nil {
 		return nil, err
 	}
+	c.Host.AtExit(func() { links.Close() })
 	s := &Router{Network: links, config: c}
 	s.routes.Store(new(placement.Map))
 	for at, peer := range peers {
