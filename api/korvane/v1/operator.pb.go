@@ -1076,12 +1076,14 @@ type ShortAccount struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	// Its largest shortfall for any one obligation.
+	// Its largest shortfall for any one obligation in lacked_cycle.
 	Lacked   uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
 	Carried  uint64 `protobuf:"varint,4,opt,name=carried,proto3" json:"carried,omitempty"`
 	Rejected uint64 `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// It was short only because others did not pay or deliver to the member.
-	KnockOn       bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
+	KnockOn bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
+	// This is an earlier cycle than was asked for if the obligations are all dated, and have failed unchanged since.
+	LackedCycle   uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *ShortAccount) GetKnockOn() bool {
 		return x.KnockOn
 	}
 	return false
+}
+
+func (x *ShortAccount) GetLackedCycle() uint64 {
+	if x != nil {
+		return x.LackedCycle
+	}
+	return 0
 }
 
 type FindObligationRequest struct {
@@ -1347,14 +1356,15 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"d\n" +
 	"\x16ListShortfallsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.korvane.v1.ShortAccountR\baccounts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"\xa5\x01\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"\xc8\x01\n" +
 	"\fShortAccount\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06lacked\x18\x03 \x01(\x04R\x06lacked\x12\x18\n" +
 	"\acarried\x18\x04 \x01(\x04R\acarried\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\x04R\brejected\x12\x19\n" +
-	"\bknock_on\x18\x06 \x01(\bR\aknockOn\"o\n" +
+	"\bknock_on\x18\x06 \x01(\bR\aknockOn\x12!\n" +
+	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycle\"o\n" +
 	"\x15FindObligationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
 	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"D\n" +

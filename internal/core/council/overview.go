@@ -2,6 +2,7 @@ package council
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -60,8 +61,10 @@ func (c *Council) Locks(ledger protocol.Group) ([]protocol.Leg, protocol.Outcome
 // A ShortAccount is an account for want of which a cycle left obligations out.
 type ShortAccount struct {
 	Account protocol.Account
-	// ShortfallAmount is the most that it lacked for any one of them.
+	// ShortfallAmount is the most that it lacked for any one of them in AmountCycle. That is an earlier cycle if they are
+	// all dated and have failed unchanged since, for no later amount is kept.
 	ShortfallAmount   int64
+	AmountCycle       uint64
 	Carried, Rejected uint64
 	// KnockOn says that it was short only because others did not pay or deliver to its owner.
 	KnockOn bool
@@ -71,31 +74,57 @@ type ShortAccount struct {
 // back the most. Like [OutcomesIn], it does not make the council wait.
 func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAccount {
 	accounts := map[protocol.Account]*ShortAccount{}
-	count := func(o Outcome) bool {
+	count := func(o Outcome) {
 		if o.ShortfallAmount.Amount == 0 {
-			return true
+			return
 		}
 		a := accounts[o.ShortfallAmount.Account]
 		if a == nil {
-			a = &ShortAccount{Account: o.ShortfallAmount.Account, KnockOn: o.KnockOn}
+			a = &ShortAccount{Account: o.ShortfallAmount.Account}
 			accounts[a.Account] = a
 		}
-		a.ShortfallAmount = max(a.ShortfallAmount, o.ShortfallAmount.Amount)
+		if cmp.Or(cmp.Compare(o.Cycle, a.AmountCycle), cmp.Compare(o.ShortfallAmount.Amount, a.ShortfallAmount)) > 0 {
+			a.ShortfallAmount = o.ShortfallAmount.Amount
+			a.AmountCycle = o.Cycle
+			a.KnockOn = o.KnockOn
+		}
 		if o.State == Carried {
 			a.Carried++
 		} else {
 			a.Rejected++
 		}
-		return true
 	}
 	for shard := range shards {
 		for _, page := range pagesIn(records, cycle, shard) {
-			readPage(records, cycle, page, count)
+			readPage(records, cycle, page, func(o Outcome) bool {
+				count(o)
+				return true
+			})
+		}
+		for o := range failingUnchanged(records, cycle, uint16(shard)) {
+			count(o)
 		}
 	}
 	return slices.SortedFunc(maps.Values(accounts), func(a, b *ShortAccount) int {
 		return cmp.Or(cmp.Compare(b.Carried+b.Rejected, a.Carried+a.Rejected), cmp.Compare(a.Account, b.Account))
 	})
+}
+
+// failingUnchanged yields a shard's dated obligations that a cycle left out as the one before had, and so made no exceptions.
+func failingUnchanged(records machine.Records, cycle uint64, shard uint16) iter.Seq[Outcome] {
+	return func(yield func(Outcome) bool) {
+		last, found := nextOpen(records, cycle, intake.Ref{Shard: shard})
+		for found {
+			for page := StretchOf(last); page.Index <= last.Index; page.Index += protocol.PagePositions {
+				for _, o := range latestOn(records, page, cycle) {
+					if o.State == Carried && o.Cycle < cycle && !yield(o) {
+						return
+					}
+				}
+			}
+			last, found = nextOpen(records, cycle, after(last, protocol.PagePositions))
+		}
+	}
 }
 
 func pagesIn(records machine.Records, cycle uint64, shard int) []intake.Ref {

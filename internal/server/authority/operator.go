@@ -199,7 +199,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{
 			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
-			Lacked: uint64(a.ShortfallAmount), Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
+			Lacked: uint64(a.ShortfallAmount), LackedCycle: a.AmountCycle, Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
 		})
 	}
 	return response, nil
