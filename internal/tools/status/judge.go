@@ -92,23 +92,29 @@ func (s *observations) signs(id protocol.NodeID) bool {
 	return health == Signing || health == InHandover
 }
 
-// final returns the last cycle that every group has settled. A group in which too few sign to vouch for that can only lower it.
-// One that is wholly silent leaves only the others to go by, and the report says that it is.
-func (s *observations) final() uint64 {
-	final, vouched := uint64(math.MaxUint64), false
+// final returns the last cycle that both ledgers have surely applied, and the ledgers in which too few sign to vouch for any.
+// Such a ledger has applied all commits but the last, since it locked for that one. Those who do sign can only lower the figure.
+func (s *observations) final() (final uint64, unheard []string) {
+	var committed uint64
 	for _, g := range protocol.Groups {
-		switch figures := s.figures(g, settledCycle); {
-		case len(figures) > g.Faults():
+		committed = max(committed, s.settled(g))
+	}
+	final = committed
+	for _, g := range protocol.Groups {
+		figures := s.figures(g, settledCycle)
+		if len(figures) > g.Faults() {
 			final = min(final, s.settled(g))
-			vouched = true
-		case len(figures) > 0:
+			continue
+		}
+		if len(figures) > 0 {
 			final = min(final, figures[0])
 		}
+		if g.IsLedger() {
+			final = min(final, max(committed, 1)-1)
+			unheard = append(unheard, titles[g])
+		}
 	}
-	if !vouched {
-		return 0
-	}
-	return final
+	return final, unheard
 }
 
 // awaited returns the oldest cycle that is not final, and its cut-off, by the groups that agree on both. Both are zero if none does.
@@ -133,11 +139,11 @@ func (s *observations) judge() Report {
 	r := Report{Network: s.network.Name, Currency: s.network.Currency, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
 	r.Closed = s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle })
 	r.Committed = s.settled(protocol.Council)
-	r.Final = s.final()
+	r.Final, r.UnheardLedgers = s.final()
 	if figures := s.figures(protocol.Council, settledCycle); len(figures) > 0 {
 		r.LeastCommitted = figures[0]
 	}
-	r.councilUnknown = len(nodesOf(protocol.Council, s.ready)) <= protocol.Council.Faults()
+	r.CouncilUnknown = len(nodesOf(protocol.Council, s.ready)) <= protocol.Council.Faults()
 	for _, g := range protocol.Groups {
 		r.addGroup(s, g)
 		r.addHandover(s, g)
@@ -271,6 +277,7 @@ func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 	o := s.overviews[id]
 	r.Council = &Council{
 		Source:         id.String(),
+		Current:        s.signs(id),
 		LockAgeSeconds: o.LockAgeMs / 1000,
 		Carried:        o.Carried,
 		Waiting:        o.Waiting,

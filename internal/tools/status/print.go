@@ -48,13 +48,17 @@ func (r Report) String() string {
 	}
 	_ = w.Flush() // A builder takes everything.
 
-	if r.councilUnknown {
+	final := fmt.Sprint(r.Final, " final.")
+	if len(r.UnheardLedgers) > 0 {
+		final = fmt.Sprintf("at least %s Too few replicas of %s sign to tell whether cycle %d is.", final, strings.Join(r.UnheardLedgers, " and "), r.Final+1)
+	}
+	if r.CouncilUnknown {
 		b.WriteString("\nToo few authorities sign to vouch for the council's cycles or its intake.\n")
 		if r.Final > 0 {
-			fmt.Fprintf(&b, "Cycles: %d final.\n", r.Final)
+			fmt.Fprintf(&b, "Cycles: %s\n", final)
 		}
 	} else {
-		fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
+		fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %s\n", r.Closed, r.Committed, final)
 		fmt.Fprintf(&b, "Intake: %d rows waiting, the oldest for %.1f s. Members being refused for lack of room: %d.\n",
 			r.Intake.WaitingRows, r.Intake.OldestWaitSeconds, r.Intake.RefusedMembers)
 	}
@@ -70,7 +74,9 @@ func (r Report) String() string {
 	if len(workers) > 0 {
 		fmt.Fprintf(&b, "Workers live, by authority:  %s\n", strings.Join(workers, "  "))
 	}
-	if c := r.Council; c != nil {
+	if c := r.Council; c != nil && !c.Current {
+		fmt.Fprintf(&b, "What is locked, carried and reserved is not known, because %s does not keep up with the council.\n", c.Source)
+	} else if c != nil {
 		locks := "nothing is locked for a cycle"
 		if c.LockAgeSeconds > 0 {
 			locks = fmt.Sprintf("the oldest lock is %.1f s old", c.LockAgeSeconds)

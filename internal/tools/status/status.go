@@ -62,6 +62,10 @@ type Report struct {
 	Closed    uint64 `json:"closed_cycle"`
 	Committed uint64 `json:"committed_cycle"`
 	Final     uint64 `json:"final_cycle"`
+	// CouncilUnknown says that too few authorities sign to vouch for any figure of theirs.
+	CouncilUnknown bool `json:"council_unknown,omitzero"`
+	// UnheardLedgers are those in which too few replicas sign to vouch for any. It is then not known whether a cycle after Final is final.
+	UnheardLedgers []string `json:"unheard_ledgers,omitzero"`
 	// Due is the cut-off of the oldest cycle that is not final, if enough nodes agree on it.
 	Due time.Time `json:"due,omitzero"`
 	// LeastCommitted is the lowest committed cycle that any authority gives that signs. It may be a liar's word, so it is never shown.
@@ -72,9 +76,6 @@ type Report struct {
 	Groups []Group `json:"groups"`
 	// Council is nil without a watch key that an authority takes.
 	Council *Council `json:"council,omitempty"`
-
-	// councilUnknown says that too few authorities sign to vouch for any figure.
-	councilUnknown bool
 }
 
 // A Group is the health of the council or of a ledger.
@@ -104,7 +105,9 @@ type Node struct {
 
 // Council is what one authority has told its operator.
 type Council struct {
-	Source         string  `json:"source"`
+	Source string `json:"source"`
+	// Current is false if that authority is behind, cut off or catching up. Its figures may then be of any age.
+	Current        bool    `json:"current"`
 	LockAgeSeconds float64 `json:"lock_age_seconds"`
 	Carried        uint64  `json:"carried"`
 	Waiting        uint64  `json:"waiting"`
