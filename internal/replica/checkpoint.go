@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ import (
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -128,7 +128,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		return nil, err
 	}
 	c.inventory.recallLoss(c.lossPath())
-	files, err := os.ReadDir(c.dir)
+	files, err := vfs.ReadDir(c.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 			continue
 		}
 		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
-		if err := os.RemoveAll(path); err != nil {
+		if err := vfs.RemoveAll(path); err != nil {
 			return nil, err
 		}
 	}
@@ -307,7 +307,7 @@ func (c *checkpoints) write(next checkpoint) error {
 	c.mu.Unlock()
 	for _, o := range stale {
 		c.manifests.Delete(o.height)
-		if err := os.RemoveAll(c.path(o.height)); err != nil {
+		if err := vfs.RemoveAll(c.path(o.height)); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/storage/blob"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -84,7 +84,7 @@ func (v *coldStorage) look() error {
 	if folder != nil && folder.store.Err() == nil {
 		return nil
 	}
-	if _, err := os.Stat(v.dir); errors.Is(err, fs.ErrNotExist) {
+	if _, err := vfs.Stat(v.dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	// Only a store that can be written repairs its index, but a full folder must still be read.
@@ -111,30 +111,30 @@ func (v *coldStorage) dropIfGone() error {
 // hasOpenedAnother reports whether any folder but this one may have been open since there had been so many departures.
 func (v *coldStorage) hasOpenedAnother(identity fs.FileInfo, departures uint64) bool {
 	folder := v.folder.Load() // It comes first, since a folder is counted before it is let go.
-	return folder != nil && !os.SameFile(folder.identity, identity) || v.departures.Load() != departures
+	return folder != nil && !vfs.SameFile(folder.identity, identity) || v.departures.Load() != departures
 }
 
 // isAt reports whether a folder has the path now.
 func (v *coldStorage) isAt(identity fs.FileInfo) bool {
-	now, err := os.Stat(v.dir)
-	return err == nil && os.SameFile(now, identity)
+	now, err := vfs.Stat(v.dir)
+	return err == nil && vfs.SameFile(now, identity)
 }
 
 // open replaces the store, without a moment in which nothing can be read. It needs v.changing.
 func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
-	before, absent := os.Stat(v.dir)
+	before, absent := vfs.Stat(v.dir)
 	store, err := how(v.dir)
 	if err != nil {
 		return err
 	}
-	identity, err := os.Stat(v.dir)
-	if err == nil && absent == nil && !os.SameFile(before, identity) {
+	identity, err := vfs.Stat(v.dir)
+	if err == nil && absent == nil && !vfs.SameFile(before, identity) {
 		err = errReplaced // The store may have one folder's index, and would read the other's files.
 	}
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	if old := v.folder.Load(); old != nil && !os.SameFile(old.identity, identity) {
+	if old := v.folder.Load(); old != nil && !vfs.SameFile(old.identity, identity) {
 		v.departures.Add(1)
 	}
 	if old := v.folder.Swap(&coldFolder{store: store, identity: identity}); old != nil {
@@ -176,7 +176,7 @@ func (v *coldStorage) putIfMarked(blobs ...[]byte) error {
 }
 
 func (v *coldStorage) marked() bool {
-	_, err := os.Stat(filepath.Join(v.dir, archiveMark))
+	_, err := vfs.Stat(filepath.Join(v.dir, archiveMark))
 	return err == nil
 }
 
@@ -203,14 +203,14 @@ func (v *coldStorage) write(blobs [][]byte) error {
 }
 
 // holderOf opens the folder that now has the path, and fails unless blobs that were just written are in it.
-func (v *coldStorage) holderOf(blobs [][]byte) (*os.Root, error) {
+func (v *coldStorage) holderOf(blobs [][]byte) (vfs.Root, error) {
 	v.changing.Lock()
 	defer v.changing.Unlock()
 	return v.holderOfLocked(blobs)
 }
 
 // holderOfLocked is needed because the store names its files by their paths. It may have written to whatever took the folder's place, even for a moment.
-func (v *coldStorage) holderOfLocked(blobs [][]byte) (*os.Root, error) {
+func (v *coldStorage) holderOfLocked(blobs [][]byte) (vfs.Root, error) {
 	if err := v.dropIfGone(); err != nil || v.folder.Load() == nil {
 		return nil, errors.Join(errReplaced, err)
 	}
@@ -227,8 +227,8 @@ func (v *coldStorage) holderOfLocked(blobs [][]byte) (*os.Root, error) {
 
 // hold opens the folder at the path, and fails with errReplaced if that is not the one meant. A nil identity means any.
 // What is read or written through the result is in that folder, whatever is mounted or lost meanwhile.
-func (v *coldStorage) hold(identity fs.FileInfo) (*os.Root, error) {
-	root, err := os.OpenRoot(v.dir)
+func (v *coldStorage) hold(identity fs.FileInfo) (vfs.Root, error) {
+	root, err := vfs.OpenRoot(v.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errReplaced
 	}
@@ -236,7 +236,7 @@ func (v *coldStorage) hold(identity fs.FileInfo) (*os.Root, error) {
 		return root, err
 	}
 	found, err := root.Stat(".")
-	if err == nil && !os.SameFile(found, identity) {
+	if err == nil && !vfs.SameFile(found, identity) {
 		err = errReplaced
 	}
 	if err != nil {

@@ -7,12 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -47,7 +47,7 @@ func readSealed(path string, log *slog.Logger) ([]byte, error) {
 }
 
 // readSealedIn is readSealed for a folder that is open.
-func readSealedIn(folder *os.Root, name string) ([]byte, error) {
+func readSealedIn(folder vfs.Root, name string) ([]byte, error) {
 	file, err := disk.Insist(func() ([]byte, error) { return folder.ReadFile(name) })
 	switch {
 	case disk.IsUnreadable(err):

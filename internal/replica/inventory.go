@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // lossFile is there while a blob that may be of a recent day is known to be lost. It is empty.
@@ -88,13 +88,13 @@ func (v *inventory) beginRecentRound(lossPath string) (finish func() error) {
 
 // recallLoss is for a start. A loss that the last process knew of stands until the scrub has read the recent days.
 func (v *inventory) recallLoss(lossPath string) {
-	if _, err := os.Stat(lossPath); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := vfs.Stat(lossPath); !errors.Is(err, fs.ErrNotExist) {
 		v.garbled++
 	}
 }
 
 func removeIfThere(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+	if err := vfs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -208,7 +208,7 @@ func (c *checkpoints) followFolder() {
 		now = folder.identity
 	}
 	departed := departures != v.departures.Load()
-	if !departed && (now == nil && v.folder == nil || os.SameFile(now, v.folder)) {
+	if !departed && (now == nil && v.folder == nil || vfs.SameFile(now, v.folder)) {
 		return
 	}
 	if departed || v.folder != nil {

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -21,7 +21,7 @@ const (
 type loan struct {
 	offer
 	manifest []byte
-	file     *os.File
+	file     vfs.File
 	expiry   *time.Timer
 }
 
@@ -48,7 +48,7 @@ func (c *checkpoints) lend(peer protocol.NodeID, height uint64) (*loan, error) {
 	if i < 0 || !ok {
 		return nil, errNoCheckpoint
 	}
-	file, err := os.Open(c.path(height))
+	file, err := vfs.Open(c.path(height))
 	if err != nil {
 		return nil, err
 	}

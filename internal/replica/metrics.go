@@ -3,7 +3,7 @@ package replica
 import (
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -30,11 +30,11 @@ func (n *Node) export() {
 		return n.Clock.Jump().Seconds()
 	})
 	m.Gauge("disk_free_bytes", "Room left on the file system of the data folder.", func() float64 {
-		free, _, _ := disk.Space(n.Config.DataDir) // a disk that cannot be asked has no room
+		free, _, _ := vfs.Space(n.Config.DataDir) // a disk that cannot be asked has no room
 		return float64(free)
 	})
 	m.Gauge("disk_size_bytes", "The size of that file system.", func() float64 {
-		_, size, _ := disk.Space(n.Config.DataDir)
+		_, size, _ := vfs.Space(n.Config.DataDir)
 		return float64(size)
 	})
 	for _, g := range protocol.Groups {

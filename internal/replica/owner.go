@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // ownerLabel is what the file "owner" says in a node's data folder.
@@ -18,7 +18,7 @@ func ownerLabel(c *config.Node) string {
 // CheckOwner fails unless the data folder is one on which this node has run. It changes nothing.
 // Whoever draws a conclusion from what the folder lacks must ask first, since it may be an empty mount point.
 func CheckOwner(c *config.Node) error {
-	found, err := os.ReadFile(filepath.Join(c.DataDir, "owner"))
+	found, err := vfs.ReadFile(filepath.Join(c.DataDir, "owner"))
 	if err != nil {
 		return fmt.Errorf("%s is not known to be the data folder of %s: %w", c.DataDir, c.ID, err)
 	}

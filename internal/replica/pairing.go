@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // An archive folder's lists of days count on blobs that were in the data folder when the lists were saved. A move makes them false of every folder but
@@ -26,7 +25,7 @@ const (
 func (f *Fetcher) tokenPath() string { return filepath.Join(f.Config.DataDir, pairingFile) }
 
 // readToken returns the data folder's token, if it has one, and whether an archive folder has it too. It needs f.pairing.
-func (f *Fetcher) readToken(archive *os.Root) (token []byte, paired bool, _ error) {
+func (f *Fetcher) readToken(archive vfs.Root) (token []byte, paired bool, _ error) {
 	token, err := readSealed(f.tokenPath(), f.Log)
 	if token == nil {
 		return nil, false, err
@@ -39,7 +38,7 @@ func (f *Fetcher) readToken(archive *os.Root) (token []byte, paired bool, _ erro
 }
 
 // isPaired reports whether an archive folder's lists count.
-func (f *Fetcher) isPaired(archive *os.Root) bool {
+func (f *Fetcher) isPaired(archive vfs.Root) bool {
 	f.pairing.Lock()
 	defer f.pairing.Unlock()
 	_, paired, _ := f.readToken(archive) // A folder whose token cannot be read is not paired.
@@ -48,7 +47,7 @@ func (f *Fetcher) isPaired(archive *os.Root) bool {
 
 // saveList pairs an archive folder, and gives it a list that was made after so many departures. It fails with errReplaced if another
 // folder has been open since, for that one may have taken a move. No move can end while it holds the lock.
-func (f *Fetcher) saveList(archive *os.Root, departures uint64, name string, list []byte) error {
+func (f *Fetcher) saveList(archive vfs.Root, departures uint64, name string, list []byte) error {
 	identity, err := archive.Stat(".")
 	if err != nil {
 		return err
@@ -65,7 +64,7 @@ func (f *Fetcher) saveList(archive *os.Root, departures uint64, name string, lis
 }
 
 // pairLocked gives an archive folder the data folder's token, if it lacks that, and first removes its lists.
-func (f *Fetcher) pairLocked(archive *os.Root) (token []byte, _ error) {
+func (f *Fetcher) pairLocked(archive vfs.Root) (token []byte, _ error) {
 	token, paired, err := f.readToken(archive)
 	if paired || err != nil {
 		return token, err
@@ -109,8 +108,8 @@ func newToken() []byte {
 	return token
 }
 
-func removeLists(archive *os.Root) error {
-	files, err := fs.ReadDir(archive.FS(), ".")
+func removeLists(archive vfs.Root) error {
+	files, err := archive.ReadDir(".")
 	for _, file := range files {
 		if strings.HasSuffix(file.Name(), daysSuffix) {
 			err = errors.Join(err, archive.Remove(file.Name()))

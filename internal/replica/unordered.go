@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -43,7 +43,7 @@ func (u *Unordered) Open(dir string) error {
 	if err := disk.MkdirAll(dir); err != nil {
 		return err
 	}
-	files, err := os.ReadDir(dir)
+	files, err := vfs.ReadDir(dir)
 	for _, file := range files {
 		var b unorderedBatch
 		var digits string
@@ -51,7 +51,7 @@ func (u *Unordered) Open(dir string) error {
 		if hash, wrong := hex.DecodeString(digits); wrong == nil && len(hash) == sha256.Size {
 			u.batches[protocol.Hash(hash)] = b
 		} else if strings.HasSuffix(digits, ".tmp") {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name()))) // A crash has cut its writing short.
+			err = errors.Join(err, vfs.Remove(filepath.Join(dir, file.Name()))) // A crash has cut its writing short.
 		}
 	}
 	return err
@@ -121,7 +121,7 @@ func (u *Unordered) remove(hash protocol.Hash, b unorderedBatch) error {
 	u.mu.Lock()
 	delete(u.batches, hash)
 	u.mu.Unlock()
-	if err := os.Remove(u.path(hash, b)); !errors.Is(err, fs.ErrNotExist) {
+	if err := vfs.Remove(u.path(hash, b)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"korvane.example/korvane/internal/lab/localnet"
-	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
@@ -174,7 +174,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 			filler, err := os.Create(filepath.Join(small, "filler"))
 			check(t, err)
 			defer filler.Close()
-			free, _, err := disk.Space(small)
+			free, _, err := vfs.Space(small)
 			check(t, err)
 			check(t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(free-smallSize/8)))
 		}, "KorvaneDiskLow", `instance="titlenet/3"`)

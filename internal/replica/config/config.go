@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -20,6 +19,7 @@ import (
 
 	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -117,7 +117,7 @@ func Load(path string) (*Node, error) { return load(path, true) }
 func LoadWithoutKeys(path string) (*Node, error) { return load(path, false) }
 
 func load(path string, withKeys bool) (*Node, error) {
-	text, err := os.ReadFile(path)
+	text, err := vfs.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func load(path string, withKeys bool) (*Node, error) {
 
 // ReadGenesis reads and checks a genesis file.
 func ReadGenesis(path string) (*protocol.Network, error) {
-	text, err := os.ReadFile(path)
+	text, err := vfs.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -94,7 +94,7 @@ func EnsureNodeKeys(path string) (Keys, error) {
 }
 
 func writeSecret(path, text string) error {
-	if _, err := os.Lstat(path); err == nil {
+	if _, err := vfs.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and a key is never overwritten", path, fs.ErrExist)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err

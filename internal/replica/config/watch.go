@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -66,12 +66,12 @@ func WatchKeysBeside(genesis string) (keys []WatchKey) {
 
 // readSecret refuses a file that others could have read.
 func readSecret(path string) ([]byte, error) {
-	info, err := os.Stat(path)
+	info, err := vfs.Stat(path)
 	if err != nil {
 		return nil, err
 	}
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("others have access to a private key: run chmod 600 %s", path)
 	}
-	return os.ReadFile(path)
+	return vfs.ReadFile(path)
 }

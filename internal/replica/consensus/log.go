@@ -19,13 +19,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -195,7 +195,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, fmt.Errorf("consensus: %w", err)
 	}
 	blocks := filepath.Join(cfg.Dir, "blocks")
-	if err := errors.Join(os.MkdirAll(blocks, 0o700), os.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
+	if err := errors.Join(vfs.MkdirAll(blocks, 0o700), vfs.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
 		return nil, fmt.Errorf("consensus: %w", err)
 	}
 	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key, cfg.Log)

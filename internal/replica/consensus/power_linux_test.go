@@ -17,7 +17,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -32,13 +32,13 @@ var volatileDisks sync.Map
 type fakeDisk interface{ sync(f *os.File) error }
 
 func init() {
-	syncData = func(f *os.File) error {
+	syncData = func(f vfs.File) error {
 		for dir := filepath.Dir(f.Name()); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 			if d, ok := volatileDisks.Load(dir); ok {
-				return d.(fakeDisk).sync(f)
+				return d.(fakeDisk).sync(f.(*os.File))
 			}
 		}
-		return disk.SyncData(f)
+		return vfs.SyncData(f)
 	}
 }
 

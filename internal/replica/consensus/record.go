@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const sealSize = 8
@@ -40,9 +42,12 @@ func unseal(b []byte) (contents []byte, ok bool) {
 }
 
 // syncData is replaced only by the test that simulates power cuts.
-var syncData = disk.SyncData
+var syncData = vfs.SyncData
 
-func writeSynced(f *os.File, data []byte, offset int64) error {
+func writeSynced(f vfs.File, data []byte, offset int64) error {
+	if f == nil {
+		return fs.ErrClosed // Opening it has failed.
+	}
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
@@ -54,14 +59,14 @@ func replaceSynced(path string, data []byte) error {
 	if err := createSynced(path+"-new", data); err != nil {
 		return err
 	}
-	if err := os.Rename(path+"-new", path); err != nil {
+	if err := vfs.Rename(path+"-new", path); err != nil {
 		return err
 	}
 	return disk.SyncDir(filepath.Dir(path))
 }
 
 func createSynced(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := vfs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -56,7 +57,7 @@ type signer struct {
 	chain  *chain
 	key    crypto.Signer
 	public cmted25519.PubKey
-	file   *os.File
+	file   vfs.File
 	slot   int64 // The one to write next.
 
 	last  position
@@ -68,7 +69,7 @@ func openSigner(path string, c *chain, key crypto.Signer, log *slog.Logger) (*si
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := vfs.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -58,7 +59,7 @@ func (s *segment) endAt(height uint64) { s.offsets = s.offsets[:height-s.first+1
 type store struct {
 	dir   string
 	log   *slog.Logger
-	tail  *os.File   // The last segment, if there is one.
+	tail  vfs.File   // The last segment, if there is one.
 	spare chan error // Yields once the spare segment is ready.
 
 	removing sync.Mutex  // Lets one goroutine at a time add or remove older files.
@@ -121,7 +122,7 @@ func openStore(dir string, proves proof, log *slog.Logger) (*store, error) {
 
 // listSegments returns the first height of each file of blocks, in order.
 func listSegments(dir string) (firsts []uint64, _ error) {
-	files, err := os.ReadDir(dir)
+	files, err := vfs.ReadDir(dir)
 	for _, file := range files {
 		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
 		if first, err := strconv.ParseUint(name, 10, 63); isSegment && err == nil {
@@ -176,7 +177,7 @@ func (s *store) renewTail(blocks []byte) error {
 // openTail opens the last segment, in which nothing but zeros may follow the last block.
 func (s *store) openTail() (err error) {
 	if len(s.segments) > 0 {
-		s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0)
+		s.tail, err = vfs.OpenFile(s.path(s.last().first), os.O_WRONLY, 0)
 	}
 	return err
 }
@@ -210,13 +211,13 @@ func (s *store) roll(first uint64) error {
 	}
 	err = errors.Join(err, s.closeTail())
 	if err == nil {
-		err = os.Rename(filepath.Join(s.dir, "spare"), s.path(first))
+		err = vfs.Rename(filepath.Join(s.dir, "spare"), s.path(first))
 	}
 	go s.prepareSpare()
 	if err != nil {
 		return err
 	}
-	s.tail, err = os.OpenFile(s.path(first), os.O_WRONLY, 0)
+	s.tail, err = vfs.OpenFile(s.path(first), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -342,7 +343,7 @@ func (s *store) holder(height uint64) *segment {
 // read returns a block's record from its file. It needs the lock.
 func (s *store) read(seg *segment, height uint64) ([]byte, error) {
 	start, end := seg.offsets[height-seg.first], seg.offsets[height-seg.first+1]
-	f, err := os.Open(s.path(seg.first))
+	f, err := vfs.Open(s.path(seg.first))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, errDamaged
 	} else if err != nil {
@@ -378,7 +379,7 @@ func (s *store) block(height uint64) (Block, error) {
 
 // remove syncs after each file, so that a crash cannot leave a gap.
 func (s *store) remove(first uint64) error {
-	if err := os.Remove(s.path(first)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := vfs.Remove(s.path(first)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return disk.SyncDir(s.dir)

@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // maxWAL is the size of the file between heights. It is filled with zeros, so that
@@ -33,7 +34,7 @@ const fromSigner = "signer"
 type wal struct {
 	engine *engine
 	path   string
-	file   *os.File
+	file   vfs.File
 	salt   [8]byte
 	end    int64        // Where the records of this height stop in the file.
 	unsent bytes.Buffer // Those that are not yet in the file.
@@ -90,7 +91,10 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 	if err := replaceSynced(w.path, data.Bytes()); err != nil {
 		return err
 	}
-	w.file, err = os.OpenFile(w.path, os.O_WRONLY, 0)
+	file, err := vfs.OpenFile(w.path, os.O_WRONLY, 0)
+	if err == nil {
+		w.file = file // Otherwise the closed one stays, and fails every write.
+	}
 	return err
 }
 

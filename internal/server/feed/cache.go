@@ -4,8 +4,9 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"os"
 	"sync"
+
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // entryBytes is what an entry weighs when it is empty.
@@ -31,7 +32,7 @@ type Cache struct {
 
 // OpenCache returns a cache whose scratch files are in dir, which it empties.
 func OpenCache(dir string) (*Cache, error) {
-	return &Cache{dir: dir, limit: cacheLimit, entries: map[indexKey]*entry{}}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+	return &Cache{dir: dir, limit: cacheLimit, entries: map[indexKey]*entry{}}, errors.Join(vfs.RemoveAll(dir), vfs.MkdirAll(dir, 0o700))
 }
 
 type entry struct {

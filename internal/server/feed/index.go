@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"os"
 	"slices"
 	"sort"
 
@@ -16,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -83,7 +83,7 @@ func (x *index) weigh() weight {
 // discard leaves the index as new.
 func (x *index) discard() {
 	if x.path != "" {
-		_ = os.Remove(x.path) // The next start empties the folder.
+		_ = vfs.Remove(x.path) // The next start empties the folder.
 	}
 	*x = index{}
 }
@@ -165,7 +165,7 @@ func (s *shelf) segment(i int) []byte {
 
 // spill moves the shelves to a file. It is not synced, for a restart empties the folder.
 func (x *index) spill(dir string) error {
-	file, err := os.CreateTemp(dir, "")
+	file, err := vfs.CreateTemp(dir, "")
 	if err != nil {
 		return err
 	}
@@ -365,10 +365,10 @@ func (s *scan) choose(x *index, reader Reader) (omitted uint32) {
 }
 
 func (s *scan) run() error {
-	var file *os.File
+	var file vfs.File
 	if s.path != "" {
 		var err error
-		file, err = os.Open(s.path)
+		file, err = vfs.Open(s.path)
 		if err != nil {
 			return err
 		}

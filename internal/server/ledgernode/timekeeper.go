@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -37,7 +38,7 @@ const (
 type timekeeper struct {
 	node     *replica.Node
 	books    *follower
-	file     *os.File
+	file     vfs.File
 	unsynced atomic.Bool
 
 	mu   sync.Mutex
@@ -56,7 +57,7 @@ func newTimekeeper(n *replica.Node, books *follower) (*timekeeper, error) {
 	if err := disk.WriteFile(path, k.ring[:]); err != nil {
 		return nil, err
 	}
-	k.file, err = os.OpenFile(path, os.O_WRONLY, 0)
+	k.file, err = vfs.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func (k *timekeeper) run(ctx context.Context) error {
 	submitted := uint64(math.MaxUint64)
 	for idle.Beat(ctx, replica.RetryInterval) == nil {
 		if k.unsynced.Swap(false) {
-			if err := disk.SyncData(k.file); err != nil {
+			if err := vfs.SyncData(k.file); err != nil {
 				return fmt.Errorf("syncing the readings of the clock: %w", err)
 			}
 		}

@@ -8,11 +8,11 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // vouchedFile holds the last cycle that was closed when the process vouched for a batch. That says when the disk's batches
@@ -22,7 +22,7 @@ const vouchedFile = "vouched-after-cycle"
 // LastVouchedAfter returns the last cycle that was closed when the process with this data folder vouched for a batch.
 func LastVouchedAfter(dataDir string) (closed uint64, _ error) {
 	path := filepath.Join(dataDir, vouchedFile)
-	data, err := os.ReadFile(path)
+	data, err := vfs.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}

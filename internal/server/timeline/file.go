@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // A File keeps finished timelines across restarts, one to a line. It is never synced: to lose
@@ -40,15 +41,15 @@ func (f *File) Append(t Times) error {
 	f.lines++
 	if f.lines > Kept {
 		f.lines = 1
-		if os.Rename(f.path, f.path+".old") != nil {
-			_ = os.Remove(f.path) // It must not grow for ever.
+		if vfs.Rename(f.path, f.path+".old") != nil {
+			_ = vfs.Remove(f.path) // It must not grow for ever.
 		}
 	}
 	line, err := json.Marshal(t)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := vfs.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/storage/index"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -40,7 +40,7 @@ func (a *Archive) openIndexes() (err error) {
 	if err != nil {
 		return err
 	}
-	folders, err := os.ReadDir(a.dir)
+	folders, err := vfs.ReadDir(a.dir)
 	for _, folder := range folders {
 		var date uint32
 		if _, notADay := fmt.Sscanf(folder.Name(), dayFormat, &date); notADay == nil && err == nil {
@@ -131,12 +131,12 @@ func (a *Archive) Load(c Contents, fetch, recall Fetch) (archivedAt time.Time, _
 	a.viewing.Unlock()
 
 	for date, x := range unwanted {
-		if info, err := os.Stat(a.dayDir(date)); err == nil && date < c.From && info.ModTime().After(archivedAt) {
+		if info, err := vfs.Stat(a.dayDir(date)); err == nil && date < c.From && info.ModTime().After(archivedAt) {
 			archivedAt = info.ModTime()
 		}
 		delete(a.days, date)
 		// Reset comes first, because it cannot be left half done.
-		if err := errors.Join(x.Reset(), x.Close(), os.RemoveAll(a.dayDir(date))); err != nil {
+		if err := errors.Join(x.Reset(), x.Close(), vfs.RemoveAll(a.dayDir(date))); err != nil {
 			return archivedAt, err
 		}
 	}

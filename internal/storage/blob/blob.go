@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // MaxSize is the length of the longest blob.
@@ -102,7 +103,7 @@ func OpenReadOnly(dir string) (*Store, error) {
 // HasAny reports whether a store in dir can be seen to have any file of blobs.
 func HasAny(dir string) bool {
 	segments, _ := listSegments(filepath.Join(dir, "segments"))
-	large, _ := os.ReadDir(filepath.Join(dir, "large"))
+	large, _ := vfs.ReadDir(filepath.Join(dir, "large"))
 	return len(segments)+len(large) > 0
 }
 
@@ -190,7 +191,7 @@ func (s *Store) Has(h [32]byte) bool {
 }
 
 // HasFilesIn reports whether the files that hold some blobs are in a folder, which is meant to be the store's own. It reads one blob from each, and none from memory.
-func (s *Store) HasFilesIn(folder *os.Root, data ...[]byte) bool {
+func (s *Store) HasFilesIn(folder vfs.Root, data ...[]byte) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.closed {
@@ -220,8 +221,8 @@ func (s *Store) HasFilesIn(folder *os.Root, data ...[]byte) bool {
 }
 
 // fileHas reports whether a file has some data at an offset.
-func fileHas(folder *os.Root, name string, offset int64, data []byte) bool {
-	file, err := folder.Open(name)
+func fileHas(folder vfs.Root, name string, offset int64, data []byte) bool {
+	file, err := folder.OpenFile(name, os.O_RDONLY, 0)
 	if err != nil {
 		return false
 	}

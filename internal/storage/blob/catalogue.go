@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // catalogue is the index of finished segments. Its count is the number of the
@@ -100,7 +100,7 @@ func (s segment) isLongerThan(length []byte, dir string) bool {
 	if len(length) != 4 {
 		return false
 	}
-	info, err := os.Stat(filepath.Join(dir, s.name()))
+	info, err := vfs.Stat(filepath.Join(dir, s.name()))
 	return err == nil && min(info.Size(), maxContents) > int64(binary.BigEndian.Uint32(length))
 }
 

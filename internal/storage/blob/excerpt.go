@@ -1,10 +1,11 @@
 package blob
 
 import (
-	"os"
 	"path/filepath"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -16,13 +17,13 @@ const (
 // excerpts reads short stretches of blobs in segments.
 type excerpts struct {
 	locations *lru.Cache[[32]byte, location]
-	files     *lru.Cache[segment, *os.File]
+	files     *lru.Cache[segment, vfs.File]
 }
 
 func newExcerpts() excerpts {
 	// These fail only for a size below 1. A file that is closed under its reader makes that read fail, and no worse.
 	locations, _ := lru.New[[32]byte, location](knownLocations)
-	files, _ := lru.NewWithEvict(openSegmentFiles, func(_ segment, file *os.File) { _ = file.Close() })
+	files, _ := lru.NewWithEvict(openSegmentFiles, func(_ segment, file vfs.File) { _ = file.Close() })
 	return excerpts{locations: locations, files: files}
 }
 
@@ -58,7 +59,7 @@ func (e excerpts) read(dir string, l location, offset, size int) ([]byte, bool) 
 	file, ok := e.files.Get(l.segment)
 	if !ok {
 		var err error
-		file, err = os.Open(filepath.Join(dir, l.name()))
+		file, err = vfs.Open(filepath.Join(dir, l.name()))
 		if err != nil {
 			return nil, false
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // largeFiles keeps each large blob in a file named by its hash.
@@ -34,7 +35,7 @@ func (l *largeFiles) path(hash [32]byte) string {
 
 // read returns what is stored under hash, unverified.
 func (l *largeFiles) read(hash [32]byte) ([]byte, bool) {
-	file, err := os.Open(l.path(hash))
+	file, err := vfs.Open(l.path(hash))
 	if err != nil {
 		return nil, false
 	}
@@ -72,17 +73,17 @@ func (l *largeFiles) put(hash [32]byte, data []byte) error {
 }
 
 func (l *largeFiles) write(hash [32]byte, data []byte) error {
-	file, err := os.OpenFile(filepath.Join(l.dir, "incoming"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := vfs.OpenFile(filepath.Join(l.dir, "incoming"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	if _, err = (disk.Paced{File: file}).Write(data); err == nil {
-		err = disk.SyncData(file)
+		err = vfs.SyncData(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), l.path(hash)); err != nil {
+	if err := vfs.Rename(file.Name(), l.path(hash)); err != nil {
 		return err
 	}
 	return disk.SyncDir(l.dir)

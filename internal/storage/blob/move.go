@@ -6,12 +6,12 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // Divide has the next small blob begin a segment, so that those before it can be moved sooner.
@@ -24,7 +24,7 @@ func (s *Store) Divide() { s.segments.divide.Store(true) }
 func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(map[[32]byte][]byte) error, givesUp func() error) (moved int, _ error) {
 	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
 	move := func(path string, read func() (map[[32]byte][]byte, bool, error)) error {
-		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
+		if info, err := vfs.Stat(path); err != nil || info.ModTime().After(before) {
 			return nil
 		}
 		blobs, damaged, err := read()
@@ -43,7 +43,7 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 				return err
 			}
 		}
-		return os.Remove(path)
+		return vfs.Remove(path)
 	}
 
 	dir := s.segments.dir
@@ -54,7 +54,7 @@ func (s *Store) Move(before time.Time, stays func(hash [32]byte) bool, put func(
 			err = move(filepath.Join(dir, segment.name()), func() (map[[32]byte][]byte, bool, error) { return segment.blobs(dir) })
 		}
 	}
-	large, unlisted := os.ReadDir(s.large.dir)
+	large, unlisted := vfs.ReadDir(s.large.dir)
 	for _, file := range large {
 		if name, _ := hex.DecodeString(file.Name()); err == nil && len(name) == sha256.Size {
 			err = move(s.large.path([32]byte(name)), func() (map[[32]byte][]byte, bool, error) { return s.large.blobs([32]byte(name)) })

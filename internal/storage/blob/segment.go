@@ -16,6 +16,7 @@ import (
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // A segment is a file of records: the segment's mark, the blob's offset and
@@ -39,7 +40,7 @@ func (s segment) name() string { return fmt.Sprintf(nameFormat, s.number, s.mark
 
 // listSegments returns the segments in dir, oldest first.
 func listSegments(dir string) ([]segment, error) {
-	entries, err := os.ReadDir(dir)
+	entries, err := vfs.ReadDir(dir)
 	var found []segment
 	for _, entry := range entries {
 		var s segment
@@ -99,7 +100,7 @@ func (s segment) rewriteLastRound(dir string) error {
 	if err != nil || len(found) == 0 {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, s.name()), os.O_WRONLY, 0)
+	file, err := vfs.OpenFile(filepath.Join(dir, s.name()), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -115,10 +116,10 @@ func (s segment) rewriteLastRound(dir string) error {
 			}
 		}
 	}
-	if err := disk.SyncData(file); err != nil {
+	if err := vfs.SyncData(file); err != nil {
 		return err
 	}
-	return os.Chtimes(file.Name(), time.Time{}, before.ModTime()) // Move goes by this.
+	return vfs.Chtimes(file.Name(), time.Time{}, before.ModTime()) // Move goes by this.
 }
 
 type segmentFile interface {
@@ -128,7 +129,7 @@ type segmentFile interface {
 }
 
 // openSegment is replaced only by the test that simulates a failing disk.
-var openSegment = func(path string) (segmentFile, error) { return os.Open(path) }
+var openSegment = func(path string) (segmentFile, error) { return vfs.Open(path) }
 
 // contents returns the segment's bytes. Pages that the disk keeps failing to read are zero, which loses only the blobs in them.
 // It then reports that the file is unreadable, so that whoever removes it can set it aside.
@@ -194,7 +195,7 @@ func (l location) appendHeader(dst []byte, hash [32]byte) []byte {
 // read returns the bytes at l, unverified. A damaged header counts as absence,
 // so that it is repaired: otherwise the blob would vanish with the index.
 func (l location) read(dir string, hash [32]byte) ([]byte, bool) {
-	file, err := os.Open(filepath.Join(dir, l.name()))
+	file, err := vfs.Open(filepath.Join(dir, l.name()))
 	if err != nil {
 		return nil, false
 	}

@@ -11,6 +11,7 @@ import (
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -42,7 +43,7 @@ type segments struct {
 	partial   bool // Some segments were neither read nor known to be indexed.
 
 	// These belong to the writing goroutine.
-	file   *os.File
+	file   vfs.File
 	active segment
 	next   uint32
 	size   int
@@ -187,11 +188,11 @@ func (s *segments) write(round []request) error {
 	}
 	_, err := s.file.WriteAt(s.buffer, int64(s.size))
 	if err == nil {
-		err = disk.SyncData(s.file)
+		err = vfs.SyncData(s.file)
 	}
 	if err == nil {
 		// A file that has been removed still takes writes, but keeps none.
-		_, err = os.Stat(s.file.Name())
+		_, err = vfs.Stat(s.file.Name())
 	}
 	if err != nil {
 		// The disk may be full, and the next Open would have to write these blobs again.
@@ -216,7 +217,7 @@ func (s *segments) roll() error {
 		return err
 	}
 	next := segment{number: s.next, mark: rand.Uint64()}
-	file, err := os.OpenFile(filepath.Join(s.dir, next.name()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := vfs.OpenFile(filepath.Join(s.dir, next.name()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
-	"golang.org/x/sys/unix"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // ErrLocked means that somebody else is using a directory.
@@ -20,7 +21,7 @@ var ErrLocked = errors.New("in use by another process")
 // WriteFile has returned it is new. Writers of one path must take turns.
 func WriteFile(path string, data []byte) error {
 	// A fixed name means that crashes leave at most one stray file.
-	f, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := vfs.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -28,19 +29,19 @@ func WriteFile(path string, data []byte) error {
 }
 
 // replaceWith writes data to an empty file, and gives that file the path as its name. If it cannot, it removes the file.
-func replaceWith(f *os.File, path string, data []byte) (err error) {
+func replaceWith(f vfs.File, path string, data []byte) (err error) {
 	temporary := f.Name()
 	if err = writeAndClose(f, data); err == nil {
-		err = os.Rename(temporary, path)
+		err = vfs.Rename(temporary, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(temporary))
+		return errors.Join(err, vfs.Remove(temporary))
 	}
 	return SyncDir(filepath.Dir(path))
 }
 
 // WriteFileIn is WriteFile for a folder that is open, and may no longer be at its path.
-func WriteFileIn(folder *os.Root, name string, data []byte) error {
+func WriteFileIn(folder vfs.Root, name string, data []byte) error {
 	temporary := name + ".tmp"
 	f, err := folder.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -55,7 +56,7 @@ func WriteFileIn(folder *os.Root, name string, data []byte) error {
 	return SyncRoot(folder)
 }
 
-func writeAndClose(f *os.File, data []byte) error {
+func writeAndClose(f vfs.File, data []byte) error {
 	_, err := f.Write(data)
 	if err == nil {
 		err = f.Sync()
@@ -64,8 +65,8 @@ func writeAndClose(f *os.File, data []byte) error {
 }
 
 // SyncRoot is SyncDir for a folder that is open.
-func SyncRoot(folder *os.Root) error {
-	f, err := folder.Open(".")
+func SyncRoot(folder vfs.Root) error {
+	f, err := folder.OpenFile(".", os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func SyncRoot(folder *os.Root) error {
 
 // SyncDir makes durable the creation, renaming and removal of dir's entries.
 func SyncDir(dir string) error {
-	f, err := os.Open(dir)
+	f, err := vfs.Open(dir)
 	if err != nil {
 		return err
 	}
@@ -85,14 +86,14 @@ func SyncDir(dir string) error {
 func MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
 	parent := filepath.Dir(dir)
-	err := os.Mkdir(dir, 0o700)
+	err := vfs.Mkdir(dir, 0o700)
 	if errors.Is(err, fs.ErrNotExist) && parent != dir {
 		if err := MkdirAll(parent); err != nil {
 			return err
 		}
-		err = os.Mkdir(dir, 0o700)
+		err = vfs.Mkdir(dir, 0o700)
 	}
-	if info, statErr := os.Stat(dir); statErr != nil || !info.IsDir() {
+	if info, statErr := vfs.Stat(dir); statErr != nil || !info.IsDir() {
 		return errors.Join(err, statErr)
 	}
 	// An earlier run may have made the directory and died before this sync.
@@ -103,23 +104,16 @@ func MkdirAll(dir string) error {
 // once with ErrLocked if dir is already claimed, even by this process.
 func Lock(dir string) (io.Closer, error) {
 	// Locking the directory itself leaves no file to delete by mistake.
-	f, err := os.Open(dir)
+	f, err := vfs.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
+	lock, err := vfs.Lock(f)
+	if err != nil {
+		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
 	}
-	return lock{dir: f}, nil
-}
-
-type lock struct{ dir *os.File }
-
-// Close unlocks explicitly, because a child process that is just starting may
-// still share the descriptor.
-func (l lock) Close() error {
-	return errors.Join(unix.Flock(int(l.dir.Fd()), unix.LOCK_UN), l.dir.Close())
+	return lock, nil
 }

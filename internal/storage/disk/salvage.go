@@ -6,11 +6,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
+
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 const (
@@ -42,7 +43,7 @@ func Insist[T any](read func() (T, error)) (T, error) {
 // ReadOrKeep is os.ReadFile for a file that is wanted whole or not at all. If the disk keeps failing the
 // read, it sets the file aside in a folder, and returns no data and no error. The file may then be replaced or removed.
 func ReadOrKeep(path, dir string) ([]byte, error) {
-	data, err := Insist(func() ([]byte, error) { return os.ReadFile(path) })
+	data, err := Insist(func() ([]byte, error) { return vfs.ReadFile(path) })
 	if IsUnreadable(err) {
 		_, err := SetAside(path, dir)
 		return nil, err
@@ -54,7 +55,7 @@ func ReadOrKeep(path, dir string) ([]byte, error) {
 // failing the read, it sets the file aside, and replaces it by a copy with zeros for the pages that cannot be read. The
 // caller then gets a garbled file, now and after any crash, and never a missing one.
 func ReadOrSalvage(path string, log *slog.Logger) ([]byte, error) {
-	data, err := Insist(func() ([]byte, error) { return os.ReadFile(path) })
+	data, err := Insist(func() ([]byte, error) { return vfs.ReadFile(path) })
 	if !IsUnreadable(err) {
 		return data, err
 	}
@@ -71,7 +72,7 @@ func ReadOrSalvage(path string, log *slog.Logger) ([]byte, error) {
 }
 
 func salvageFile(path string) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := vfs.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -100,17 +101,17 @@ func Salvage(file io.ReaderAt, size int64) ([]byte, error) {
 // SetAside gives a file a second name in a folder, under which it is kept when it is replaced or removed.
 // To do so again does nothing.
 func SetAside(path, dir string) (aside string, _ error) {
-	file, err := os.Lstat(path)
+	file, err := vfs.Lstat(path)
 	if err != nil {
 		return "", err
 	}
 	for n := 1; ; n++ {
 		aside = filepath.Join(dir, fmt.Sprint(file.Name(), asideMark, n))
-		other, err := os.Lstat(aside)
+		other, err := vfs.Lstat(aside)
 		if errors.Is(err, fs.ErrNotExist) {
-			return aside, os.Link(path, aside)
+			return aside, vfs.Link(path, aside)
 		}
-		if err != nil || os.SameFile(file, other) {
+		if err != nil || vfs.SameFile(file, other) {
 			return aside, err
 		}
 	}

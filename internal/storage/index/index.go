@@ -14,16 +14,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // ErrDamaged means that the index cannot be trusted. It stays so until Reset
@@ -100,7 +99,7 @@ func OpenReadOnly(dir string) (*Index, error) {
 }
 
 func (x *Index) load() error {
-	entries, err := os.ReadDir(x.dir)
+	entries, err := vfs.ReadDir(x.dir)
 	if err != nil {
 		return err
 	}
@@ -134,7 +133,7 @@ func (x *Index) load() error {
 		return nil
 	}
 	for _, name := range stale {
-		if err := os.RemoveAll(filepath.Join(x.dir, name)); err != nil {
+		if err := vfs.RemoveAll(filepath.Join(x.dir, name)); err != nil {
 			return err
 		}
 	}
@@ -317,7 +316,7 @@ func (x *Index) merge(ctx context.Context, inputs []*run) error {
 	x.mu.Unlock()
 
 	for _, r := range inputs {
-		err = errors.Join(err, r.close(), os.Remove(r.file.Name()))
+		err = errors.Join(err, r.close(), vfs.Remove(r.file.Name()))
 	}
 	x.shed()
 	return err
@@ -329,7 +328,7 @@ func (x *Index) shed() {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, r := range x.runs {
-		_ = unix.Madvise(r.filters, unix.MADV_DONTNEED) // Only advice.
+		r.filters.Shed()
 	}
 }
 
@@ -366,16 +365,16 @@ func (x *Index) wipe() error {
 	if err := x.condemn(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(x.dir)
+	entries, err := vfs.ReadDir(x.dir)
 	for _, entry := range entries {
 		if entry.Name() != discardName {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(x.dir, entry.Name())))
+			err = errors.Join(err, vfs.RemoveAll(filepath.Join(x.dir, entry.Name())))
 		}
 	}
 	if err = errors.Join(err, disk.SyncDir(x.dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(filepath.Join(x.dir, discardName)), disk.SyncDir(x.dir))
+	return errors.Join(vfs.Remove(filepath.Join(x.dir, discardName)), disk.SyncDir(x.dir))
 }
 
 // Close abandons any merge. Later calls fail with fs.ErrClosed.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -14,9 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // A run is an immutable file of sorted records:
@@ -30,12 +28,12 @@ import (
 // Blocks, directories and the trailer each end in a checksum.
 type run struct {
 	span
-	file    *os.File
+	file    vfs.File
 	size    int64
 	trailer trailer
 	groups  []group
-	filters []byte // Mapped, so that the kernel keeps only those in use.
-	merging bool   // Guarded by Index.mu.
+	filters vfs.Mapping // So that the kernel keeps only those in use.
+	merging bool        // Guarded by Index.mu.
 }
 
 const (
@@ -100,7 +98,7 @@ func (g *group) endsBefore(prefix Prefix, key []byte) bool {
 }
 
 func openRun(dir string, s span) (*run, error) {
-	file, err := os.Open(filepath.Join(dir, s.name()))
+	file, err := vfs.Open(filepath.Join(dir, s.name()))
 	if err != nil {
 		return nil, err
 	}
@@ -135,16 +133,13 @@ func (r *run) load() error {
 		r.groups = append(r.groups, group{last: key, prefix: PrefixOf(key), directory: decodeExtent(value)})
 	}
 	if len(r.groups) > 0 {
-		r.filters, err = unix.Mmap(int(r.file.Fd()), 0, len(r.groups)*filterSize, unix.PROT_READ, unix.MAP_SHARED)
+		r.filters, err = vfs.Map(r.file, len(r.groups)*filterSize)
 	}
-	return os.NewSyscallError("mmap", err)
+	return err
 }
 
 func (r *run) close() error {
-	if r.filters == nil {
-		return r.file.Close()
-	}
-	return errors.Join(unix.Munmap(r.filters), r.file.Close())
+	return errors.Join(r.filters.Close(), r.file.Close())
 }
 
 func (r *run) damaged(why any) error {
@@ -227,7 +222,7 @@ func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
 	offset := g*filterSize + p.line
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer r.catchFault(&err)
-	line, err := r.verifyLine(offset, r.filters[offset:offset+lineSize])
+	line, err := r.verifyLine(offset, r.filters.Bytes[offset:offset+lineSize])
 	return err == nil && p.in(line), err
 }
 

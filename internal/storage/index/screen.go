@@ -78,7 +78,7 @@ func (r *run) screen(questions []question, keyOf func(*question) []byte, maybe [
 	var lines [atOnce][lineSize]byte
 	for some := range slices.Chunk(questions, atOnce) {
 		for i := range some {
-			lines[i] = [lineSize]byte(r.filters[some[i].line:])
+			lines[i] = [lineSize]byte(r.filters.Bytes[some[i].line:])
 		}
 		for i := range some {
 			q := &some[i]

@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 )
 
 // A source yields sorted records a block at a time, and an empty block at the
@@ -25,7 +26,7 @@ type source func() ([]byte, error)
 // they hold no more than the given number of keys.
 func writeRun(ctx context.Context, dir string, s span, keys int64, sources []source) (*run, error) {
 	path := filepath.Join(dir, s.name())
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := vfs.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -43,10 +44,10 @@ func writeRun(ctx context.Context, dir string, s span, keys int64, sources []sou
 		err = w.finish(s)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = vfs.Rename(file.Name(), path)
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.Remove(file.Name()))
+		return nil, errors.Join(err, vfs.Remove(file.Name()))
 	}
 	if err := disk.SyncDir(dir); err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func writeRun(ctx context.Context, dir string, s span, keys int64, sources []sou
 // writer lays out one run, holding only one group's filter and directory.
 type writer struct {
 	ctx    context.Context
-	file   *os.File
+	file   vfs.File
 	out    *bufio.Writer
 	offset int64
 	salt   uint32
@@ -141,5 +142,5 @@ func (w *writer) finish(s span) error {
 	if err := w.out.Flush(); err != nil {
 		return err
 	}
-	return disk.SyncData(w.file)
+	return vfs.SyncData(w.file)
 }

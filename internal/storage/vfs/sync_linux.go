@@ -1,4 +1,4 @@
-package disk
+package vfs
 
 import (
 	"os"
@@ -7,13 +7,20 @@ import (
 )
 
 // SyncData makes f's contents and length durable, but not its timestamps.
-func SyncData(f *os.File) error {
-	return retry("fdatasync", f, unix.Fdatasync)
+func SyncData(f File) error {
+	if file, ok := f.(*os.File); ok {
+		return retry("fdatasync", file, unix.Fdatasync)
+	}
+	return f.Sync()
 }
 
-// writeBack waits for the pages sent to the disk last time, and sends the next.
-func writeBack(f *os.File) error {
-	return retry("write back", f, func(fd int) error {
+// WriteBack waits for the pages sent to the disk last time, and sends the next. It makes nothing durable.
+func WriteBack(f File) error {
+	file, ok := f.(*os.File)
+	if !ok {
+		return nil
+	}
+	return retry("write back", file, func(fd int) error {
 		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
 	})
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package vfs
+
+// SyncData makes f's contents and length durable.
+func SyncData(f File) error { return f.Sync() }
+
+// WriteBack leaves pacing to the kernel, which offers nothing short of a sync.
+func WriteBack(File) error { return nil }
