@@ -8,3 +8,12 @@ package protocol
 
 // FramesChanges reports whether a motion may have changes that carry their length, which a client can skip.
 func (n *Network) FramesChanges() bool { return n.ProtocolVersion() >= 2 }
+
+// SparesLateCycles reports whether a late cycle leaves an undated obligation that fails in it all the tries that it had.
+func (n *Network) SparesLateCycles() bool { return n.ProtocolVersion() >= 2 }
+
+// MatchesNearestCash reports whether a side without a trade id takes the partner with the nearest cash, before the oldest.
+func (n *Network) MatchesNearestCash() bool { return n.ProtocolVersion() >= 2 }
+
+// WeighsFirstPayments reports whether a transfer's weight and room go by whom its payer has paid before, and not by what the payees hold.
+func (n *Network) WeighsFirstPayments() bool { return n.ProtocolVersion() >= 2 }
