@@ -239,7 +239,7 @@ func TestThePageDescribesEveryStateOfATrade(t *testing.T) {
 	_, err = chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`!!import("/panels.js").then(panels => {
 		const describe = state => {
 			try {
-				return panels.found({ found: { state, parts: [], refusal: { message: "" } } }).textContent;
+				return panels.found({ found: { at: 0, status: { state, parts: [], refusal: { message: "" } } } })[0].textContent;
 			} catch (error) {
 				return state + " throws " + error;
 			}
@@ -261,7 +261,7 @@ func TestThePageSaysWhenEachMotionLapses(t *testing.T) {
 	p := open(t, chromium, files.URL+"/panels.js")
 	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => {
 		const motions = [0, 1798761600000, Date.UTC(9000, 0)].map((lapses_ms, mover) => ({ digest: "", approvals: [], changes: [], mover, lapses_ms }));
-		document.body.replaceChildren(...panels.governance({ state: { exposure: { motions } } }));
+		document.body.replaceChildren(...panels.governance({ state: { exposure: { motions }, exposure_current: true } }));
 	})`))
 	check(t, err)
 	p.shows("body", "authority/0, and lapses when that cycle is cut.", "authority/1, and lapses 2027-01-01 00:00 UTC.",

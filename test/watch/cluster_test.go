@@ -132,10 +132,14 @@ func (c *cluster) as(member string) *client.Handle {
 }
 
 func (c *cluster) mint(ledger protocol.Group, member, asset string, amount uint64) {
+	c.mintAs(member, ledger, member, asset, amount)
+}
+
+func (c *cluster) mintAs(id string, ledger protocol.Group, member, asset string, amount uint64) {
 	key, err := c.IssuerKey(ledger)
 	check(c.t, err)
 	issuer := c.sdk.As("", key)
-	transaction := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: member, Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
+	transaction := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: id, Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
 	check(c.t, issuer.SignTransaction(&transaction))
 	_, err = issuer.SubmitTransactions(c.t.Context(), ledger, transaction)
 	check(c.t, err)
@@ -143,7 +147,16 @@ func (c *cluster) mint(ledger protocol.Group, member, asset string, amount uint6
 
 // buy has a member buy one bond from Bob.
 func (c *cluster) buy(buyer, id string, cash uint64) protocol.Identity {
-	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: bob, TradeID: id}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: cash}}
+	return c.buyOn(buyer, id, protocol.Terms{ISIN: bond, Quantity: 1, Cash: cash})
+}
+
+func (c *cluster) buyUntilTomorrow(buyer, id string, cash uint64) protocol.Identity {
+	timing := protocol.Timing{LastDay: protocol.DateOf(time.Now().Add(24 * time.Hour))}
+	return c.buyOn(buyer, id, protocol.Terms{ISIN: bond, Quantity: 1, Cash: cash, Timing: timing})
+}
+
+func (c *cluster) buyOn(buyer, id string, terms protocol.Terms) protocol.Identity {
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: bob, TradeID: id}, Terms: terms}
 	check(c.t, errors.Join(c.as(buyer).SignObligation(&o), c.as(bob).SignObligation(&o)))
 	_, err := c.as(bob).Submit(c.t.Context(), o)
 	check(c.t, err)

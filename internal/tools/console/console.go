@@ -129,8 +129,9 @@ func (c *Console) routes() http.Handler {
 	mux.HandleFunc("POST /api/login", c.login)
 	mux.Handle("POST /api/logout", c.api(c.logout))
 	mux.Handle("GET /api/state", c.api(c.state))
-	mux.Handle("GET /api/shortfalls", c.api(c.shortfalls))
-	mux.Handle("GET /api/obligation", c.api(c.obligation))
+	mux.Handle("GET /api/timeline", c.api(ofCycle(c.feed.timelineOf)))
+	mux.Handle("GET /api/shortfalls", c.api(ofCycle(c.feed.shortfallsOf)))
+	mux.Handle("GET /api/obligation", c.api(c.search))
 	if c.options.Controls != nil {
 		mux.Handle("POST /api/control", c.api(c.control))
 	}
@@ -194,6 +195,9 @@ func (c *Console) api(handle func(*http.Request, *session) (any, error)) http.Ha
 type State struct {
 	Status   status.Report   `json:"status"`
 	Exposure json.RawMessage `json:"exposure"`
+	// ExposureAt is when that was last known, and ExposureCurrent says that it still is.
+	ExposureAt      time.Time `json:"exposure_at,omitzero"`
+	ExposureCurrent bool      `json:"exposure_current"`
 	// Timelines follow the cycle that the page named. It should name Final next, and forget those before First.
 	Timelines []json.RawMessage `json:"timelines"`
 	First     uint64            `json:"first"`
@@ -212,7 +216,8 @@ func (c *Console) state(r *http.Request, s *session) (any, error) {
 	v := c.feed.view()
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // Anything else asks for all.
 	state := State{
-		Status: v.report, Exposure: v.exposure, Timelines: v.after(after), First: v.first, Final: v.final,
+		Status: v.report, Exposure: v.exposure, ExposureAt: v.exposureAt, ExposureCurrent: v.exposureCurrent,
+		Timelines: v.after(after), First: v.first, Final: v.final,
 		User: s.user, Token: s.token, Demo: c.options.Demo, Example: c.options.Example,
 	}
 	if c.options.Controls != nil {
@@ -222,31 +227,15 @@ func (c *Console) state(r *http.Request, s *session) (any, error) {
 	return state, nil
 }
 
-func (c *Console) shortfalls(r *http.Request, _ *session) (any, error) {
-	cycle, err := strconv.ParseUint(r.FormValue("cycle"), 10, 64)
-	if err != nil {
-		return nil, refusal{code: http.StatusBadRequest, text: "Name a cycle by its number."}
+// ofCycle serves a question about the cycle that a request names.
+func ofCycle(ask func(context.Context, uint64) (json.RawMessage, error)) func(*http.Request, *session) (any, error) {
+	return func(r *http.Request, _ *session) (any, error) {
+		cycle, err := strconv.ParseUint(r.FormValue("cycle"), 10, 64)
+		if err != nil || cycle == 0 {
+			return nil, refusal{code: http.StatusBadRequest, text: "Name a cycle by its number."}
+		}
+		return ask(r.Context(), cycle)
 	}
-	return c.feed.shortfallsOf(r.Context(), cycle)
-}
-
-func (c *Console) obligation(r *http.Request, s *session) (any, error) {
-	day, err := time.Parse(time.DateOnly, r.FormValue("date"))
-	if err != nil {
-		return nil, refusal{code: http.StatusBadRequest, text: "Write the trade date as 2027-01-31."}
-	}
-	id := protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: r.FormValue("buyer"), Seller: r.FormValue("seller"), TradeID: r.FormValue("trade")}
-	id.Venue = r.FormValue("venue")
-	source, err := c.feed.authority()
-	if err != nil {
-		return nil, err
-	}
-	c.options.Log.Info("searched", "user", s.user, "date", id.TradeDate, "buyer", id.Buyer, "seller", id.Seller, "trade", id.TradeID, "venue", id.Venue)
-	found, err := source.Find(r.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	return encode(found), nil
 }
 
 func (c *Console) control(r *http.Request, _ *session) (any, error) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +51,9 @@ type view struct {
 	report   status.Report
 	source   *client.Watcher // nil if none answers
 	exposure json.RawMessage
+	// exposureAt is when that was read. exposureCurrent says that it was in this turn, from an authority that keeps up.
+	exposureAt      time.Time
+	exposureCurrent bool
 	// timelines are those of consecutive cycles from first, and none changes up to final.
 	timelines    []json.RawMessage
 	first, final uint64
@@ -84,6 +89,7 @@ func (f *feed) next(v view) *view {
 	defer func() { v.at = time.Now() }()
 	v.report = status.Take(context.Background(), f.client, nodeTimeout, f.watchers...)
 	v.source = nil
+	v.exposureCurrent = false
 	if v.report.Council == nil {
 		return &v
 	}
@@ -92,8 +98,13 @@ func (f *feed) next(v view) *view {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
 	defer cancel()
 	v.readTimelines(ctx)
+	if !v.report.Council.Current {
+		return &v
+	}
 	if exposure, err := v.source.Exposure(ctx); err == nil {
 		v.exposure = encode(exposure)
+		v.exposureAt = v.report.At
+		v.exposureCurrent = true
 	}
 	return &v
 }
@@ -142,12 +153,29 @@ func (v *view) after(cycle uint64) []json.RawMessage {
 	return append([]json.RawMessage{}, v.timelines[min(known, uint64(len(v.timelines))):]...)
 }
 
-// authority returns the one to put a person's question to.
-func (f *feed) authority() (*client.Watcher, error) {
-	if source := f.view().source; source != nil {
-		return source, nil
+// authority returns the one to put a person's question to, and whether it keeps up with the council.
+func (f *feed) authority() (source *client.Watcher, current bool, err error) {
+	v := f.view()
+	if v.source == nil {
+		return nil, false, errNoAuthority
 	}
-	return nil, errNoAuthority
+	return v.source, v.report.Council.Current, nil
+}
+
+// timelineOf asks for any one cycle, however old.
+func (f *feed) timelineOf(ctx context.Context, cycle uint64) (json.RawMessage, error) {
+	source, _, err := f.authority()
+	if err != nil {
+		return nil, err
+	}
+	timelines, err := source.Timelines(ctx, cycle, 1)
+	if err != nil {
+		return nil, err
+	}
+	if len(timelines) == 0 {
+		return nil, refusal{code: http.StatusNotFound, text: fmt.Sprintf("%s has not begun to settle cycle %d.", source.Node, cycle)}
+	}
+	return encode(timelines[0]), nil
 }
 
 func (f *feed) shortfallsOf(ctx context.Context, cycle uint64) (json.RawMessage, error) {
@@ -157,7 +185,7 @@ func (f *feed) shortfallsOf(ctx context.Context, cycle uint64) (json.RawMessage,
 	if known != nil {
 		return known, nil
 	}
-	source, err := f.authority()
+	source, _, err := f.authority()
 	if err != nil {
 		return nil, err
 	}

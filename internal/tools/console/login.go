@@ -8,9 +8,12 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"korvane.example/korvane/protocol"
 )
 
 const (
@@ -34,6 +37,8 @@ type session struct {
 	user    string
 	token   string // against requests forged by other sites
 	expires time.Time
+	// searched is the last identity that was looked for, which the log has.
+	searched atomic.Pointer[protocol.Identity]
 }
 
 func (s *session) issued(token string) bool {

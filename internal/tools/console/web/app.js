@@ -2,30 +2,68 @@ import { setCurrency, show } from "./dom.js";
 import * as panels from "./panels.js";
 
 const refresh = 500, padding = 36;
+// In milliseconds: how long the console may be silent before the page says so, how long a call may take, and how often a question is asked again.
+const maxSilence = 6000, maxCall = 20_000, askAgain = 2000;
 const $ = id => document.getElementById(id);
 
 // All that the page knows. The cycle that is pinned is shown in place of the latest.
-const page = { state: null, cycles: [], final: 0, pinned: "", selected: null, shortfalls: null, found: null };
+const page = { state: null, silent: false, cycles: [], final: 0, pinned: "", fetched: null, selected: null, shortfalls: null, found: null };
 
 async function call(path, fields, method = "GET") {
   const form = new URLSearchParams(fields);
-  const response = await fetch(`api/${path}${method === "GET" ? "?" + form : ""}`,
-    method === "GET" ? {} : { method, body: form, headers: { "X-Csrf-Token": page.state?.token ?? "" } });
+  const response = await fetch(`api/${path}${method === "GET" ? "?" + form : ""}`, {
+    signal: AbortSignal.timeout(maxCall),
+    ...method !== "GET" && { method, body: form, headers: { "X-Csrf-Token": page.state?.token ?? "" } },
+  });
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
   return answer;
 }
 
-function complain(text) {
-  $("trouble").hidden = !text;
-  $("trouble").textContent = text;
+function warn(id, text) {
+  $(id).hidden = !text;
+  $(id).textContent = text;
 }
+
+function fallSilent(why) {
+  page.silent = true;
+  warn("trouble", `The console does not answer, so what is shown is old. (${why})`);
+  render();
+}
+
+// question returns a function that keeps page[field] the answer to the fields that it was last given, or null while there is none.
+// It asks again until an answer comes that will not change.
+function question(path, field, isLasting) {
+  let wanted, timer;
+  async function ask(query) {
+    const answer = await call(path, query.fields).catch(error => ({ error: error.message }));
+    if (query !== wanted) return;
+    page[field] = { ...answer, asked: query.fields };
+    if (answer.error || !isLasting(answer)) wait(query);
+    render();
+  }
+  const wait = query => timer = setTimeout(() => document.hidden ? wait(query) : ask(query), askAgain);
+  return (fields, afresh) => {
+    if (!afresh && JSON.stringify(fields) === JSON.stringify(wanted?.fields)) return;
+    clearTimeout(timer);
+    wanted = fields && { fields };
+    page[field] = null;
+    if (wanted) ask(wanted);
+  };
+}
+
+const askTimeline = question("timeline", "fetched", timeline => timeline.final);
+const askShortfalls = question("shortfalls", "shortfalls", () => true);
+const askObligation = question("obligation", "found", found => panels.hasEnded(found.status));
 
 let drawnHistory;
 function render() {
   if (!page.state) return;
   setCurrency(page.state.status.currency);
+  askTimeline(page.pinned && !page.cycles.some(c => c.cycle === page.pinned) ? { cycle: page.pinned } : undefined);
   page.selected = panels.chosen(page);
+  const cycle = panels.shortCycle(page);
+  askShortfalls(cycle && { cycle });
   const [half, wide] = ["finality", "timeline"].map(id => $(id).clientWidth - padding);
   for (const id of ["account", "verdict", "groups", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));
   show("timeline", panels.story(page, wide));
@@ -38,20 +76,7 @@ function render() {
     show("share", panels.share(page, half));
     show("cycles", panels.list(page));
   }
-  document.title = `${page.state.status.state} · Korvane`;
-  loadShortfalls();
-}
-
-let wantedShortfalls;
-async function loadShortfalls() {
-  const cycle = (page.selected?.final ? page.selected : page.cycles.findLast(c => c.final))?.cycle;
-  if (!cycle || cycle === wantedShortfalls) return;
-  wantedShortfalls = cycle;
-  const answer = await call("shortfalls", { cycle }).catch(error => ({ error: error.message }));
-  if (cycle !== wantedShortfalls) return;
-  page.shortfalls = { ...answer, cycle };
-  show("shortfalls", panels.shortfalls(page));
-  if (answer.error) wantedShortfalls = undefined;
+  document.title = `${page.silent ? "not known" : page.state.status.state} · Korvane`;
 }
 
 function take(state) {
@@ -61,17 +86,18 @@ function take(state) {
     if (example) [buyer.value, seller.value, trade.value] = [example.Buyer, example.Seller, example.TradeID];
   }
   const kept = page.cycles.filter(c => c.cycle >= state.first && c.cycle <= Math.min(page.final, state.final));
-  Object.assign(page, { state, final: state.final, cycles: [...kept, ...state.timelines] });
+  Object.assign(page, { state, silent: false, final: state.final, cycles: [...kept, ...state.timelines] });
 }
 
 // A tab that is hidden asks nothing, and one that is logged out waits for the form.
 async function follow() {
+  const watchdog = setTimeout(fallSilent, maxSilence, `It has been silent for over ${maxSilence / 1000} s.`);
   try {
     if (!document.hidden || !page.state) {
       take(await call("state", { after: page.final }));
       $("login").hidden = true;
       document.querySelector("main").hidden = false;
-      complain("");
+      warn("trouble", "");
       render();
     }
   } catch (error) {
@@ -80,7 +106,9 @@ async function follow() {
       $("login").hidden = false;
       return;
     }
-    complain(`The console does not answer, so what is shown is old. (${error.message})`);
+    fallSilent(error.message);
+  } finally {
+    clearTimeout(watchdog);
   }
   setTimeout(follow, refresh);
 }
@@ -97,8 +125,8 @@ onSubmit("login", form => call("login", form, "POST").then(() => {
   follow();
 }, error => $("login-error").textContent = error.message));
 
-onSubmit("search", async form => {
-  page.found = await call("obligation", form).catch(error => ({ error: error.message }));
+onSubmit("search", form => {
+  askObligation(Object.fromEntries(form), true);
   render();
 });
 
@@ -110,7 +138,8 @@ document.addEventListener("click", event => {
   } else if ("action" in data) {
     call("control", { node: data.node, action: data.action }, "POST").catch(error => alert(error.message));
   } else if ("logout" in data) {
-    call("logout", {}, "POST").finally(() => location.reload());
+    call("logout", {}, "POST").then(() => location.reload(),
+      error => error.status === 401 ? location.reload() : warn("failure", `Logging out failed, so you may still be logged in. Try again. (${error.message})`));
   }
 });
 

@@ -61,6 +61,7 @@ export function amount(n, asset) {
   return `${count(BigInt(n) / unit)}.${String(BigInt(n) % unit).padStart(minorDigits, "0")}`;
 }
 export const hex = base64 => [...atob(base64).slice(0, 5)].map(c => c.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+export const day = ms => new Date(ms).toISOString().slice(0, 10);
 export const clock = ms => new Date(ms).toISOString().slice(11, 19);
 export const percent = share => share === 1 ? "100%" : `${(Math.floor(share * 1000) / 10).toFixed(1)}%`;
 

@@ -1,6 +1,6 @@
 // Each panel is a function of what the page knows.
 
-import { h, table, count, amount, hex, clock, percent, duration } from "./dom.js";
+import { h, table, count, amount, hex, day, clock, percent, duration } from "./dom.js";
 import { bars, timeline, signers, step } from "./charts.js";
 
 const none = text => h("p.none", text);
@@ -19,25 +19,38 @@ function finalityOf(c) {
 
 // chosen picks the cycle whose story is told. An attempt is over in a blink, so one is shown before it ends only
 // if it is taking long. That is the one which the verdict names: the ledgers may have applied more than the council has heard.
-export function chosen({ state: { status }, cycles, pinned }) {
+// One that is pinned may be older than those that the page follows, and is then fetched by itself.
+export function chosen({ state: { status }, cycles, pinned, fetched }) {
+  if (pinned) return [...cycles, fetched].find(c => c?.cycle === pinned);
   const slow = cycles.find(c => !c.final && c.cycle > status.final_cycle && Date.parse(status.at) - c.cutoff_ms > 1000);
-  return cycles.find(c => c.cycle === pinned) ?? slow ?? cycles.findLast(c => c.final);
+  return slow ?? cycles.findLast(c => c.final);
+}
+
+// shortCycle picks the cycle whose shortfalls are listed. A cycle has none until it is committed.
+export function shortCycle({ cycles, pinned, selected }) {
+  return (selected && isCommitted(selected) ? selected : pinned ? undefined : cycles.findLast(c => c.final))?.cycle;
 }
 
 export function account({ state }) {
+  const { council } = state.status;
   return [
     h("span.muted", state.status.network), h("span.spacer"),
-    h("span.muted", state.status.council ? `as ${state.status.council.source} sees it` : "no authority of ours answers, so cycles and locks may be old"),
+    h("span.muted", !council ? "no authority of ours answers, so cycles may be old"
+      : `as ${council.source} sees it${council.current ? "" : ", which does not keep up, so cycles may be old"}`),
     state.demo ? h("span.pill.undecided", "no login") : [h("span", state.user), h("button", { "data-logout": "" }, "Log out")],
   ];
 }
 
-export function verdict({ state: { status }, cycles }) {
+export function verdict({ state: { status }, cycles, silent }) {
+  if (silent) {
+    return h("section.card.verdict.undecided", h("div.words", { role: "status" },
+      h("p.headline", h("span.state", "not known"), `The last news is from ${clock(status.at)} UTC.`)));
+  }
   const tone = status.state !== "settling" ? "bad" : status.warnings.length ? "warn" : "good";
   const last = cycles.findLast(c => c.final), next = Date.parse(status.due) - Date.parse(status.at);
   const figure = (label, value) => h("div.figure", h("strong", value ?? "–"), h("span", label));
   // While the council lacks its quorum, its figures may be too low. A zero then says nothing, and nor does the gap between two of them.
-  const quorum = status.groups[0].spare >= 0;
+  const council = status.council?.current ? status.council : undefined, quorum = status.groups[0].spare >= 0;
   const vouched = (value, format) => quorum || value > 0 ? format(value) : undefined;
   return h(`section.card.verdict.${tone}`,
     h("div.words", { role: "status" },
@@ -45,8 +58,8 @@ export function verdict({ state: { status }, cycles }) {
       h("ul", [...status.waiting_for, ...status.warnings].map(line => h("li", line)))),
     figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
     figure("obligations settled", last && count(last.settled)),
-    figure("carried", status.council && count(status.council.carried)),
-    figure("waiting for a date", status.council && count(status.council.waiting)),
+    figure("carried", council && count(council.carried)),
+    figure("waiting for a date", council && count(council.waiting)),
     figure("rows waiting at intake", vouched(status.intake.waiting_rows + status.intake.reported_rows, count)),
     figure("their oldest wait", vouched(Math.round(1000 * Math.max(status.intake.oldest_wait_seconds, status.intake.reported_wait_seconds)), duration)),
     quorum && status.closed_cycle - status.committed_cycle > 1
@@ -92,11 +105,13 @@ export function share({ cycles, selected }, width) {
   })];
 }
 
-export function story({ selected: c, pinned, state }, width) {
-  if (!c) return [heading("Timeline"), none("No cycle has been cut yet.")];
+export function story({ selected: c, pinned, fetched, state }, width) {
+  const unpin = pinned && h("button", { "data-cycle": "" }, "Follow the latest");
+  if (!c && pinned) return [heading(`Cycle ${pinned}`, unpin), none(fetched?.error ?? "Asking…")];
+  if (!c) return [heading("Timeline"), none(state.status.council?.current ? "No cycle is final yet." : "Not known.")];
   const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : "under way";
   return [
-    heading(`Cycle ${c.cycle}`, `cut-off ${clock(c.cutoff_ms)} UTC · ${outcome}`, pinned && h("button", { "data-cycle": "" }, "Follow the latest")),
+    heading(`Cycle ${c.cycle}`, `cut-off ${day(c.cutoff_ms)} ${clock(c.cutoff_ms)} UTC · ${outcome}`, unpin),
     hasValue(c) && h("p.muted", `Of ${amount(c.value_due, "CASH")} due it settled ${amount(c.value_settled, "CASH")}. Members' funds allowed at most ${amount(c.value_bound, "CASH")}.`),
     c.attempts.some(a => !a.proposed_ms) && none("This authority was away or catching up then, so it lacks some times and signers."),
     timeline(c, Math.max(width, 480), Date.parse(state.status.at)),
@@ -111,25 +126,35 @@ export function list({ cycles, selected }) {
   ]))];
 }
 
-export function shortfalls({ shortfalls: s }) {
-  if (!s) return [heading("Shortfalls"), none("No cycle has settled yet.")];
-  const title = `Shortfalls in cycle ${s.cycle}`;
-  if (!s.accounts?.length) return [heading(title), none(s.error ?? "Nobody was short.")];
-  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "Cause", "#Short by up to", "#Carried", "#Rejected"],
-    s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", amount(a.lacked, a.asset), count(a.carried), count(a.rejected)]))];
+export function shortfalls(page) {
+  const cycle = shortCycle(page), s = page.shortfalls, title = `Shortfalls in cycle ${cycle}`;
+  if (!cycle) return [heading("Shortfalls"), none(page.pinned ? `Not known until cycle ${page.pinned} is committed.` : "No cycle is known to have settled.")];
+  if (!s?.accounts?.length) return [heading(title), none(s ? s.error ?? "Nobody was short." : "Asking…")];
+  const lacked = a => amount(a.lacked, a.asset) + (Number(a.lacked_cycle) && a.lacked_cycle !== cycle ? ` in cycle ${a.lacked_cycle}` : "");
+  return [
+    heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`),
+    s.accounts.length < s.total && h("p.lock-line.muted", `These are the ${s.accounts.length} that held back the most obligations.`),
+    table(["Member", "Asset", "Cause", "#Short by up to", "#Carried", "#Rejected"],
+      s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", lacked(a), count(a.carried), count(a.rejected)])),
+  ];
 }
 
-export function exposure({ state: { exposure: e, status: { council } } }) {
-  if (!e) return [heading("Open locks and reservations"), none("Not known.")];
-  const age = council?.lock_age_seconds * 1000;
+// lastKnown heads a panel of locks or motions that is not current.
+const lastKnown = state => none(`Not known.${state.exposure ? ` It was last known at ${clock(state.exposure_at)} UTC.` : ""}`);
+
+export function exposure({ state }) {
+  const { exposure: e, exposure_current: current, status: { council } } = state, title = "Open locks and reservations";
+  if (!e) return [heading(title), lastKnown(state)];
+  const age = council?.lock_age_seconds * 1000, partial = e.sampled || current && e.reservations.length < council.reservations;
   return [
-    heading("Open locks and reservations", council && `${count(council.reservations)} held · ${amount(e.reserved_cash, "CASH")} in cash`),
+    heading(title, current && `${count(council.reservations)} held · ${amount(e.reserved_cash, "CASH")} in cash`),
+    !current && lastKnown(state),
     e.locks.map(l => h("p.lock-line", h(`span.pill.${{ locked: "commit", refused: "abort" }[l.state] ?? "risk"}`, l.state),
       `${ledgers[l.ledger]}, cycle ${l.cycle}, attempt ${l.attempt}: ${count(l.legs)} legs`, l.cash !== "0" && `, ${amount(l.cash, "CASH")} in cash`)),
-    h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
-    e.sampled && h("p.lock-line.muted", "There are many reservations, so these are the largest of a sample."),
+    current && h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
+    partial && h("p.lock-line.muted", `These are only the ${e.reservations.length} largest reservations${e.sampled ? " of a sample" : ""}, with cash first.`),
     e.reservations.length ? table(["Member", "For", "Id", "Asset", "#Amount", "#Since"],
-      e.reservations.map(r => [r.member, r.beneficiary, r.id, r.asset, amount(r.amount, r.asset), r.since_cycle])) : none("No reservation is held."),
+      e.reservations.map(r => [r.member, r.beneficiary, r.id, r.asset, amount(r.amount, r.asset), r.since_cycle])) : current && none("No reservation is held."),
   ];
 }
 
@@ -137,16 +162,25 @@ const lapse = m => m.lapses_ms ? `${new Date(m.lapses_ms).toISOString().slice(0,
 const maxMotionLife = 30 * 24 * 60 * 60 * 1000;
 const repairRisk = m => m.lapses_ms > Date.now() + maxMotionLife ? "A repair of the schedule can make it lapse at once. " : "";
 
-export function governance({ state: { exposure: e } }) {
-  return [heading("Pending governance"), !e?.motions.length ? none(e ? "No motion is open." : "Not known.") : h("div.scroll", e.motions.map(m => h("div.motion",
+export function governance({ state }) {
+  const { exposure: e, exposure_current: current } = state;
+  return [heading("Pending governance"), !current && lastKnown(state), !e?.motions.length ? current && none("No motion is open.") : h("div.scroll", e.motions.map(m => h("div.motion",
     h("h3", h("code", hex(m.digest)), h("span.pill.risk", `${m.approvals.length} of 5 approvals`), h("span.spacer"), signers(m.approvals, 7)),
     h("ul", m.changes.map(change => h("li", change))),
     h("p.muted", `Moved by authority/${m.mover}, and lapses ${lapse(m)}. ${repairRisk(m)}`, m.note && h("q", m.note)))))];
 }
 
+export const hasEnded = f => ["STATE_SETTLED", "STATE_REJECTED", "STATE_FORGOTTEN"].includes(f.state) || f.state === "STATE_SHAPED" && f.parts.every(p => hasEnded(p.status));
+
 export function found({ found: f }) {
   if (!f) return null;
-  if (f.error || f.state === "STATE_UNSPECIFIED") return h("p.bad", f.error ?? f.refusal.message);
+  if (f.error) return h("p.bad", f.error);
+  return [trade(f.status), h("p.muted", f.trimmed && "That is for the identity without the spaces at its ends. ", `By ${f.source}, `,
+    h("span", { "aria-live": "off" }, `at ${clock(f.at)} UTC.`), !f.current && !hasEnded(f.status) && " It does not keep up with the council, so this may be old.")];
+}
+
+function trade(f) {
+  if (f.state === "STATE_UNSPECIFIED") return h("p.bad", f.refusal.message);
   if (f.state !== "STATE_SHAPED") return h("div", obligation(f), matching(f));
   return h("div", h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
     f.parts.map((p, i) => obligation(p.status, `Part ${i + 1}, ${p.quantity} units for ${amount(p.cash, "CASH")}: `)), matching(f));
@@ -187,5 +221,5 @@ function obligation(f, label = "") {
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];
   return h("p", label, h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
-    holds(f), short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message || f.refusal?.reason);
+    holds(f), short ? `In cycle ${f.cycle}, ${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message || f.refusal?.reason);
 }
