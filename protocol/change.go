@@ -24,7 +24,7 @@ type Change interface {
 	apply(n *Network) error
 }
 
-// The first byte of each change.
+// The first byte of each change. A new kind takes a tag above firstFramedTag, and needs a new protocol version.
 const (
 	tagAdmit = iota + 1
 	tagSuspend
@@ -122,6 +122,9 @@ func readChange(r *wire.Reader) Change {
 			},
 			Consent: r.Signature(),
 		}
+	}
+	if tag >= firstFramedTag {
+		return readFramedChange(tag, r)
 	}
 	return readVenueChange(tag, r)
 }

@@ -19,7 +19,9 @@ type amended struct {
 	amendments      []Amendment
 	amendmentHashes [][]Hash // what their accumulator stores for each
 	motions         []Hash   // the digest of each amendment's motion
-	switchedTo      int      // the protocol version that the latest switch has set, or zero
+
+	switched *SetVersion // the latest, or nil
+	skipped  bool        // an amendment has had an UnknownChange
 
 	admitted   versionedMap[string, Member]
 	listed     versionedMap[string, Asset]
@@ -67,17 +69,25 @@ type formerKey struct {
 // operators approved the motion, that it has not been enacted before, and that all its changes can be made.
 func (n *Network) Amend(a Amendment) (*Network, error) {
 	digest := n.MotionDigest(a.Motion)
-	switch {
-	case a.ConfigVersion != n.ConfigVersion+1 || a.Cycle < max(n.Since, 2) || a.Cycle > n.LastCycle():
+	if a.ConfigVersion != n.ConfigVersion+1 || a.Cycle < max(n.Since, 2) || a.Cycle > n.LastCycle() {
 		return nil, fmt.Errorf("amendment %d, from cycle %d, cannot follow configuration version %d, from cycle %d", a.ConfigVersion, a.Cycle, n.ConfigVersion, n.Since)
-	case len(a.Approvals) < Council.Quorum():
-		return nil, errors.New("fewer than five operators have approved it")
-	case !n.Approves(digest, a.Approvals...):
-		return nil, errors.New("an approval is wrong, repeated, or not an operator's")
-	case n.Enacted(digest):
-		return nil, errors.New("the motion has been enacted before")
+	}
+	if err := n.checkApprovals(digest, a.Approvals); err != nil {
+		return nil, err
 	}
 	return n.amend(a)
+}
+
+func (n *Network) checkApprovals(motion Hash, approvals []SignatureShare) error {
+	switch {
+	case len(approvals) < Council.Quorum():
+		return errors.New("fewer than five operators have approved it")
+	case !n.Approves(motion, approvals...):
+		return errors.New("an approval is wrong, repeated, or not an operator's")
+	case n.Enacted(motion):
+		return errors.New("the motion has been enacted before")
+	}
+	return nil
 }
 
 // Allows says why a motion could not be enacted on this configuration version, even with five approvals.

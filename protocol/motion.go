@@ -74,6 +74,9 @@ func (m Motion) Check() error {
 		if _, ok := c.(RepairSchedule); ok && len(m.Changes) > 1 {
 			return errors.New("a motion that repairs the schedule carries no other change, because it does not wait for a cut")
 		}
+		if _, ok := c.(SetVersion); ok && len(m.Changes) > 1 {
+			return errors.New("a motion that switches the protocol version carries no other change")
+		}
 		if seats > 1 {
 			return errors.New("a motion replaces one node at most, since each newcomer is a fault until it has caught up")
 		}

@@ -51,6 +51,7 @@ const (
 	labelBundle        = "korvane/1/bundle"
 	labelSalt          = "korvane/1/salt"
 	labelConsent       = "korvane/1/consent"
+	labelReadiness     = "korvane/1/readiness"
 )
 
 // preamble starts the bytes of a digest: its label, then the network.

@@ -12,6 +12,8 @@ const (
 	FirstVersion = 1
 	// Version is the latest that this program knows. A new genesis starts there.
 	Version = 2
+
+	maxVersion = 1 << 16
 )
 
 // ErrUnknownVersion reports a network whose protocol version is later than this program.
@@ -29,4 +31,19 @@ func checkVersion(version int) error {
 
 // ProtocolVersion returns the protocol version in force in this configuration version. Code that differs by version
 // does not compare it, but asks one of the predicates in branches.go.
-func (n *Network) ProtocolVersion() int { return max(n.Version, n.switchedTo) }
+func (n *Network) ProtocolVersion() int {
+	if n.switched != nil {
+		return n.switched.Version
+	}
+	return n.Version
+}
+
+// Known returns an error that wraps ErrUnknownVersion if an amendment has brought rules that this program does not know.
+// A client may carry on, since what it signs and verifies holds in every version. A node or an audit must stop.
+func (n *Network) Known() error {
+	err := checkVersion(n.ProtocolVersion())
+	if err == nil && n.skipped {
+		err = fmt.Errorf("an amendment has a change that this program does not know: %w", ErrUnknownVersion)
+	}
+	return err
+}

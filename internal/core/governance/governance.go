@@ -68,6 +68,8 @@ type StateMachine struct {
 	allowances     allowances
 	// spoilt is one more than the height of the last block with a forged ballot or mandate. It matters only within that block.
 	spoilt uint64
+	// ballotsEnded is the same for a switch that did not count.
+	ballotsEnded uint64
 }
 
 // New returns the governance state machine as it is at genesis.
@@ -143,8 +145,13 @@ func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendmen
 	}
 	// Each forgery is costly to check, so the block's later ballots are postponed.
 	ballot, ok := machine.BallotIn(e)
-	if !ok || c.spoilt == height+1 {
+	s, switches := machine.SwitchIn(e)
+	if !ok && !switches || c.spoilt == height+1 || c.ballotsEnded == height+1 {
 		e.Postpone()
+		return nil
+	}
+	if switches {
+		c.takeSwitch(height, e, s)
 		return nil
 	}
 	switch reason, counted := c.Judge(ballot); {
@@ -244,20 +251,31 @@ func (c *StateMachine) keptFor(mover uint8) (count int) {
 
 // count adds an approval. The fifth approval of a repair enacts it, for the next cut may be days away.
 func (c *StateMachine) count(b protocol.Ballot) (amendments []protocol.Amendment) {
-	digest := c.net.MotionDigest(b.Motion)
-	d := c.find(digest)
-	if d == nil {
-		d = &MotionStatus{Motion: b.Motion, Digest: digest, State: Open}
-		c.motionStatuses = append(c.motionStatuses, d)
-		c.allowances[b.Motion.Mover] = c.wholeAfter(b.Motion)
-	}
-	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
-	slices.SortFunc(d.Approvals, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
+	d := c.open(b.Motion)
+	d.Approvals = withApproval(d.Approvals, b.Approval)
 	if _, ok := d.Motion.Repair(); ok && len(d.Approvals) >= protocol.Council.Quorum() {
 		amendments = c.enact(d)
 		c.tidy()
 	}
 	return amendments
+}
+
+// open returns a motion's status, which it begins if the motion is new.
+func (c *StateMachine) open(m protocol.Motion) *MotionStatus {
+	digest := c.net.MotionDigest(m)
+	d := c.find(digest)
+	if d == nil {
+		d = &MotionStatus{Motion: m, Digest: digest, State: Open}
+		c.motionStatuses = append(c.motionStatuses, d)
+		c.allowances[m.Mover] = c.wholeAfter(m)
+	}
+	return d
+}
+
+func withApproval(approvals []protocol.SignatureShare, another protocol.SignatureShare) []protocol.SignatureShare {
+	approvals = append(slices.Clone(approvals), another)
+	slices.SortFunc(approvals, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
+	return approvals
 }
 
 // cut closes every cycle up to the claim's under the old configuration version, and only then enacts anything.
@@ -288,6 +306,7 @@ func (c *StateMachine) enact(d *MotionStatus) []protocol.Amendment {
 		d.State = Void
 		return nil
 	}
+	machine.RequireKnown(next)
 	d.State = Enacted
 	c.allowances[d.Motion.Mover] = max(0, c.allowances[d.Motion.Mover]-costMS(d.Motion))
 	c.adopt(next)
@@ -355,6 +374,7 @@ func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
 		closed: r.Uint(),
 		round:  r.Uint(),
 	}
+	machine.RequireKnown(c.net)
 	c.mandates = readMandates(c.net, r)
 	c.allowances = readAllowances(r)
 	c.motionStatuses = wire.List(r, 8, func(r *wire.Reader) *MotionStatus {

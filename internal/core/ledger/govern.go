@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -18,6 +19,9 @@ func (l *Ledger) mayAmend(steps []protocol.Step) bool {
 		if a, ok := step.(protocol.Amendment); ok && err == nil {
 			net, err = net.Amend(a)
 		}
+	}
+	if err == nil {
+		machine.RequireKnown(net)
 	}
 	return err == nil
 }

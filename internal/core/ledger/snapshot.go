@@ -69,6 +69,7 @@ func (b *books) appendTotals(snapshot []byte) []byte {
 func (l *Ledger) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	n := New(l.net.ReadConfigVersion(r), l.group, l.records)
+	machine.RequireKnown(n.net)
 	n.version = r.Uint()
 	n.settled = r.Uint()
 	n.taken = r.Uint()

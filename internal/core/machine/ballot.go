@@ -7,8 +7,9 @@ import (
 
 // BallotEntry returns the entry that puts an operator's ballot in the council's log. Its claim only
 // routes it, and has no shares.
-func BallotEntry(b protocol.Ballot) Entry {
-	item := b.Append(nil)
+func BallotEntry(b protocol.Ballot) Entry { return movedEntry(b.Append(nil)) }
+
+func movedEntry(item []byte) Entry {
 	return Entry{Attestation: protocol.Attestation{Claim: ballotClaim(item)}, Items: [][]byte{item}}
 }
 
@@ -17,10 +18,33 @@ func ballotClaim(item []byte) protocol.Claim {
 }
 
 // BallotIn undoes BallotEntry. Whose signature it has depends on the configuration version, and is not checked.
+// A lone approval of a switch is no ballot, and neither is one of a change that this program does not know.
 func BallotIn(e Entry) (protocol.Ballot, bool) {
+	b, ok := movedIn(e, protocol.ReadBallot)
+	_, switches := b.Motion.SetsVersion()
+	return b, ok && !switches && b.Motion.Known()
+}
+
+func movedIn[T any](e Entry, read func(*wire.Reader) T) (v T, ok bool) {
 	if len(e.Items) != 1 || len(e.Shares) > 0 || e.Claim != ballotClaim(e.Items[0]) {
-		return protocol.Ballot{}, false
+		return v, false
 	}
-	b, err := wire.Parse(e.Items[0], protocol.ReadBallot)
-	return b, err == nil
+	v, err := wire.Parse(e.Items[0], read)
+	return v, err == nil
+}
+
+// SwitchEntry is BallotEntry for a switch of the protocol version. A release that cannot read it takes it for a forged ballot.
+func SwitchEntry(s protocol.Switch) Entry { return movedEntry(s.Append(nil)) }
+
+// SwitchIn undoes SwitchEntry. It checks no signature.
+func SwitchIn(e Entry) (protocol.Switch, bool) { return movedIn(e, protocol.ReadSwitch) }
+
+// genuineBallot is all that Load can check of an entry that is marked Moved. Whoever is ready for a switch knows it,
+// so only with everybody's readiness may this program treat it otherwise than an earlier release does.
+func genuineBallot(net *protocol.Network, epoch uint32, e Entry) bool {
+	if s, ok := SwitchIn(e); ok {
+		return len(s.Approvals) >= protocol.Council.Quorum() && net.AllReady(epoch, s)
+	}
+	_, ok := BallotIn(e)
+	return ok
 }

@@ -158,8 +158,7 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	case s.Kind == protocol.Mandates:
 		return s == mandatesClaim && len(e.Shares) == 0 && 0 < len(e.Items) && len(e.Items) <= MaxRows && g == protocol.Council
 	case s.Kind == protocol.Moved:
-		_, ok := BallotIn(*e)
-		return ok && g == protocol.Council
+		return g == protocol.Council && genuineBallot(net, epoch, *e)
 	case s.Kind == protocol.ClockReadings:
 		_, ok := ReadingsIn(*e)
 		return ok && belongs(net, g, s.Slot) && net.VerifyShares(e.Attestation) == nil
@@ -201,7 +200,11 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 	}
 	r := wire.NewReader(data[1:])
 	a := protocol.ReadAttestation(r)
-	if a.Claim.Kind == protocol.Moved || a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
+	if a.Claim.Kind == protocol.Moved {
+		e, _ := ParseEntry(data)
+		return genuineBallot(net, epoch, e)
+	}
+	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
 		return true
 	}
 	holds := func(a protocol.Attestation) bool {

@@ -26,3 +26,24 @@ func (c *Cast) Ballots(m protocol.Motion, authorities ...int) (entries [][]byte)
 	}
 	return entries
 }
+
+// Switch returns a motion that sets the version, with the first five operators' approvals and the readiness of all whom it does not leave behind.
+func (c *Cast) Switch(m protocol.Motion) protocol.Switch {
+	s := protocol.Switch{Petition: protocol.Petition{Motion: m}}
+	for authority := range protocol.Council.Quorum() {
+		s.Approvals = append(s.Approvals, c.Ballot(m, authority).Approval)
+	}
+	change, _ := m.SetsVersion()
+	digest := c.Net.ReadinessDigest(c.Net.MotionDigest(m))
+	for id := range protocol.NodeID(protocol.Nodes) {
+		if !change.Leaves(c.Net.Roster(), id) {
+			s.Readiness = append(s.Readiness, protocol.SignatureShare{Signer: uint8(id), Signature: c.sign(c.holder(c.Net.Epoch(), id), digest)})
+		}
+	}
+	return s
+}
+
+// SwitchEntry returns that switch as an entry of the council's log. The next cut enacts it.
+func (c *Cast) SwitchEntry(m protocol.Motion) []byte {
+	return machine.SwitchEntry(c.Switch(m)).Encode()
+}

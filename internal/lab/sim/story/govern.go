@@ -30,7 +30,11 @@ func (w *World) Approve(m protocol.Motion, authorities ...int) {
 func (w *World) Enact(changes ...protocol.Change) {
 	w.t.Helper()
 	m := w.Motion(changes...)
-	w.Approve(m, 0, 1, 2, 3, 4)
+	if _, ok := m.SetsVersion(); ok {
+		w.Block(protocol.Council, w.SwitchEntry(m))
+	} else {
+		w.Approve(m, 0, 1, 2, 3, 4)
+	}
 	w.Cut()
 	if !w.Council.Network().Enacted(w.Net.MotionDigest(m)) {
 		w.t.Fatalf("%v was not enacted: %v", changes, w.Council.Network().Allows(m))
