@@ -6,6 +6,8 @@ import (
 	"flag"
 	"log"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/node"
@@ -18,7 +20,10 @@ func Main(adjust func(*replica.Options)) {
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
 	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
 	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
-	if err := process.Run(context.Background()); err != nil {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	err := process.Run(ctx)
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }

@@ -23,7 +23,7 @@ import (
 
 func TestMain(m *testing.M) { harness.MainLong(m) }
 
-const adversaryProgram = "korvane.example/korvane/test/byzantine/adversary"
+const adversaryProgram = "korvane.example/korvane/test/byzantine/adversary/liar"
 
 // The whole fault budget: two authorities, and one replica of each ledger.
 var (

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	adversary = "korvane.example/korvane/test/byzantine/adversary"
+	adversary = "korvane.example/korvane/test/byzantine/adversary/liar"
 	trickling = "korvane.example/korvane/test/faults/trickling"
 )
 

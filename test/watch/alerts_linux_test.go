@@ -62,7 +62,7 @@ func (c *cluster) startPrometheus(program, rules string) (finds func(query strin
 // TestEveryAlertIsRaisedByItsFault takes an alert for raised once it is pending, and does not wait out its minutes.
 func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	t.Parallel()
-	prometheus, promtool, byzantine := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/byzantine/adversary")
+	prometheus, promtool, byzantine := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/byzantine/adversary/liar")
 	if out, err := exec.Command(promtool, "check", "config", "--lint-fatal", "../../deploy/prometheus.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

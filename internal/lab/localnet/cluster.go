@@ -58,6 +58,8 @@ type Options struct {
 	// OnExit, if set, is told whenever a node ends by itself. It may be called
 	// from several goroutines at once, and must not start or stop nodes.
 	OnExit func(Exit)
+	// Simulator, if set, runs the nodes in place of this host. It needs no Relays to cut links.
+	Simulator Simulator
 }
 
 // NodeOptions say how one node differs from the rest.
@@ -84,6 +86,8 @@ type Cluster struct {
 	nodes   [protocol.Nodes]*node
 	relays  [protocol.Nodes][protocol.Nodes][]*relay // By dialler, then by peer, then by its worker.
 	links   [protocol.Nodes]atomic.Pointer[shapedLink]
+
+	simulatedBlocks atomic.Int32 // Of ports.
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -173,7 +177,7 @@ func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis,
 	if err != nil {
 		return nil, err
 	}
-	c.ports, err = reservePorts(g.Authorities[0].PeerAddress)
+	c.ports, err = c.reservePorts(g.Authorities[0].PeerAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +287,7 @@ func (n *node) waitReady(ctx context.Context) error {
 
 func (n *node) waitReadyUnless(ctx context.Context, excused func() bool) error {
 	c := n.cluster
-	transport := &http.Transport{TLSClientConfig: tlspin.Client(cmp.Or(n.linkKey, entry(&c.network.Genesis, n.id).LinkKey))}
+	transport := &http.Transport{DialContext: c.Dial, TLSClientConfig: tlspin.Client(cmp.Or(n.linkKey, entry(&c.network.Genesis, n.id).LinkKey))}
 	defer transport.CloseIdleConnections()
 	for {
 		notReady := probe(ctx, transport, n.address(apiPort))

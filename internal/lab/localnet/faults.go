@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -170,7 +171,7 @@ func (p *process) freeze(frozen bool) error {
 func (c *Cluster) Wipe(id protocol.NodeID) error { return together(c.processes(id), wipeAll) }
 
 func wipeAll(processes []*node) error {
-	return errors.Join(killAll(processes), each(processes, func(n *node) error { return os.RemoveAll(n.path(dataDir)) }))
+	return errors.Join(killAll(processes), each(processes, func(n *node) error { return n.cluster.disks().Wipe(n.path(dataDir)) }))
 }
 
 // Backup copies a node's disks aside, in place of any earlier copy. The node is
@@ -183,18 +184,13 @@ func backUpAll(processes []*node) error {
 			if err := p.freeze(true); err != nil {
 				return err
 			}
-			defer p.freeze(p.paused.Load())    //nolint:errcheck // It fails only if the process has ended.
-			for p.alive() && !stopped(p.Pid) { // A thread first finishes the write that it is in.
+			defer p.freeze(p.paused.Load())                  //nolint:errcheck // It fails only if the process has ended.
+			for p.alive() && p.pid != 0 && !stopped(p.pid) { // A thread first finishes the write that it is in.
 				time.Sleep(time.Millisecond)
 			}
 		}
 	}
-	return each(processes, func(n *node) error {
-		if err := os.MkdirAll(n.path(dataDir), 0o700); err != nil {
-			return err
-		}
-		return replaceDir(n.path(backupDir), n.path(dataDir))
-	})
+	return each(processes, func(n *node) error { return n.cluster.disks().Backup(n.path(dataDir)) })
 }
 
 // Rollback kills a node and puts back the disks that Backup copied.
@@ -202,11 +198,31 @@ func (c *Cluster) Rollback(id protocol.NodeID) error { return together(c.process
 
 func rollBackAll(processes []*node) error {
 	for _, n := range processes {
-		if _, err := os.Stat(n.path(backupDir)); err != nil {
+		if err := n.cluster.disks().HasBackup(n.path(dataDir)); err != nil {
 			return fmt.Errorf("there is no backup to put back: %w", err)
 		}
 	}
-	return errors.Join(killAll(processes), each(processes, func(n *node) error { return replaceDir(n.path(dataDir), n.path(backupDir)) }))
+	return errors.Join(killAll(processes), each(processes, func(n *node) error { return n.cluster.disks().Rollback(n.path(dataDir)) }))
+}
+
+// hostDisks are real folders. A backup lies beside its folder.
+type hostDisks struct{}
+
+func backupOf(dir string) string { return filepath.Join(filepath.Dir(dir), backupDir) }
+
+func (hostDisks) Wipe(dir string) error     { return os.RemoveAll(dir) }
+func (hostDisks) Rollback(dir string) error { return replaceDir(dir, backupOf(dir)) }
+
+func (hostDisks) Backup(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return replaceDir(backupOf(dir), dir)
+}
+
+func (hostDisks) HasBackup(dir string) error {
+	_, err := os.Stat(backupOf(dir))
+	return err
 }
 
 func replaceDir(to, from string) error {
@@ -230,14 +246,12 @@ func (c *Cluster) Partition(ids ...protocol.NodeID) error {
 
 // Cut stops what some nodes send to some others. What goes the other way still arrives.
 func (c *Cluster) Cut(from, to []protocol.NodeID) error {
-	if c.relays[0][1] == nil {
+	if c.relays[0][1] == nil && c.options.Simulator == nil {
 		return errors.New("links cannot be cut in a cluster that was opened without relays")
 	}
 	for _, a := range from {
 		for _, b := range to {
-			for _, r := range c.relays[a][b] {
-				r.cut()
-			}
+			c.setCut(a, b, true)
 		}
 	}
 	return nil
@@ -247,9 +261,20 @@ func (c *Cluster) Cut(from, to []protocol.NodeID) error {
 func (c *Cluster) Mend(from, to []protocol.NodeID) {
 	for _, a := range from {
 		for _, b := range to {
-			for _, r := range c.relays[a][b] {
-				r.heal()
-			}
+			c.setCut(a, b, false)
+		}
+	}
+}
+
+func (c *Cluster) setCut(from, to protocol.NodeID, cut bool) {
+	if c.options.Simulator != nil {
+		c.options.Simulator.Cut(from, to, cut)
+	}
+	for _, r := range c.relays[from][to] {
+		if cut {
+			r.cut()
+		} else {
+			r.heal()
 		}
 	}
 }

@@ -31,7 +31,7 @@ const (
 )
 
 type portBlock struct {
-	net.Listener
+	io.Closer
 	base int
 }
 
@@ -88,7 +88,7 @@ func reserveBlock(base int) *portBlock {
 	if err != nil {
 		return nil
 	}
-	b := &portBlock{Listener: guard, base: base}
+	b := &portBlock{Closer: guard, base: base}
 	for _, kind := range []int{apiPort, peerPort, debugPort} {
 		for i := range max(protocol.Nodes, MaxWorkers+1) {
 			l, err := net.Listen("tcp", loopback(base+kind+i))

@@ -97,7 +97,8 @@ type node struct {
 }
 
 type process struct {
-	*os.Process
+	Run
+	pid    int // Zero if it is simulated.
 	paused atomic.Bool
 	told   atomic.Bool // Whether it was told to end.
 	done   chan struct{}
@@ -130,12 +131,12 @@ func (n *node) usage() Usage {
 	n.usageMu.Lock()
 	defer n.usageMu.Unlock()
 	p := n.process.Load()
-	if !p.alive() {
+	if !p.alive() || p.pid == 0 {
 		return n.used
 	}
-	cpu, peak := measure(p.Pid)
+	cpu, peak := measure(p.pid)
 	n.used.PeakRSS = max(n.used.PeakRSS, peak)
-	return Usage{PID: p.Pid, CPU: n.used.CPU + cpu, PeakRSS: n.used.PeakRSS}
+	return Usage{PID: p.pid, CPU: n.used.CPU + cpu, PeakRSS: n.used.PeakRSS}
 }
 
 func (n *node) logPath() string { return filepath.Join(n.cluster.dir, n.folder(0), logFile) }
@@ -156,58 +157,89 @@ func (n *node) start() error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	logStart, err := log.Seek(0, io.SeekEnd)
 	if err != nil {
-		return err
+		return errors.Join(err, log.Close())
 	}
-	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", n.path(configFile), "--exit-with-stdin")
-	cmd.Env = slices.Concat(os.Environ(), runtimeSettings(), c.options.Env, n.options.Env)
+	options := n.options
+	options.Binary = cmp.Or(options.Binary, c.options.Binary)
+	options.Env = slices.Concat(c.options.Env, options.Env)
+	started := make(chan error)
+	c.goroutines.Go(func() { n.supervise(options, log, logStart, started) })
+	return <-started
+}
+
+// A child is a [Run] on this host.
+type child struct{ *exec.Cmd }
+
+func startChild(configFile string, options NodeOptions, log *os.File) (child, error) {
+	cmd := exec.Command(options.Binary, "node", "--config", configFile, "--exit-with-stdin")
+	cmd.Env = slices.Concat(os.Environ(), runtimeSettings(), options.Env)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = childAttributes()
 	// The pipe is never written. It closes when this process ends, and the node then follows.
 	if _, err := cmd.StdinPipe(); err != nil {
-		return err
+		return child{}, err
 	}
-	started, mayFail := make(chan error), n.options.MayFail
-	c.goroutines.Go(func() { n.supervise(cmd, logStart, mayFail, started) })
-	return <-started
+	return child{Cmd: cmd}, cmd.Start()
+}
+
+func (c child) Signal(signal os.Signal) error { return c.Process.Signal(signal) }
+
+func (c child) Wait() int {
+	_ = c.Cmd.Wait() // ProcessState says how it ended.
+	return c.ProcessState.ExitCode()
 }
 
 // supervise sees one run through, and starts the next if the node ended by itself.
-func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started chan<- error) {
-	// Linux kills the child when the thread that started it ends, so that thread
-	// must last exactly as long as this process wants the child.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := cmd.Start(); err != nil {
-		started <- fmt.Errorf("starting %s: %w", n.name(), err)
+func (n *node) supervise(options NodeOptions, log *os.File, logStart int64, started chan<- error) {
+	c, p, began := n.cluster, &process{done: make(chan struct{})}, time.Now()
+	var err error
+	if c.options.Simulator != nil {
+		p.Run, err = c.options.Simulator.Start(n.path(configFile), options, log)
+	} else {
+		// Linux kills the child when the thread that started it ends, so that thread
+		// must last exactly as long as this process wants the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		p.Run, err = startChild(n.path(configFile), options, log)
+	}
+	if err != nil {
+		started <- errors.Join(fmt.Errorf("starting %s: %w", n.name(), err), log.Close())
 		return
 	}
-	p, began := &process{Process: cmd.Process, done: make(chan struct{})}, time.Now()
+	onHost, isChild := p.Run.(child)
+	if isChild {
+		p.pid = onHost.Process.Pid
+	}
 	n.process.Store(p)
 	started <- nil
-	_ = cmd.Wait() // ProcessState says how it ended.
-	state, c := cmd.ProcessState, n.cluster
+	code := p.Wait()
+	log.Close()
+	status, cpu := fmt.Sprint("exit status ", code), time.Duration(0)
+	if isChild {
+		status = onHost.ProcessState.String()
+		cpu = onHost.ProcessState.UserTime() + onHost.ProcessState.SystemTime()
+	}
 
 	// A node may have failed just before it was told to end, and that still counts.
-	if code := state.ExitCode(); !p.told.Load() || code > 0 {
+	if !p.told.Load() || code > 0 {
 		c.report(Exit{
 			Node:   n.id,
 			Worker: n.worker,
 			At:     time.Now(),
 			Code:   code,
-			Status: state.String(),
+			Status: status,
 			Log:    excerpt(n.logPath(), logStart),
-			Meant:  mayFail,
+			Meant:  options.MayFail,
 		})
 	}
 	n.usageMu.Lock()
-	n.used.CPU += state.UserTime() + state.SystemTime()
+	n.used.CPU += cpu
 	close(p.done)
 	n.usageMu.Unlock()
-	if state.ExitCode() == RetiredCode {
+	if code == RetiredCode {
 		n.retire()
 	} else if !p.told.Load() {
 		n.restart(p, time.Since(began))
@@ -270,7 +302,7 @@ func (n *node) kill() {
 	n.usage() // The peak cannot be read afterwards.
 	if p := n.process.Swap(nil); p != nil {
 		p.told.Store(true)
-		_ = p.Kill() // It may have ended already.
+		_ = p.Signal(os.Kill) // It may have ended already.
 		<-p.done
 	}
 }

@@ -68,7 +68,7 @@ func (c *Cluster) Nominate(id protocol.NodeID) (*Successor, error) {
 }
 
 func (c *Cluster) nominate(id protocol.NodeID, previousAddress string) (*Successor, error) {
-	ports, err := reservePorts(previousAddress)
+	ports, err := c.reservePorts(previousAddress)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (c *Cluster) addWorker(id protocol.NodeID, shards []int) (config.WorkerID, 
 	}
 	if c.workerPorts[id] == nil {
 		var err error
-		c.workerPorts[id], err = reservePorts("")
+		c.workerPorts[id], err = c.reservePorts("")
 		if err != nil {
 			return process, err
 		}

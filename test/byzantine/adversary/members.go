@@ -1,4 +1,4 @@
-package main
+package adversary
 
 import (
 	"context"
@@ -21,11 +21,11 @@ import (
 // deceiveMembers takes over the node's public port. It gets the truth from an honest node, by borrowing the caller's key
 // from the cluster's folder, and then alters it. All Byzantine nodes alter a read alike, so that their answers agree.
 func deceiveMembers(l *adversary) {
-	listener := must(net.Listen("tcp", l.APIListen))
+	listener := must(l.Host.Listen(l.APIListen))
 	l.APIListen = "127.0.0.1:0"
 
 	honest := l.net.Node(l.group.Node(l.group.Size() - 1))
-	transport := &http.Transport{TLSClientConfig: tlspin.Client(honest.LinkKey), ForceAttemptHTTP2: true}
+	transport := &http.Transport{DialContext: l.Host.Dialer(new(net.Dialer)), TLSClientConfig: tlspin.Client(honest.LinkKey), ForceAttemptHTTP2: true}
 	truth := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+honest.APIAddress))
 
 	// The auth token that the Byzantine node is really given must be of no use to it.
@@ -60,7 +60,11 @@ func deceiveMembers(l *adversary) {
 	connecthttp.Mount(mux, services)
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(l.Keys.Link)}
-	go func() { panic(server.ServeTLS(listener, "", "")) }()
+	go func() {
+		if err := server.ServeTLS(listener, "", ""); !l.dead.Load() {
+			panic(err)
+		}
+	}()
 }
 
 // An authTokenTaker shows the auth token of each request to take, which may change it.

@@ -1,4 +1,4 @@
-package main
+package adversary
 
 import (
 	"context"
@@ -123,7 +123,7 @@ func bloat(l *adversary) {
 	}
 	// It waits until the link is up and its queue is empty, so that nothing is lost on the way.
 	send := func(bodies ...[]byte) {
-		for {
+		for !l.dead.Load() {
 			if _, err := l.Call(context.Background(), int(victim), 0, nil); err != transport.ErrDown && l.Backlog(int(victim)) == 0 {
 				break
 			}

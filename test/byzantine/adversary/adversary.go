@@ -1,29 +1,24 @@
-// Byzantine node is a node that holds real keys and misuses them. It runs the shipped code, and
+// Package adversary is a node that holds real keys and misuses them. It runs the shipped code, and
 // tampers with what that sends and hears. It is for tests alone.
 //
-// It is started as "korvane node" is, and KORVANE_ATTACKS lists what it does. Its log says "told" for
+// The program in the folder liar is started as "korvane node" is, and KORVANE_ATTACKS lists what it does. Its log says "told" for
 // each attack that was really sent, and "breach" if one ever worked.
 // KORVANE_LIARS names the Byzantine nodes, if they are not the first of each group.
-package main
+package adversary
 
 import (
-	"context"
-	"flag"
 	"fmt"
 	"log/slog"
 	"math/bits"
-	"os"
-	"os/signal"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
-	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/protocol"
 )
 
@@ -66,28 +61,22 @@ var attacks = map[string]func(*adversary){
 // atWorkers lists the attacks that a worker can make. The rest need the log or the council.
 var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard", "hoard-valid"}
 
-func main() {
-	var process node.Process
-	flag.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
-	flag.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
-	must(0, flag.CommandLine.Parse(os.Args[2:]))
-
-	process.Adjust = func(o *replica.Options) {
+// Corrupt returns the adjustment that makes a node Byzantine. It reads its settings with getenv.
+func Corrupt(getenv func(string) string) func(*replica.Options) {
+	return func(o *replica.Options) {
 		l := &adversary{
 			Network: o.Links, Node: o.Config, net: o.Config.Network, group: o.Config.ID.Group(), options: o, log: o.Log,
-			liars: strings.Fields(os.Getenv("KORVANE_LIARS")), counts: map[string]uint{},
+			liars: strings.Fields(getenv("KORVANE_LIARS")), counts: map[string]uint{},
 		}
+		l.Host.AtExit(func() { l.dead.Store(true) })
 		o.Links = l
 		watchSignatures(l)
-		for name := range strings.FieldsSeq(os.Getenv("KORVANE_ATTACKS")) {
+		for name := range strings.FieldsSeq(getenv("KORVANE_ATTACKS")) {
 			if l.Worker == 0 || slices.Contains(atWorkers, name) {
 				attacks[name](l)
 			}
 		}
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stop()
-	must(0, process.Run(ctx))
 }
 
 func must[T any](v T, err error) T {
@@ -129,6 +118,8 @@ type adversary struct {
 	servers  [256]func(int, []byte) ([]byte, error)
 	handled  [256]bool
 
+	dead atomic.Bool // Only a simulated process runs on for a while once it is dead.
+
 	mu     sync.Mutex
 	counts map[string]uint
 }
@@ -151,6 +142,9 @@ func (l *adversary) breach(format string, args ...any) {
 func (l *adversary) every(interval time.Duration, act func()) {
 	l.tasks = append(l.tasks, func() {
 		for range time.Tick(interval) {
+			if l.dead.Load() {
+				return
+			}
 			act()
 		}
 	})
