@@ -194,7 +194,8 @@ func (c child) Wait() int {
 
 // supervise sees one run through, and starts the next if the node ended by itself.
 func (n *node) supervise(options NodeOptions, log *os.File, logStart int64, started chan<- error) {
-	c, p, began := n.cluster, &process{done: make(chan struct{})}, time.Now()
+	c, began := n.cluster, time.Now()
+	p := &process{done: make(chan struct{})}
 	var err error
 	if c.options.Simulator != nil {
 		p.Run, err = c.options.Simulator.Start(n.path(configFile), options, log)

@@ -41,7 +41,7 @@ func deceiveMembers(l *adversary) {
 		} else if api.ReasonOf(err) == protocol.BadPass {
 			l.told("stolen-token")
 		}
-		if key, err := config.ReadKey(filepath.Join(l.DataDir, "..", "..", "members", authToken.Member+".key")); err == nil {
+		if key, err := config.ReadKey(filepath.Join(clusterAbove(l.DataDir), "members", authToken.Member+".key")); err == nil {
 			p := protocol.AuthToken{Member: authToken.Member, Group: l.group, Expires: authToken.ExpiresMs}
 			authToken.Only, authToken.Signature = 0, new(must(key.Sign(l.net.AuthTokenDigest(&p))))[:]
 		}
