@@ -61,8 +61,14 @@ Every command has --json, and --help with an example.`,
 	return root
 }
 
-// version names the commit from which the program was built, if Go has recorded that.
+// release is set by the linker when a release is built.
+var release string
+
+// version names the release, or else the commit from which the program was built, if Go has recorded that.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}

@@ -37,7 +37,7 @@ These were tried later, on the code as it is now:
 
 None. The load under which it happened is gone, but that is not known to be a cure.
 
-CI now keeps core dumps, so that a second crash can be examined, and `.ci/build` makes releases with Go 1.27.3, which is newer than the mended compiler. Neither is known to be a cure.
+CI now keeps core dumps, so that a second crash can be examined, and `.ci/release` makes releases with Go 1.27.3, which is newer than the mended compiler. Neither is known to be a cure.
 
 ## Tests
 
