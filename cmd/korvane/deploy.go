@@ -192,6 +192,10 @@ func joinCommand() *cobra.Command {
 your own keys and addresses. It then puts a copy in your folder, and writes a commented
 node.toml for each of your nodes. One that is there already is only checked.
 
+With each new node.toml it leaves the file data/founding, by which that node's first start,
+and no other, may begin the network. The node moves that file to its data folder. If it
+cannot write beside node.toml, you must move it there.
+
 A --newcomer is not in the genesis. Its node waits until the authorities give it the seat.
 
 With --worker it configures one of your authority's workers instead, in a folder that has

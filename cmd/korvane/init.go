@@ -44,8 +44,9 @@ own host, on ports that are 100 apart.
 With --workload, the network gets that workload's members, securities and rules, and
 four venues for korvane replay --venues.
 
-Give each host genesis.json and, beside it, its process's folder. Run korvane node
-there, and run it again whenever it exits with code 75. A host that is to run
+Give each host genesis.json and, beside it, its process's whole folder, in which
+data/founding lets the first start begin the network. Run korvane node there, and
+run it again whenever it exits with code 75. A host that is to run
 korvane replay --cluster needs genesis.json, members/, issuers/ and venues/.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s\n  korvane init --hosts hosts.txt --dir cluster --workload hour",
 		Args:    cobra.NoArgs,

@@ -52,7 +52,7 @@ func mountDisks(cluster *localnet.Cluster, dir string) (d *disks, err error) {
 				return d, err
 			}
 			folder := filepath.Join(d[node].Root(), fmt.Sprint("process-", id.Worker))
-			if err := errors.Join(os.Mkdir(folder, 0o700), os.RemoveAll(p.DataDir()), os.Symlink(folder, p.DataDir())); err != nil {
+			if err := errors.Join(os.Mkdir(folder, 0o700), os.MkdirAll(p.DataDir(), 0o700), os.CopyFS(folder, os.DirFS(p.DataDir())), os.RemoveAll(p.DataDir()), os.Symlink(folder, p.DataDir())); err != nil {
 				return d, err
 			}
 		}

@@ -108,6 +108,7 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	writes.SetLimit(64) // Syncs that overlap share their wait for the disk.
 	for _, id := range All() {
 		writes.Go(func() error { return generateNodeKeys(c.nodePath(id, keyFile), entry(&g, id)) })
+		writes.Go(func() error { return config.AuthoriseFounding(c.nodePath(id, "")) })
 	}
 	writes.Go(func() error { return generateKey(c.IssuerKeyPath(protocol.TitleNet), &g.TitleNet.Issuer) })
 	writes.Go(func() error { return generateKey(c.IssuerKeyPath(protocol.ReserveLedger), &g.Reserve.Issuer) })

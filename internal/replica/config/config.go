@@ -32,6 +32,8 @@ type Node struct {
 	Shards  []int
 	Network *protocol.Network
 	Keys    Keys
+	// Folder holds node.toml. It is empty if the settings come from no file.
+	Folder string
 	// DataDir is absolute, and need not exist yet.
 	DataDir string
 	// ArchiveDir is where archived history goes. If it is empty, that is inside DataDir.
@@ -76,7 +78,7 @@ type File struct {
 // FileBeside returns the settings of a node whose folder holds its keys and data, and lies beside the genesis file.
 func FileBeside(id protocol.NodeID, peerListen, apiListen string) File {
 	return File{
-		Name: id.String(), Genesis: filepath.Join("..", "genesis.json"), KeyFile: "node.key", DataDir: "data",
+		Name: id.String(), Genesis: filepath.Join("..", "genesis.json"), KeyFile: "node.key", DataDir: usualDataDir,
 		PeerListen: peerListen, APIListen: apiListen, ClockOffset: "0s", Peers: map[string]string{},
 	}
 }
@@ -159,7 +161,7 @@ func (f File) load(dir string, withKeys bool) (*Node, error) {
 		}
 		return filepath.Join(dir, path)
 	}
-	n := &Node{DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen, MetricsListen: f.MetricsListen}
+	n := &Node{Folder: dir, DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen, MetricsListen: f.MetricsListen}
 	if f.ArchiveDir != "" {
 		n.ArchiveDir = resolve(f.ArchiveDir)
 	}

@@ -119,6 +119,9 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	}
 	for i, id := range d.nodeIDs() {
 		f := config.FileBeside(id, config.ListenAt(d.Nodes[i].PeerAddress), config.ListenAt(d.Nodes[i].APIAddress))
+		if err := j.authoriseFounding(network, NodeDir(j.Dir, id)); err != nil {
+			return nil, err
+		}
 		path, err := j.configure(filepath.Base(NodeDir(j.Dir, id)), f)
 		if err != nil {
 			return nil, err
@@ -126,6 +129,16 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 		configs = append(configs, path)
 	}
 	return configs, nil
+}
+
+// authoriseFounding marks a node of the first roster that has its keys here, and has never been configured.
+func (j Joining) authoriseFounding(network *protocol.Network, folder string) error {
+	_, errKeys := os.Lstat(filepath.Join(folder, nodeKeyFile))
+	_, errConfig := os.Lstat(filepath.Join(folder, configFile))
+	if j.Newcomer || network.Epoch() > 0 || errKeys != nil || !errors.Is(errConfig, os.ErrNotExist) {
+		return nil
+	}
+	return config.AuthoriseFounding(folder)
 }
 
 // keepCopy writes the genesis in a party's folder, unless that has a copy which is of another network or cannot be read.

@@ -83,3 +83,31 @@ func TestJoiningReplacesNoCopyThatHasAnotherHandover(t *testing.T) {
 	}
 	wantText(t, filepath.Join(j.Dir, GenesisFile), text)
 }
+
+func TestOnlyAFoundersFirstJoinAuthorisesFounding(t *testing.T) {
+	for _, newcomer := range []bool{false, true} {
+		dir, id := t.TempDir(), protocol.Council.Node(3)
+		d := Description{Node: id.String(), Nodes: []protocol.NodeInfo{{PeerAddress: "127.0.0.1:1", APIAddress: "127.0.0.1:2"}}}
+		if err := d.Generate(dir); err != nil {
+			t.Fatal(err)
+		}
+		network := cast.New(func(g *protocol.Genesis) {
+			for _, nodes := range [][]protocol.NodeInfo{g.Authorities, g.TitleNet.Replicas, g.Reserve.Replicas} {
+				for i := range nodes {
+					nodes[i].PeerAddress, nodes[i].APIAddress = "127.0.0.1:3", "127.0.0.1:4"
+				}
+			}
+			if !newcomer {
+				g.Authorities[3] = d.Nodes[0]
+			}
+		}).Net
+		for _, first := range []bool{true, false} {
+			if _, err := Join(network, Joining{Dir: dir, Hash: network.ID, Newcomer: newcomer}); err != nil {
+				t.Fatal(err)
+			}
+			if marked := os.Remove(filepath.Join(NodeDir(dir, id), "data", "founding")) == nil; marked != (first && !newcomer) {
+				t.Errorf("first %v, newcomer %v: marked is %v", first, newcomer, marked)
+			}
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
+)
+
+// An empty data folder does not say whether the network is new, or has been forgotten. So whoever sets a network up
+// leaves a mark in each node's data folder, which one start uses up.
+const (
+	// foundingFile is that mark. It is empty.
+	foundingFile = "founding"
+	// foundedFile is beside node.toml, and names the genesis for which the mark is spent. It keeps a mark from counting
+	// twice if a backup brings it back, or if a volume that hid it is not mounted.
+	foundedFile = "founded"
+	// usualDataDir is the data folder, within the node's own, unless data_dir names another.
+	usualDataDir = "data"
+)
+
+// AuthoriseFounding lets the node whose settings are in this folder take part in founding its network, at its next start.
+// The mark travels with that folder, so it need not be on the node's host yet, and data_dir may name any place.
+func AuthoriseFounding(folder string) error { return MarkFounding(filepath.Join(folder, usualDataDir)) }
+
+// MarkFounding leaves the mark in a data folder itself.
+func MarkFounding(dataDir string) error {
+	if err := disk.MkdirAll(dataDir); err != nil {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(dataDir, foundingFile), nil)
+}
+
+// MayFound reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
+func (n *Node) MayFound(log *slog.Logger) (bool, error) {
+	if spent, err := n.hasFounded(); spent || err != nil {
+		return false, err
+	}
+	if marked, err := hasMark(n.DataDir); marked || err != nil || n.Folder == "" {
+		return marked, err
+	}
+	usual := filepath.Join(n.Folder, usualDataDir)
+	if marked, _ := hasMark(usual); !marked { // That is not its data folder, and may be anything.
+		return false, nil
+	}
+	if err := MarkFounding(n.DataDir); err != nil {
+		return false, err
+	}
+	if err := removeMark(usual); err != nil {
+		log.Warn("a mark that cannot be removed would count at every start, so it does not count: if the network is new, move it to the data folder",
+			"mark", filepath.Join(usual, foundingFile), "data_dir", n.DataDir, "err", err)
+		return false, removeMark(n.DataDir)
+	}
+	return true, nil
+}
+
+// SpendFounding is for a node whose log is on the disk, and that has founded its network or has blocks of it.
+func (n *Node) SpendFounding() error {
+	if spent, _ := n.hasFounded(); !spent && n.Folder != "" {
+		_ = disk.WriteFile(filepath.Join(n.Folder, foundedFile), n.foundedText()) // That folder may be read-only.
+	}
+	return removeMark(n.DataDir)
+}
+
+func (n *Node) foundedText() []byte { return fmt.Appendf(nil, "%x\n", n.Network.ID) }
+
+func (n *Node) hasFounded() (bool, error) {
+	if n.Folder == "" {
+		return false, nil
+	}
+	text, err := vfs.ReadFile(filepath.Join(n.Folder, foundedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return string(text) == string(n.foundedText()), err
+}
+
+func hasMark(dataDir string) (bool, error) {
+	_, err := vfs.Stat(filepath.Join(dataDir, foundingFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func removeMark(dataDir string) error {
+	if err := vfs.Remove(filepath.Join(dataDir, foundingFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return disk.SyncDir(dataDir)
+}
