@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -40,7 +41,9 @@ func (c *checkpoints) untilOutdated(ctx context.Context, day, oldest protocol.Da
 func (f *Fetcher) watchColdStorage(ctx context.Context) error {
 	for ctx.Err() == nil {
 		wait := coldStorageWatch
-		if err := f.coldStorage.look(); err != nil {
+		if err := f.coldStorage.look(); errors.Is(err, disk.ErrUnknownFormat) {
+			return err
+		} else if err != nil {
 			f.Log.Error("cannot open the archive folder, and will try again", "folder", f.coldStorage.dir, "err", err)
 			wait = coldStorageRetry
 		}

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -20,7 +19,6 @@ import (
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/disk"
-	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
@@ -128,7 +126,27 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		return nil, err
 	}
 	c.inventory.recallLoss(c.lossPath())
-	files, err := vfs.ReadDir(c.dir)
+	discarded, err := c.findOffers()
+	if err != nil {
+		return nil, err
+	}
+	c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), n.Fatal)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range discarded {
+		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
+		if err := vfs.RemoveAll(path); err != nil {
+			return nil, errors.Join(err, c.archive.Close())
+		}
+	}
+	followers.byName[name] = c
+	return c, nil
+}
+
+// findOffers offers the sound checkpoints on this disk, and returns the paths of the others.
+func (c *checkpoints) findOffers() (others []string, _ error) {
+	files, err := disk.List(c.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -137,38 +155,23 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 			continue
 		}
 		path := filepath.Join(c.dir, file.Name())
-		var data []byte // Nothing does not parse.
+		var data []byte
 		if unfinished := strings.HasSuffix(path, ".tmp"); !unfinished && !file.IsDir() {
-			data, err = readSealed(path, n.Log)
+			data, err = readSealed(path, c.self.Log)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
-			c.offers = append(c.offers, c.describe(saved, data))
-			continue
-		}
-		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
-		if err := vfs.RemoveAll(path); err != nil {
+		switch saved, err := parseSealed(path, data, readCheckpoint); {
+		case err != nil:
 			return nil, err
+		case data != nil && path == c.path(saved.height):
+			c.offers = append(c.offers, c.describe(saved, data))
+		default:
+			others = append(others, path)
 		}
 	}
-	c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), func(err error) { n.Fatal(archiveFailure(err)) })
-	if err != nil {
-		return nil, err
-	}
-	followers.byName[name] = c
-	return c, nil
-}
-
-// archiveFailure marks an archive's fatal error as damage, unless it only says that the disk is full or failing. No restart cures that.
-func archiveFailure(err error) error {
-	for _, fault := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
-		if errors.Is(err, fault) && !errors.Is(err, index.ErrDamaged) {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
+	return others, nil
 }
 
 func (c *checkpoints) path(height uint64) string {
@@ -184,12 +187,8 @@ func (c *checkpoints) offered() []offer {
 // newest returns the latest checkpoint on this disk, or that of the genesis.
 func (c *checkpoints) newest() (checkpoint, error) {
 	for _, o := range slices.Backward(c.offered()) {
-		data, err := readSealed(c.path(o.height), c.self.Log)
-		if err != nil {
-			return checkpoint{}, err
-		}
-		if saved, err := wire.Parse(data, readCheckpoint); err == nil {
-			return saved, nil
+		if saved, err := loadSealed(c.path(o.height), c.self.Log, readCheckpoint); err != nil || saved.height > 0 {
+			return saved, err
 		}
 	}
 	return checkpoint{}, nil
@@ -337,7 +336,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	c.forsaken.Store(0)
 	next, err := wire.Parse(data, readCheckpoint)
 	if err != nil {
-		return next, fmt.Errorf("the group's checkpoint: %w", err)
+		return next, disk.UnknownFormat("the group's checkpoint of " + c.name)
 	}
 	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 

@@ -8,12 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/protocol"
 )
 
@@ -100,21 +98,5 @@ func TestADataFolderServesOneNode(t *testing.T) {
 	c.ID++
 	if _, err := lockDataFolder(&c, slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to authority/0") {
 		t.Errorf("another node got %v", err)
-	}
-}
-
-func TestAMergeThatCannotWriteIsNotCalledDamage(t *testing.T) {
-	write := func(cause error) error { return &os.PathError{Op: "write", Path: "run.tmp", Err: cause} }
-	for err, damage := range map[error]bool{
-		errors.Join(write(syscall.ENOSPC), write(syscall.ENOSPC)): false,
-		write(syscall.EDQUOT): false,
-		write(syscall.EIO):    false,
-		write(syscall.EROFS):  false,
-		errors.Join(index.ErrDamaged, write(syscall.ENOSPC)): true,
-		errors.New("a volume is malformed"):                  true,
-	} {
-		if got := errors.Is(archiveFailure(err), ErrDamaged); got != damage {
-			t.Errorf("%v: called damage: %t", err, got)
-		}
 	}
 }

@@ -25,11 +25,11 @@ type EvidenceFile struct {
 
 func openEvidence(self *Self) (*EvidenceFile, error) {
 	f := &EvidenceFile{Self: self, path: filepath.Join(self.Config.DataDir, "evidence")}
-	data, err := readSealed(f.path, self.Log) // There is usually none. If it is damaged, peers have seen the same lies.
+	// There is usually none. If it is damaged, peers have seen the same lies.
+	kept, err := loadSealed(f.path, self.Log, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	if err != nil {
 		return nil, err
 	}
-	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
 		if !f.add(e, self.Net().Equivocators(e)) {
 			f.kept = append(f.kept, e) // It is against a node that has since been replaced.

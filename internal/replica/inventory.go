@@ -238,14 +238,19 @@ func (c *checkpoints) loadInventory() {
 	if !c.fetcher.isPaired(folder) {
 		return
 	}
-	parse := func(data []byte, _ error) []uint32 { // A list that is missing or damaged names no day.
-		dates, _ := wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
+	parse := func(path string, data []byte) []uint32 {
+		dates, err := parseSealed(path, data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
+		if err != nil {
+			c.self.Fatal(err)
+		}
 		return dates
 	}
-	archived := parse(readSealedIn(folder, c.name+daysSuffix))
+	list, _ := readSealedIn(folder, c.name+daysSuffix) // A list that is missing or damaged names no day.
+	archived := parse(filepath.Join(folder.Name(), c.name+daysSuffix), list)
 	v.copying.Lock()
 	defer v.copying.Unlock()
-	for _, date := range parse(readSealed(c.inventoryPath(), c.self.Log)) {
+	list, _ = readSealed(c.inventoryPath(), c.self.Log)
+	for _, date := range parse(c.inventoryPath(), list) {
 		if _, inBoth := slices.BinarySearch(archived, date); inBoth {
 			v.set(date, true)
 		}

@@ -31,6 +31,11 @@ func (f *Fetcher) readToken(archive vfs.Root) (token []byte, paired bool, _ erro
 		return nil, false, err
 	}
 	known, err := readSealedIn(archive, pairingFile)
+	if len(token) != tokenSize || len(known)%tokenSize != 0 {
+		err = disk.UnknownFormat(f.tokenPath() + ", or its like in " + archive.Name() + ",")
+		f.Fatal(err)
+		return nil, false, err
+	}
 	for other := range slices.Chunk(known, tokenSize) {
 		paired = paired || bytes.Equal(other, token)
 	}

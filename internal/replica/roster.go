@@ -59,11 +59,10 @@ func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "roste
 // AwaitSeat reads the handovers on this disk. If no roster so far lists this node's keys,
 // it then waits until one does. It must come before the links are made.
 func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
-	data, err := readSealed(rostersPath(c), log) // If it is damaged, peers have the same.
+	kept, err := loadSealed(rostersPath(c), log, readHandovers) // If it is damaged, peers have the same.
 	if err != nil {
 		return err
 	}
-	kept, _ := wire.Parse(data, readHandovers)
 	learnFrom(c.Network, kept)
 	var asking sync.WaitGroup
 	defer asking.Wait()

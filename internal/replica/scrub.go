@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -61,7 +63,9 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	go c.keepInventory(ctx)
 	for wait := firstScrub; c.untilScrub(ctx, wait, c.scrubSoon); {
 		wait = scrubArchivedEvery
-		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
+		if err := c.scrubArchivedDays(ctx); errors.Is(err, disk.ErrUnknownFormat) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
 			c.self.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
 			wait = coldStorageRetry
 		}

@@ -244,6 +244,9 @@ func (l *Log) load(blocks string) (err error) {
 	if err != nil {
 		return fmt.Errorf("opening the block store: %w", err)
 	}
+	if err := l.store.checkFormat(); err != nil {
+		return errors.Join(err, l.store.close())
+	}
 	if err := l.loadPeriods(); err != nil {
 		return errors.Join(fmt.Errorf("loading the periods: %w", err), l.store.close())
 	}

@@ -122,7 +122,7 @@ func openStore(dir string, proves proof, log *slog.Logger) (*store, error) {
 
 // listSegments returns the first height of each file of blocks, in order.
 func listSegments(dir string) (firsts []uint64, _ error) {
-	files, err := vfs.ReadDir(dir)
+	files, err := disk.List(dir)
 	for _, file := range files {
 		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
 		if first, err := strconv.ParseUint(name, 10, 63); isSegment && err == nil {

@@ -63,6 +63,9 @@ func openWAL(e *engine, after int64) (*wal, error) {
 		}
 		data = data[sealSize+len(contents):]
 		record, err := consensus.NewWALDecoder(bytes.NewReader(encoded)).Decode()
+		if err != nil && ended < 0 {
+			return nil, disk.UnknownFormat(w.path) // The first record is always this node's own marker.
+		}
 		if err != nil {
 			break
 		}

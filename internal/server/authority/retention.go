@@ -1,9 +1,7 @@
 package authority
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -34,11 +32,12 @@ func openRunningDate(path string, now time.Time, running time.Duration, log *slo
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
-		d.at = time.UnixMilli(int64(binary.BigEndian.Uint64(data)))
+	ms, sound, err := disk.DecodeNumber(path, data)
+	if sound {
+		d.at = time.UnixMilli(int64(ms))
 		d.saved = d.at
 	}
-	return d, nil
+	return d, err
 }
 
 // advance adds the running time since the last call, and returns the furthest retention cut-off that may be voted for.
@@ -67,6 +66,5 @@ func (d *runningDate) save() error {
 		return nil
 	}
 	d.saved = d.at
-	data := binary.BigEndian.AppendUint64(nil, uint64(d.at.UnixMilli()))
-	return disk.WriteFile(d.path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return disk.WriteFile(d.path, disk.EncodeNumber(uint64(d.at.UnixMilli())))
 }

@@ -40,7 +40,10 @@ func openSearchRecord(path string, log *slog.Logger) (*searchRecord, error) {
 	if len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
 		attempts, err = wire.Parse(data[crc32.Size:], func(r *wire.Reader) []council.AttemptID { return wire.List(r, 2, readAttemptID) })
 	}
-	if err != nil || len(attempts) == 0 {
+	if err != nil {
+		return nil, disk.UnknownFormat(path)
+	}
+	if len(attempts) == 0 {
 		log.Warn("the record of searches is damaged, and is begun again", "path", path) // Like any loss of data, that counts against the fault budget.
 		return s, nil
 	}

@@ -22,6 +22,7 @@ import (
 	"korvane.example/korvane/internal/server/ledgernode"
 	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/worker"
+	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/protocol"
 )
 
@@ -93,7 +94,7 @@ func Farewell(log *slog.Logger, err error) int {
 		return exitRetired
 	}
 	log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
-	if errors.Is(err, replica.ErrDamaged) {
+	if errors.Is(err, index.ErrDamaged) {
 		return exitRestart
 	}
 	return 1

@@ -1,11 +1,8 @@
 package shards
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -29,18 +26,14 @@ func LastVouchedAfter(dataDir string) (closed uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(data) < 8 || !bytes.Equal(data, encodeVouched(binary.BigEndian.Uint64(data))) {
+	closed, sound, err := disk.DecodeNumber(path, data)
+	if err == nil && !sound {
 		return 0, fmt.Errorf("%s %w", path, errVouchedDamaged)
 	}
-	return binary.BigEndian.Uint64(data), nil
+	return closed, err
 }
 
 var errVouchedDamaged = errors.New("is damaged, so it is not known when this disk's batches expire; keep the disk until five cycles have been cut, and a minute has passed, since its process stopped")
-
-func encodeVouched(closed uint64) []byte {
-	data := binary.BigEndian.AppendUint64(nil, closed)
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-}
 
 // A vouchedMark keeps the file up to date, with at most one write in a cycle.
 type vouchedMark struct {
@@ -76,7 +69,7 @@ func (m *vouchedMark) raise(closed uint64) error {
 	if m.damaged {
 		closed = max(closed, m.lastCut()) // A standby shard that has just been woken is behind, though the process is ready.
 	}
-	if err := disk.WriteFile(filepath.Join(m.dataDir, vouchedFile), encodeVouched(closed)); err != nil {
+	if err := disk.WriteFile(filepath.Join(m.dataDir, vouchedFile), disk.EncodeNumber(closed)); err != nil {
 		return err
 	}
 	m.closed = closed

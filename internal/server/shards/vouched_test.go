@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 func noCut() uint64 { return 0 }
@@ -38,7 +40,7 @@ func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 }
 
 func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *testing.T) {
-	dataDir, data := t.TempDir(), encodeVouched(2000)
+	dataDir, data := t.TempDir(), disk.EncodeNumber(2000)
 	data[6] = 0
 	if err := os.WriteFile(filepath.Join(dataDir, vouchedFile), data, 0o600); err != nil {
 		t.Fatal(err)
@@ -61,7 +63,7 @@ func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *te
 // A standby shard that is woken holds its post while it is far behind, in a process that is ready. A Byzantine origin can send it a batch of that time.
 func TestAShardThatIsBehindCannotMendTheMarkToAnOldCycle(t *testing.T) {
 	dataDir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dataDir, vouchedFile), encodeVouched(2000)[1:], 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dataDir, vouchedFile), disk.EncodeNumber(2000)[1:], 0o600); err != nil {
 		t.Fatal(err)
 	}
 	mark, err := openVouchedMark(dataDir, func() bool { return true }, func() uint64 { return 2001 }, slog.Default())

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
 )
 
@@ -126,7 +127,10 @@ func (s Shelf) read(fetch Fetch) (Day, error) {
 		return Day{}, err
 	}
 	day, err := wire.Parse(data, readDay)
-	if err != nil || len(day.Lasting) != s.lasting || len(day.Serial) != s.serial {
+	if err != nil {
+		return Day{}, disk.UnknownFormat(fmt.Sprintf("blob %x, the list of day %d,", s.Hash, s.Date))
+	}
+	if len(day.Lasting) != s.lasting || len(day.Serial) != s.serial {
 		return Day{}, fmt.Errorf("blob %x is not the list of day %d", s.Hash, s.Date)
 	}
 	return day, nil

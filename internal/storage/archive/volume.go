@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
 )
 
@@ -115,6 +116,9 @@ func Kept(volume []byte) ([][32]byte, error) {
 
 // split unpacks a volume's records, and checks everything about the volume but their order.
 func split(volume []byte) (kept [][32]byte, records []byte, err error) {
+	if name := magic[:len(magic)-1]; len(volume) > len(name) && string(volume[:len(name)]) == name && volume[len(name)] != magic[len(name)] {
+		return nil, nil, disk.UnknownFormat("it")
+	}
 	if len(volume) <= headerSize || string(volume[:len(magic)]) != magic {
 		return nil, nil, errors.New("not a volume")
 	}

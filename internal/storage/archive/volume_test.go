@@ -3,10 +3,12 @@ package archive
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
 )
 
@@ -90,4 +92,12 @@ func FuzzVolume(f *testing.F) {
 			t.Fatalf("%x encodes back as %x", volume, got)
 		}
 	})
+}
+
+func TestALaterKindOfVolumeIsCalledUnknown(t *testing.T) {
+	later := []byte("KVOL\x03")
+	_, unread := fetchRecords(Hash{}, func(Hash) ([]byte, error) { return later, nil })
+	if _, err := Kept(later); !errors.Is(err, disk.ErrUnknownFormat) || !errors.Is(unread, disk.ErrUnknownFormat) {
+		t.Fatal(err, unread)
+	}
 }

@@ -34,6 +34,10 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	if err := disk.SyncDir(dir); err != nil {
 		return nil, err
 	}
+	all, err := listSegments(dir)
+	if err != nil {
+		return nil, err
+	}
 	x, err := index.Open(indexDir, func(err error) {
 		// Damage is repaired by the next call that meets it.
 		if !errors.Is(err, index.ErrDamaged) {
@@ -44,10 +48,7 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 		return nil, err
 	}
 	c := &catalogue{dir: dir, failure: f, index: x}
-	all, err := listSegments(dir)
-	if err == nil {
-		err = c.check(all)
-	}
+	err = c.check(all)
 	if errors.Is(err, index.ErrDamaged) {
 		err = x.Reset() // It comes first, since the last segment is taken to be synced if the index counts it.
 	}
@@ -156,7 +157,7 @@ func (c *catalogue) repairing(use func() error) error {
 		return err
 	}
 	if c.readOnly {
-		return c.failure.record(err)
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -164,7 +165,7 @@ func (c *catalogue) repairing(use func() error) error {
 		return err // Somebody else got here first.
 	}
 	if err := c.rebuild(c.index.Count()); err != nil {
-		return c.failure.record(err)
+		return err
 	}
 	return use()
 }
@@ -175,7 +176,7 @@ func (c *catalogue) find(hash [32]byte) (location, bool) {
 		value, _, err = c.index.Get(hash[:])
 		return err
 	})
-	if err != nil {
+	if c.failure.record(err) != nil {
 		return location{}, false
 	}
 	return decodeLocation(value)

@@ -40,7 +40,7 @@ func (s segment) name() string { return fmt.Sprintf(nameFormat, s.number, s.mark
 
 // listSegments returns the segments in dir, oldest first.
 func listSegments(dir string) ([]segment, error) {
-	entries, err := vfs.ReadDir(dir)
+	entries, err := disk.List(dir)
 	var found []segment
 	for _, entry := range entries {
 		var s segment

@@ -27,7 +27,7 @@ import (
 
 // ErrDamaged means that the index cannot be trusted. It stays so until Reset
 // or the next Open, either of which empties it.
-var ErrDamaged = errors.New("damaged index")
+var ErrDamaged = errors.New("damage to an index, which a restart will repair")
 
 const (
 	// fanIn is how many runs of a size are merged. More would mean less
@@ -57,8 +57,8 @@ type Index struct {
 }
 
 // Open opens or creates the index in dir, which nothing else may use. It reads
-// only the end of each run, and starts empty if it finds damage. A merge that
-// fails later calls mergeFailed on a goroutine of its own.
+// only the end of each run, and starts empty if it finds damage. A run in an unknown
+// format fails it. A merge that fails later calls mergeFailed on a goroutine of its own.
 func Open(dir string, mergeFailed func(error)) (*Index, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
@@ -98,16 +98,18 @@ func OpenReadOnly(dir string) (*Index, error) {
 	return x, nil
 }
 
+// load opens the chain of runs. It looks at every run before it reports damage, since that has them all removed.
 func (x *Index) load() error {
-	entries, err := vfs.ReadDir(x.dir)
+	entries, err := disk.List(x.dir)
 	if err != nil {
 		return err
 	}
 	var spans []span
 	var stale []string
+	var damage error
 	for _, entry := range entries {
 		if entry.Name() == discardName {
-			return ErrDamaged
+			damage = ErrDamaged
 		} else if s, ok := parseSpan(entry.Name()); ok {
 			spans = append(spans, s)
 		} else {
@@ -121,13 +123,19 @@ func (x *Index) load() error {
 			continue
 		}
 		if s.first != x.count() {
-			return ErrDamaged
+			damage = ErrDamaged
 		}
-		r, err := openRun(x.dir, s)
-		if err != nil {
+		switch r, err := openRun(x.dir, s); {
+		case errors.Is(err, ErrDamaged):
+			damage = err
+		case err != nil:
 			return err
+		default:
+			x.runs = append(x.runs, r)
 		}
-		x.runs = append(x.runs, r)
+	}
+	if damage != nil {
+		return damage
 	}
 	if x.readOnly {
 		return nil

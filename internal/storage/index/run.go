@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -42,7 +43,7 @@ const (
 	// keptDirectory is the longest directory that stays in memory once it has been read. Only groups
 	// of short records have such, and it costs a fifth of a byte for each of their keys.
 	keptDirectory = 2048
-	// format is the version of the layout. Any other counts as damage.
+	// format is the version of the layout. A later one must keep the size, the checksum and the first field of the trailer.
 	format = 2
 )
 
@@ -123,7 +124,10 @@ func (r *run) load() error {
 		return err
 	}
 	_, err = binary.Decode(data, binary.BigEndian, t)
-	if err != nil || t.Format != format || t.First != int64(r.first) || t.End != int64(r.end) {
+	if t.Format != format {
+		return disk.UnknownFormat(r.file.Name())
+	}
+	if err != nil || t.First != int64(r.first) || t.End != int64(r.end) {
 		return r.damaged("wrong trailer")
 	}
 	if data, err = r.read(nil, t.Groups); err != nil {
@@ -158,11 +162,14 @@ func (r *run) read(buffer []byte, e extent) ([]byte, error) {
 	}
 	size := int(e.Size) + crc32.Size
 	buffer = slices.Grow(buffer[:0], size)[:size]
-	if _, err := disk.Insist(func() (int, error) { return r.file.ReadAt(buffer, e.Offset) }); err != nil {
-		if disk.IsUnreadable(err) {
-			r.setAside()
-		}
+	switch _, err := disk.Insist(func() (int, error) { return r.file.ReadAt(buffer, e.Offset) }); {
+	case disk.IsUnreadable(err):
+		r.setAside()
 		return nil, r.damaged(err)
+	case err == io.EOF:
+		return nil, r.damaged("cut short")
+	case err != nil:
+		return nil, err // It says nothing about the file.
 	}
 	data, ok := verify(r.trailer.Salt, e.Offset, buffer)
 	if !ok {
@@ -227,12 +234,17 @@ func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
 }
 
 // catchFault is deferred by those who read the filters. A mapped page that cannot be
-// read raises a fault, which becomes an error like any other damage.
+// read raises a fault, which becomes an error like any other damage. Any other panic is a bug, and goes on.
 func (r *run) catchFault(err *error) {
-	if fault := recover(); fault != nil {
-		r.setAside()
-		*err = r.damaged(fault)
+	raised := recover()
+	if raised == nil {
+		return
 	}
+	if fault, ok := raised.(interface{ Addr() uintptr }); !ok || !r.filters.Holds(fault.Addr()) {
+		panic(raised)
+	}
+	r.setAside()
+	*err = r.damaged(raised)
 }
 
 // verifyLine returns the bits of the line that is at an offset in the filters.

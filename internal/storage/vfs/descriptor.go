@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"reflect"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,6 +41,11 @@ func Map(f File, size int) (m Mapping, err error) {
 		m.Bytes, err = f.(MountedFile).Map(size)
 	}
 	return m, os.NewSyscallError("mmap", err)
+}
+
+// Holds reports whether an address, such as that of a fault, is in the mapping.
+func (m Mapping) Holds(address uintptr) bool {
+	return address-reflect.ValueOf(m.Bytes).Pointer() < uintptr(len(m.Bytes))
 }
 
 // Shed lets go of the pages touched so far. They come back when they are next read.
