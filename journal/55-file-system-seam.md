@@ -1,0 +1,44 @@
+# 55 One way to the disk, and a disk that fails from a seed
+
+## The problem
+
+Twelve of the first 290 bugs were disk faults, and each was found with root, thin volumes and minutes of real time. A node made about 110 direct calls
+in 35 files, so nothing could stand between it and the disk.
+
+## Who chooses the file system
+
+| option | what it costs | |
+| --- | --- | --- |
+| Pass one to everything that opens a file, as Pebble does | A parameter or a field in the stores, the log, the small files' readers and all their tests, while those were being changed | Reasoned, and not built |
+| One for the whole program | Nodes in one process could not have different disks | Reasoned |
+| **The path chooses, as with a mount** | `os.` becomes `vfs.`, and no signature gains a parameter. The table of mounts is global | Chosen |
+
+With nothing mounted, a call costs one atomic load and a call through an interface, and then makes the same system call. That was not timed.
+Each life of a simulated process has a path of its own and the next has a copy of the disk, so a dead process's goroutines can reach nothing that counts.
+
+## Whose file system
+
+Pebble's `vfs` at v1.1.1, which CometBFT already pins, was weighed by `go list -deps` and by reading. It would add eight modules that the program does not link
+(Pebble, `cockroachdb/errors`, `logtags`, `redact`, `sentry-go`, `gogo/protobuf`, `kr/pretty`, `kr/text`) and `go-internal`, which only tests use.
+It has no `Seek`, `Truncate`, `Chtimes`, open folders or mapping, all of which a node uses. Its disk in memory loses everything unsynced or nothing, so it tears no write.
+It has no state in which a page is cached, clean and not stored, and that state is [disk-1](bugs/disk-1.md). So the disk was ours to write either way, and the interface is a copy of the
+few names that we use of package `os`. CometBFT opens no file here, because the stores and the WAL were already ours.
+
+## What the disk assumes
+
+No more than POSIX. Syncing a file does not store its name. Unsynced names survive in any combination, though a rename is whole. Unsynced pages survive in any combination, and are torn between sectors of 512 bytes.
+A test holds it to the real disk, step for step, when no fault is set.
+
+It is kinder than a real disk in three ways. A page that was written twice survives as its last version or its synced one, never the one between. A failed sync of a folder
+loses nothing. A mapping is a copy, so it sees no later rot, and an unreadable page in it is zeros and raises no fault.
+
+## What went wrong
+
+A nil `*os.File` fails each call with an error, and a nil interface panics. The log relied on the first after a failed open, in two places.
+
+## Unknown formats
+
+A file with a good checksum that did not parse counted as damage, and was deleted or replaced. The folder's label should stop an older program first, but it can be lost, and the archive folder has none.
+Such a file now stops the node. Putting a version in every file was not possible, because version 1 must write the same bytes as before. Stopping at every unknown name
+was turned down, since `lost+found` or an NFS client's leftovers would stop a node. A segment has no checksum as a whole, so a later one must differ in its name.
+Only the WAL's first record is held to this: later ones are peers' messages, and one that could not be decoded must not keep a node from starting.
