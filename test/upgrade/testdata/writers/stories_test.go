@@ -1,0 +1,147 @@
+//go:build long
+
+package audit_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/hostilebook"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// freeze writes a world's export, what the audit says of it, and the hash of each state machine's last snapshot.
+func freeze(t *testing.T, name string, w *story.World) {
+	e := exportOf(t, w)
+	e.undivided = true
+	report := e.audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	dir := filepath.Join(os.Getenv("FREEZE_INTO"), "histories", name)
+	must(t, os.CopyFS(dir, os.DirFS(e.dir)))
+	snapshots := map[string]map[uint64]protocol.Key{}
+	note := func(name auditlog.Name, snapshot []byte) {
+		snapshots[name.File()] = map[uint64]protocol.Key{w.Height(name.Group): sha256.Sum256(snapshot)}
+	}
+	note(auditlog.Council, w.Council.Snapshot())
+	for i, shard := range w.Shards {
+		note(auditlog.Shard(i), shard.Snapshot())
+	}
+	for _, g := range protocol.Ledgers {
+		note(auditlog.Ledger(g), w.Ledgers[g].Snapshot())
+	}
+	for file, value := range map[string]any{"genesis.json": w.Net.Genesis, "report.json": report, "snapshots.json": snapshots} {
+		text, err := json.MarshalIndent(value, "", " ")
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
+	}
+}
+
+// Every kind of row, refusal and amendment meets every other.
+func TestFreezeMixed(t *testing.T) {
+	for seed := range uint64(3) {
+		h := newMixedHistory(t, seed)
+		h.deposit("ada", protocol.CashName, 20_000)
+		h.deposit("bob", "GILT", 2000)
+		for range 70 {
+			h.randomBlock()
+			h.randomProgress()
+		}
+		h.finish()
+		freeze(t, fmt.Sprint("mixed-", seed), h.World)
+	}
+}
+
+// market returns a world in which a venue may trade for everybody.
+func market(t *testing.T, members, securities int) *story.World {
+	w := story.New(t, cast.WithSize(members, securities), cast.WithVenues, func(g *protocol.Genesis) { g.CarryCycles = 1 })
+	for _, m := range w.Net.Members {
+		w.Give(w.NextMandate(m.Name, "XAMS", protocol.NoLimit, protocol.NoLimit))
+	}
+	return w
+}
+
+// trade saves random trades of so many parts, and funds each account with what the callback makes of its net debit.
+func trade(t *testing.T, w *story.World, r *rand.Rand, trades int, shape uint8, funds func(owed uint64) uint64) {
+	var rows []protocol.Obligation
+	owed := map[protocol.Account]int64{}
+	for range trades {
+		buyer := r.IntN(len(w.Net.Members))
+		seller := (buyer + 1 + r.IntN(len(w.Net.Members)-1)) % len(w.Net.Members)
+		quantity := (16 + r.Uint64N(200)) << shape
+		o := w.NewVenueTrade("XAMS", w.Net.Members[buyer].Name, w.Net.Members[seller].Name, w.Net.Securities[r.IntN(len(w.Net.Securities))], quantity, quantity*(90+r.Uint64N(20)))
+		o.Shape = shape
+		rows = append(rows, o)
+		owed[w.Account(o.Buyer, protocol.CashName)] += int64(o.Cash)
+		owed[w.Account(o.Seller, protocol.CashName)] -= int64(o.Cash)
+		owed[w.Account(o.Seller, o.ISIN)] += int64(o.Quantity)
+		owed[w.Account(o.Buyer, o.ISIN)] -= int64(o.Quantity)
+	}
+	for _, m := range w.Net.Members {
+		for _, asset := range append([]string{protocol.CashName}, w.Net.Securities...) {
+			if amount := funds(uint64(max(0, owed[w.Account(m.Name, asset)]))); amount > 0 {
+				w.Deposit(m.Name, asset, amount)
+			}
+		}
+	}
+	for bundle := range slices.Chunk(rows, 1000) {
+		for _, answer := range w.SubmitBundle(bundle...) {
+			story.Want(t, "an answer", answer.Reason, protocol.OK)
+		}
+	}
+}
+
+// Small books with little money, for the deep search, then under the other rules, and then a book that spends its budget.
+func TestFreezeDeep(t *testing.T) {
+	w, r := market(t, 12, 4), rand.New(rand.NewPCG(1, 1))
+	for _, change := range []protocol.Change{
+		protocol.SetCarry{Cycles: 0}, protocol.SetEffort{Effort: protocol.EffortQuick},
+		protocol.SetExclusion{Rule: protocol.ExcludeMember}, protocol.SetExclusion{Rule: protocol.ExcludeObligation},
+	} {
+		trade(t, w, r, 200, 0, func(owed uint64) uint64 { return owed / 4 })
+		w.Enact(change)
+		w.Run()
+	}
+	freeze(t, "deep", w)
+
+	w = market(t, 4, 3)
+	parties := hostilebook.Strangers(0, 1)
+	for _, l := range hostilebook.EightCents.Holdings(parties) {
+		w.Deposit(w.Net.MemberName(l.Account.Member()), w.Net.AssetName(l.Account.Asset()), uint64(l.Amount))
+	}
+	var rows []protocol.Obligation
+	for _, row := range hostilebook.EightCents.Rows(parties, 2000) {
+		rows = append(rows, w.NewVenueTrade("XAMS", w.Net.MemberName(row.Buyer), w.Net.MemberName(row.Seller), w.Net.AssetName(row.Security), uint64(row.Quantity), uint64(row.Cash)))
+	}
+	w.SubmitBundle(rows...)
+	w.Settle()
+	story.Want(t, "that the budget bound", w.Council.Cycle(1).Netting.Bound(), true)
+	freeze(t, "budget", w)
+}
+
+// A book too large to go whole to the search, of which little is short.
+func TestFreezePeeled(t *testing.T) {
+	w, r := market(t, 30, 4), rand.New(rand.NewPCG(2, 2))
+	trade(t, w, r, netting.DefaultLimits().Small/protocol.MaxParts+100, protocol.MaxParts, func(owed uint64) uint64 {
+		if r.IntN(10) == 0 {
+			return owed / 2
+		}
+		return owed + 1<<28
+	})
+	w.CheckBalances()
+	w.Run()
+	w.Settle()
+	story.Want(t, "that some are carried", w.Council.Cycle(1).Carried > 0, true)
+	freeze(t, "peeled", w)
+}
