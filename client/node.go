@@ -241,6 +241,10 @@ type Info struct {
 	// Signing says that it has caught up since its start, and so votes, signs and answers. Ready says also that it
 	// is not Behind, that it hears a quorum of its group, and that its log is past every handover that it knows of.
 	Signing, Ready, Behind bool
+	// LackedHeight, unless zero, is the block at which its group signed a head that its history lacks, so that it does
+	// not sign. If it is Forked it has another history there, and otherwise it has not come that far.
+	LackedHeight uint64
+	Forked       bool
 	// LogEpoch is the epoch whose keys decide the next block of its log.
 	LogEpoch uint32
 	// MissingArchiveDays counts the days of archived history that it is not known to have in full.
@@ -309,6 +313,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 	info := Info{
 		Now: time.UnixMilli(m.NowMs), ClockJump: time.Duration(m.ClockJumpMs) * time.Millisecond, Opened: time.UnixMilli(m.OpenedMs),
 		Signing: m.Signing, Ready: m.Ready, Behind: m.Behind, LogEpoch: m.LogEpoch,
+		LackedHeight: m.LackedHeight, Forked: m.Forked,
 		MissingArchiveDays: m.MissingArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,

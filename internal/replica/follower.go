@@ -104,6 +104,9 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 			series[key] = 1
 		}
 	}
+	if _, settles := any(f.stateMachine).(machine.Settler); settles && n.history != nil {
+		n.history.books = f
+	}
 	if setup.Context != nil {
 		c.about = setup.Context
 	}

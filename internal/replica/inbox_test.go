@@ -119,6 +119,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		in = n.Inbox(protocol.Instruction, g, f.Records())
 		inboxes, followers = append(inboxes, in), append(followers, f)
 		go f.run(ctx)
+		go n.heads.Run(ctx)
 		go n.catchUp(ctx)
 		go func() {
 			for {

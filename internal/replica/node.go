@@ -18,7 +18,8 @@
 // and whoever is asked answers from its records, so a restart needs no special care.
 //
 // A node cannot tell that its disk is old. After every start it therefore neither
-// votes, signs nor answers until it has caught up with its peers.
+// votes, signs nor answers until it has caught up with its peers, and has found in its history
+// the signed heads that the other groups keep for it (history.go).
 package replica
 
 import (
@@ -53,6 +54,7 @@ type Node struct {
 	Proposers *ProposerRecords
 
 	role       Role
+	history    *history // nil if it has a mirror
 	forwarders *forwarders
 	lock       io.Closer // on the data folder
 }
@@ -96,7 +98,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.Registrar.OnPeerReplaced(log.Replaced)
 	n.Links.Handle(TopicLog, links.hear(log))
 	n.Links.Serve(TopicLog, links.serve(log))
-	return n, nil
+	return n, n.guardHeads(log)
 }
 
 // OpenMirror is Open for a process that has a node's keys, does not vote, and reads the log from the process that does.
@@ -164,6 +166,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 			if err == nil {
 				err = f.reach(ctx, height)
 			}
+		}
+		if err == nil {
+			err = n.awaitHeads(ctx)
 		}
 		height = n.Orderer.log.Height()
 	}

@@ -244,6 +244,9 @@ func (h *Health) reviewRest(own standing) {
 // Readiness returns nil if the node is ready in the operator's sense, and otherwise says why it is not.
 // Unlike the signing guard it fails again whenever the node falls behind. It never waits for a state machine.
 func (h *Health) Readiness() error {
+	if lack, lacks := h.Lack(); lacks {
+		return fmt.Errorf("it does not sign: %w", lack)
+	}
 	if !h.Ready() {
 		return errors.New("it has not caught up with its peers, and does not sign yet")
 	}

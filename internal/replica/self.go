@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/heads"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -49,6 +50,7 @@ type Self struct {
 	resting       atomic.Bool                      // see Resting
 	mirror        Mirror                           // nil if it has a log of its own
 	shortLog      func() bool                      // nil unless it has one
+	heads         *heads.Guard                     // likewise
 	tasks         []func(context.Context) error    // fixed before the node runs
 }
 
@@ -81,9 +83,11 @@ func (s *Self) Go(task func(context.Context) error) { s.tasks = append(s.tasks, 
 
 // Ready reports whether the node has passed its signing guard and still has its seat, and so may sign
 // and answer. Operators are told more than this: see [Health.Readiness].
-// It is not ready while its log has lost its last blocks. A node with a mirror is ready only for as long as its source says that it is.
+// It is not ready while its log has lost its last blocks, or its history lacks its group's signed head.
+// A node with a mirror is ready only for as long as its source says that it is.
 func (s *Self) Ready() bool {
-	return s.ready.Load() && !s.retired.Load() && (s.shortLog == nil || !s.shortLog()) && (s.mirror == nil || s.mirror.Current())
+	_, lacks := s.Lack()
+	return s.ready.Load() && !lacks && !s.retired.Load() && (s.shortLog == nil || !s.shortLog()) && (s.mirror == nil || s.mirror.Current())
 }
 
 // Resting reports whether no cut-off is near, every cycle is settled, and no link has lately come or gone.

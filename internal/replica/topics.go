@@ -17,6 +17,7 @@ const (
 	TopicCheckpoint transport.Topic = 7  // call: a chunk of a checkpoint
 	TopicHandovers  transport.Topic = 40 // a list of handovers; or a call: an epoch, for the handovers after it
 	TopicProgress   transport.Topic = 41 // how far the sender's state machines have come, every RetryInterval
+	TopicHeads      transport.Topic = 70 // see package heads; as a call: an epoch, for the signed heads that the caller's group has deposited
 
 	// Between authorities, about their shards. The server wing handles these.
 

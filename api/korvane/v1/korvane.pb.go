@@ -3538,7 +3538,11 @@ type GetInfoResponse struct {
 	// The last cycle up to whose cut an authority has every ordered batch on its disks, or 0 while a shard is unserved.
 	StoredCycle uint64 `protobuf:"varint,64,opt,name=stored_cycle,json=storedCycle,proto3" json:"stored_cycle,omitempty"`
 	// At an authority, with its workers.
-	Intake        *IntakeBacklog `protobuf:"bytes,65,opt,name=intake,proto3" json:"intake,omitempty"`
+	Intake *IntakeBacklog `protobuf:"bytes,65,opt,name=intake,proto3" json:"intake,omitempty"`
+	// Unless it is 0, its history lacks the head that its group signed at this block, so it does not sign or answer.
+	// It has another history there if it is forked, and otherwise has not come that far.
+	LackedHeight  uint64 `protobuf:"varint,90,opt,name=lacked_height,json=lackedHeight,proto3" json:"lacked_height,omitempty"`
+	Forked        bool   `protobuf:"varint,91,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3739,6 +3743,20 @@ func (x *GetInfoResponse) GetIntake() *IntakeBacklog {
 		return x.Intake
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetLackedHeight() uint64 {
+	if x != nil {
+		return x.LackedHeight
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
 }
 
 // How obligations fare on their way in.
@@ -4270,7 +4288,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xf9\x05\n" +
+	"\x0eGetInfoRequest\"\xb6\x06\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4295,7 +4313,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
 	"\x14missing_archive_days\x18? \x01(\rR\x12missingArchiveDays\x12!\n" +
 	"\fstored_cycle\x18@ \x01(\x04R\vstoredCycle\x121\n" +
-	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\"\x9a\x02\n" +
+	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\x12#\n" +
+	"\rlacked_height\x18Z \x01(\x04R\flackedHeight\x12\x16\n" +
+	"\x06forked\x18[ \x01(\bR\x06forked\"\x9a\x02\n" +
 	"\rIntakeBacklog\x12!\n" +
 	"\fwaiting_rows\x18\x01 \x01(\x04R\vwaitingRows\x12$\n" +
 	"\x0eoldest_wait_ms\x18\x02 \x01(\x04R\foldestWaitMs\x12'\n" +

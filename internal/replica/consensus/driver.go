@@ -185,7 +185,9 @@ func (d *driver) review() {
 		d.cancelFetches(maxHeight + 1)
 	} else {
 		d.fetch()
-		if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
+		if d.abstains.Load() {
+			d.stopEngine()
+		} else if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
 			d.startEngine()
 		}
 	}

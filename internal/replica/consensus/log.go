@@ -157,6 +157,7 @@ type Log struct {
 	view      atomic.Pointer[view]
 	full      atomic.Bool // See Applied.
 	mayVote   atomic.Bool
+	abstains  atomic.Bool
 	damagedAt atomic.Uint64 // A height that failed its checksum, or zero.
 	wishes    wishes
 	keptFrom  atomic.Uint64 // From this height on, an honest peer is known to have the blocks.

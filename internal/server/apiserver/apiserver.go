@@ -152,6 +152,10 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.Registrar.LogEpoch(), MissingArchiveDays: n.Followers.MissingDays(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}
+	if lack, lacks := n.Lack(); lacks {
+		info.LackedHeight = lack.Height
+		info.Forked = lack.Forked
+	}
 	if info.Signing {
 		info.ClosedCycle, info.SettledCycle = s.cycles()
 		info.DueMs = n.Net().FallsDue(info.SettledCycle + 1).UnixMilli()

@@ -134,9 +134,15 @@ func (t *Log) HeadAt(auditRecords uint64) (Head, bool) {
 	if auditRecords == 0 {
 		return start(t.name), true
 	}
-	record, ok := t.records.Get(auditRecordKey(auditRecords))
+	head, _, ok := t.At(auditRecords)
+	return head, ok
+}
+
+// At returns the head that ends in an audit record, and the height of that record's block.
+func (t *Log) At(number uint64) (_ Head, height uint64, ok bool) {
+	record, ok := t.records.Get(auditRecordKey(number))
 	if !ok {
-		return Head{}, false
+		return Head{}, 0, false
 	}
-	return Head{AuditRecords: auditRecords, Chain: protocol.Hash(record[len(record)-sha256.Size:])}, true
+	return Head{AuditRecords: number, Chain: protocol.Hash(record[len(record)-sha256.Size:])}, wire.NewReader(record).Uint(), true
 }

@@ -73,7 +73,7 @@ func (s *observations) health(id protocol.NodeID) Health {
 	case info.GenesisHash != s.network.ID:
 		return OtherGenesis
 	case !info.Signing:
-		return CatchingUp
+		return s.unsigning(id)
 	case 2*len(linked) <= len(answering): // Those on the larger side are not to blame.
 		return CutOff
 	case info.Behind || info.SettledCycle+1 < s.settled(g):
@@ -146,6 +146,7 @@ func (s *observations) judge() Report {
 	r.CouncilUnknown = len(nodesOf(protocol.Council, s.ready)) <= protocol.Council.Faults()
 	for _, g := range protocol.Groups {
 		r.addGroup(s, g)
+		r.addHeads(s, g)
 		r.addHandover(s, g)
 		r.addArchives(s, g)
 		if ready := nodesOf(g, s.ready); len(ready) > 0 && len(ready) < g.Quorum() {

@@ -1,0 +1,148 @@
+package heads
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// askEvery bounds how often one keeper can have this node verify and look up its answer.
+	askEvery = 2 * time.Second
+	// askTimeout ends a question, which is then put again.
+	askTimeout = 30 * time.Second
+	// repeatEvery is how often a deposit is repeated, and a keeper that has refused is asked again.
+	repeatEvery = 10 * time.Second
+)
+
+// A keeper is what this node knows of one node that keeps its heads.
+type keeper struct {
+	id protocol.NodeID
+
+	asking   bool
+	askAfter time.Time
+	// Since this node started, it has given some reply, which is a refusal if its program keeps no heads; and it has given an answer.
+	replied, answered bool
+	// failed says that a question has ended with neither, so that being linked is no reason to wait for it.
+	failed bool
+	// current says that the last answer is, as far as is known, from its present run.
+	current bool
+	run     uint64
+
+	sent   []byte // the last deposit, unless the link has been down since
+	sentAt time.Time
+}
+
+// An answer is how a question to a keeper ended. Its heads are verified.
+type answer struct {
+	from  *keeper
+	err   error
+	run   uint64
+	heads []head
+}
+
+// ask puts the question to each keeper whose answer is needed. One whose last answer is not dealt with cannot add to it.
+func (g *Guard) ask(ctx context.Context) {
+	for _, k := range g.keepers {
+		if k.current || k.asking || time.Now().Before(k.askAfter) || g.awaits(k) || !g.Links.Alive(int(k.id)) {
+			continue
+		}
+		k.asking = true
+		go func() {
+			select {
+			case g.answers <- g.call(ctx, k):
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+func (g *Guard) call(ctx context.Context, k *keeper) answer {
+	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, transport.MaxMessage), askTimeout)
+	defer cancel()
+	reply, err := g.Links.Call(ctx, int(k.id), g.Topic, wire.AppendUint(nil, g.Net().Epoch()))
+	if err != nil {
+		return answer{from: k, err: err}
+	}
+	r := wire.NewReader(reply)
+	a := answer{from: k, run: r.Uint()}
+	g.Hear(r.Bytes())
+	for range g.group.Size() {
+		heads, _ := wire.Parse(r.Bytes(), readHeads) // A Byzantine seat may have left anything.
+		for _, h := range heads {
+			if !slices.ContainsFunc(a.heads, func(known head) bool { return known.Mark == h.Mark }) && g.genuine(h) {
+				a.heads = append(a.heads, h)
+			}
+		}
+	}
+	return a
+}
+
+// genuine reports whether a quorum of this group has signed, with an honest holder of a seat among them.
+func (g *Guard) genuine(h head) bool { return g.Net().VerifyCurrent(h.attestation(g.group)) == nil }
+
+func (g *Guard) hear(a answer) {
+	k := a.from
+	k.asking = false
+	switch _, refused := errors.AsType[transport.RemoteError](a.err); {
+	case refused:
+		k.replied = true
+		k.askAfter = time.Now().Add(repeatEvery)
+		return
+	case a.err != nil:
+		k.failed = true
+		k.askAfter = time.Now().Add(beat)
+		return
+	}
+	binding := !k.answered && !g.quorumOf(k.id.Group(), hasAnswered)
+	for _, h := range a.heads {
+		g.wants = append(g.wants, &want{head: h, from: k.id, binding: binding})
+	}
+	*k = keeper{id: k.id, askAfter: time.Now().Add(askEvery), replied: true, answered: true, current: true, run: a.run}
+}
+
+func hasReplied(k *keeper) bool  { return k.replied }
+func hasAnswered(k *keeper) bool { return k.answered }
+
+func (g *Guard) quorumOf(group protocol.Group, counts func(*keeper) bool) bool {
+	count := 0
+	for _, k := range g.keepers {
+		if k.id.Group() == group && counts(k) {
+			count++
+		}
+	}
+	return count >= group.Quorum()
+}
+
+func (g *Guard) anyQuorum(counts func(*keeper) bool) bool {
+	return slices.ContainsFunc(protocol.Groups[:], func(group protocol.Group) bool { return g.quorumOf(group, counts) })
+}
+
+// deposit gives the latest heads to each keeper that holds nothing which this node has yet to find.
+func (g *Guard) deposit() {
+	if g.bundle == nil || g.lack.Load() != nil {
+		return
+	}
+	for _, k := range g.keepers {
+		switch {
+		case !g.Links.Alive(int(k.id)):
+			k.sent = nil
+		case k.current && !g.awaits(k) && (!bytes.Equal(k.sent, g.bundle) || time.Since(k.sentAt) >= repeatEvery):
+			g.send(k.id, msgDeposit, append(wire.AppendUint(nil, k.run), g.bundle...))
+			k.sent = g.bundle
+			k.sentAt = time.Now()
+		}
+	}
+	if g.anyQuorum(func(k *keeper) bool { return bytes.Equal(k.sent, g.bundle) }) {
+		g.kept.Store(g.latest[Block].Height)
+	}
+}
+
+// Kept returns the last block whose head this node has sent to a quorum of some group of keepers.
+func (g *Guard) Kept() uint64 { return g.kept.Load() }

@@ -1,0 +1,176 @@
+package heads
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// beat is the period of the node's other routines, so this one costs no waking of its own.
+const beat = 100 * time.Millisecond
+
+// The first byte of a one-way message. The topic's one call is the question to a keeper.
+const (
+	msgMarks    = iota + 1 // to a peer: sign these
+	msgShares              // the reply
+	msgDeposit             // to a keeper: its run, and the heads
+	msgAskAgain            // from a keeper: that deposit named another run
+)
+
+// maxMessage is more than any honest one-way message.
+const maxMessage = 2 << 10
+
+// Config joins a guard to its node.
+type Config struct {
+	Self    protocol.NodeID
+	Net     func() *protocol.Network
+	Links   transport.Network
+	Topic   transport.Topic
+	History History
+	// Sign returns the node's share, unless it may not sign.
+	Sign func(protocol.Claim) (protocol.Attestation, bool)
+	// Hear is given a list of handovers, and learns those that are genuine.
+	Hear func(handovers []byte)
+	// Stop is told whenever the node has to stop signing and answering, or may go on.
+	Stop func(stopped bool)
+	// UntilCalm says how long to put off work that should not fall on a cut-off.
+	UntilCalm func() time.Duration
+	// Save replaces, durably, what the next start gives to New.
+	Save func([]byte) error
+	Log  *slog.Logger
+}
+
+// A Guard is one node's part in all this: it is the owner of its group's heads, and a keeper of the others'.
+type Guard struct {
+	Config
+	group protocol.Group
+	// run tells this run of the node from others, which may have had other disks.
+	run uint64
+
+	wake    chan struct{}
+	unsaved chan struct{}
+	answers chan answer
+	waiters chan chan struct{}
+	lack    atomic.Pointer[Lack]
+	kept    atomic.Uint64 // see Kept
+
+	mu       sync.Mutex
+	deposits [protocol.Nodes][]byte // of the other groups' seats, as they came
+	lacked   []head                 // what stops this node, for the next start
+	mail     [protocol.Nodes]mail
+
+	keepers []*keeper
+	judge
+	renewer
+}
+
+// mail is what one node has sent, and the guard's goroutine has yet to look at. Newer replaces older.
+type mail struct {
+	marks    []head
+	shares   []head
+	askAgain bool
+}
+
+// New returns a guard that starts from what an earlier one saved, if anything. Call it before the links start.
+func New(c Config, saved []byte) *Guard {
+	g := &Guard{
+		Config: c, group: c.Self.Group(), run: rand.Uint64(),
+		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),
+	}
+	for id := range protocol.NodeID(protocol.Nodes) {
+		if g.keeps(id) {
+			g.keepers = append(g.keepers, &keeper{id: id})
+		}
+	}
+	g.load(saved)
+	c.Links.Handle(c.Topic, g.receive)
+	c.Links.Serve(c.Topic, g.serve)
+	return g
+}
+
+// keeps reports whether this node and another keep each other's heads.
+func (g *Guard) keeps(id protocol.NodeID) bool {
+	return id < protocol.Nodes && id.Group() != g.group && config.Linked(g.Self, id)
+}
+
+// receive verifies nothing and reads no disk, since the sender's votes wait behind it.
+func (g *Guard) receive(from int, msg []byte) {
+	sender := protocol.NodeID(from)
+	if from >= protocol.Nodes || sender == g.Self || len(msg) == 0 || len(msg) > maxMessage {
+		return
+	}
+	kind, body := msg[0], msg[1:]
+	if kind == msgDeposit && g.keeps(sender) {
+		g.takeDeposit(sender, body)
+		return
+	}
+	heads, err := wire.Parse(body, readHeads)
+	fromPeer := err == nil && sender.Group() == g.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch m := &g.mail[sender]; {
+	case kind == msgAskAgain:
+		m.askAgain = true
+	case kind == msgMarks && fromPeer:
+		m.marks = heads
+		signal(g.wake)
+	case kind == msgShares && fromPeer:
+		m.shares = append(m.shares[max(0, len(m.shares)-maxRounds):], heads...)
+		signal(g.wake)
+	}
+}
+
+func (g *Guard) send(to protocol.NodeID, kind byte, body []byte) {
+	g.Links.Send(int(to), transport.Urgent, g.Topic, append([]byte{kind}, body...))
+}
+
+// Run does all but the saving, until ctx ends.
+func (g *Guard) Run(ctx context.Context) error {
+	g.began = time.Now()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-g.wake:
+		case a := <-g.answers:
+			g.hear(a)
+			g.review()
+		case done := <-g.waiters:
+			g.admit(done)
+			g.review()
+		case <-timer.C:
+			g.ask(ctx)
+			g.review()
+			g.renew()
+			timer.Reset(idle.UntilBeat(g.pace()))
+		case <-ctx.Done():
+			return nil
+		}
+		g.readMail()
+		g.deposit()
+	}
+}
+
+// pace is quicker while the node's start waits for links.
+func (g *Guard) pace() time.Duration {
+	if len(g.waiting) > 0 && g.lack.Load() == nil {
+		return beat / 10
+	}
+	return beat
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,95 @@
+package heads
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// saveEvery bounds how often the deposits are written. They are served from memory meanwhile.
+const saveEvery = time.Second
+
+var errNotKept = errors.New("this node does not keep the caller's heads")
+
+// takeDeposit replaces what a seat has left here. One that names another run has not seen what this disk holds.
+func (g *Guard) takeDeposit(seat protocol.NodeID, msg []byte) {
+	r := wire.NewReader(msg)
+	run := r.Uint()
+	deposit := r.Rest()
+	if run != g.run {
+		g.send(seat, msgAskAgain, nil)
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !bytes.Equal(deposit, g.deposits[seat]) {
+		g.deposits[seat] = bytes.Clone(deposit)
+		signal(g.unsaved)
+	}
+}
+
+// serve gives a node all that its group has left here, and the handovers that it needs to verify that.
+func (g *Guard) serve(from int, request []byte) ([]byte, error) {
+	epoch, err := wire.Parse(request, (*wire.Reader).Uint32)
+	if err != nil || from >= protocol.Nodes || !g.keeps(protocol.NodeID(from)) {
+		return nil, errNotKept
+	}
+	owners := protocol.NodeID(from).Group()
+	reply := wire.AppendUint(nil, g.run)
+	reply = wire.AppendBytes(reply, wire.AppendList(nil, g.Net().HandoversAfter(epoch), protocol.Handover.Append))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range owners.Size() {
+		reply = wire.AppendBytes(reply, g.deposits[owners.Node(i)])
+	}
+	return reply, nil
+}
+
+// Keep saves what has changed, until ctx ends. The owners can deposit it again, so a failure stops nothing.
+func (g *Guard) Keep(ctx context.Context) error {
+	for failing := false; ctx.Err() == nil; _ = idle.For(ctx, saveEvery) {
+		select {
+		case <-g.unsaved:
+		case <-ctx.Done():
+		}
+		if idle.For(ctx, g.UntilCalm()) != nil {
+			break
+		}
+		err := g.Save(g.encode())
+		if err != nil {
+			signal(g.unsaved)
+		}
+		if err != nil && !failing {
+			g.Log.Warn("cannot save the signed heads, and will keep trying", "err", err)
+		}
+		failing = err != nil
+	}
+	return nil
+}
+
+func (g *Guard) encode() []byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return appendHeads(wire.AppendChunks(nil, g.deposits[:]), g.lacked)
+}
+
+// load ignores a file that is damaged.
+func (g *Guard) load(saved []byte) {
+	r := wire.NewReader(saved)
+	deposits := r.Chunks()
+	lacked := wire.List(r, 1, readHead)
+	if r.Done() != nil {
+		return
+	}
+	copy(g.deposits[:], deposits)
+	g.lacked = slices.Clone(lacked)
+	for _, h := range lacked {
+		g.wants = append(g.wants, &want{head: h, from: g.Self, binding: true})
+	}
+}

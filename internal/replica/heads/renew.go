@@ -1,0 +1,152 @@
+package heads
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// renewEvery is how often a history that changes gets a new head. Near a cut-off it is half as often.
+	renewEvery = 500 * time.Millisecond
+	// maxRounds is how many marks may wait for shares, so that those of distant peers still count.
+	maxRounds = 16
+)
+
+// renewer is the guard's state for having its group sign.
+type renewer struct {
+	latest    [kinds]head
+	bundle    []byte // the latest heads, as a deposit
+	rounds    []*round
+	renewedAt time.Time
+
+	// What each peer has last asked this node to sign, and when its marks were last looked for.
+	asks     [protocol.Authorities][]head
+	lookedAt [protocol.Authorities]time.Time
+}
+
+// A round gathers the shares for one mark.
+type round struct {
+	head
+	heard [protocol.Authorities]bool // Each peer has one try.
+}
+
+// adopt takes a genuine head that is in this node's history, if it is later than the one at hand.
+func (g *Guard) adopt(h head) {
+	if at := g.latest[h.Kind]; cmp.Or(cmp.Compare(h.Height, at.Height), cmp.Compare(h.epoch, at.epoch)) <= 0 {
+		return
+	}
+	g.latest[h.Kind] = h
+	g.bundle = appendHeads(nil, slices.DeleteFunc(slices.Clone(g.latest[:]), func(h head) bool { return h.Height == 0 }))
+	g.rounds = slices.DeleteFunc(g.rounds, func(r *round) bool { return r.Kind == h.Kind && r.Height <= h.Height && r.epoch <= h.epoch })
+}
+
+// share returns a mark with this node's signature.
+func (g *Guard) share(m Mark) (head, bool) {
+	if !g.anyQuorum(hasAnswered) {
+		return head{}, false
+	}
+	a, ok := g.Sign(m.claim(g.group))
+	return head{Mark: m, epoch: a.Epoch, shares: a.Shares}, ok
+}
+
+// renew asks the peers to sign the end of this node's history, unless they have.
+func (g *Guard) renew() {
+	since := time.Now().Add(beat / 2).Sub(g.renewedAt) // Beats are not exact.
+	if since < renewEvery || since < 2*renewEvery && g.UntilCalm() > 0 {
+		return
+	}
+	var marks []head
+	for kind := range kinds {
+		tip, ok := g.History.Tip(kind)
+		if at := g.latest[kind]; !ok || at.Mark == tip && at.epoch == g.Net().Epoch() {
+			continue
+		}
+		if own, ok := g.share(tip); ok {
+			g.begin(own)
+			marks = append(marks, head{Mark: tip})
+		}
+	}
+	if len(marks) == 0 {
+		return
+	}
+	g.renewedAt = time.Now()
+	for i := range g.group.Size() {
+		if peer := g.group.Node(i); peer != g.Self {
+			g.send(peer, msgMarks, appendHeads(nil, marks))
+		}
+	}
+}
+
+func (g *Guard) begin(own head) {
+	if g.roundOf(own) == nil {
+		g.rounds = append(g.rounds[max(0, len(g.rounds)+1-maxRounds):], &round{head: own})
+	}
+}
+
+func (g *Guard) roundOf(h head) *round {
+	if i := slices.IndexFunc(g.rounds, func(r *round) bool { return r.Mark == h.Mark && r.epoch == h.epoch }); i >= 0 {
+		return g.rounds[i]
+	}
+	return nil
+}
+
+func (g *Guard) readMail() {
+	g.mu.Lock()
+	all := g.mail
+	clear(g.mail[:])
+	g.mu.Unlock()
+	for _, k := range g.keepers {
+		k.current = k.current && !all[k.id].askAgain
+	}
+	for peer := range g.group.Size() {
+		m := all[g.group.Node(peer)]
+		for _, share := range m.shares {
+			g.count(peer, share)
+		}
+		if m.marks != nil {
+			g.asks[peer] = m.marks
+		}
+		g.oblige(peer)
+	}
+}
+
+// oblige signs those of a peer's marks that this node has. It keeps any that it may have in a moment.
+func (g *Guard) oblige(peer int) {
+	if len(g.asks[peer]) == 0 || time.Since(g.lookedAt[peer]) < renewEvery/2 {
+		return
+	}
+	g.lookedAt[peer] = time.Now()
+	var shares []head
+	g.asks[peer] = slices.DeleteFunc(g.asks[peer], func(h head) bool {
+		finding := g.History.Find(h.Mark)
+		if finding != Held {
+			return finding != Short && finding != Pending
+		}
+		if share, ok := g.share(h.Mark); ok {
+			shares = append(shares, share)
+		}
+		return true
+	})
+	if len(shares) > 0 {
+		g.send(g.group.Node(peer), msgShares, appendHeads(nil, shares))
+	}
+}
+
+func (g *Guard) count(peer int, share head) {
+	r := g.roundOf(share)
+	if r == nil || r.heard[peer] || len(share.shares) != 1 || int(share.shares[0].Signer) != peer {
+		return
+	}
+	r.heard[peer] = true
+	if g.Net().VerifyShares(share.attestation(g.group)) != nil {
+		return
+	}
+	r.shares = append(r.shares, share.shares[0])
+	if len(r.shares) == g.group.Quorum() {
+		slices.SortFunc(r.shares, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
+		g.adopt(r.head)
+	}
+}

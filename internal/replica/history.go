@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/replica/heads"
+)
+
+// auditLookPatience is how long the guard of the heads waits for an audit record, which may have to be repaired first.
+const auditLookPatience = time.Second
+
+// history is a node's log, and the audit log of its council or ledger, as the guard of the heads sees them.
+type history struct {
+	log       *consensus.Log
+	followers *Followers
+	books     books         // fixed before the node runs; nil if no state machine settles cycles
+	reading   chan struct{} // holds a token while an audit record is being read
+
+	lastBlock, lastRecord heads.Mark
+}
+
+// books is a follower's audit log.
+type books interface {
+	// recordedUpTo returns the last block whose effects are in the audit log, and then how many audit records that has.
+	recordedUpTo() (height, auditRecords uint64)
+	// auditMark reads the mark of an audit record. The finding is Held if it could.
+	auditMark(number uint64) (heads.Mark, heads.Finding)
+}
+
+// guardHeads has the node keep the other groups' signed heads, and go by those of its own.
+func (n *Node) guardHeads(log *consensus.Log) error {
+	path := filepath.Join(n.Config.DataDir, "heads")
+	saved, err := readSealed(path, n.Log)
+	if err != nil {
+		return err
+	}
+	n.history = &history{log: log, followers: n.Followers, reading: make(chan struct{}, 1)}
+	n.heads = heads.New(heads.Config{
+		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history,
+		Sign: n.Attester.Sign, Hear: n.Registrar.hear, UntilCalm: n.untilCalm, Log: n.Log,
+		Stop: log.Abstain,
+		Save: func(data []byte) error { return writeSealed(path, data) },
+	}, saved)
+	n.Monitor.Gauge("signed_head_height", "The last block whose signed head this node has left with another group.", func() float64 { return float64(n.heads.Kept()) })
+	n.Go(n.heads.Run)
+	n.Go(n.heads.Keep)
+	return nil
+}
+
+// Lack returns how this node's history falls short of its group's signed head, if it does. It is then not [Self.Ready].
+func (s *Self) Lack() (heads.Lack, bool) {
+	if s.heads == nil {
+		return heads.Lack{}, false
+	}
+	return s.heads.Lack()
+}
+
+// awaitHeads is the part of the signing guard that asks the other groups. A node with a mirror goes by its source.
+func (s *Self) awaitHeads(ctx context.Context) error {
+	if s.heads == nil {
+		return nil
+	}
+	return s.heads.Await(ctx)
+}
+
+// Progress implements [heads.History].
+func (h *history) Progress() (height, applied uint64) {
+	height, applied, _ = h.followers.Progress()
+	return height, applied
+}
+
+// Tip implements [heads.History].
+func (h *history) Tip(kind heads.Kind) (heads.Mark, bool) {
+	at := heads.Mark{Kind: kind, Height: h.log.Height()}
+	if kind == heads.AuditRecord && h.books != nil {
+		_, at.Record = h.books.recordedUpTo()
+	}
+	mark, finding := h.look(at)
+	return mark, finding == heads.Held
+}
+
+// Find implements [heads.History].
+func (h *history) Find(m heads.Mark) heads.Finding {
+	if m.Height > h.log.Height() {
+		return heads.Short
+	}
+	if m.Kind == heads.AuditRecord && h.books != nil {
+		switch height, auditRecords := h.books.recordedUpTo(); {
+		case height < m.Height:
+			return heads.Pending
+		case auditRecords < m.Record:
+			return heads.Differs
+		}
+	}
+	own, finding := h.look(m)
+	if finding == heads.Held && own != m {
+		return heads.Differs
+	}
+	return finding
+}
+
+// look returns this node's own mark in the place of another. It remembers the last of each kind, so an idle node reads no disk.
+func (h *history) look(at heads.Mark) (own heads.Mark, finding heads.Finding) {
+	last := &h.lastBlock
+	if at.Kind == heads.AuditRecord {
+		last = &h.lastRecord
+	}
+	switch {
+	case at.Height == 0 || at.Kind == heads.AuditRecord && (at.Record == 0 || h.books == nil):
+		return own, heads.Forgotten
+	case at.Kind == heads.Block && at.Height == last.Height || at.Kind == heads.AuditRecord && at.Record == last.Record:
+		return *last, heads.Held
+	case at.Kind == heads.Block:
+		own, finding = h.blockMark(at.Height)
+	default:
+		own, finding = h.auditMark(at.Record)
+	}
+	if finding == heads.Held && own.Height > last.Height {
+		*last = own
+	}
+	return own, finding
+}
+
+func (h *history) blockMark(height uint64) (heads.Mark, heads.Finding) {
+	hash, err := h.log.Hash(height)
+	if _, pruned := errors.AsType[consensus.PrunedError](err); pruned {
+		return heads.Mark{}, heads.Forgotten
+	} else if err != nil {
+		return heads.Mark{}, heads.Pending // The log repairs itself.
+	}
+	return heads.Mark{Kind: heads.Block, Height: height, Hash: hash}, heads.Held
+}
+
+func (h *history) auditMark(number uint64) (heads.Mark, heads.Finding) {
+	select {
+	case h.reading <- struct{}{}:
+	default:
+		return heads.Mark{}, heads.Pending
+	}
+	var mark heads.Mark
+	read := make(chan heads.Finding, 1)
+	go func() {
+		var finding heads.Finding
+		mark, finding = h.books.auditMark(number)
+		<-h.reading
+		read <- finding
+	}()
+	select {
+	case finding := <-read:
+		return mark, finding
+	case <-time.After(auditLookPatience):
+		return heads.Mark{}, heads.Pending
+	}
+}
+
+func (f *Follower[M, Out]) recordedUpTo() (height, auditRecords uint64) {
+	height = f.recorded.Load()
+	return height, f.auditLog.Head().AuditRecords
+}
+
+func (f *Follower[M, Out]) auditMark(number uint64) (mark heads.Mark, finding heads.Finding) {
+	if !f.restoring.TryRLock() {
+		return mark, heads.Pending
+	}
+	defer f.restoring.RUnlock()
+	if AtHand(f.records(), func(records machine.Records) {
+		if head, height, ok := f.auditLog.In(records).At(number); ok {
+			mark = heads.Mark{Kind: heads.AuditRecord, Height: height, Record: number, Hash: head.Chain}
+			finding = heads.Held
+		}
+	}) != nil {
+		return mark, heads.Forgotten
+	}
+	return mark, finding
+}
