@@ -96,6 +96,7 @@ func (c *Client) outdated(p protocol.CommitProof) bool {
 
 // Renew returns the same proof with its commits proved afresh, so that it is valid for a reader who knows the present
 // roster. The result is permanent if a handover has followed the outcome. Any member can renew any proof, of any age.
+// If the proof is still valid and the network contradicts it, the error is a [LostHistoryError].
 func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protocol.OutcomeProof, error) {
 	renewed := *old
 	renewed.Commits = nil
@@ -103,6 +104,9 @@ func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protoc
 		fresh, err := h.renewCommit(ctx, commit.Proposal.Cycle, old.Handovers)
 		if err != nil {
 			return nil, err
+		}
+		if lost := h.client.contradiction(&commit, h.client.Network().ProposalDigest(&fresh.Proposal)); lost != nil && !lost.Doubtful {
+			return nil, lost
 		}
 		renewed.Commits = append(renewed.Commits, *fresh)
 	}
@@ -138,25 +142,11 @@ func (h *Handle) ProveCommit(ctx context.Context, cycle uint64) (*protocol.Commi
 	p := poll[*protocol.CommitProof]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: 1, same: equal[*protocol.CommitProof],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*protocol.CommitProof], error) {
-			authToken, err := h.authToken(n)
-			if err != nil {
-				return nil, err
+			proof, err := h.commitAt(ctx, n, cycle)
+			if err != nil || proof == nil {
+				return []ballot[*protocol.CommitProof]{{}}, err
 			}
-			m, err := n.proofs.GetCommitProof(ctx, &pb.GetCommitProofRequest{Pass: authToken, Cycle: cycle})
-			if err != nil {
-				return nil, err
-			}
-			proof, err := wire.Parse(m.Proof, protocol.ReadCommitProof)
-			if err != nil || proof.Proposal.Cycle != cycle {
-				return nil, falsify("the proof is malformed, or of another cycle")
-			}
-			if h.client.outdated(proof) {
-				return []ballot[*protocol.CommitProof]{{}}, nil
-			}
-			if err := h.client.Network().VerifyCommit(&proof); err != nil {
-				return nil, falsify(err)
-			}
-			return []ballot[*protocol.CommitProof]{{value: &proof, need: 1}}, nil
+			return []ballot[*protocol.CommitProof]{{value: proof, need: 1}}, nil
 		},
 	}
 	got, err := p.run(ctx)
@@ -164,4 +154,27 @@ func (h *Handle) ProveCommit(ctx context.Context, cycle uint64) (*protocol.Commi
 		return nil, err
 	}
 	return got[0], nil
+}
+
+// commitAt returns one authority's proof of a commit, once verified, or nil if that is outdated.
+func (h *Handle) commitAt(ctx context.Context, n *node, cycle uint64) (*protocol.CommitProof, error) {
+	authToken, err := h.authToken(n)
+	if err != nil {
+		return nil, err
+	}
+	m, err := n.proofs.GetCommitProof(ctx, &pb.GetCommitProofRequest{Pass: authToken, Cycle: cycle})
+	if err != nil {
+		return nil, err
+	}
+	proof, err := wire.Parse(m.Proof, protocol.ReadCommitProof)
+	if err != nil || proof.Proposal.Cycle != cycle {
+		return nil, falsify("the proof is malformed, or of another cycle")
+	}
+	if h.client.outdated(proof) {
+		return nil, nil
+	}
+	if err := h.client.Network().VerifyCommit(&proof); err != nil {
+		return nil, falsify(err)
+	}
+	return &proof, nil
 }

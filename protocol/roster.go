@@ -201,6 +201,14 @@ func (n *Network) CheckHandover(h Handover) error {
 	return nil
 }
 
+// WithoutHandovers returns the same network, knowing only the first roster. What either learns does not affect the other.
+func (n *Network) WithoutHandovers() *Network {
+	first, _ := n.RosterOf(0)
+	apart := *n
+	apart.rosters = newRosters(first)
+	return &apart
+}
+
 // Learn verifies handovers, oldest first, and adds the rosters that are new. Every configuration
 // version of the network then knows them.
 func (n *Network) Learn(handovers ...Handover) error {

@@ -33,8 +33,9 @@ only an authority's operator gets the council's part, and only a ledger's issuer
 ledger's. An audit needs all three parts in one folder. Export the council's first.
 
 Without --as it exports all three, with the keys that lie beside a test network's genesis.
-Only such a whole export replaces an earlier one, and only once all of it has come. A part
-is never written over another, so give each day's parts a new folder.
+Only such a whole export replaces an earlier one, and only if it extends that one. If not, the
+network has lost history: it exits with 3, and leaves the folder alone. A part is never written
+over another, so give each day's parts a new folder, and compare them with audit --extends.
 
 A large history can be divided among hosts. One exports with --shards none, which gives all
 but the shards' audit logs. After that, each of the others exports only some shards.`,
@@ -74,7 +75,10 @@ but the shards' audit logs. After that, each of the others exports only some sha
 		}
 		c := client.New(network, client.FailFast())
 		defer c.Close()
-		if err := audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr()); err != nil {
+		err = audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr())
+		if _, lost := errors.AsType[*audit.NotExtendedError](err); lost {
+			return exitError{error: err, code: exitNo}
+		} else if err != nil {
 			return withExitCode(err)
 		}
 		var files []string
@@ -108,7 +112,7 @@ func onlyShards(parts []audit.Part, text string, network *protocol.Network) ([]a
 }
 
 func auditCommand() *cobra.Command {
-	var genesis, dir, shards, reports string
+	var genesis, dir, shards, reports, earlier string
 	var cycle uint64
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -119,7 +123,9 @@ wrote, nets every cycle again, and follows each certificate to both ledgers' rec
 balances and supply, through every amendment and change of roster. It names the first
 thing that is wrong. A changed byte or a missing part is wrong too.
 
-An older export is sound as far as it goes, so look at the cycle in which it ends.
+An older export is sound as far as it goes, so look at the cycle in which it ends. So is
+that of a network which was restored from backups and went on. To find that, name an earlier
+export, or any parts of one, with --extends: this history must begin with the whole of it.
 
 Nearly all the work is in the shards, and can be divided among hosts. Each host audits
 some with --shards, and writes their reports in the folder --reports. Gather those on
@@ -132,6 +138,7 @@ its statement closes, and puts its report on standard error.
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
   korvane audit --history history --genesis genesis.json --json | jq .finding
+  korvane audit --history tuesday --extends monday
   korvane audit --history history --balances 4711 > balances.csv
   korvane audit --history history --shards 0-3 --reports reports
   korvane audit --history history --reports reports`,
@@ -141,6 +148,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
 	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
+	cmd.Flags().StringVar(&earlier, "extends", "", "`folder` of an earlier export, which this one must extend")
 	cmd.Flags().Uint64Var(&cycle, "balances", 0, "print the balances at the end of this `cycle`, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
@@ -150,8 +158,11 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 		if err != nil {
 			return err
 		}
+		if cmd.Flags().Changed("extends") && earlier == "" {
+			return exitError{error: errors.New("--extends names no folder"), code: exitUsage}
+		}
 		if shards != "" {
-			report, passed, err := auditShards(cmd, network, dir, reports, shards)
+			report, passed, err := auditShards(cmd, network, dir, reports, earlier, shards)
 			if err != nil {
 				return err
 			}
@@ -161,7 +172,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 		if cmd.Flags().Changed("balances") {
 			balancesOf = &cycle
 		}
-		report, passed, err := auditAll(cmd, network, dir, reports, balancesOf)
+		report, passed, err := auditAll(cmd, network, dir, reports, earlier, balancesOf)
 		if err != nil {
 			return err
 		}
@@ -201,10 +212,13 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle u
 	return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
 }
 
-func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports string, balancesOf *uint64) (_ *audit.Report, passed bool, _ error) {
+func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier string, balancesOf *uint64) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
 	if err == nil && reports != "" {
 		err = a.UseReports(reports)
+	}
+	if err == nil && earlier != "" {
+		err = a.Extends(earlier)
 	}
 	if err != nil {
 		return nil, false, err
@@ -219,7 +233,7 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports string
 	return report, passed, err
 }
 
-func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, list string) (_ *audit.ShardsReport, passed bool, _ error) {
+func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, list string) (_ *audit.ShardsReport, passed bool, _ error) {
 	shards, err := config.ParseShards(list, network.Shards)
 	if err == nil && (len(shards) == 0 || reports == "") {
 		err = errors.New("name at least one, and a folder for their --reports")
@@ -228,6 +242,9 @@ func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, li
 		return nil, false, exitError{error: fmt.Errorf("--shards: %w", err), code: exitUsage}
 	}
 	a, err := audit.NewOfShards(network, dir, shards)
+	if err == nil && earlier != "" {
+		err = a.Extends(earlier)
+	}
 	if err != nil {
 		return nil, false, err
 	}

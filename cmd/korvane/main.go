@@ -48,7 +48,7 @@ Every command has --json, and --help with an example.`,
 		withdrawCommand(), requestCancelCommand())
 	addGroup(root, "Say when a saved trade may settle:", holdCommand(), releaseHoldCommand(), urgentCommand())
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
-		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), verifyCommand())
+		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), confirmCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())
 	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())

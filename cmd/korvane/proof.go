@@ -139,7 +139,7 @@ a reader stops accepting once three of its five signers have been replaced. Each
 lists all commits before it, so after the next handover renew replaces the certificate by
 a path to that list, which never expires. Any member can renew any proof, however old.
 
-It exits with 3, and leaves the file alone, if the proof is false.`,
+It exits with 3, and leaves the file alone, if the proof is false or the network has lost it.`,
 		Example: "  korvane renew --member M0001 T1.proof",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -151,12 +151,50 @@ It exits with 3, and leaves the file alone, if the proof is false.`,
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
 		proof, err = c.Renew(ctx, proof)
-		if _, forged := errors.AsType[*client.FalseProofError](err); forged {
-			return exitError{error: err, code: exitNo}
-		} else if err != nil {
-			return err
+		if err != nil {
+			return withProofExitCode(err)
 		}
 		return c.saveProof(proof, args[0])
+	})
+}
+
+// withProofExitCode makes a no of a proof and a network that contradict each other.
+func withProofExitCode(err error) error {
+	_, forged := errors.AsType[*client.FalseProofError](err)
+	if _, lost := errors.AsType[*client.LostHistoryError](err); lost || forged {
+		return exitError{error: err, code: exitNo}
+	}
+	return err
+}
+
+func confirmCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "confirm FILE",
+		Short: "Check that the running network still stands by a proof",
+		Long: `Confirm holds a file from korvane prove against the running network. If all the nodes are
+restored from backups together they cannot tell, and a proof of what they have undone still
+passes korvane verify. Each commit names the one before, so your latest proof confirms all
+earlier cycles too. Any member can confirm any proof, however old. The file is not changed.
+
+It exits with 3 if the network has lost the history that the proof shows, or the proof is false.`,
+		Example: "  korvane confirm --member M0001 T1.proof",
+		Args:    cobra.ExactArgs(1),
+	}
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		proof, err := readProof(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		o, err := c.Confirm(ctx, proof)
+		if err != nil {
+			return withProofExitCode(err)
+		}
+		return c.print(map[string]any{"confirmed": true, "cycle": o.Cycle, "digest": protocol.Key(o.Digest)}, func(w io.Writer) {
+			fmt.Fprintf(w, "The network still has cycle %d, in which trade %q ended, as %x.\n", o.Cycle, o.TradeID, o.Digest[:])
+		})
 	})
 }
 

@@ -237,7 +237,13 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 }
 
 func (r *replay) export(ctx context.Context, genesisPath string) error {
-	if err := audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.timeout, r.Progress); err != nil {
+	var err error
+	if r.Local != nil {
+		err = audit.ExportTrial(ctx, r.client, r.History, genesisPath, r.timeout, r.Progress)
+	} else {
+		err = audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.timeout, r.Progress)
+	}
+	if err != nil {
 		return err
 	}
 	genesis, err := os.ReadFile(genesisPath)

@@ -46,6 +46,8 @@ type Audit struct {
 	fail func(error)
 	// balancesOf, unless it is nil, is the cycle whose balances are to be listed.
 	balancesOf *uint64
+	// extension is nil unless an earlier export is to be compared.
+	extension *Extension
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
@@ -124,7 +126,9 @@ func (a *Audit) Run(ctx context.Context) (*Report, error) {
 	}
 	report.Finding = a.first()
 	report.Passed = report.Finding == nil
-	if !report.Passed {
+	if report.Passed {
+		report.Extends = a.extension
+	} else {
 		report.Figures = nil
 	}
 	return report, nil

@@ -38,6 +38,7 @@ type ShardsReport struct {
 	Passed  bool          `json:"shards_passed"`
 	Genesis protocol.Key  `json:"genesis_hash"`
 	Shards  []ShardResult `json:"shards"`
+	Extends *Extension    `json:"extends,omitempty"`
 }
 
 // String gives the report in words.
@@ -51,6 +52,7 @@ func (r *ShardsReport) String() string {
 		}
 	}
 	if r.Passed {
+		text.WriteString(r.Extends.String())
 		text.WriteString("The audit is not complete until these reports have been audited with the council and the ledgers.\n")
 	}
 	return text.String()
@@ -79,6 +81,9 @@ func (a *Audit) RunShards(ctx context.Context, reports string) (*ShardsReport, e
 	report := &ShardsReport{Passed: true, Genesis: a.genesis.ID, Shards: a.replayShards(ctx, reports)}
 	for _, s := range report.Shards {
 		report.Passed = report.Passed && s.Finding == nil
+	}
+	if report.Passed {
+		report.Extends = a.extension
 	}
 	return report, context.Cause(ctx)
 }

@@ -45,14 +45,27 @@ func Files(net *protocol.Network, parts []Part) (files []string) {
 }
 
 // Export saves the parts in a folder, all or none, in the order given. It shows its progress on out, which may be nil.
-// Only a whole history replaces files, because the parts of two exports do not make a sound one.
+// Only a whole history replaces files, because the parts of two exports do not make a sound one. And it replaces only
+// what it extends: otherwise those files may be the last record of what was final, and the error has a [NotExtendedError].
 func Export(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
 	fill := func(staging string) error { return exportParts(ctx, c, staging, parts, timeout, out) }
-	files := Files(c.Network(), parts)
-	if len(files) == len(Files(c.Network(), AllParts(""))) {
-		return disk.ReplaceFiles(dir, fill)
+	if files := Files(c.Network(), parts); len(files) < len(allNames(c.Network())) {
+		return disk.AddFiles(dir, files, fill)
 	}
-	return disk.AddFiles(dir, files, fill)
+	return disk.ReplaceFiles(dir, func(staging string) error {
+		if _, err := earlierEnds(c.Network(), dir); err != nil {
+			return err // It need not take hours to find that the folder is another network's.
+		}
+		if err := fill(staging); err != nil {
+			return err
+		}
+		return requireExtension(ctx, c.Network(), staging, dir)
+	})
+}
+
+// ExportTrial saves the whole history of a network that was made for one run, in the place of any other.
+func ExportTrial(ctx context.Context, c *client.Client, dir, genesisFile string, timeout time.Duration, out io.Writer) error {
+	return disk.ReplaceFiles(dir, func(staging string) error { return exportParts(ctx, c, staging, AllParts(genesisFile), timeout, out) })
 }
 
 func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {

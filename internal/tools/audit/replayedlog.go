@@ -21,6 +21,8 @@ const (
 
 // A replayedLog is one audit log under audit.
 type replayedLog struct {
+	// earlier, unless it is nil, is what the audit log must extend.
+	earlier    *earlierEnd
 	signedHead protocol.Attestation
 	audit      *Audit
 	name       auditlog.Name
@@ -106,8 +108,7 @@ func (f hostFile) Read(into []byte) (int, error) {
 }
 
 func (r *replayedLog) skim(ctx context.Context) {
-	ignore := func(auditlog.Head, []byte) error { return nil }
-	if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return blocks.Skim(ignore) }); err != nil {
+	if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return r.earlier.skim(r.audit.genesis, blocks) }); err != nil {
 		r.note(&Finding{AuditRecord: auditRecord, What: err.Error()})
 	}
 }

@@ -17,6 +17,7 @@ type Report struct {
 	Currency protocol.Currency `json:"currency"`
 	Finding  *Finding          `json:"finding,omitempty"`
 	Figures  *Figures          `json:"figures,omitempty"`
+	Extends  *Extension        `json:"extends,omitempty"`
 }
 
 // Figures say what a sound history holds.
@@ -112,7 +113,7 @@ func (r *Report) String() string {
 	}
 	var text strings.Builder
 	f, w := r.Figures, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n\n", f.Cycles)
+	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n%s\n", f.Cycles, r.Extends)
 	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
