@@ -1,0 +1,184 @@
+//go:build long
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+// awaitHeadsKept waits until the nodes have left the present end of their group's log with another group.
+func (s *story) awaitHeadsKept(ids nodes) {
+	height := s.height(ids...)
+	s.await("the signed heads to be kept", func() bool {
+		return !slices.ContainsFunc(ids, func(id protocol.NodeID) bool {
+			kept, _ := strconv.ParseFloat(s.metric(id, "korvane_signed_head_height"), 64)
+			return uint64(kept) < height
+		})
+	})
+}
+
+// restoreBackups kills the nodes and gives them their backups. The function that it returns gives some their true data folders again.
+func (s *story) restoreBackups(ids nodes) (putBack func(...protocol.NodeID)) {
+	folders := func(ids nodes) (all []string) {
+		for _, id := range ids {
+			for _, process := range s.processes(id) {
+				all = append(all, process.DataDir())
+			}
+		}
+		return all
+	}
+	s.kill(ids...)
+	for _, folder := range folders(ids) {
+		s.must(errors.Join(os.RemoveAll(folder+".true"), os.Rename(folder, folder+".true")))
+	}
+	s.each(s.Local.Rollback, ids...)
+	return func(some ...protocol.NodeID) {
+		s.kill(some...)
+		for _, folder := range folders(some) {
+			s.must(errors.Join(os.RemoveAll(folder), os.Rename(folder+".true", folder)))
+		}
+	}
+}
+
+func (s *story) awaitStopped(ids nodes, forked bool) {
+	s.await(fmt.Sprint(ids, " to stop for want of their group's head"), func() bool {
+		return !slices.ContainsFunc(s.infos(ids), func(i client.Info) bool { return i.Signing || i.LackedHeight == 0 || forked && !i.Forked })
+	})
+}
+
+func (s *story) wantNoAnswer(call func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	if _, unanswered := errors.AsType[*client.UnansweredError](call(ctx)); !unanswered {
+		s.failf("a group that has lost its past answers a member")
+	}
+}
+
+func (s *story) mintCash(id string, amount uint64) {
+	s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: id, Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: amount}}})
+}
+
+// One operator restores all its replicas, within a cycle, so no receipt has told the council of the deposit that is lost.
+// The second time the council is out of reach, and the replicas go on until they have pruned the place where they forked.
+func TestALedgerThatIsRestoredFromBackupsStops(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("restored ledger"), harness.Korvane(t)
+	g.CycleMS = day.Milliseconds()
+	g.Version = protocol.FirstVersion
+	tellQuietlyWith(t, g, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog"), Relays: true}, 0, func(s *story) {
+		wantCash := func(amount uint64) {
+			s.await(fmt.Sprint("the member to have ", amount), func() bool {
+				held, err := s.as(outsider(1)).Positions(s.ctx, client.Query{})
+				s.must(err)
+				return held.Cash.Of(protocol.CashName).Available == amount
+			})
+		}
+		s.mintCash("first", 500)
+		s.each(s.Local.Backup, reserve...)
+		s.mintCash("second", 70)
+		s.awaitHeadsKept(reserve)
+
+		putBack := s.restoreBackups(reserve)
+		s.each(s.Local.StartNode, reserve...)
+		s.awaitStopped(reserve, false)
+		s.awaitStatus(program, "reserve/0 (lost history)", func(code int) bool { return code == 3 })
+		s.wantNoAnswer(func(ctx context.Context) error {
+			_, err := s.as(outsider(1)).Positions(ctx, client.Query{})
+			return err
+		})
+		putBack(reserve[0])
+		s.start(reserve[0])
+		s.awaitReady(reserve...)
+		wantCash(570)
+
+		putBack = s.restoreBackups(reserve)
+		s.must(s.Local.Partition(reserve...))
+		s.start(reserve...)
+		for lost := s.height(reserve...) + 16; slices.Min(s.bases(reserve)) <= lost; {
+			s.pad(protocol.ReserveLedger)
+		}
+		s.Local.Heal()
+		s.awaitStopped(reserve, true)
+		s.awaitStatus(program, "reserve/0 (other history)", func(code int) bool { return code == 3 })
+		putBack(reserve...)
+		s.start(reserve...)
+		wantCash(570)
+	})
+}
+
+// The trade is acknowledged, and its cycle is still open.
+func TestACouncilThatIsRestoredFromBackupsStopsWithItsWorkers(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("restored council")
+	tellOverDays(t, g, 1, 0, func(s *story) {
+		s.each(s.Local.Backup, authorities...)
+		trade := s.trade("acknowledged", s.Network.Day(1), 10)
+		s.wantAnswer(trade, protocol.Answer{Cycle: 1}, client.Pending)
+		s.awaitHeadsKept(authorities)
+
+		putBack := s.restoreBackups(authorities)
+		s.each(s.Local.StartNode, authorities...)
+		s.awaitStopped(authorities, false)
+		s.wantNoAnswer(func(ctx context.Context) error {
+			_, err := s.as(trade.Buyer).Status(ctx, trade.Identity)
+			return err
+		})
+		putBack(authorities[:3]...)
+		s.start(authorities[:3]...)
+		s.awaitReady(authorities...)
+		s.awaitState(trade, client.Pending)
+	})
+}
+
+func TestOutsidersCanTellThatAllFifteenWentBack(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("all restored"), harness.Korvane(t)
+	g.CycleMS = time.Minute.Milliseconds()
+	tellQuietly(t, g, 0, 0, func(s *story) {
+		dir := t.TempDir()
+		before, after, proof := filepath.Join(dir, "before"), filepath.Join(dir, "after"), filepath.Join(dir, "proof")
+		run := func(args ...string) string {
+			return s.operate(program, append(args, "--genesis", s.Local.GenesisPath())...)
+		}
+		s.mintCash("cash", 90)
+		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.wantText(run("export", "--history", before), "0 ")
+		s.each(s.Local.Pause, everyone...)
+		s.each(s.Local.Backup, everyone...)
+		s.each(s.Local.Resume, everyone...)
+
+		trade := s.trade("undone", s.Network.Day(1), 10)
+		s.wantAnswer(trade, protocol.Answer{Cycle: 1}, client.Pending)
+		s.passTime(40 * time.Second)
+		s.awaitCycle(1)
+		kept, err := s.as(trade.Buyer).Prove(s.ctx, trade.Identity)
+		s.must(err)
+		s.must(os.WriteFile(proof, kept.Encode(), 0o600))
+		confirm := []string{"confirm", proof, "--member", trade.Seller, "--key", s.Local.MemberKeyPath(trade.Seller)}
+		s.wantText(run(confirm...), "0 ", "still")
+		s.wantText(run("export", "--history", before), "0 ")
+
+		s.restoreBackups(everyone)
+		s.start(everyone...)
+		s.awaitCycle(1)
+		s.wantText(run(confirm...), "3 ", "has lost history")
+		s.wantText(run("export", "--history", before), "3 ", "does not extend")
+		s.wantText(run("export", "--history", after), "0 ")
+		s.wantText(run("audit", "--history", after), "0 ", "PASSED")
+		s.wantText(run("audit", "--history", after, "--extends", before), "3 ", "FAILED", "does not extend")
+		s.wantText(run("audit", "--history", before), "0 ", "1 settled")
+	})
+}
