@@ -294,3 +294,6 @@ That other reader also took the changes to test/independent:
 | The client sends a row again after `WAITING_FOR_LOCK` | Yes. The protocol calls that no answer. | Yes. Every row must still have its answer in the end. |
 | At the end, the client sends every side without a trade id again | Yes. A later trade may match such a side, and the judge never heard of it. | **No.** A side that the service had lost would be saved anew, and not missed. |
 | It sends only those that another side's acknowledgement names, and that have none of their own | This replaces the row above, and is the repair that the reader prescribed. | Yes, by the reader's reasoning. The code was not read again. The judge is unchanged. |
+
+`TestAMergeThatCannotWriteIsNotCalledDamage` tested a function that is gone. `TestOnlyDamageToAnIndexAsksForARestart` makes real merges fail with its four errors and five more, and
+`TestTheExitCodeGoesByTheCauseWhoeverMetIt` checks the codes. One case is reversed on purpose: a malformed volume now gives 1, since no restart repairs it. A second reader has yet to check this.
