@@ -16,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -474,7 +475,9 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	if err == nil && c.height > 0 {
 		r := wire.NewReader(c.snapshot)
 		f.auditLog.Restore(auditlog.ReadHead(r))
-		err = f.stateMachine.Restore(r.Rest())
+		if unread := f.stateMachine.Restore(r.Rest()); unread != nil {
+			err = fmt.Errorf("%w (%w)", disk.UnknownFormat(f.path(c.height)), unread)
+		}
 	}
 	if err != nil {
 		// The lock is kept, for nobody may read a state machine that does not match its records.

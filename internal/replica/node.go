@@ -24,7 +24,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -37,9 +36,6 @@ import (
 
 // RetryInterval is how long a node waits before it asks for something again.
 const RetryInterval = 100 * time.Millisecond
-
-// ErrDamaged is wrapped by a fatal error that starting again will repair.
-var ErrDamaged = errors.New("damage that a restart will repair")
 
 // A Node is one member of a group.
 type Node struct {
