@@ -245,6 +245,9 @@ type Info struct {
 	// not sign. If it is Forked it has another history there, and otherwise it has not come that far.
 	LackedHeight uint64
 	Forked       bool
+	// ProtocolVersion is the one in force there. LatestVersion is the latest that it and all its
+	// workers know, and ReadyVersion the one below which none of them can go back.
+	ProtocolVersion, LatestVersion, ReadyVersion int
 	// LogEpoch is the epoch whose keys decide the next block of its log.
 	LogEpoch uint32
 	// MissingArchiveDays counts the days of archived history that it is not known to have in full.
@@ -315,6 +318,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		Signing: m.Signing, Ready: m.Ready, Behind: m.Behind, LogEpoch: m.LogEpoch,
 		LackedHeight: m.LackedHeight, Forked: m.Forked,
 		MissingArchiveDays: m.MissingArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
+		ProtocolVersion: versionIn(m.ProtocolVersion), LatestVersion: versionIn(m.LatestVersion), ReadyVersion: versionIn(m.ReadyVersion),
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
 		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
@@ -332,6 +336,9 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 	copy(info.GenesisHash[:], m.GenesisHash)
 	return info, nil
 }
+
+// versionIn reads a protocol version, which the first release does not give.
+func versionIn(field uint32) int { return max(int(field), protocol.FirstVersion) }
 
 // An Equivocation is evidence, and the nodes that it was found here to incriminate.
 type Equivocation struct {

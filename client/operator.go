@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,6 +50,9 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	if err := m.Check(); err != nil {
 		return err
 	}
+	if !m.Known() {
+		return fmt.Errorf("the motion has a change that this program cannot read: %w", protocol.ErrUnknownVersion)
+	}
 	h, quorum := o.handle, protocol.Council.Quorum()
 	signed := protocol.Ballot{Motion: m, Approval: protocol.SignatureShare{Signer: o.authority}}
 	if err := h.sign(h.client.Network().MotionDigest(m), &signed.Approval.Signature); err != nil {
@@ -78,8 +82,10 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 }
 
 // Motions lists the motions that are open or have lately ended, oldest first, as five authorities do.
+// After them come the motions to switch the protocol version that have yet to reach the log.
 func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 	h, quorum := o.handle, protocol.Council.Quorum()
+	var petitions petitionLists
 	p := poll[[]MotionStatus]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum,
 		same: func(a, b []MotionStatus) bool { return slices.EqualFunc(a, b, sameMotionStatus) },
@@ -92,6 +98,7 @@ func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 			if err != nil {
 				return nil, err
 			}
+			petitions.note(n.id, response.Petitions)
 			motionStatuses := make([]MotionStatus, len(response.Dockets))
 			for i, m := range response.Dockets {
 				motionStatuses[i], err = h.client.toMotionStatus(m)
@@ -103,7 +110,10 @@ func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 		},
 	}
 	got, err := p.run(ctx)
-	return got[0], err
+	if err != nil {
+		return nil, err
+	}
+	return append(got[0], petitions.besides(h.client.Network(), got[0])...), nil
 }
 
 func (c *Client) toMotionStatus(m *pb.Docket) (MotionStatus, error) {

@@ -107,6 +107,13 @@ var changeForms = []changeForm{
 	{usage: "repair-schedule", help: "after wrong clocks have cut cycles early, go by this computer's time; must stand alone", parse: func([]string) (protocol.Change, error) {
 		return protocol.RepairSchedule{Cycle: 2, CutoffMS: 1}, nil // The command fills these in, once it has asked the authorities.
 	}},
+	{usage: "version NUMBER", help: "switch to the next protocol version, once every node is ready; must stand alone", parse: func(args []string) (protocol.Change, error) {
+		version, err := strconv.Atoi(args[0])
+		if err == nil && version > protocol.Version {
+			err = fmt.Errorf("this program knows only up to protocol version %d", protocol.Version)
+		}
+		return protocol.SetVersion{Version: version}, err
+	}},
 	{usage: "replace-operator AUTHORITY KEY", help: "give an authority's vote to another key", parse: func(args []string) (protocol.Change, error) {
 		authority, badAuthority := parseAuthority(args[0])
 		key, badKey := parseKey(args[1])

@@ -110,6 +110,7 @@ func proposeCommand() *cobra.Command {
 	v := voter{votes: true}
 	var m protocol.Motion
 	var life time.Duration
+	var behind leftBehind
 	cmd := &cobra.Command{
 		Use:   "propose CHANGE...",
 		Short: "Propose a motion, and be the first to approve it",
@@ -129,12 +130,16 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 			if err != nil {
 				return err
 			}
-			return m.Check()
+			if err := m.Check(); err != nil {
+				return err
+			}
+			return behind.parse(m)
 		},
 	}
 	cmd.Flags().StringVar(&m.Note, "note", "", "your reasons, in a line; once the motion is enacted, anybody can read it")
 	annotate(cmd, mayBeEmpty, "note")
 	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open; a repair of the schedule stays open until its cycle is cut")
+	cmd.Flags().StringSliceVar(&behind.names, "leave-behind", nil, "with version: the `nodes` to cut off and not wait for, such as authority/6,titlenet/3")
 	v.waitFlag(cmd)
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
 		if _, ok := m.Repair(); ok {
@@ -147,10 +152,16 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 			}
 			m.Changes[0] = repair
 		}
+		if change, ok := m.SetsVersion(); ok {
+			m.Changes[0] = v.connections.Network().SwitchTo(change.Version, behind.seats...)
+		}
 		m.Mover = uint8(v.seat)
 		m.Repairs = v.connections.Network().Repairs
 		if err := v.connections.Network().Allows(m); err != nil {
 			return exitError{error: fmt.Errorf("it could not be enacted: %w", err), code: exitNo}
+		}
+		if err := v.checkInstalled(ctx, m); err != nil {
+			return err
 		}
 		// Proposing again would make a second motion.
 		how := fmt.Sprintf("use 'korvane motion approve' with the digest %x", v.connections.Network().MotionDigest(m))
@@ -315,6 +326,8 @@ type motionView struct {
 	Obstacle string `json:"obstacle,omitzero"`
 
 	repair *protocol.RepairSchedule // if that is its change
+	// switches says that it sets the protocol version.
+	switches bool
 }
 
 func (v *voter) printMotionStatus(d client.MotionStatus) error {
@@ -324,6 +337,7 @@ func (v *voter) printMotionStatus(d client.MotionStatus) error {
 	for _, change := range d.Motion.Changes {
 		view.Changes = append(view.Changes, change.String())
 	}
+	_, view.switches = d.Motion.SetsVersion()
 	if repair, ok := d.Motion.Repair(); ok {
 		view.repair = &repair
 	} else {
@@ -364,6 +378,8 @@ func (m motionView) text(w io.Writer) {
 	case m.repair != nil:
 		fmt.Fprintf(w, "  It is open. The fifth approval enacts it at once, and it lapses if cycle %d is cut first.\n", m.repair.Cycle)
 		fmt.Fprintf(w, "  Check that cut-off against a clock that you trust. By this computer's, the time is %s.\n", time.Now().UTC().Format(time.RFC3339))
+	case m.switches && len(m.Approvers) >= protocol.Council.Quorum():
+		fmt.Fprintf(w, "  It is open. The first cut after every node is ready enacts it: see korvane status. It lapses if they are not by %s.\n", m.Lapses.Format(time.RFC3339))
 	case len(m.Approvers) >= protocol.Council.Quorum():
 		fmt.Fprintln(w, "  It is open. The next cut enacts it, unless an older motion goes first and makes it void or replaces one of its approvers.")
 	default:
@@ -397,6 +413,7 @@ Each is verified here: five operators approved it, and five authorities signed t
 			err = errors.Join(err, v.printMotionStatus(d))
 		}
 		if err == nil && !v.json {
+			fmt.Fprintf(cmd.OutOrStdout(), "Protocol version %d.\n", net.ProtocolVersion())
 			settlement := map[bool]string{false: "running", true: "halted"}[net.Halted]
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Configuration version %d: cycles of %v, exclusion by %s, %s effort, carry limit %d, deadline %v. Settlement is %s.\n",
 				net.ConfigVersion, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.Effort, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)

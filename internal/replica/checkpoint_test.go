@@ -73,7 +73,7 @@ func TestABadCheckpointIsNeitherUsedNorOffered(t *testing.T) {
 
 func TestADataFolderOfAnOlderFormatIsRefusedAndLeftUntouched(t *testing.T) {
 	c := &config.Node{DataDir: t.TempDir(), Network: new(protocol.Network)}
-	label := strings.Replace(ownerLabel(c), fmt.Sprint("format ", diskFormat), fmt.Sprint("format ", diskFormat-1), 1)
+	label := fmt.Sprint(ownerName(c), inFormat, firstFormat-1)
 	path := filepath.Join(c.DataDir, "owner")
 	must(0, writeSealed(path, []byte(label)))
 	_, err := Open(Options{Config: c, Log: slog.Default()}, noRole{}, Alone{})
@@ -86,7 +86,7 @@ func TestADataFolderOfAnOlderFormatIsRefusedAndLeftUntouched(t *testing.T) {
 }
 
 func TestADataFolderServesOneNode(t *testing.T) {
-	c := config.Node{DataDir: t.TempDir(), Network: new(protocol.Network)}
+	c := config.Node{DataDir: t.TempDir(), Network: &protocol.Network{Genesis: protocol.DefaultGenesis("")}}
 	lock, err := lockDataFolder(&c, slog.Default())
 	if err != nil {
 		t.Fatal(err)

@@ -25,7 +25,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"io"
 	"path/filepath"
 	"time"
 
@@ -48,11 +47,12 @@ type Node struct {
 	Health    *Health
 	Evidence  *EvidenceFile
 	Proposers *ProposerRecords
+	// Workers, at a council process, gives their [Versions]. Set it before the node runs.
+	Workers func() Versions
 
 	role       Role
 	history    *history // nil if it has a mirror
 	forwarders *forwarders
-	lock       io.Closer // on the data folder
 }
 
 // Open opens the data folder of a node that has a log of its own. Add followers and inboxes, then call Run.
@@ -94,6 +94,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.Registrar.OnPeerReplaced(log.Replaced)
 	n.Links.Handle(TopicLog, links.hear(log))
 	n.Links.Serve(TopicLog, links.serve(log))
+	n.Links.Serve(TopicReadiness, n.serveReadiness)
 	return n, n.guardHeads(log)
 }
 
@@ -109,11 +110,12 @@ func OpenMirror(o Options, mirror Mirror, siblings Siblings) (*Node, error) {
 
 // assemble makes each part from those before it.
 func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
-	lock, err := lockDataFolder(self.Config, self.Log)
+	folder, err := lockDataFolder(self.Config, self.Log)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Self: self, role: role, lock: lock}
+	self.Folder = folder
+	n := &Node{Self: self, role: role}
 	n.Fetcher, err = openFetcher(self, siblings)
 	if err != nil {
 		return nil, err
@@ -143,13 +145,19 @@ func (n *Node) Run(ctx context.Context) error {
 	n.export()
 	for _, task := range append(n.tasks, n.watchClock, n.catchUp) {
 		go func() {
-			if err := task(ctx); err != nil && ctx.Err() == nil {
+			if err := runTask(ctx, task); err != nil && ctx.Err() == nil {
 				n.Fatal(err)
 			}
 		}()
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// runTask makes an error of a state machine's stop at a protocol version that it does not know. Any lock on that state machine stays held.
+func runTask(ctx context.Context, task func(context.Context) error) (err error) {
+	defer machine.CatchUnknown(&err)
+	return task(ctx)
 }
 
 // catchUp is the signing guard.
@@ -203,8 +211,7 @@ func (n *Node) vet(data []byte) bool {
 	case e.Claim.Kind == protocol.Mandates:
 		return n.role.Timely(machine.FromMembers(e, protocol.ReadMandate)) && machine.Signed(n.Net(), n.Group, e)
 	case e.Claim.Kind == protocol.Moved:
-		ballot, ok := machine.BallotIn(e)
-		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)
+		return n.approved(e)
 	case e.Claim.Kind == protocol.NewRoster:
 		return n.Registrar.awaits(e.Claim.Number)
 	case e.Claim.Kind == protocol.ClosingBalances:

@@ -43,6 +43,10 @@ type Self struct {
 	Options
 	ID    protocol.NodeID
 	Group protocol.Group
+	// Folder is set when the node is opened.
+	Folder *DataFolder
+
+	switching atomic.Pointer[protocol.SetVersion] // see ExpectSwitch
 
 	configVersion atomic.Pointer[protocol.Network] // see Net
 	ready         atomic.Bool                      // it has passed its signing guard
@@ -64,7 +68,9 @@ func newSelf(o Options, mirror Mirror) *Self {
 	if o.Enquire == nil {
 		o.Enquire = enquireFrom(o.Config)
 	}
-	return &Self{Options: o, ID: o.Config.ID, Group: o.Config.ID.Group(), mirror: mirror}
+	s := &Self{Options: o, ID: o.Config.ID, Group: o.Config.ID.Group(), mirror: mirror}
+	s.Links = gatedLinks{Network: o.Links, shut: s.leftBehind}
+	return s
 }
 
 // Net returns the latest configuration version that any state machine of this node has reached. A
@@ -72,7 +78,13 @@ func newSelf(o Options, mirror Mirror) *Self {
 func (s *Self) Net() *protocol.Network { return cmp.Or(s.configVersion.Load(), s.Config.Network) }
 
 // LearnConfigVersion tells the node of a configuration version that a state machine has reached, or that a preview of the log has found.
+// A node on an empty or an old folder has signed no readiness there, so its format is raised here, before anything is saved or signed.
 func (s *Self) LearnConfigVersion(net *protocol.Network) {
+	if s.Folder != nil {
+		if err := s.Folder.Raise(net.ProtocolVersion()); err != nil {
+			s.Fatal(err)
+		}
+	}
 	for known := s.configVersion.Load(); known == nil || known.ConfigVersion < net.ConfigVersion; known = s.configVersion.Load() {
 		s.configVersion.CompareAndSwap(known, net)
 	}

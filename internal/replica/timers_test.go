@@ -117,7 +117,7 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 		// A process never closes these, but a bubble cannot end while their goroutines run.
 		t.Cleanup(func() {
 			synctest.Wait()
-			if err := errors.Join(n.Registrar.consensusLog.Close(), f.archive.Close(), n.Fetcher.Blobs.Close(), n.Fetcher.lasting.Close(), n.lock.Close()); err != nil {
+			if err := errors.Join(n.Registrar.consensusLog.Close(), f.archive.Close(), n.Fetcher.Blobs.Close(), n.Fetcher.lasting.Close(), n.Folder.Close()); err != nil {
 				t.Error(err)
 			}
 		})

@@ -19,6 +19,11 @@ const (
 	TopicProgress   transport.Topic = 41 // how far the sender's state machines have come, every RetryInterval
 	TopicHeads      transport.Topic = 70 // see package heads; as a call: an epoch, for the signed heads that the caller's group has deposited
 
+	// From an authority, about a switch of the protocol version.
+
+	TopicPetitions transport.Topic = 80 // to the other authorities: the open petitions
+	TopicReadiness transport.Topic = 81 // call: a petition with five approvals, for the node's readiness
+
 	// Between authorities, about their shards. The server wing handles these.
 
 	TopicBatch  transport.Topic = 8  // a batch of obligations, to check and store

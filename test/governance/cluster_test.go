@@ -51,12 +51,15 @@ func newKey(name string) *edsig.PrivateKey { return edsig.NewKey(sha256.Sum256([
 
 // start runs nodes that prune their logs within seconds, so that one which is wiped can learn
 // the amendments only from a checkpoint. Two authorities keep their shards in workers.
-func start(t *testing.T) *cluster {
+func start(t *testing.T, edits ...func(*protocol.Genesis)) *cluster {
 	g := protocol.DefaultGenesis("governance")
 	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Shards, g.Securities = 250, time.Hour.Milliseconds(), 1<<20, 2, []string{bond, doomedBond}
 	for _, name := range append(traders, others...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
+	}
+	for _, edit := range edits {
+		edit(&g)
 	}
 	local := harness.Cluster(t, g, localnet.Options{
 		Binary:    harness.Build(t, "korvane.example/korvane/test/faults/shortlog"),

@@ -77,7 +77,7 @@ func (x Docket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Docket_State.Descriptor instead.
 func (Docket_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{4, 0}
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type CastBallotRequest struct {
@@ -224,7 +224,9 @@ func (x *GetMotionsRequest) GetPass() *Pass {
 type GetMotionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Dockets       []*Docket `protobuf:"bytes,1,rep,name=dockets,proto3" json:"dockets,omitempty"`
+	Dockets []*Docket `protobuf:"bytes,1,rep,name=dockets,proto3" json:"dockets,omitempty"`
+	// Authorities need not agree on these. Check each approval, and add them up.
+	Petitions     []*Petition `protobuf:"bytes,2,rep,name=petitions,proto3" json:"petitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,67 @@ func (x *GetMotionsResponse) GetDockets() []*Docket {
 	return nil
 }
 
+func (x *GetMotionsResponse) GetPetitions() []*Petition {
+	if x != nil {
+		return x.Petitions
+	}
+	return nil
+}
+
+// A motion to switch the protocol version, with the approvals that this authority has gathered outside the log.
+type Petition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the encoding of docs/PROTOCOL.md.
+	Petition      []byte       `protobuf:"bytes,1,opt,name=petition,proto3" json:"petition,omitempty"`
+	State         Docket_State `protobuf:"varint,2,opt,name=state,proto3,enum=korvane.v1.Docket_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Petition) Reset() {
+	*x = Petition{}
+	mi := &file_korvane_v1_governance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Petition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Petition) ProtoMessage() {}
+
+func (x *Petition) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_governance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Petition.ProtoReflect.Descriptor instead.
+func (*Petition) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Petition) GetPetition() []byte {
+	if x != nil {
+		return x.Petition
+	}
+	return nil
+}
+
+func (x *Petition) GetState() Docket_State {
+	if x != nil {
+		return x.State
+	}
+	return Docket_STATE_UNSPECIFIED
+}
+
 // A motion's status: the motion, and what has become of it.
 type Docket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +345,7 @@ type Docket struct {
 
 func (x *Docket) Reset() {
 	*x = Docket{}
-	mi := &file_korvane_v1_governance_proto_msgTypes[4]
+	mi := &file_korvane_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +357,7 @@ func (x *Docket) String() string {
 func (*Docket) ProtoMessage() {}
 
 func (x *Docket) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_governance_proto_msgTypes[4]
+	mi := &file_korvane_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +370,7 @@ func (x *Docket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Docket.ProtoReflect.Descriptor instead.
 func (*Docket) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Docket) GetMotion() []byte {
@@ -350,7 +413,7 @@ type GetAmendmentsRequest struct {
 
 func (x *GetAmendmentsRequest) Reset() {
 	*x = GetAmendmentsRequest{}
-	mi := &file_korvane_v1_governance_proto_msgTypes[5]
+	mi := &file_korvane_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +425,7 @@ func (x *GetAmendmentsRequest) String() string {
 func (*GetAmendmentsRequest) ProtoMessage() {}
 
 func (x *GetAmendmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_governance_proto_msgTypes[5]
+	mi := &file_korvane_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +438,7 @@ func (x *GetAmendmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAmendmentsRequest.ProtoReflect.Descriptor instead.
 func (*GetAmendmentsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetAmendmentsRequest) GetAfter() uint32 {
@@ -404,7 +467,7 @@ type GetAmendmentsResponse struct {
 
 func (x *GetAmendmentsResponse) Reset() {
 	*x = GetAmendmentsResponse{}
-	mi := &file_korvane_v1_governance_proto_msgTypes[6]
+	mi := &file_korvane_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +479,7 @@ func (x *GetAmendmentsResponse) String() string {
 func (*GetAmendmentsResponse) ProtoMessage() {}
 
 func (x *GetAmendmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_governance_proto_msgTypes[6]
+	mi := &file_korvane_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +492,7 @@ func (x *GetAmendmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAmendmentsResponse.ProtoReflect.Descriptor instead.
 func (*GetAmendmentsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAmendmentsResponse) GetAmendments() []*SealedAmendment {
@@ -459,7 +522,7 @@ type SealedAmendment struct {
 
 func (x *SealedAmendment) Reset() {
 	*x = SealedAmendment{}
-	mi := &file_korvane_v1_governance_proto_msgTypes[7]
+	mi := &file_korvane_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +534,7 @@ func (x *SealedAmendment) String() string {
 func (*SealedAmendment) ProtoMessage() {}
 
 func (x *SealedAmendment) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_governance_proto_msgTypes[7]
+	mi := &file_korvane_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +547,7 @@ func (x *SealedAmendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedAmendment.ProtoReflect.Descriptor instead.
 func (*SealedAmendment) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealedAmendment) GetAmendment() []byte {
@@ -520,9 +583,13 @@ const file_korvane_v1_governance_proto_rawDesc = "" +
 	"\x12CastBallotResponse\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\"9\n" +
 	"\x11GetMotionsRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"B\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"v\n" +
 	"\x12GetMotionsResponse\x12,\n" +
-	"\adockets\x18\x01 \x03(\v2\x12.korvane.v1.DocketR\adockets\"\xe9\x01\n" +
+	"\adockets\x18\x01 \x03(\v2\x12.korvane.v1.DocketR\adockets\x122\n" +
+	"\tpetitions\x18\x02 \x03(\v2\x14.korvane.v1.PetitionR\tpetitions\"V\n" +
+	"\bPetition\x12\x1a\n" +
+	"\bpetition\x18\x01 \x01(\fR\bpetition\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.korvane.v1.Docket.StateR\x05state\"\xe9\x01\n" +
 	"\x06Docket\x12\x16\n" +
 	"\x06motion\x18\x01 \x01(\fR\x06motion\x12\x1c\n" +
 	"\tapprovers\x18\x02 \x01(\rR\tapprovers\x12.\n" +
@@ -568,38 +635,41 @@ func file_korvane_v1_governance_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_governance_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_korvane_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_korvane_v1_governance_proto_goTypes = []any{
 	(Docket_State)(0),             // 0: korvane.v1.Docket.State
 	(*CastBallotRequest)(nil),     // 1: korvane.v1.CastBallotRequest
 	(*CastBallotResponse)(nil),    // 2: korvane.v1.CastBallotResponse
 	(*GetMotionsRequest)(nil),     // 3: korvane.v1.GetMotionsRequest
 	(*GetMotionsResponse)(nil),    // 4: korvane.v1.GetMotionsResponse
-	(*Docket)(nil),                // 5: korvane.v1.Docket
-	(*GetAmendmentsRequest)(nil),  // 6: korvane.v1.GetAmendmentsRequest
-	(*GetAmendmentsResponse)(nil), // 7: korvane.v1.GetAmendmentsResponse
-	(*SealedAmendment)(nil),       // 8: korvane.v1.SealedAmendment
-	(*Pass)(nil),                  // 9: korvane.v1.Pass
-	(*Refusal)(nil),               // 10: korvane.v1.Refusal
+	(*Petition)(nil),              // 5: korvane.v1.Petition
+	(*Docket)(nil),                // 6: korvane.v1.Docket
+	(*GetAmendmentsRequest)(nil),  // 7: korvane.v1.GetAmendmentsRequest
+	(*GetAmendmentsResponse)(nil), // 8: korvane.v1.GetAmendmentsResponse
+	(*SealedAmendment)(nil),       // 9: korvane.v1.SealedAmendment
+	(*Pass)(nil),                  // 10: korvane.v1.Pass
+	(*Refusal)(nil),               // 11: korvane.v1.Refusal
 }
 var file_korvane_v1_governance_proto_depIdxs = []int32{
-	9,  // 0: korvane.v1.CastBallotRequest.pass:type_name -> korvane.v1.Pass
-	10, // 1: korvane.v1.CastBallotResponse.refusal:type_name -> korvane.v1.Refusal
-	9,  // 2: korvane.v1.GetMotionsRequest.pass:type_name -> korvane.v1.Pass
-	5,  // 3: korvane.v1.GetMotionsResponse.dockets:type_name -> korvane.v1.Docket
-	0,  // 4: korvane.v1.Docket.state:type_name -> korvane.v1.Docket.State
-	8,  // 5: korvane.v1.GetAmendmentsResponse.amendments:type_name -> korvane.v1.SealedAmendment
-	1,  // 6: korvane.v1.GovernanceService.CastBallot:input_type -> korvane.v1.CastBallotRequest
-	3,  // 7: korvane.v1.GovernanceService.GetMotions:input_type -> korvane.v1.GetMotionsRequest
-	6,  // 8: korvane.v1.GovernanceService.GetAmendments:input_type -> korvane.v1.GetAmendmentsRequest
-	2,  // 9: korvane.v1.GovernanceService.CastBallot:output_type -> korvane.v1.CastBallotResponse
-	4,  // 10: korvane.v1.GovernanceService.GetMotions:output_type -> korvane.v1.GetMotionsResponse
-	7,  // 11: korvane.v1.GovernanceService.GetAmendments:output_type -> korvane.v1.GetAmendmentsResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 0: korvane.v1.CastBallotRequest.pass:type_name -> korvane.v1.Pass
+	11, // 1: korvane.v1.CastBallotResponse.refusal:type_name -> korvane.v1.Refusal
+	10, // 2: korvane.v1.GetMotionsRequest.pass:type_name -> korvane.v1.Pass
+	6,  // 3: korvane.v1.GetMotionsResponse.dockets:type_name -> korvane.v1.Docket
+	5,  // 4: korvane.v1.GetMotionsResponse.petitions:type_name -> korvane.v1.Petition
+	0,  // 5: korvane.v1.Petition.state:type_name -> korvane.v1.Docket.State
+	0,  // 6: korvane.v1.Docket.state:type_name -> korvane.v1.Docket.State
+	9,  // 7: korvane.v1.GetAmendmentsResponse.amendments:type_name -> korvane.v1.SealedAmendment
+	1,  // 8: korvane.v1.GovernanceService.CastBallot:input_type -> korvane.v1.CastBallotRequest
+	3,  // 9: korvane.v1.GovernanceService.GetMotions:input_type -> korvane.v1.GetMotionsRequest
+	7,  // 10: korvane.v1.GovernanceService.GetAmendments:input_type -> korvane.v1.GetAmendmentsRequest
+	2,  // 11: korvane.v1.GovernanceService.CastBallot:output_type -> korvane.v1.CastBallotResponse
+	4,  // 12: korvane.v1.GovernanceService.GetMotions:output_type -> korvane.v1.GetMotionsResponse
+	8,  // 13: korvane.v1.GovernanceService.GetAmendments:output_type -> korvane.v1.GetAmendmentsResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_governance_proto_init() }
@@ -614,7 +684,7 @@ func file_korvane_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_governance_proto_rawDesc), len(file_korvane_v1_governance_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3539,6 +3539,11 @@ type GetInfoResponse struct {
 	StoredCycle uint64 `protobuf:"varint,64,opt,name=stored_cycle,json=storedCycle,proto3" json:"stored_cycle,omitempty"`
 	// At an authority, with its workers.
 	Intake *IntakeBacklog `protobuf:"bytes,65,opt,name=intake,proto3" json:"intake,omitempty"`
+	// The protocol version in force there, the latest that it and all its workers know, and the one below
+	// which none of them can go back. The first release leaves all three at 0, which means 1.
+	ProtocolVersion uint32 `protobuf:"varint,80,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	LatestVersion   uint32 `protobuf:"varint,81,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	ReadyVersion    uint32 `protobuf:"varint,82,opt,name=ready_version,json=readyVersion,proto3" json:"ready_version,omitempty"`
 	// Unless it is 0, its history lacks the head that its group signed at this block, so it does not sign or answer.
 	// It has another history there if it is forked, and otherwise has not come that far.
 	LackedHeight  uint64 `protobuf:"varint,90,opt,name=lacked_height,json=lackedHeight,proto3" json:"lacked_height,omitempty"`
@@ -3743,6 +3748,27 @@ func (x *GetInfoResponse) GetIntake() *IntakeBacklog {
 		return x.Intake
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetReadyVersion() uint32 {
+	if x != nil {
+		return x.ReadyVersion
+	}
+	return 0
 }
 
 func (x *GetInfoResponse) GetLackedHeight() uint64 {
@@ -4288,7 +4314,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xb6\x06\n" +
+	"\x0eGetInfoRequest\"\xad\a\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4313,7 +4339,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
 	"\x14missing_archive_days\x18? \x01(\rR\x12missingArchiveDays\x12!\n" +
 	"\fstored_cycle\x18@ \x01(\x04R\vstoredCycle\x121\n" +
-	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\x12#\n" +
+	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\x12)\n" +
+	"\x10protocol_version\x18P \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0elatest_version\x18Q \x01(\rR\rlatestVersion\x12#\n" +
+	"\rready_version\x18R \x01(\rR\freadyVersion\x12#\n" +
 	"\rlacked_height\x18Z \x01(\x04R\flackedHeight\x12\x16\n" +
 	"\x06forked\x18[ \x01(\bR\x06forked\"\x9a\x02\n" +
 	"\rIntakeBacklog\x12!\n" +

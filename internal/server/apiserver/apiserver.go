@@ -164,6 +164,10 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	if info.ClosedCycle > 0 {
 		info.OpenedMs = n.Net().Opened(info.ClosedCycle + 1).UnixMilli()
 	}
+	versions := n.Versions()
+	info.ProtocolVersion = uint32(n.Net().ProtocolVersion())
+	info.LatestVersion = uint32(versions.Latest)
+	info.ReadyVersion = uint32(versions.Ready)
 	info.NowMs = n.Now().UnixMilli()
 	info.ClockJumpMs = n.Clock.Jump().Milliseconds()
 	staff := s.staffing()

@@ -33,6 +33,7 @@ type authority struct {
 	receipts   [len(protocol.Groups)]*replica.Inbox
 	held       protocol.Slot // what the log was last held for, so that an attempt holds it only once
 	lookahead  *lookahead
+	canvasser  *canvasser
 	scheduler  *scheduler
 	watch      *watch
 	mandates   atomic.Pointer[mandatesInForce]
@@ -103,6 +104,10 @@ func (a *authority) convene() (err error) {
 	}
 	a.clock = newClock(n, a.shards.PauseChecks)
 	a.lookahead = newLookahead(n, a.council, a.clock)
+	a.canvasser, err = openCanvasser(n, a.lookahead)
+	if err != nil {
+		return err
+	}
 	for _, ledger := range protocol.Ledgers {
 		n.Attester.Publishes(protocol.Instruction, int(ledger), a.council.Records())
 		a.receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
@@ -122,6 +127,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.node.HoldFor(maxHold, awaited...)
 	}
 	a.clock.observe(c)
+	a.node.ExpectSwitch(c.Governance().Switching())
 	for _, ledger := range protocol.Ledgers {
 		a.receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))
 		a.receipts[ledger].Taken(c.Received(ledger))

@@ -7,7 +7,6 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
-	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
@@ -34,8 +33,11 @@ func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBall
 	}
 	defer leave()
 	ballot, err := wire.Parse(request.Ballot, protocol.ReadBallot)
-	if err != nil {
+	if err != nil || !ballot.Motion.Known() {
 		return nil, api.Error(protocol.Malformed)
+	}
+	if _, ok := ballot.Motion.SetsVersion(); ok {
+		return g.petition(ctx, request.Pass, ballot)
 	}
 
 	var reason protocol.Reason
@@ -57,18 +59,35 @@ func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBall
 	return &pb.CastBallotResponse{Refusal: api.Refusal(reason, "")}, nil
 }
 
+// petition takes an approval of a switch of the protocol version, which goes to this authority's disk and not to the log.
+func (g *governanceService) petition(ctx context.Context, pass *pb.Pass, ballot protocol.Ballot) (*pb.CastBallotResponse, error) {
+	state, err := g.canvasser.governance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reason, err := g.canvasser.take(state, ballot)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CastBallotResponse{Refusal: api.Refusal(apiserver.Sure(state.Network(), pass, reason), "")}, nil
+}
+
 func (g *governanceService) GetMotions(ctx context.Context, request *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
 	leave, err := g.operators.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	var motionStatuses []governance.MotionStatus
-	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { motionStatuses = c.Governance().MotionStatuses() }); err != nil {
+	state, err := g.canvasser.governance(ctx)
+	if err != nil {
 		return nil, err
 	}
 	response := new(pb.GetMotionsResponse)
-	for _, d := range motionStatuses {
+	for _, d := range g.canvasser.statuses(state) {
+		p := protocol.Petition{Motion: d.Motion, Approvals: d.Approvals}
+		response.Petitions = append(response.Petitions, &pb.Petition{Petition: p.Append(nil), State: pb.Docket_State(d.State)})
+	}
+	for _, d := range state.MotionStatuses() {
 		m := &pb.Docket{Motion: d.Motion.Append(nil), State: pb.Docket_State(d.State), Cycle: d.Cycle}
 		for _, approval := range d.Approvals {
 			m.Approvers |= 1 << approval.Signer

@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/logtail"
+	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
@@ -24,7 +25,13 @@ import (
 // serveWorkers answers the calls of this authority's workers, apart from their reports, which the scheduler takes.
 func (a *authority) serveWorkers() {
 	n := a.node
-	logtail.Serve(n)
+	readers, started := logtail.Serve(n), time.Now()
+	n.Workers = func() replica.Versions {
+		staff, versions := a.scheduler.staffing(), readers.Versions(a.scheduler.live())
+		// The list of workers begins empty at each start.
+		versions.Unheard = len(staff.Silent) > 0 || len(staff.Unserved) > 0 || time.Since(started) < 2*placement.SilentAfter
+		return versions
+	}
 	n.Links.Serve(replica.TopicOutcomes, n.ForOwn(a.serveOutcomes))
 	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(a.serveOwnBlobs))
 	n.Links.Serve(replica.TopicKeepBlob, n.ForOwn(a.keepBlob))

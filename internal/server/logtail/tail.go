@@ -66,8 +66,9 @@ func readTailReply(r *wire.Reader) tailReply {
 }
 
 // Serve lets a council process's workers read its log and submit to it.
-func Serve(n *replica.Node) {
-	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, request) }))
+func Serve(n *replica.Node) *Readers {
+	readers := new(Readers)
+	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, readers, request) }))
 	n.Links.Handle(replica.TopicSubmit, n.FromOwn(func(entry []byte) { _ = n.Orderer.Log().Submit(entry, true) })) // the worker tries again
 	n.Links.Handle(replica.TopicBlame, n.FromOwn(func(msg []byte) {
 		r := wire.NewReader(msg)
@@ -83,13 +84,15 @@ func Serve(n *replica.Node) {
 			n.Orderer.Log().Backfill(height)
 		}
 	}))
+	return readers
 }
 
 // serveTail waits a moment for the first block, so that a worker has each as soon as it is decided.
-func serveTail(n *replica.Node, request []byte) ([]byte, error) {
+func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error) {
 	log, r := n.Orderer.Log(), wire.NewReader(request)
 	from := r.Uint()
 	epoch := r.Uint32()
+	versioned := readers.hear(r)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -107,14 +110,18 @@ func serveTail(n *replica.Node, request []byte) ([]byte, error) {
 	reply.ready = n.Ready()
 	reply.status = log.Status()
 	reply.handovers = n.Net().HandoversAfter(epoch)
-	return reply.encode(), nil
+	return readers.end(n, reply.encode(), versioned)
 }
 
 // A Tail is a worker's view of its council process's log. It is believed, since both have one operator.
 type Tail struct {
-	self  protocol.NodeID
-	net   *protocol.Network // for its rosters, which all configuration versions share
-	links transport.Network
+	self   protocol.NodeID
+	worker int
+	node   *replica.Node
+	net    *protocol.Network // for its rosters, which all configuration versions share
+	links  transport.Network
+	// plainUntil is until when its requests go without its versions.
+	plainUntil atomic.Pointer[time.Time]
 	// leased is until when the council process may be taken to be ready.
 	leased   atomic.Pointer[time.Time]
 	replies  watermark.Height // counts the replies at the head
@@ -129,16 +136,23 @@ type Tail struct {
 
 // New returns the tail of a worker with this configuration. It is empty until it runs.
 func New(c *config.Node, links transport.Network) *Tail {
-	t := &Tail{self: c.ID, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}}
+	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}}
 	t.leased.Store(new(time.Time))
+	t.plainUntil.Store(new(time.Time))
 	return t
+}
+
+// Attach gives the tail the node that reads it, and has that run it.
+func (t *Tail) Attach(n *replica.Node) {
+	t.node = n
+	n.Go(t.run)
 }
 
 // Current reports whether the council process has lately said that it has passed its signing guard.
 func (t *Tail) Current() bool { return time.Now().Before(*t.leased.Load()) }
 
-// Run stays at the head of the log, wherever the shards are.
-func (t *Tail) Run(ctx context.Context) error {
+// run stays at the head of the log, wherever the shards are.
+func (t *Tail) run(ctx context.Context) error {
 	for next := uint64(0); ctx.Err() == nil; {
 		asked := time.Now()
 		reply, err := t.ask(ctx, next)
@@ -164,11 +178,7 @@ func (t *Tail) Run(ctx context.Context) error {
 func (t *Tail) ask(ctx context.Context, from uint64) (tailReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, replica.CallTimeout)
 	defer cancel()
-	data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, wire.AppendUint(wire.AppendUint(nil, from), t.net.Epoch()))
-	if err != nil {
-		return tailReply{}, err
-	}
-	reply, err := wire.Parse(data, readTailReply)
+	reply, err := t.call(ctx, wire.AppendUint(wire.AppendUint(nil, from), t.net.Epoch()))
 	if err == nil {
 		err = t.net.Learn(reply.handovers...)
 	}

@@ -53,7 +53,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	if err != nil {
 		return err
 	}
-	n.Go(w.Tail.Run)
+	w.Attach(n)
 	n.Go(w.report)
 	w.shards.DiscardLapsed(func() uint64 { return 0 }) // A worker knows only of its own shards.
 	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(n.Fetcher.ServeBlobs))

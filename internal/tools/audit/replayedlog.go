@@ -170,7 +170,8 @@ func (r *replayedLog) run(ctx context.Context, p player) {
 	r.fail(err)
 }
 
-func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *stretch) error {
+func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *stretch) (err error) {
+	defer machine.CatchUnknown(&err)
 	s := new(stretch)
 	send := func() {
 		full := s
@@ -184,7 +185,7 @@ func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *str
 		}()
 		ahead <- full
 	}
-	_, err := r.read(ctx, func(b *auditlog.Block) bool {
+	_, err = r.read(ctx, func(b *auditlog.Block) bool {
 		next := &loaded{Block: b}
 		if r.vetter != nil {
 			r.vetter.foresee(next)
@@ -229,6 +230,7 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 			err = fmt.Errorf("no state machine can take this: %v", cause)
 		}
 	}()
+	defer machine.CatchUnknown(&err)
 	for s := range ahead {
 		<-s.ready
 		for _, b := range s.blocks {

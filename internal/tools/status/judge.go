@@ -161,6 +161,7 @@ func (s *observations) judge() Report {
 	ahead, tooEarly := s.scheduleAhead()
 	r.addIntake(s)
 	r.addJunk(s)
+	r.addVersions(s)
 
 	late := s.at.Sub(r.Due)
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)

@@ -65,6 +65,7 @@ func (r Report) String() string {
 	if r.Intake.ReportedRows > 0 {
 		fmt.Fprintf(&b, "Members say that they hold back %d more rows, and that the oldest has waited %.1f s.\n", r.Intake.ReportedRows, r.Intake.ReportedWaitSeconds)
 	}
+	b.WriteString(r.Versions.String())
 	var workers []string
 	for i, n := range r.Groups[0].Nodes {
 		if n.Workers > 0 {

@@ -71,7 +71,8 @@ type Report struct {
 	// LeastCommitted is the lowest committed cycle that any authority gives that signs. It may be a liar's word, so it is never shown.
 	LeastCommitted uint64 `json:"-"`
 
-	Intake Intake `json:"intake"`
+	Intake   Intake   `json:"intake"`
+	Versions Versions `json:"protocol_version"`
 
 	Groups []Group `json:"groups"`
 	// Council is nil without a watch key that an authority takes.
@@ -132,10 +133,10 @@ type observations struct {
 func Take(ctx context.Context, c *client.Client, timeout time.Duration, watchers ...*client.Watcher) Report {
 	s := look(ctx, c, timeout, watchers)
 	r := s.judge()
-	if r.State == Stalled || r.State == Unreachable || r.At.Sub(r.Due) <= minGrace {
+	if r.State == Stalled || r.State == Unreachable || r.At.Sub(r.Due) <= minGrace && r.Versions.InForce <= s.network.ProtocolVersion() {
 		return r
 	}
-	// Whether that is late depends on the length of a cycle, which a motion may have changed.
+	// Whether that is late depends on the length of a cycle, which a motion may have changed. A switch may have left nodes behind.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_ = c.Refresh(ctx) // Even if it fails, the client keeps whatever any authority has proved.

@@ -1,0 +1,116 @@
+package logtail
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// A worker signs with its authority's key, so it must not be given a block that it would take by the wrong rules. Each request
+// therefore ends with the worker's versions, and each reply with that of the council process's folder, to which the worker
+// raises its own before it takes the blocks. The first release knows neither ending, and is refused once that folder is raised.
+
+const (
+	// plainPeriod is how long a worker leaves the ending off, after a council process of the first release has refused it.
+	plainPeriod = time.Second
+	// plainMemory is how long a request without the ending shows that some worker runs the first release.
+	plainMemory = 2 * time.Second
+	// refusalLogInterval is the least time between two log lines about such a worker.
+	refusalLogInterval = time.Minute
+)
+
+var errFirstRelease = errors.New("a worker runs an earlier release than its authority's folder allows, and gets no blocks until it is upgraded")
+
+// Readers is what a council process knows of the releases that its workers run.
+type Readers struct {
+	mu       sync.Mutex
+	byWorker [transport.MaxWorker + 1]replica.Versions
+	plainAt  time.Time
+	loggedAt time.Time
+}
+
+// Versions returns the least of these workers' versions.
+func (all *Readers) Versions(workers []int) replica.Versions {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	least := replica.Versions{Latest: protocol.Version, Ready: protocol.Version}
+	if time.Since(all.plainAt) < plainMemory {
+		return replica.Versions{Latest: protocol.FirstVersion, Ready: protocol.FirstVersion}
+	}
+	for _, worker := range workers {
+		least.Latest = min(least.Latest, max(all.byWorker[worker].Latest, protocol.FirstVersion))
+		least.Ready = min(least.Ready, max(all.byWorker[worker].Ready, protocol.FirstVersion))
+	}
+	return least
+}
+
+// hear takes the ending of a request, and reports whether it has one.
+func (all *Readers) hear(r *wire.Reader) (versioned bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r.Len() == 0 {
+		all.plainAt = time.Now()
+		return false
+	}
+	worker := r.UpTo(transport.MaxWorker)
+	all.byWorker[worker] = replica.Versions{
+		Latest: int(r.Uint32()),
+		Ready:  int(r.Uint32()),
+	}
+	return true
+}
+
+// end finishes a reply. It must come after the blocks have been read, so that the folder's version is no older than they are.
+func (all *Readers) end(n *replica.Node, reply []byte, versioned bool) ([]byte, error) {
+	version := n.Folder.Version()
+	if versioned {
+		return wire.AppendUint(reply, version), nil
+	}
+	if version == protocol.FirstVersion {
+		return reply, nil
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if time.Since(all.loggedAt) >= refusalLogInterval {
+		all.loggedAt = time.Now()
+		n.Log.Error("refusing a worker", "err", errFirstRelease)
+	}
+	return nil, errFirstRelease
+}
+
+// call sends a request with the worker's versions, or without if the council process cannot read them.
+func (t *Tail) call(ctx context.Context, request []byte) (tailReply, error) {
+	if time.Now().After(*t.plainUntil.Load()) {
+		ending := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, t.worker), protocol.Version), t.node.Folder.Version())
+		data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, append(request[:len(request):len(request)], ending...))
+		if _, refused := errors.AsType[transport.RemoteError](err); !refused {
+			return t.take(data, err)
+		}
+		t.plainUntil.Store(new(time.Now().Add(plainPeriod)))
+	}
+	data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, request)
+	return t.take(wire.AppendUint(data, protocol.FirstVersion), err)
+}
+
+func (t *Tail) take(data []byte, err error) (tailReply, error) {
+	if err != nil {
+		return tailReply{}, err
+	}
+	r := wire.NewReader(data)
+	reply := readTailReply(r)
+	version := int(r.Uint32())
+	if err := r.Done(); err != nil {
+		return tailReply{}, err
+	}
+	if err := t.node.Folder.Raise(version); err != nil {
+		t.node.Fatal(err)
+		return tailReply{}, err
+	}
+	return reply, nil
+}

@@ -1,0 +1,55 @@
+# Switching the protocol version
+
+## The problem
+
+At 49ec826 any change to a rule or a format needed a new genesis. The obvious cure is a motion that sets a version. Reading 49ec826 showed why that alone is unsafe:
+
+- `Load` calls a ballot that it cannot parse a forgery, ends that block's ballots, and carries on. An old authority takes the cut under the old rules, and signs other instructions than the new ones.
+- An old ledger drops an instruction with an unknown amendment, and so every later one. Its locks stay.
+- An old worker signs with its authority's key.
+- A missing `owner` was rewritten with the program's own format, whatever the folder held.
+
+The options below were reasoned from the code, and only the chosen ones were built. None is on a path whose speed matters, so there are no timings.
+
+## Where the approvals are counted
+
+| option | why not |
+| --- | --- |
+| Ordinary ballots in the log | The first one parts new authorities from old: their snapshots differ, and so does the fate of the block's later ballots. One operator could do that to a mixed network. |
+| An ordinary motion whose note names the version | Old nodes would enact it without switching, and nothing would stop them. |
+| Files of signatures that operators pass round | Safe, but the commands would be other than for any other motion. |
+| **Outside the log, at each authority** | Chosen. Approvals prove themselves, so authorities need not agree. Five keep each on disk, and pass them on. The SDK adds up what five tell it. |
+
+`GetMotions` needs five equal answers. Petitions are in a field of their own for that reason: an operator who gave each authority other petitions could otherwise have kept everybody from listing, and so from approving, the motion that replaces it.
+
+## Where the switch is checked
+
+The first thought was to check all of it in the governance state machine. That fails: `Load` ends the stream at a forgery, while the state machine only ignores some bad ballots, so a later ballot in the block would count at new nodes and not at old.
+To check all of it in `Load` fails too, since `Load` is given the node's latest configuration version, and the operators' keys depend on that.
+
+So `Load` checks the readiness, which depends only on the block's epoch. The state machine checks the approvals. If the switch does not count there, it ends the block's ballots, and not its mandates, just as a forgery does.
+`TestAnythingShortOfASwitchIsAForgery` compares the snapshots.
+
+## Workers
+
+A council process lists its workers from their reports, so the list is empty after a restart, and a worker that was down is not in it. Asking each known worker therefore proves nothing about one that comes back with the old release.
+The guard is where a worker gets its blocks. A request names the worker's versions, a reply names the folder's, and a council process whose folder is raised refuses a request that names none. Readiness waits for the known workers as well, but safety does not rest on that list.
+
+## Nodes that are left behind
+
+| when they are cut off | |
+| --- | --- |
+| At signing readiness | Two motions could cut off four authorities, and a motion that lapses would have cost availability for a day. |
+| At the cut | An old authority decides that very block, and signs an instruction without the amendment. That is evidence against an honest operator. |
+| **When the log counts the switch** | Chosen, with only one switch counted at a time. Ledgers and workers follow at the amendment. |
+
+They come back by `replace-node`. To let the same keys return was considered. But such a folder may have a checkpoint that treats the switch as a forgery, no peer can see whether it was emptied, and its key may have signed by the old rules.
+
+## A lost label
+
+Refusing every folder without `owner` would break `TestDamagedFiles`, in which a node recovers from damage to all its files at once. A second copy in a file fails that test too. So the format is also the name of an empty folder.
+A folder with data and with neither is refused.
+
+## What remains
+
+49ec826 cannot be taught to stop. If it is started on an empty folder after the switch, and the log still begins before that, it replays the switch as a forgery. It is then one faulty node.

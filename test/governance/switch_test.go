@@ -1,0 +1,117 @@
+//go:build long
+
+package governance
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/status"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+type shownMotion struct {
+	Motion, State string
+	Approvers     []int
+}
+
+func (c *cluster) motion(words ...string) (shown shownMotion) {
+	c.Helper()
+	cmd := exec.CommandContext(c.ctx, harness.Korvane(c), slices.Concat([]string{"motion"}, words, []string{"--json", "--timeout", "1m", "--genesis", c.GenesisPath()})...)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	c.must(err)
+	c.must(json.Unmarshal(out, &shown))
+	return shown
+}
+
+func (c *cluster) report() status.Report { return status.Take(c.ctx, c.newClient(), 5*time.Second) }
+
+// formats counts the processes of some nodes whose folders have a format.
+func (c *cluster) formats(format string, ids ...protocol.NodeID) (count int) {
+	for _, id := range ids {
+		for _, name := range c.Processes(id) {
+			process, err := c.Process(name)
+			c.must(err)
+			label, err := os.ReadFile(filepath.Join(process.DataDir(), "owner"))
+			c.must(err)
+			if strings.Contains(string(label), "in format "+format) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestTheVersionSwitchesOnlyOnceEveryNodeIsReadyOrLeftBehind(t *testing.T) {
+	c := start(t, func(g *protocol.Genesis) { g.Version = protocol.FirstVersion })
+	const processes = protocol.Nodes + 3
+	all, absent := localnet.All(), protocol.TitleNet.Node(3)
+	finish := c.load()
+	c.want(len(c.report().Versions.Installed), protocol.Nodes)
+
+	// Four approvals bind nobody, and outlast a restart of the whole council.
+	everybody := c.motion("propose", "--authority", "2", "version", "2").Motion
+	for _, authority := range []string{"0", "1", "3"} {
+		c.motion("approve", "--authority", authority, everybody)
+	}
+	c.restart(c.Kill, all[:protocol.Authorities]...)
+	c.cuts()
+	c.want(len(c.motion("show", "--authority", "6", everybody).Approvers), 4)
+	c.want(c.formats("19", all...), processes)
+
+	// With five, a replica and a worker that are away hold it up.
+	worker, err := c.Process(config.WorkerID{Node: 1, Worker: 2})
+	c.must(err)
+	c.must(worker.Kill())
+	c.must(c.Kill(absent))
+	c.until(func() bool { node := c.report().Groups[0].Nodes[1]; return node.LiveWorkers < node.Workers })
+	c.motion("approve", "--authority", "4", everybody)
+	c.until(func() bool { return len(c.report().Versions.Ready) == protocol.Nodes-2 })
+	c.cuts()
+	versions := c.report().Versions
+	c.want(strings.Join(slices.Concat(versions.Installed, versions.Unknown), " "), "authority/1 titlenet/3")
+	c.want(c.formats("19", 1, absent), 4)
+	c.must(worker.Start())
+	c.until(func() bool { return len(c.report().Versions.Ready) == protocol.Nodes-1 })
+	c.cuts()
+	c.want(c.report().Versions.InForce, 1)
+	c.want(c.formats("20", all...), processes-1)
+
+	without := c.motion("propose", "--authority", "0", "--leave-behind", "titlenet/3,authority/6", "version", "2").Motion
+	for _, authority := range []string{"1", "2", "3"} {
+		c.motion("approve", "--authority", authority, without)
+	}
+	c.want(c.motion("approve", "--authority", "4", "--wait", without).State, "enacted")
+	c.want(c.motion("show", "--authority", "4", everybody).State, "void")
+
+	// Those that are left behind hear nothing more, and a node on an empty disk closes its folder as it catches up.
+	c.must(c.StartNode(absent))
+	c.restart(c.Wipe, 5, protocol.ReserveLedger.Node(0))
+	c.want(c.formats("20", 5, protocol.ReserveLedger.Node(0)), 3)
+	settled := c.settles()
+	report := c.report()
+	c.want(report.Versions.InForce, 2)
+	for _, node := range []status.Node{report.Groups[0].Nodes[6], report.Groups[1].Nodes[3]} {
+		c.want(node.Health != status.Signing && node.Settled+1 < settled, true)
+	}
+	c.want(strings.Count(report.String(), "was left behind"), 2)
+
+	for _, id := range []protocol.NodeID{6, absent} {
+		c.must(c.Kill(id))
+		c.must(c.Replace(c.ctx, c.client, id))
+	}
+	c.must(c.WaitReady(c.ctx, all...))
+	c.want(strings.Count(c.report().String(), "was left behind"), 0)
+	finish()
+	c.audit()
+}
