@@ -92,7 +92,7 @@ var planted = []bug{
 var plantedInGovernance = []bug{
 	{"four approvals", fiveApprove, []edit{
 		{"../../core/governance/governance.go", "d.State != Open || len(d.Approvals) < protocol.Council.Quorum()", "d.State != Open || len(d.Approvals) < 4"},
-		{"../../../protocol/configversion.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
+		{"../../../protocol/configversion.go", "len(approvals) < Council.Quorum()", "len(approvals) < 4"},
 	}},
 	{"a cut by the old schedule", fiveApprove, []edit{
 		{"../../core/governance/governance.go", " || !c.Current(s)", ""},
