@@ -94,6 +94,12 @@ const (
 	NotKept    Reason = "NOT_KEPT"
 )
 
+// One reason may refuse a row, reject a trade, or reject only a part of one. Its advice must be safe in each case.
+const (
+	rebooking = " Book again, under a new trade id, only what the trade's status shows as rejected: other parts of a shaped trade may settle."
+	revivable = " A trade that was refused can still be saved until its date is too old, so until then do not book it under another id, date or venue, or settle it elsewhere."
+)
+
 var advice = map[Reason]string{
 	Malformed:         "It does not have the form that docs/PROTOCOL.md describes; correct it and send it again.",
 	BadID:             "Use an id of 1 to 64 bytes of UTF-8 without control characters.",
@@ -111,19 +117,19 @@ var advice = map[Reason]string{
 	MissingSignature:  "A signature is missing; have each party sign, then send it again.",
 	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
-	StaleTradeDate:  "It was never saved, and the trade date is too old for a new obligation; agree a current date and sign again.",
-	FutureTradeDate: "The trade date has not come yet; send it on that day, or agree a current date and sign again.",
-	TooLate:         "It was never saved, and the open cycle closes after its time for acceptance or its last day; agree later ones and sign again.",
+	StaleTradeDate:  "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
+	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date.",
+	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day; agree later ones, and sign again under the same id and date.",
 	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
-	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
-	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
+	Conflict:        "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
+	Cancelled:       "Both parties cancelled it." + rebooking,
 
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
 	CancellationRequested: "This is not a refusal: the request is kept, and the trade stays due until the counterparty asks to cancel it too.",
 
 	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
 	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",
-	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and send another with a new reference.",
+	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and only once it is withdrawn send another with a new reference.",
 	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
 	SideLimit:      "This shard keeps no more unmatched sides of yours, or no more that differ only a little in cash; withdraw some or have them matched, then send it again.",
 	SideWithdrawn:  "The side has been withdrawn for good; send another with a new reference.",
@@ -136,16 +142,16 @@ var advice = map[Reason]string{
 	StaleVersion:      "Another modification has replaced the version that this one names; read your version from the trade's status, and sign a new one.",
 	FutureVersion:     "Your conditions of the trade have not reached the version that this names; read your version from the trade's status, and sign a new one.",
 	ModificationLimit: "You have held, released or marked as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
-	Held:              "A party was still holding it when its carries or its days ran out; use a new trade id for a new trade.",
+	Held:              "A party was still holding it when its carries or its days ran out." + rebooking,
 
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations or cancellations for this cycle, or its portion of the network's total; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
-	Shortfall:           "Too little is available; fund the account, or have a reservation released, and use a new id.",
-	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle, and use a new trade id.",
-	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle or cancel some, and use a new trade id.",
+	Shortfall:           "Too little is available; fund the account, or have a reservation released. A ledger transaction or a request then needs a new id." + rebooking,
+	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle." + rebooking,
+	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle, or cancel some." + rebooking,
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
-	IDReused:            "This id was already used for something else; use a new id.",
+	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
@@ -153,15 +159,15 @@ var advice = map[Reason]string{
 	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
-	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",
-	SecurityDelisted: "The security has been delisted by the authorities; settle the trade elsewhere.",
+	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated." + revivable + rebooking,
+	SecurityDelisted: "The security has been delisted by the authorities, who can list it again." + revivable + rebooking,
 	KeyReplaced:      "It was signed with a key that has since been replaced; sign it again with the new key, and keep its id, under which another signature may have been taken.",
 
 	UnknownVenue:     "That is not a venue of this network; check the name against the network's list of venues.",
-	VenueSuspended:   "The venue has been suspended by the authorities; its parties may sign the trade themselves, without a venue.",
+	VenueSuspended:   "The venue has been suspended by the authorities, who can reinstate it." + revivable + rebooking,
 	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle, or its portion of the network's total; send it again after the cut-off.",
-	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one.",
-	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised, and use a new trade id.",
+	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one." + revivable,
+	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised." + rebooking,
 	BadMandateNumber: "The member's last mandate for this venue has this number or a later one, so this one cannot come into force, though it may have been in force before; read the last one before you sign another.",
 	FutureMandate:    "This is not a refusal: the mandate before this one has not been taken here, and this one can come into force once it has; send it again.",
 
