@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -71,6 +72,7 @@ func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.
 
 // RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
 // If another mandate overtakes the revocation, it goes on until none is live, and returns the revocation that is then in force.
+// So to call it again also ends a mandate that has been given meanwhile.
 func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
 	m := protocol.Mandate{Member: h.name, Venue: venue, Revoke: true}
 	last, err := h.lastMandate(ctx, venue)
@@ -149,14 +151,14 @@ func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandat
 	}
 	sent := false
 	for part := range slices.Chunk(sendable, api.MaxRequests) {
-		p := poll[Result]{
-			client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: len(part),
-			need: protocol.Council.Quorum(), write: true, same: equal[Result],
-			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Result], error) {
-				return h.submitMandatesTo(ctx, n, pick(messages, pick(part, rows)))
-			},
+		got, saidBy, err := h.pollMandates(ctx, pick(messages, part), believed(protocol.Council))
+		for i, row := range part {
+			if got[i].Answered && got[i].Reason == protocol.OK && saidBy[i] < protocol.Council.Quorum() {
+				var unconfirmed error
+				got[i], unconfirmed = h.confirmMandate(ctx, mandates[row])
+				err = cmp.Or(err, AfterSending(protocol.Council, unconfirmed))
+			}
 		}
-		got, err := p.run(ctx)
 		for i, row := range part {
 			results[row] = got[i]
 		}
@@ -170,7 +172,51 @@ func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandat
 	return results, nil
 }
 
-func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.Mandate) ([]ballot[Result], error) {
+// pollMandates sends mandates until so many authorities call each in force, or three refuse it. It also counts those who called it so.
+func (h *Handle) pollMandates(ctx context.Context, mandates []*pb.Mandate, needed int) (_ []Result, inForce []int, _ error) {
+	p := poll[Result]{
+		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: len(mandates),
+		need: protocol.Council.Quorum(), write: true, same: equal[Result],
+		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Result], error) {
+			return h.submitMandatesTo(ctx, n, pick(mandates, rows), needed)
+		},
+	}
+	got, err := p.run(ctx)
+	inForce = make([]int, len(mandates))
+	for row := range mandates {
+		for i := range p.voters {
+			if b := p.voters[i].on(row); b != nil && b.value.Reason == protocol.OK {
+				inForce[row]++
+			}
+		}
+	}
+	return got, inForce, err
+}
+
+// confirmMandate decides about a mandate that three call in force, while others call it overtaken. The three may be two liars and
+// one that lags. Five cannot be, if a later mandate has been acknowledged, since three honest authorities have that one.
+func (h *Handle) confirmMandate(ctx context.Context, m protocol.Mandate) (Result, error) {
+	asking, cancel := context.WithCancel(ctx)
+	if m.Member == h.name { // Only then can it be read instead.
+		defer time.AfterFunc(lastFiguresPatience, cancel).Stop()
+	}
+	defer cancel()
+	got, _, err := h.pollMandates(asking, []*pb.Mandate{api.FromMandate(m)}, protocol.Council.Quorum())
+	if err == nil || m.Member != h.name {
+		return got[0], err
+	}
+	last, err := h.lastMandate(ctx, m.Venue)
+	if err != nil {
+		return Result{}, err
+	}
+	m.Signature = last.Signature
+	if last.Number >= m.Number && last != m {
+		return Result{Reason: protocol.BadMandateNumber, Answered: true}, nil
+	}
+	return Result{Answered: true}, nil
+}
+
+func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.Mandate, needed int) ([]ballot[Result], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
@@ -191,6 +237,7 @@ func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.M
 		// Once five have reached the mandate's number, three honest ones have, and no read finds five that agree on an older mandate.
 		ballots[i].reached = reason == protocol.OK || reason == protocol.BadMandateNumber
 		if reason == protocol.OK {
+			ballots[i].need = needed
 			ballots[i].needReached = protocol.Council.Quorum()
 		}
 	}
@@ -270,7 +317,7 @@ func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (manda
 	return mandatePage{mandates: mandates, more: got[0].more}, nil
 }
 
-// lastFiguresPatience is how long the last two authorities are given, if the figures of the first five are incomplete.
+// lastFiguresPatience is how long the last two authorities are given, if the first five leave a doubt.
 const lastFiguresPatience = time.Second
 
 // withMiddleFigures returns the agreed mandates with the third highest of the open amounts that the authorities gave for each.

@@ -71,7 +71,7 @@ func TestAReadAfterAMandateIsInForceNeverShowsTheOneBefore(t *testing.T) {
 func TestAMandateIsAnsweredWhateverTwoAuthoritiesDo(t *testing.T) {
 	t.Parallel()
 	says := func(reason protocol.Reason) vice {
-		return byzantine(func(m *pb.SubmitMandatesResponse) { m.Results[0] = &pb.Result{Refusal: api.Refusal(reason, "")} })
+		return byzantineIn(func(m *pb.SubmitMandatesResponse) { m.Results[0] = &pb.Result{Refusal: api.Refusal(reason, "")} })
 	}
 	for name, fault := range map[string]vice{
 		"silent":       silent,
