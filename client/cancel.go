@@ -55,7 +55,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 			_ = idle.For(ctx, backoff(tries)) // Status says so, if the context has ended.
 		}
 		var statuses []statusAfter
-		statuses, err = h.statusesAfter(ctx, pick(identities, open), pick(lastChances, open))
+		statuses, err = h.statusesAfter(ctx, pick(identities, open), pick(lastChances, open), false)
 		for i, row := range open {
 			results[row].decide(statuses[i].Status, statuses[i].heeds)
 		}

@@ -125,8 +125,10 @@ func (s Shortfall) message() *pb.Shortfall {
 
 // Status says what became of any number of obligations to which the member is
 // party, or which the venue has sent. Three authorities agree on each, and five on Unknown. An answer may lag.
+//
+// It speaks of whatever is saved under each identity. To learn whether that is a row of yours, use [Handle.Trades].
 func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([]Status, error) {
-	read, err := h.statusesAfter(ctx, identities, make([]uint64, len(identities)))
+	read, err := h.statusesAfter(ctx, identities, make([]uint64, len(identities)), false)
 	statuses := make([]Status, len(read))
 	for i := range read {
 		statuses[i] = read[i].Status
@@ -134,19 +136,36 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 	return statuses, err
 }
 
+// A Trade is what is saved under an identity, and what became of it.
+type Trade struct {
+	Status
+	// Terms are zero if nothing is saved, or if the authorities run a release that does not tell them.
+	Terms protocol.Terms
+}
+
+// Trades is [Handle.Status] with the terms that are saved. A row with other terms is not that trade, and never will be.
+func (h *Handle) Trades(ctx context.Context, identities ...protocol.Identity) ([]Trade, error) {
+	read, err := h.statusesAfter(ctx, identities, make([]uint64, len(identities)), true)
+	trades := make([]Trade, len(read))
+	for i := range read {
+		trades[i] = read[i].Trade
+	}
+	return trades, err
+}
+
 // A statusAfter is a status, and whether it is known to heed some cycle. The status itself names only the cycle of its last change.
 type statusAfter struct {
-	Status
+	Trade
 	heeds bool
 }
 
 func (s statusAfter) equal(other statusAfter) bool {
-	return s.heeds == other.heeds && s.Equal(other.Status)
+	return s.heeds == other.heeds && s.Terms == other.Terms && s.Equal(other.Status)
 }
 
 // statusesAfter is Status, and also says of each obligation whether its status heeds the cycle that is given for it.
 // The same authorities agree on both.
-func (h *Handle) statusesAfter(ctx context.Context, identities []protocol.Identity, cycles []uint64) ([]statusAfter, error) {
+func (h *Handle) statusesAfter(ctx context.Context, identities []protocol.Identity, cycles []uint64, withTerms bool) ([]statusAfter, error) {
 	statuses := make([]statusAfter, len(identities))
 	messages := make([]*pb.Identity, len(identities))
 	var sendable []int
@@ -170,7 +189,7 @@ func (h *Handle) statusesAfter(ctx context.Context, identities []protocol.Identi
 			need: believed(protocol.Council), same: statusAfter.equal,
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[statusAfter], error) {
 				asked := pick(part, rows)
-				return h.statusAt(ctx, n, pick(messages, asked), pick(cycles, asked))
+				return h.statusAt(ctx, n, pick(messages, asked), pick(cycles, asked), withTerms)
 			},
 		}
 		got, err := p.run(ctx)
@@ -181,12 +200,12 @@ func (h *Handle) statusesAfter(ctx context.Context, identities []protocol.Identi
 	})
 }
 
-func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity, cycles []uint64) ([]ballot[statusAfter], error) {
+func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity, cycles []uint64, withTerms bool) ([]ballot[statusAfter], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.clearing.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: identities})
+	response, err := n.clearing.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: identities, WithTerms: withTerms})
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +222,7 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
 		}
 		if !passing(s.Reason) {
-			value := statusAfter{Status: s, heeds: response.SettledCycle >= cycles[i]}
+			value := statusAfter{Trade: Trade{Status: s, Terms: api.ToTerms(m.GetTerms())}, heeds: response.SettledCycle >= cycles[i]}
 			ballots[i] = ballot[statusAfter]{value: value, need: needFor(s.State), dated: s.Reason.Dated()}
 		}
 	}

@@ -1338,9 +1338,11 @@ func (x *Identity) GetVenue() string {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Identities    []*Identity            `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Pass       *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Identities []*Identity            `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	// Asks for each saved trade's terms too.
+	WithTerms     bool `protobuf:"varint,3,opt,name=with_terms,json=withTerms,proto3" json:"with_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1389,13 @@ func (x *GetStatusRequest) GetIdentities() []*Identity {
 		return x.Identities
 	}
 	return nil
+}
+
+func (x *GetStatusRequest) GetWithTerms() bool {
+	if x != nil {
+		return x.WithTerms
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -1467,8 +1476,10 @@ type Status struct {
 	// Who was holding it, if that is why the cycle carried or rejected it.
 	HeldBy Party `protobuf:"varint,24,opt,name=held_by,json=heldBy,proto3,enum=korvane.v1.Party" json:"held_by,omitempty"`
 	// While the trade is open: who holds it now, and the caller's own conditions. GetOutcomes leaves these out, and a venue is not told them.
-	OnHoldBy      Party       `protobuf:"varint,25,opt,name=on_hold_by,json=onHoldBy,proto3,enum=korvane.v1.Party" json:"on_hold_by,omitempty"`
-	Own           *Conditions `protobuf:"bytes,26,opt,name=own,proto3" json:"own,omitempty"`
+	OnHoldBy Party       `protobuf:"varint,25,opt,name=on_hold_by,json=onHoldBy,proto3,enum=korvane.v1.Party" json:"on_hold_by,omitempty"`
+	Own      *Conditions `protobuf:"bytes,26,opt,name=own,proto3" json:"own,omitempty"`
+	// The saved trade's terms alone, if the request asked for them. A row with other terms is not this trade.
+	Terms         *Obligation `protobuf:"bytes,27,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1608,13 @@ func (x *Status) GetOnHoldBy() Party {
 func (x *Status) GetOwn() *Conditions {
 	if x != nil {
 		return x.Own
+	}
+	return nil
+}
+
+func (x *Status) GetTerms() *Obligation {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -4114,15 +4132,17 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05buyer\x18\x02 \x01(\tR\x05buyer\x12\x16\n" +
 	"\x06seller\x18\x03 \x01(\tR\x06seller\x12\x19\n" +
 	"\btrade_id\x18\x04 \x01(\tR\atradeId\x12\x14\n" +
-	"\x05venue\x18\x05 \x01(\tR\x05venue\"n\n" +
+	"\x05venue\x18\x05 \x01(\tR\x05venue\"\x8d\x01\n" +
 	"\x10GetStatusRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x124\n" +
 	"\n" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
-	"identities\"h\n" +
+	"identities\x12\x1d\n" +
+	"\n" +
+	"with_terms\x18\x03 \x01(\bR\twithTerms\"h\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\x12#\n" +
-	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\"\xa6\x06\n" +
+	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\"\xd4\x06\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -4139,7 +4159,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aheld_by\x18\x18 \x01(\x0e2\x11.korvane.v1.PartyR\x06heldBy\x12/\n" +
 	"\n" +
 	"on_hold_by\x18\x19 \x01(\x0e2\x11.korvane.v1.PartyR\bonHoldBy\x12(\n" +
-	"\x03own\x18\x1a \x01(\v2\x16.korvane.v1.ConditionsR\x03own\"\xb8\x01\n" +
+	"\x03own\x18\x1a \x01(\v2\x16.korvane.v1.ConditionsR\x03own\x12,\n" +
+	"\x05terms\x18\x1b \x01(\v2\x16.korvane.v1.ObligationR\x05terms\"\xb8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -4473,63 +4494,64 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	0,  // 17: korvane.v1.Status.held_by:type_name -> korvane.v1.Party
 	0,  // 18: korvane.v1.Status.on_hold_by:type_name -> korvane.v1.Party
 	19, // 19: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
-	18, // 20: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	7,  // 21: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	3,  // 22: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	26, // 23: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	25, // 24: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	1,  // 25: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	22, // 26: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	4,  // 27: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	7,  // 28: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	27, // 29: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	30, // 30: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	8,  // 31: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	7,  // 32: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	5,  // 33: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	27, // 34: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	1,  // 35: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	22, // 36: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	7,  // 37: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	35, // 38: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	6,  // 39: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	37, // 40: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	7,  // 41: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	36, // 42: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	30, // 43: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	7,  // 44: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	42, // 45: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	7,  // 46: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 47: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	47, // 48: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	50, // 49: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	12, // 50: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	16, // 51: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	23, // 52: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	28, // 53: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	31, // 54: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	33, // 55: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	38, // 56: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	40, // 57: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	43, // 58: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	45, // 59: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	48, // 60: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	13, // 61: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	17, // 62: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	24, // 63: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	29, // 64: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	32, // 65: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	34, // 66: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	39, // 67: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	41, // 68: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	44, // 69: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	46, // 70: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	49, // 71: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	61, // [61:72] is the sub-list for method output_type
-	50, // [50:61] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	9,  // 20: korvane.v1.Status.terms:type_name -> korvane.v1.Obligation
+	18, // 21: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	7,  // 22: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	3,  // 23: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	26, // 24: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	25, // 25: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	1,  // 26: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	22, // 27: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	4,  // 28: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	7,  // 29: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	27, // 30: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	30, // 31: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	8,  // 32: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	7,  // 33: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 34: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	27, // 35: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	1,  // 36: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	22, // 37: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	7,  // 38: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	35, // 39: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	6,  // 40: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	37, // 41: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	7,  // 42: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	36, // 43: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	30, // 44: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	7,  // 45: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	42, // 46: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	7,  // 47: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 48: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	47, // 49: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	50, // 50: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	12, // 51: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	16, // 52: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	23, // 53: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	28, // 54: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	31, // 55: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	33, // 56: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	38, // 57: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	40, // 58: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	43, // 59: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	45, // 60: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	48, // 61: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	13, // 62: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	17, // 63: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	24, // 64: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	29, // 65: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	32, // 66: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	34, // 67: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	39, // 68: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	41, // 69: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	44, // 70: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	46, // 71: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	49, // 72: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	62, // [62:73] is the sub-list for method output_type
+	51, // [51:62] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }

@@ -275,7 +275,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	statuses := make([]*pb.Status, len(identities))
 	settled := s.set.verdicts.settled() // It is read first, so that no status is older.
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
-		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows)})
+		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows), WithTerms: request.WithTerms})
 		return func() {
 			settled = min(settled, theirs.SettledCycle)
 			for i, status := range theirs.Statuses {
@@ -289,7 +289,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	}
 	for shard, some := range byShard {
 		if len(some) > 0 && err == nil {
-			err = s.lookUp(ctx, s.set.batchers[shard], request.Pass, identities, some, statuses)
+			err = s.lookUp(ctx, s.set.batchers[shard], request, identities, some, statuses)
 		}
 	}
 	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
@@ -322,8 +322,8 @@ type savedTrade struct {
 }
 
 // lookUp fills in the statuses of some rows, all of one shard.
-func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
-	net := s.set.node.Net()
+func (s *Service) lookUp(ctx context.Context, d *batcher, request *pb.GetStatusRequest, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+	net, authToken := s.set.node.Net(), request.Pass
 	look := func(rows []int) (trades []savedTrade) {
 		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
 			d.shard.View(func(shard *intake.Shard) {
@@ -379,6 +379,9 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 		count, dated := found[i].terms.PartCount(), found[i].terms.Dated()
 		statuses[rows[i]] = tradeStatusMessage(net, authToken.Member, found[i], outcomes[dated][:count])
 		statuses[rows[i]].Matched = found[i].matched
+		if request.WithTerms {
+			statuses[rows[i]].Terms = termsMessage(found[i].terms)
+		}
 		if slices.ContainsFunc(outcomes[dated][:count], func(s council.Status) bool { return !s.Final() }) {
 			open[rows[i]] = found[i]
 		}
@@ -472,7 +475,7 @@ func (s *Service) FindObligation(ctx context.Context, request *pb.FindObligation
 	// The operator is told what the buyer would be, or the seller if it was the one who was short.
 	var told [2]*pb.Status
 	for i, party := range []string{id.Buyer, id.Seller} {
-		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
+		if err := s.lookUp(ctx, d, &pb.GetStatusRequest{Pass: &pb.Pass{Member: party}}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
 			return nil, fromWorker(err)
 		}
 	}

@@ -98,9 +98,7 @@ func findSide(net *protocol.Network, shard *intake.Shard, request *pb.GetSidesRe
 		Number: status.Number, ExpiresMs: status.ExpiresMS, FirstCycle: status.Cycle, Match: api.FromMatch(status.Match),
 	}
 	if status.Terms != (protocol.Terms{}) {
-		m.Terms = api.FromObligation(&protocol.Obligation{Terms: status.Terms})
-		m.Terms.BuyerSignature = nil
-		m.Terms.SellerSignature = nil
+		m.Terms = termsMessage(status.Terms)
 		if reader == id.From {
 			m.Terms.Tolerance = status.Tolerance
 		}
@@ -173,4 +171,12 @@ func noteConditions(status *pb.Status, reader protocol.Party, c intake.TradeCond
 	if own := c.Of(reader); own.Version > 0 {
 		status.Own = &pb.Conditions{Version: own.Version, Hold: own.Hold, Urgent: own.Urgent}
 	}
+}
+
+// termsMessage returns an obligation that has nothing but its terms.
+func termsMessage(terms protocol.Terms) *pb.Obligation {
+	m := api.FromObligation(&protocol.Obligation{Terms: terms})
+	m.BuyerSignature = nil
+	m.SellerSignature = nil
+	return m
 }
