@@ -13,10 +13,10 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
-	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
 
@@ -207,7 +207,7 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle u
 	}
 	rows := [][]string{{"member", "asset", "balance", "pledged"}}
 	for _, b := range report.Figures.Balances {
-		rows = append(rows, []string{statement.Inert(b.Member), statement.Inert(b.Asset), fmt.Sprint(b.Amount), fmt.Sprint(b.Pledged)})
+		rows = append(rows, []string{textfile.Inert(b.Member), textfile.Inert(b.Asset), fmt.Sprint(b.Amount), fmt.Sprint(b.Pledged)})
 	}
 	return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
 }

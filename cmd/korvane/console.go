@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/lab/replay"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/server/node"
@@ -121,7 +122,7 @@ func readPassword(cmd *cobra.Command) (string, error) {
 	stdin := int(os.Stdin.Fd())
 	if !term.IsTerminal(stdin) {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // What is too short is refused anyway.
-		return strings.TrimRight(line, "\r\n"), nil
+		return strings.TrimRight(string(textfile.Decode([]byte(line))), "\n"), nil
 	}
 	// In raw mode Ctrl-C ends the reading, and the terminal is put back as it was.
 	before, err := term.MakeRaw(stdin)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
@@ -135,13 +136,14 @@ then compare the hash, by some other way than the one by which the files came.`,
 
 // readSecurities adds to a genesis the securities of a file, with their face values.
 func readSecurities(path string, g *protocol.Genesis) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
 	g.FaceValues = map[string]uint64{}
 	for i, line := range strings.Split(string(text), "\n") {
-		fields := strings.Fields(line)
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(strings.NewReplacer(",", " ", ";", " ").Replace(line))
 		if len(fields) == 0 {
 			continue
 		}
@@ -165,7 +167,7 @@ func readDescriptions(paths []string) (parties []*deploy.Description, _ error) {
 		if entries, err := os.ReadDir(path); err == nil {
 			files = nil
 			for _, e := range entries {
-				if filepath.Ext(e.Name()) == ".json" {
+				if strings.EqualFold(filepath.Ext(e.Name()), ".json") {
 					files = append(files, filepath.Join(path, e.Name()))
 				}
 			}

@@ -2,11 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/replay"
 	"korvane.example/korvane/internal/lab/workload"
@@ -51,7 +51,7 @@ korvane replay --cluster needs genesis.json, members/, issuers/ and venues/.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s\n  korvane init --hosts hosts.txt --dir cluster --workload hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			text, err := os.ReadFile(hostsFile)
+			text, err := textfile.Read(hostsFile)
 			if err != nil {
 				return err
 			}

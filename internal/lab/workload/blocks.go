@@ -66,7 +66,7 @@ func readBlocks[T any](f io.ReaderAt, offset int64, header row, parse func(*row)
 		start += b.lines
 		readers.Go(func() (err error) {
 			r := header
-			r.reader = newReader(io.NewSectionReader(f, b.offset, b.size))
+			r.reader = header.reader.Part(io.NewSectionReader(f, b.offset, b.size))
 			parts[i], err = readRows(&r, room, parse)
 			return err
 		})

@@ -62,7 +62,7 @@ func dealTrades(from string, count int, writers map[int]*csv.Writer) (trades int
 		return 0, err
 	}
 	defer f.Close()
-	r, _, err := readHeader(f, tradesTable)
+	r, err := readHeader(f, tradesTable)
 	if err != nil {
 		return 0, err
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/storage/disk"
 )
 
@@ -89,7 +90,7 @@ func Peek(dir string) (spec Spec, mostTrades int64, err error) {
 
 func loadSpec(path string) (Spec, error) {
 	var spec Spec
-	raw, err := os.ReadFile(path)
+	raw, err := textfile.Read(path)
 	if err != nil {
 		return spec, err
 	}
@@ -128,7 +129,7 @@ func loadSpec(path string) (Spec, error) {
 }
 
 func (w *Workload) parseBalance(r *row, supply []int64) Balance {
-	b := Balance{Member: w.InternMember(r.text(0)), Asset: w.InternAsset(r.text(1)), Amount: r.number(2)}
+	b := Balance{Member: w.InternMember(r.among(0, w.Members)), Asset: w.InternAsset(r.among(1, w.Securities)), Amount: r.number(2)}
 	switch {
 	case b.Member < 0:
 		r.fail(0, "%q is not among the members in %s", r.text(0), specFile)
@@ -166,15 +167,15 @@ func (w *Workload) parseTrade(r *row) Trade {
 	return Trade{
 		AtMs: r.sortedMs(0), ID: r.keep(1),
 		Buyer: w.InternMember(r.text(2)), Seller: w.InternMember(r.text(3)), ISIN: w.InternAsset(r.text(4)),
-		Quantity: w.InternAmount(r.text(5)), Cash: w.InternAmount(r.text(6)),
-		BadSignature: r.text(7) != "" && oneOf(r, 7, "", badSignature) == badSignature,
+		Quantity: w.InternAmount(r.amount(5)), Cash: w.InternAmount(r.amount(6)),
+		BadSignature: r.word(7) != "" && oneOf(r, 7, "", badSignature) == badSignature,
 	}
 }
 
 func (w *Workload) parseEvent(r *row) Event {
 	return Event{
 		AtMs: r.sortedMs(0), ID: strings.Clone(r.text(1)), Kind: oneOf(r, 2, Deposit, Withdraw, Reserve, Release, Draw),
-		Member: w.InternMember(r.text(3)), Asset: w.InternAsset(r.text(4)), Amount: w.InternAmount(r.text(5)),
+		Member: w.InternMember(r.text(3)), Asset: w.InternAsset(r.text(4)), Amount: w.InternAmount(r.amount(5)),
 		Ref: strings.Clone(r.text(6)),
 	}
 }

@@ -1,8 +1,6 @@
 package workload
 
 import (
-	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +8,12 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/storage/disk"
 )
 
@@ -30,7 +30,7 @@ type table struct {
 type row struct {
 	table
 	path      string
-	reader    *csv.Reader
+	reader    *textfile.Table
 	at        []int // Where the file has each of the table's columns.
 	rightmost int   // Which of the table's columns comes last in the file.
 	fields    []string
@@ -63,12 +63,12 @@ func readParts[T any](dir string, t table, parse func(*row) T) ([]part[T], []T, 
 		return nil, nil, err
 	}
 	defer f.Close()
-	r, offset, err := readHeader(f, t)
+	r, err := readHeader(f, t)
 	if err != nil || r == nil {
 		return nil, nil, err
 	}
-	if t.long {
-		if parts, rows, ok := readBlocks(f, offset, *r, parse); ok {
+	if t.long && r.reader.Offset > 0 {
+		if parts, rows, ok := readBlocks(f, r.reader.Offset, *r, parse); ok {
 			return parts, rows, nil
 		}
 	}
@@ -76,31 +76,33 @@ func readParts[T any](dir string, t table, parse func(*row) T) ([]part[T], []T, 
 	return []part[T]{whole}, whole.rows, err
 }
 
-// readHeader finds the table's columns, and returns the offset of the first row. An optional file that is empty has no reader.
-func readHeader(f *os.File, t table) (r *row, offset int64, err error) {
-	in, skipped := bufio.NewReaderSize(f, 1<<20), 0
-	const byteOrderMark = "\uFEFF"
-	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		skipped, _ = in.Discard(len(byteOrderMark))
-	}
-	r = &row{table: t, path: f.Name(), reader: newReader(in)}
-	header, err := r.reader.Read()
-	if err == io.EOF && t.optional {
-		return nil, 0, nil
-	} else if err != nil && err != io.EOF {
-		return nil, 0, fmt.Errorf("%s: %w", r.path, err)
+// readHeader finds the table's columns. The file may have others. An optional file that is empty has no reader.
+func readHeader(f *os.File, t table) (r *row, err error) {
+	r = &row{table: t, path: f.Name()}
+	r.reader, err = textfile.NewTable(f, func(name string) bool { return indexFolded(t.columns, name) >= 0 })
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", r.path, err)
+	} else if r.reader.Header == nil && t.optional {
+		return nil, nil
 	}
 	for column, name := range t.columns {
-		at := slices.Index(header, name)
+		at := slices.Index(r.reader.Header, name)
 		if at < 0 {
-			return nil, 0, fmt.Errorf("%s:1: column %s: not in the header", r.path, name)
+			at = indexFolded(r.reader.Header, name)
+		}
+		if at < 0 {
+			return nil, fmt.Errorf("%s:1: column %s: not in the header", r.path, name)
 		}
 		r.at = append(r.at, at)
 		if at > r.at[r.rightmost] {
 			r.rightmost = column
 		}
 	}
-	return r, int64(skipped) + r.reader.InputOffset(), nil
+	return r, nil
+}
+
+func indexFolded(names []string, name string) int {
+	return slices.IndexFunc(names, func(other string) bool { return textfile.Fold(other) == textfile.Fold(name) })
 }
 
 // next goes on to the next line, unless there is an error. That is io.EOF at the end of the file.
@@ -108,20 +110,13 @@ func (r *row) next() bool {
 	if r.err != nil {
 		return false
 	}
-	r.fields, r.err = r.reader.Read()
+	r.fields, r.err = r.reader.Next()
 	if r.err != nil && r.err != io.EOF {
 		r.err = fmt.Errorf("%s: %w", r.path, r.err)
 	} else if r.err == nil && len(r.fields) <= r.at[r.rightmost] {
 		r.fail(r.rightmost, "the line ends before it")
 	}
 	return r.err == nil
-}
-
-func newReader(in io.Reader) *csv.Reader {
-	reader := csv.NewReader(bufio.NewReaderSize(in, 64<<10))
-	reader.ReuseRecord = true
-	reader.FieldsPerRecord = -1
-	return reader
 }
 
 // readRows parses all that the row's reader has left, and appends it to rows.
@@ -141,13 +136,36 @@ func readRows[T any](r *row, rows []T, parse func(*row) T) (p part[T], err error
 
 func (r *row) fail(column int, format string, args ...any) {
 	if r.err == nil {
-		line, _ := r.reader.FieldPos(min(r.at[column], len(r.fields)-1))
+		line := r.reader.Line(min(r.at[column], len(r.fields)-1))
 		r.err = fmt.Errorf("%s:%d: column %s: %s", r.path, line, r.columns[column], fmt.Sprintf(format, args...))
 	}
 }
 
 // text shares memory with the whole line, so what is kept should be cloned or come from name.
 func (r *row) text(column int) string { return r.fields[r.at[column]] }
+
+// word is text for a number or a keyword, of which spaces can be no part.
+func (r *row) word(column int) string { return textfile.Trim(r.text(column)) }
+
+// among is word for a name, unless the name is one of these as it stands.
+func (r *row) among(column int, names []string) string {
+	if word := r.word(column); word == r.text(column) || !slices.Contains(names, r.text(column)) {
+		return word
+	}
+	return r.text(column)
+}
+
+// formatted matches a whole number with a mark for thousands, or with zeros after its point.
+var formatted = regexp.MustCompile(`^[0-9]{1,3}([,. \x{a0}\x{202f}][0-9]{3})+$|^[0-9]+[.,]0+$`)
+
+// amount returns an amount, which may be wrong on purpose. One that a spreadsheet has formatted is an error, since it would pass for such a one.
+func (r *row) amount(column int) string {
+	text := r.word(column)
+	if strings.ContainsFunc(text, func(c rune) bool { return c < '0' || c > '9' }) && (textfile.Rounded(text) || formatted.MatchString(text)) {
+		r.fail(column, "%q is a formatted number: save the column as plain digits", text)
+	}
+	return text
+}
 
 // name returns one copy for all fields that are equal.
 func (r *row) name(column int) string {
@@ -167,7 +185,7 @@ func (r *row) keep(column int) TradeID {
 }
 
 func (r *row) number(column int) int64 {
-	n, err := strconv.ParseInt(r.text(column), 10, 64)
+	n, err := strconv.ParseInt(r.word(column), 10, 64)
 	if err != nil {
 		r.fail(column, "%q is not a whole number of 64 bits", r.text(column))
 	}
@@ -183,7 +201,7 @@ func (r *row) smallNumber(column int) int32 {
 }
 
 func (r *row) ms(column int) float64 {
-	ms, err := strconv.ParseFloat(r.text(column), 64)
+	ms, err := strconv.ParseFloat(r.word(column), 64)
 	if err != nil || math.IsNaN(ms) || math.IsInf(ms, 0) {
 		r.fail(column, "%q is not a time in milliseconds", r.text(column))
 	}
@@ -191,7 +209,7 @@ func (r *row) ms(column int) float64 {
 }
 
 func (r *row) msOrNever(column int) float64 {
-	if r.text(column) == "" {
+	if r.word(column) == "" {
 		return Never
 	}
 	return r.ms(column)
@@ -209,7 +227,8 @@ func (r *row) sortedMs(column int) float64 {
 
 // choice returns the index of the field among words.
 func choice[T ~string](r *row, column int, words ...T) int {
-	i := slices.Index(words, T(r.text(column)))
+	text := r.word(column)
+	i := slices.IndexFunc(words, func(word T) bool { return strings.EqualFold(string(word), text) })
 	if i < 0 {
 		r.fail(column, "%q is not one of %q", r.text(column), words)
 	}

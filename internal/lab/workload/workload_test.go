@@ -83,6 +83,7 @@ func TestErrorsSayWhere(t *testing.T) {
 		{"trades.csv", "at_ms\n", "trades.csv:1: column trade_id"},
 		{"trades.csv", trades + "5,t,A,B,X,1,1,\n4,t,A,B,X,1,1,\n", "trades.csv:3: column at_ms"},
 		{"trades.csv", trades + "5,t,A,B,X,1,1,odd\n", "trades.csv:2: column flaw"},
+		{"trades.csv", trades + "5,t,A,B,X,1,\"1,000\",\n", "trades.csv:2: column cash"},
 		{"trades.csv", trades + "5,t\n", "trades.csv:2: column flaw"},
 		{"trades.csv", trades + "5,t\"x\n", "line 2, column 4"},
 		{"balances.csv", "member,asset,amount\nA,CASH,9223372036854775807\nB,CASH,1\n", "balances.csv:3: column amount"},
@@ -175,5 +176,18 @@ func TestFigures(t *testing.T) {
 	}
 	if !strings.Contains(f.String(), "p50 40.0 ms, worst 90.0 ms") {
 		t.Errorf("two cycles should quote the worst and no p99:\n%s", f)
+	}
+}
+
+func TestAWorkloadIsReadAsASpreadsheetSavesIt(t *testing.T) {
+	files := maps.Clone(foreign)
+	files["workload.json"] = "\uFEFF" + files["workload.json"]
+	files["balances.csv"] = "Opening balances\n\nMember;Asset;Amount\nA ;CASH; 100\n;;\n"
+	files["trades.csv"] = strings.ReplaceAll(strings.Replace(files["trades.csv"], "trade_id", "Trade ID", 1), "\n", "\r")
+	files["events.csv"] = "at_ms, event_id, kind, member, asset, amount, ref\n5, e1, Reserve, A, CASH, 7, B\n"
+	got, errGot := load(t, folder(t, files)).Digest()
+	want, errWant := load(t, folder(t, foreign)).Digest()
+	if got != want || errGot != nil || errWant != nil {
+		t.Error("it is not the same workload", errGot, errWant)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"korvane.example/korvane/internal/base/host"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
@@ -144,7 +145,7 @@ func ReadGenesis(path string) (*protocol.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network, err := protocol.ParseGenesis(text)
+	network, err := protocol.ParseGenesis(textfile.Decode(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -272,7 +273,7 @@ func IsAddress(s string) bool {
 
 // decode refuses unknown keys, so that a misspelt setting cannot pass unnoticed.
 func decode(text []byte, into any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	err := toml.NewDecoder(bytes.NewReader(textfile.Decode(text))).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: there is no setting named %q", line, strings.Join(unknown.Errors[0].Key(), "."))

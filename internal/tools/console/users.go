@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/crypto/bcrypt"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/storage/disk"
 )
 
@@ -48,14 +49,17 @@ func ReadUsers(path string) (Users, error) {
 		return nil, err
 	}
 	users := Users{}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(textfile.Decode(text)), "\n") {
 		line = strings.TrimSpace(line)
-		if line == "" {
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		name, hash, _ := strings.Cut(line, ":")
 		if _, err := bcrypt.Cost([]byte(hash)); err != nil || !userName.MatchString(name) {
 			return nil, fmt.Errorf("%s: line %d is not a name, a colon and a bcrypt hash", path, i+1)
+		}
+		if users[name] != nil {
+			return nil, fmt.Errorf("%s: line %d gives %s a second password: delete one", path, i+1, name)
 		}
 		users[name] = []byte(hash)
 	}

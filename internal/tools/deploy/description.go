@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
@@ -168,7 +169,7 @@ func (d *Description) Replacement() (change protocol.ReplaceNode, _ error) {
 
 // Read reads and checks a description.
 func Read(path string) (*Description, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +177,9 @@ func Read(path string) (*Description, error) {
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(d); err == nil {
 		err = d.check()
+	}
+	if err == nil && len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+		return nil, fmt.Errorf("%s has more text after its closing brace: give each description a file of its own", path)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is no description: %w", path, err)

@@ -7,9 +7,9 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/protocol"
 )
 
@@ -39,10 +39,10 @@ func OutcomeRow(o *client.Outcome) []string {
 		partOf = []string{number(uint64(p.Part)), number(uint64(p.Parts)), number(p.TradeQuantity), number(p.TradeCash)}
 	}
 	return append([]string{
-		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), Inert(o.TradeID), Inert(o.Buyer), Inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
-		number(o.FirstCycle), string(o.Reason), Inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
-	}, append(partOf, Inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
-		Inert(o.BuyerReference), Inert(o.SellerReference))...)
+		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), textfile.Inert(o.TradeID), textfile.Inert(o.Buyer), textfile.Inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
+		number(o.FirstCycle), string(o.Reason), textfile.Inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
+	}, append(partOf, textfile.Inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
+		textfile.Inert(o.BuyerReference), textfile.Inert(o.SellerReference))...)
 }
 
 func optionalDate(date protocol.Date) string {
@@ -50,15 +50,6 @@ func optionalDate(date protocol.Date) string {
 		return ""
 	}
 	return number(uint64(date))
-}
-
-// Inert keeps a spreadsheet from running text that another member chose. Text that begins
-// with an apostrophe gets one too, so that taking one off always gives the original.
-func Inert(text string) string {
-	if strings.IndexAny(strings.TrimLeft(text, " "), "=+-@") == 0 || strings.HasPrefix(text, "'") {
-		return "'" + text
-	}
-	return text
 }
 
 func number(n uint64) string { return strconv.FormatUint(n, 10) }
@@ -86,7 +77,7 @@ func (s *Statement) accountsCSV(ctx context.Context, out io.Writer) error {
 	_ = w.Write([]string{"cycle", "time", "kind", "asset", "amount", "id", "counterparty", "balance", "pledged", "available", "value", "currency"})
 	row := func(m client.Movement, after client.Balance) error {
 		return w.Write([]string{
-			number(m.Cycle), timestamp(m.Applied), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), Inert(m.ID), Inert(m.Counterparty),
+			number(m.Cycle), timestamp(m.Applied), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), textfile.Inert(m.ID), textfile.Inert(m.Counterparty),
 			number(after.Amount), number(after.Pledged), number(after.Available()), s.value(m.Asset, m.Amount), s.Network.Currency.Code,
 		})
 	}

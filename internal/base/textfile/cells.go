@@ -1,0 +1,45 @@
+package textfile
+
+import (
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+// Fold returns what all spellings of a column's name have in common: "Settlement Date", settlementDate and settlement_date fold alike.
+func Fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if isBlank(r) || strings.ContainsRune("_-.:", r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, name)
+}
+
+// isBlank reports whether a character cannot be seen: a space of any width, even none.
+func isBlank(r rune) bool { return unicode.IsSpace(r) || r == '\u200b' || r == '\ufeff' }
+
+// Trim takes the spaces off a cell.
+func Trim(cell string) string { return strings.TrimFunc(cell, isBlank) }
+
+var scientific = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
+
+// Rounded reports whether a cell has the form in which a spreadsheet saves a long number, having dropped its last digits.
+func Rounded(cell string) bool { return strings.Contains(cell, "+") && scientific.MatchString(cell) }
+
+// Inert returns a text as a cell. It puts an apostrophe before one that a spreadsheet would run, or that a reader
+// would trim or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.
+func Inert(text string) string {
+	if strings.IndexAny(text, "=+-@'") == 0 || Trim(text) != text || Rounded(text) {
+		return "'" + text
+	}
+	return text
+}
+
+// Literal undoes Inert, if the cell has an apostrophe that Inert would have put there.
+func Literal(cell string) (text string, ok bool) {
+	if text, ok := strings.CutPrefix(cell, "'"); ok && Inert(text) == cell {
+		return text, true
+	}
+	return cell, false
+}
