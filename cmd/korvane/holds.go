@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 
@@ -104,11 +105,15 @@ only with that --replaces, or it could undo a change that another desk has made 
 	named.nameTrade(cmd)
 	cmd.Flags().StringVar(&replaces, "replaces", "", "alter no conditions later than these `versions`, one for each row; 0:40,2 is forty of 0 and then a 2")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		identities, err := c.namedTrades(named.readToAct(&c, args))
+		f, err := c.namedTrades(named.readToAct(&c, args))
 		if err != nil {
 			return err
 		}
-		versions, err := c.versionsToReplace(ctx, replaces, identities)
+		if err := cmp.Or(c.requireOwnTerms(ctx, f), faultsOf(f)); err != nil {
+			return err
+		}
+		identities := identitiesOf(obligationsOf(f.Rows))
+		versions, err := c.versionsToReplace(ctx, replaces, f.Rows)
 		if err != nil {
 			return err
 		}
@@ -144,12 +149,12 @@ only with that --replaces, or it could undo a change that another desk has made 
 
 // versionsToReplace returns the latest version of each trade's conditions that the command may alter.
 // Without --replaces that is any, since a status may lag. It then names the present ones, for a repetition.
-func (c *caller) versionsToReplace(ctx context.Context, given string, identities []protocol.Identity) ([]uint64, error) {
+func (c *caller) versionsToReplace(ctx context.Context, given string, rows []tradefile.Row) ([]uint64, error) {
 	if given != "" {
 		c.repeat = cmp.Or(c.repeat, "repeat the command with") + " --replaces " + given
-		return parseVersions(given, len(identities))
+		return parseVersions(given, len(rows))
 	}
-	statuses, err := c.statuses(ctx, identities, false)
+	statuses, err := c.trades(ctx, rows, false)
 	if err != nil || len(statuses) == 0 {
 		return nil, beforeWriting(err)
 	}

@@ -74,7 +74,8 @@ carried ones included. Whoever holds the venue's key can use all of both limits 
 Trades that the venue has already saved still settle, even if you lower a limit or revoke.
 
 Before it gives a mandate, the command names its number. Repeat it only with that --number,
-or it gives a second mandate, which would undo a revocation that has been made meanwhile.`,
+or it gives a second mandate, which would undo a revocation that has been made meanwhile.
+A revocation has no such guard: repeated, it also ends a mandate that has been given meanwhile.`,
 		Example: `  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000
   korvane mandate --member M0001 XAMS --revoke`,
 		Args: cobra.ExactArgs(1),
@@ -94,6 +95,7 @@ or it gives a second mandate, which would undo a revocation that has been made m
 		}
 		var m protocol.Mandate
 		if revoke {
+			c.repeat = "repeat the command, which also ends any mandate that has been given meanwhile"
 			err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
 				m, err = c.RevokeMandate(ctx, args[0])
 				return err

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
@@ -30,7 +30,8 @@ func obligationCommand() *cobra.Command {
 		Long: `Obligation says whether one is unknown, pending, waiting, carried, settled or rejected,
 and which party was short if it was excluded; or that its date is forgotten. Of a shaped
 trade it says that of each part. Name one by its flags,
-or give obligations in FILE or standard input as for submit.`,
+or give obligations in FILE or standard input as for submit. A row whose identity is saved
+with other terms is a conflict, and the command then exits with 3.`,
 		Example: `  korvane obligation --member M0001 --wait agreed.csv
   korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args: cobra.MaximumNArgs(1),
@@ -38,60 +39,97 @@ or give obligations in FILE or standard input as for submit.`,
 	named.nameTrade(cmd)
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until each that is saved is settled or rejected")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		identities, err := c.namedTrades(named.read(&c, args))
+		f, err := c.namedTrades(named.read(&c, args))
 		if err != nil {
 			return err
 		}
-		statuses, err := c.statuses(ctx, identities, wait)
+		trades, err := c.trades(ctx, f.Rows, wait)
 		if err != nil {
 			return err
 		}
 		var refusal error
 		out := c.table(nil)
-		for i, s := range statuses {
-			if s.State == "" {
-				refusal = &client.RefusedError{Reason: s.Reason}
+		for i, first := range f.Repeats() {
+			line := c.lineOfTrade(&f.Rows[i], trades[i])
+			if first != i && !f.Rows[i].Outcome && line.Differs == "" {
+				line.SameAs = first + 1
 			}
-			out.add(struct {
-				TradeID string `json:"trade_id"`
-				client.Status
-			}{TradeID: identities[i].TradeID, Status: s}, nil, func(w io.Writer) {
-				fmt.Fprintf(w, "trade %q: %s\n", identities[i].TradeID, describeTradeStatus(s, identities[i].PartyOf(c.member) != 0))
-			})
+			if line.State == "" || line.State == client.Conflict {
+				refusal = &client.RefusedError{Reason: line.Reason}
+			}
+			out.add(line, nil, line.text)
 		}
 		return cmp.Or(out.flush(), refusal)
 	})
 }
 
-// namedTrades returns the identities of rows that have just been read, unless any has a fault.
-func (c *caller) namedTrades(f *tradefile.File, err error) ([]protocol.Identity, error) {
+// A tradeLine is what obligation prints of one row.
+type tradeLine struct {
+	TradeID string `json:"trade_id"`
+	client.Status
+	Differs string `json:"differs,omitzero"`
+	// SameAs is the first row of the file that has this identity, if that is another.
+	SameAs int `json:"same_as_row,omitzero"`
+	// Uncompared says that the authorities did not tell the saved terms, so that the status may be that of other terms.
+	Uncompared bool `json:"uncompared,omitzero"`
+
+	description string
+}
+
+func (c *caller) lineOfTrade(row *tradefile.Row, saved client.Trade) tradeLine {
+	if differs := c.differences(row, saved.Terms); differs != 0 {
+		return tradeLine{
+			TradeID: row.TradeID, Status: client.Status{State: client.Conflict, Reason: protocol.Conflict}, Differs: differs.String(),
+			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s for %d",
+				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, saved.Terms.Cash),
+		}
+	}
+	return tradeLine{
+		TradeID: row.TradeID, Status: saved.Status, description: describeTradeStatus(saved.Status, row.PartyOf(c.member) != 0),
+		Uncompared: saved.FirstCycle > 0 && saved.Terms == protocol.Terms{} && row.Terms != protocol.Terms{},
+	}
+}
+
+func (l tradeLine) text(w io.Writer) {
+	notes := describeRepeat(l.SameAs)
+	if l.Uncompared {
+		notes += "; the authorities did not tell whether it has this row's terms, as submit does"
+	}
+	first, _, _ := strings.Cut(l.description, "\n")
+	fmt.Fprintf(w, "trade %q: %s%s%s\n", l.TradeID, first, notes, l.description[len(first):])
+}
+
+// namedTrades completes the identities of rows that have just been read, and fails if any has a fault.
+func (c *caller) namedTrades(f *tradefile.File, err error) (*tradefile.File, error) {
 	if err != nil {
 		return nil, err
 	}
 	c.claimForVenue(f)
-	return identitiesOf(obligationsOf(f.Rows)), faultsOf(f)
+	return f, faultsOf(f)
 }
 
-func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, wait bool) (all []client.Status, _ error) {
+// trades returns what is saved under each row's identity. It can wait for those that are the rows' own to end.
+func (c *caller) trades(ctx context.Context, rows []tradefile.Row, wait bool) (all []client.Trade, _ error) {
 	var done atomic.Int64
-	defer c.showProgress("Asking", func() (int64, int64) { return done.Load(), int64(len(identities)) })()
-	undecided := func(s client.Status) bool { return s.FirstCycle > 0 && !s.Final() }
-	for len(all) < len(identities) {
+	defer c.showProgress("Asking", func() (int64, int64) { return done.Load(), int64(len(rows)) })()
+	for len(all) < len(rows) {
+		some := rows[len(all):min(len(all)+rowsPerStep, len(rows))]
 		asking, cancel := c.limit(ctx)
-		statuses, err := c.Status(asking, identities[len(all):min(len(all)+rowsPerStep, len(identities))]...)
+		trades, err := c.Trades(asking, identitiesOf(obligationsOf(some))...)
 		cancel()
 		if err != nil {
 			return nil, err
 		}
-		if first := slices.IndexFunc(statuses, undecided); wait && first >= 0 {
-			select {
-			case <-time.After(250 * time.Millisecond):
-				statuses = statuses[:first]
-			case <-ctx.Done():
-				return nil, ctx.Err()
+		for i, t := range trades {
+			if wait && t.FirstCycle > 0 && !t.Final() && c.differences(&some[i], t.Terms) == 0 {
+				err = idle.For(ctx, 250*time.Millisecond)
+				break
 			}
+			all = append(all, t)
 		}
-		all = append(all, statuses...)
+		if err != nil {
+			return nil, err
+		}
 		done.Store(int64(len(all)))
 	}
 	return all, nil
@@ -140,6 +178,9 @@ func describeStatus(s client.Status) string {
 	case client.Waiting:
 		return fmt.Sprintf("waiting for its settlement date, and then to be tried until %d", s.TriedUntil)
 	case client.Carried:
+		if s.TriedUntil != 0 && s.Shortfall.ShortfallAmount > 0 {
+			why += " (the amount is that of cycle " + fmt.Sprint(s.Cycle) + ")"
+		}
 		if s.TriedUntil != 0 {
 			return fmt.Sprintf("failing since cycle %d, and to be tried until %d%s", s.Cycle, s.TriedUntil, why)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
@@ -21,11 +22,11 @@ import (
 type rowFlags struct {
 	protocol.Obligation
 	acceptBy string
+	fileFlags
 
 	// key is the flag without which a file is read.
-	key string
-	// sides says that a file has the member's own sides.
-	sides bool
+	key  string
+	kind tradefile.Kind
 	// fillsTerms says that the command gives the rows of a file those of fillingFlags that they lack.
 	fillsTerms bool
 }
@@ -53,6 +54,10 @@ func tradeDateFlag(cmd *cobra.Command, date *protocol.Date) {
 // nameTrade adds the flags that name a trade.
 func (r *rowFlags) nameTrade(cmd *cobra.Command) {
 	r.key = "trade-id"
+	if !r.fillsTerms {
+		r.kind = tradefile.SavedTrades
+	}
+	r.takeFile(cmd)
 	identityFlags(cmd, &r.Identity)
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
 }
@@ -60,7 +65,8 @@ func (r *rowFlags) nameTrade(cmd *cobra.Command) {
 // nameSide adds the flags that name one of the member's sides.
 func (r *rowFlags) nameSide(cmd *cobra.Command) {
 	r.key = "reference"
-	r.sides = true
+	r.kind = tradefile.Sides
+	r.takeFile(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&r.Side.Reference, "reference", "", "your own name for the side")
 	flags.StringVar(&r.Buyer, "buyer", "", "the member who pays")
@@ -94,17 +100,23 @@ func (r *rowFlags) read(c *caller, args []string) (f *tradefile.File, err error)
 		return nil, usageErrorf("--accept-by: %w", err)
 	}
 	if !r.given(c.cmd) {
-		return r.readFile(c.cmd, args)
+		return r.readFile(c, args)
 	}
 	if len(args) > 0 {
 		return nil, usageErrorf("give either a file or --%s", r.key)
 	}
+	if err := refuseFlags(c.cmd, "without a file", fileFlagNames...); err != nil {
+		return nil, err
+	}
 	return &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: r.Obligation}}}, nil
 }
 
-// readToAct is read for a command that signs the rows. It names a trade date that it has assumed.
+// readToAct is read for a command that signs the rows. It refuses a file with repeats, and names a trade date that it has assumed.
 func (r *rowFlags) readToAct(c *caller, args []string) (*tradefile.File, error) {
 	f, err := r.read(c, args)
+	if err == nil {
+		err = refuseRepeats(f, everyRow)
+	}
 	if err == nil && r.given(c.cmd) && !c.cmd.Flags().Changed("trade-date") {
 		err = c.assume("trade-date", r.TradeDate)
 	}
@@ -112,13 +124,14 @@ func (r *rowFlags) readToAct(c *caller, args []string) (*tradefile.File, error) 
 }
 
 // readFile reads a file or standard input. Its rows take --trade-date and --venue where they have none.
-func (r *rowFlags) readFile(cmd *cobra.Command, args []string) (_ *tradefile.File, err error) {
+func (r *rowFlags) readFile(c *caller, args []string) (_ *tradefile.File, err error) {
+	cmd := c.cmd
 	var date protocol.Date
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		switch name := flag.Name; {
 		case name == "trade-date":
 			date = r.TradeDate
-		case name == "venue", slices.Contains(commonFlags, name), r.fillsTerms && slices.Contains(fillingFlags, name):
+		case name == "venue", slices.Contains(commonFlags, name), slices.Contains(fileFlagNames, name), r.fillsTerms && slices.Contains(fillingFlags, name):
 		default:
 			err = usageErrorf("--%s describes one row: in a file, give it as a column", name)
 		}
@@ -130,11 +143,7 @@ func (r *rowFlags) readFile(cmd *cobra.Command, args []string) (_ *tradefile.Fil
 	if err != nil {
 		return nil, err
 	}
-	parse := tradefile.Parse
-	if r.sides {
-		parse = tradefile.ParseSides
-	}
-	f, err := parse(name, data, date)
+	f, err := tradefile.Parse(name, data, tradefile.Options{Kind: r.kind, Date: date, Currency: c.network.Currency.Code, Ignore: r.ignore})
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +152,7 @@ func (r *rowFlags) readFile(cmd *cobra.Command, args []string) (_ *tradefile.Fil
 			return nil, exitError{error: err, code: exitUsage}
 		}
 	}
-	return f, nil
+	return f, r.checkTotals(f, c.network)
 }
 
 // completeIdentity gives a row the trade date and the venue that the flags name, if they do. It fails if the row is of another trade.
@@ -187,15 +196,15 @@ func (c *caller) claimForVenue(f *tradefile.File) {
 	}
 }
 
-// warnOfAbsent warns of the rows that are to end something which has not arrived. That is allowed, so that they can
+// warnOfAbsent warns of the cancellations whose trade has not arrived. That is allowed, so that they can
 // overtake it. More often the name is wrong, and what was meant stays live.
-func (c *caller) warnOfAbsent(ctx context.Context, into []*answered, look func(context.Context) (absent []string)) {
-	// A read whose only use is a warning must not hold up what is to be sent.
-	ctx, cancel := context.WithTimeout(ctx, c.timeout/8)
+func (c *caller) warnOfAbsent(ctx context.Context, rows []protocol.Obligation, into []*answered) {
+	ctx, cancel := c.asideLimit(ctx)
 	defer cancel()
-	for i, what := range look(ctx) {
-		if what != "" {
-			c.cmd.PrintErrf("%s: row %d: no %s had been saved. One with another name is not affected.\n", c.cmd.CommandPath(), into[i].Row, what)
+	statuses, _ := c.Status(ctx, identitiesOf(rows)...) // One that goes unanswered has no state.
+	for i, status := range statuses {
+		if status.State == client.Unknown {
+			c.cmd.PrintErrf("%s: row %d: no %s had been saved. One with another name is not affected.\n", c.cmd.CommandPath(), into[i].Row, describeIdentity(rows[i].Identity))
 		}
 	}
 }

@@ -93,6 +93,7 @@ under the same trade date.` + sideFileHelp,
 				row.Fault = f.Errorf(row, tradefile.Reference, "this is a withdrawal, and no side: use 'korvane withdraw'")
 			}
 		}
+		noteEnds := c.watchForRetries(ctx)
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			answers, err := c.SendSides(ctx, rows...)
 			for i, answer := range answers {
@@ -102,6 +103,7 @@ under the same trade date.` + sideFileHelp,
 					into[i].Answer = "matched"
 				}
 			}
+			noteEnds(ctx, rows, into)
 			return err
 		})
 	})
@@ -122,12 +124,13 @@ func withdrawCommand() *cobra.Command {
 		Use:   "withdraw [FILE]",
 		Short: "Withdraw your unmatched sides for good",
 		Long: `Withdraw ends your sides in FILE or standard input, or the one that the flags name. A side that is
-withdrawn can never be matched, even if it arrives later. To correct a side, withdraw it, and send
-another with a new reference. One that has been matched is refused as ALREADY_MATCHED.
+withdrawn can never be matched. To correct a side, send another with a new reference once it is
+withdrawn. One that has been matched is refused as ALREADY_MATCHED.
 
-A side's trade date and trade id are part of its name. If you leave out either flag, only a side that
-has arrived under the default is withdrawn. To withdraw one that is still on its way, give both, with
---trade-id '' if it has none.`,
+A side's trade date and trade id are part of its name. A name under which none has arrived is
+"barred": none can be matched under it later, but a side with another name stays live. In a file
+that counts as refused. With flags, give both --trade-date and --trade-id, which is '' for none, to
+bar a side that is still on its way.`,
 		Example: `  korvane withdraw --member M0001 --trade-date 20270104 --reference OUR-1 --buyer M0001 --seller M0002`,
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -144,27 +147,33 @@ has arrived under the default is withdrawn. To withdraw one that is still on its
 			}
 		}
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
-			c.warnOfAbsent(ctx, into, func(ctx context.Context) []string {
-				statuses, _ := c.SideStatus(ctx, sideIDs(rows)...) // One that goes unanswered has no state.
-				absent := make([]string, len(statuses))
-				for i, status := range statuses {
-					if neverArrived(status) {
-						absent[i] = describeSideID(status.SideID)
-					}
-				}
-				return absent
-			})
 			answers, err := c.WithdrawSides(ctx, sideIDs(rows)...)
 			for i, answer := range answers {
 				into[i].take(answer, c.json)
 				into[i].takeMatch(&rows[i], answer)
-				if answer.Saved() {
-					into[i].Answer = "withdrawn"
-				}
 			}
-			return err
+			return cmp.Or(err, c.noteWithdrawn(ctx, sideIDs(rows), into))
 		})
 	})
+}
+
+// noteWithdrawn tells the acknowledged withdrawals that have ended a side from those that have only barred a name.
+func (c *caller) noteWithdrawn(ctx context.Context, ids []protocol.SideID, into []*answered) error {
+	statuses, err := c.SideStatus(ctx, ids...)
+	for i, a := range into {
+		switch status := statuses[i]; {
+		case a.Answer != "acknowledged":
+		case status.Terms != protocol.Terms{}:
+			a.Answer = "withdrawn"
+		case status.State == "":
+			a.Answer = "unanswered"
+			a.Cycle = 0
+		default:
+			a.Answer = "barred"
+			a.Advice = fmt.Sprintf("no %s had arrived, and none can be matched now. One with another date or trade id is still live: see 'korvane unmatched'", describeSideID(ids[i]))
+		}
+	}
+	return client.AfterSending(protocol.Council, err)
 }
 
 // neverArrived reports whether the authorities know of no such side, but perhaps of a withdrawal under its name.
@@ -209,6 +218,10 @@ Either request is too late for a trade that is seen to have ended.`,
 			return err
 		}
 		c.requireParty(f)
+		refuseUncancelled(f)
+		if err := c.requireOwnTerms(ctx, f); err != nil {
+			return err
+		}
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			results, err := c.RequestCancellation(ctx, identitiesOf(rows)...)
 			for i, result := range results {
@@ -249,6 +262,17 @@ func lineOfSide(s client.SideStatus) sideLine {
 	}
 }
 
+// lineOfOwnSide is lineOfSide for a row, which is not the side under its name if that has other terms.
+func lineOfOwnSide(row *protocol.Obligation, s client.SideStatus) sideLine {
+	none := protocol.Terms{}
+	if row.Terms == none || s.Terms == none || row.Terms == s.Terms && row.Side.Tolerance == s.Tolerance {
+		return lineOfSide(s)
+	}
+	line := lineOfSide(client.SideStatus{SideID: s.SideID, Reason: protocol.SideChanged, Terms: row.Terms, Tolerance: row.Side.Tolerance})
+	line.Differs = cmp.Or(protocol.Differences(row.Terms, s.Terms).String(), "tolerance")
+	return line
+}
+
 func (s sideLine) text(w io.Writer) {
 	fmt.Fprintf(w, "%s's side %q of %d", s.Sender, s.Reference, s.TradeDate)
 	if s.TradeID != "" {
@@ -261,6 +285,8 @@ func (s sideLine) text(w io.Writer) {
 		fmt.Fprintf(w, " on %d", s.SettlementDate)
 	}
 	switch {
+	case s.Reason == protocol.SideChanged:
+		fmt.Fprintf(w, ": not taken: %s in %s: another side has this reference\n", s.Reason, s.Differs)
 	case s.State == "":
 		fmt.Fprintf(w, ": not told: %s\n", s.Reason)
 	case s.State == client.Matched:
@@ -307,11 +333,11 @@ which 'korvane obligation' finds the trade.`,
 			if err != nil {
 				return cmp.Or(out.flush(), err)
 			}
-			for _, status := range statuses {
-				if status.State == "" {
-					refusal = &client.RefusedError{Reason: status.Reason}
+			for i, status := range statuses {
+				line := lineOfOwnSide(&rows[i].Obligation, status)
+				if line.State == "" {
+					refusal = &client.RefusedError{Reason: line.Reason}
 				}
-				line := lineOfSide(status)
 				out.add(line, nil, line.text)
 			}
 		}

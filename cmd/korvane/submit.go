@@ -5,15 +5,18 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
@@ -21,7 +24,7 @@ import (
 // rowsPerStep is how many rows of a file share one --timeout.
 const rowsPerStep = 4 * api.MaxRows
 
-const provisionalAdvice = " If this refusal ends, whoever holds the signed row can have it saved, so do not book the trade under another id or date meanwhile."
+const provisionalAdvice = " If this refusal ends, whoever holds the signed row can have it saved, so do not book the trade under another id, date or venue meanwhile."
 
 // An answered row is what submit or cancel prints of one row.
 type answered struct {
@@ -29,7 +32,7 @@ type answered struct {
 	Line    int    `json:"line"`
 	TradeID string `json:"trade_id"`
 	// Answer is "acknowledged", "refused", "forgotten" or "unanswered", or else "cancelled", "partly cancelled" or "too late".
-	// A side is "matched", "unmatched" or "withdrawn", and the first request to cancel is "requested".
+	// A side is "matched", "unmatched", "withdrawn" or "barred", and the first request to cancel is "requested".
 	Answer  string          `json:"answer"`
 	Cycle   uint64          `json:"cycle,omitzero"`
 	Reason  protocol.Reason `json:"reason,omitzero"`
@@ -43,6 +46,10 @@ type answered struct {
 	Cash      uint64 `json:"cash,omitzero,string"`
 	// Provisional says that the refusal can end, and that the row as it was signed may then be saved.
 	Provisional bool `json:"provisional,omitzero"`
+	// Status is that of a trade which was sent again after it had ended, in whole or in part.
+	Status client.Status `json:"status,omitzero"`
+	// SameAs is the first row of the file that has this identity, if that is another.
+	SameAs int `json:"same_as_row,omitzero"`
 }
 
 func (a *answered) take(answer client.Answer, withProof bool) {
@@ -107,7 +114,16 @@ func (a *answered) fields() []string {
 	if a.Cycle != 0 {
 		cycle = fmt.Sprint(a.Cycle)
 	}
-	return []string{fmt.Sprint(a.Row), fmt.Sprint(a.Line), a.TradeID, a.Answer, cycle, string(a.Reason), a.Differs, a.Advice}
+	advice := strings.TrimPrefix(a.Advice+describeRepeat(a.SameAs), "; ")
+	return []string{fmt.Sprint(a.Row), fmt.Sprint(a.Line), textfile.Inert(a.TradeID), a.Answer, cycle, string(a.Reason), a.Differs, textfile.Inert(advice)}
+}
+
+// describeRepeat returns what is to follow the answer to a row that is not the first with its identity.
+func describeRepeat(sameAs int) string {
+	if sameAs == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; this is the trade of row %d again, and no second one", sameAs)
 }
 
 func (a *answered) text(w io.Writer) {
@@ -126,12 +142,14 @@ func (a *answered) text(w io.Writer) {
 		fmt.Fprintf(w, ": %s in %s: %s", a.Reason, a.Differs, a.Advice)
 	case a.Reason != protocol.OK:
 		fmt.Fprintf(w, ": %s: %s", a.Reason, a.Advice)
+	case a.Advice != "" && (a.Answer == "acknowledged" || a.Answer == "matched"):
+		fmt.Fprintf(w, " for cycle %d: %s", a.Cycle, a.Advice)
 	case a.Advice != "":
 		fmt.Fprintf(w, ": %s", a.Advice)
 	case a.Cycle != 0:
 		fmt.Fprintf(w, " for cycle %d", a.Cycle)
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintln(w, describeRepeat(a.SameAs))
 }
 
 func submitCommand() *cobra.Command {
@@ -142,7 +160,8 @@ func submitCommand() *cobra.Command {
 		Short: "Submit trades that both parties have signed, or that you send as their venue",
 		Long: `Submit sends the obligations in FILE or standard input, and prints the answer to each.
 An acknowledged obligation is saved; --json prints the five authorities' proof of that.
-A bad row does not hurt the others, and submitting again is safe.
+A bad row does not hurt the others, and submitting again is safe. The answer then
+says so if the trade has already ended.
 
 A venue submits trades that nobody has signed, for members who have given it a mandate.
 A row that a party has signed stays the trade that was signed, whoever submits it.` + tradeFileHelp,
@@ -153,6 +172,7 @@ A row that a party has signed stays the trade that was signed, whoever submits i
 	}
 	cmd.Flags().Uint32Var((*uint32)(&named.TradeDate), "trade-date", 0, "the trade date of a venue's file that has no such column, as `YYYYMMDD`")
 	annotate(cmd, aboveZero, "trade-date")
+	named.takeFile(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
 		f, err := named.read(&c, args)
 		if err != nil {
@@ -160,11 +180,17 @@ A row that a party has signed stays the trade that was signed, whoever submits i
 		}
 		c.claimForVenue(f)
 		expect(f, false, "submit it with 'korvane cancel'")
+		refuseParts(f)
+		if err := refuseRepeats(f, (*tradefile.Row).FromVenue); err != nil {
+			return err
+		}
+		noteEnds := c.watchForRetries(ctx)
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			answers, err := c.Submit(ctx, rows...)
 			for i, answer := range answers {
 				into[i].take(answer, c.json)
 			}
+			noteEnds(ctx, rows, into)
 			return err
 		})
 	})
@@ -172,6 +198,7 @@ A row that a party has signed stays the trade that was signed, whoever submits i
 
 func cancelCommand() *cobra.Command {
 	var c caller
+	var file rowFlags
 	cmd := &cobra.Command{
 		Use:   "cancel [FILE]",
 		Short: "Submit cancellations that both parties have signed",
@@ -188,24 +215,16 @@ it does nothing to one with another date, id or venue.`,
   korvane cancel --member M0002 cancelled.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	file.takeFile(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := new(rowFlags).read(&c, args)
+		f, err := file.read(&c, args)
 		if err != nil {
 			return err
 		}
 		expect(f, true, "have both parties sign it with --cancel")
 		c.requireParty(f)
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
-			c.warnOfAbsent(ctx, into, func(ctx context.Context) []string {
-				statuses, _ := c.Status(ctx, identitiesOf(rows)...) // One that goes unanswered has no state.
-				absent := make([]string, len(statuses))
-				for i, status := range statuses {
-					if status.State == client.Unknown {
-						absent[i] = describeIdentity(rows[i].Identity)
-					}
-				}
-				return absent
-			})
+			c.warnOfAbsent(ctx, rows, into)
 			results, err := c.Cancel(ctx, rows...)
 			for i, r := range results {
 				into[i].takeCancellation(r, c.json)
@@ -219,12 +238,18 @@ it does nothing to one with another date, id or venue.`,
 func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures string, send func(context.Context, []protocol.Obligation, []*answered) error) error {
 	answers := make([]answered, len(f.Rows))
 	var good []*answered
-	for i := range f.Rows {
+	for i, first := range f.Repeats() {
 		row, a := &f.Rows[i], &answers[i]
 		*a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Reference: row.Side.Reference, Answer: "unanswered"})
+		if first != i {
+			a.SameAs = first + 1
+		}
 		if row.Fault != nil {
 			a.Answer = "refused"
 			a.Reason = protocol.Malformed
+			if refused, ok := errors.AsType[*client.RefusedError](row.Fault); ok {
+				a.Reason = refused.Reason
+			}
 			a.Advice = row.Fault.Error()
 		} else {
 			good = append(good, a)
@@ -252,8 +277,11 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	out := c.table(answeredColumns)
 	for i := range answers {
 		a := &answers[i]
+		if a.Reason != protocol.OK {
+			a.SameAs = 0 // It is a conflict, or no trade at all.
+		}
 		out.add(a, a.fields, a.text)
-		if a.Answer == "refused" || a.Answer == "too late" || a.Answer == "partly cancelled" {
+		if a.Answer == "refused" || a.Answer == "too late" || a.Answer == "partly cancelled" || a.Answer == "barred" && a.Line > 0 {
 			failed++
 		} else if a.Answer == "forgotten" {
 			forgotten++

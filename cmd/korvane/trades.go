@@ -21,8 +21,8 @@ const tradeFileHelp = `
 
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
 trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
-a shape, which is the number of parts into which to divide the trade, and the venue that
-sends the trade. Other columns are dropped.`
+shape, settlement_date, last_day, accept_by, may_hold, cancel, currency, and the venue that
+sends the trade. Any other column is refused, unless --ignore-columns names it.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -73,8 +73,16 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 		if err != nil {
 			return err
 		}
+		if cancel {
+			refuseUncancelled(f)
+		} else {
+			refuseParts(f)
+		}
 		for i := range f.Rows {
 			row := &f.Rows[i]
+			if o.MayHold && row.Denies(tradefile.MayHold) && row.Fault == nil {
+				row.Fault = f.Errorf(row, tradefile.MayHold, "--may-hold says true, and the row says false")
+			}
 			if row.Shape == 0 {
 				row.Terms = row.Shaped(int(parts))
 			}
@@ -92,6 +100,7 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 
 func countersignCommand() *cobra.Command {
 	var c caller
+	var file rowFlags
 	var cancel bool
 	cmd := &cobra.Command{
 		Use:   "countersign [FILE]",
@@ -104,8 +113,9 @@ party's signature, it prints none, and says where. It sends nothing.` + tradeFil
 		Args: cobra.MaximumNArgs(1),
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "the rows are cancellations")
+	file.takeFile(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := new(rowFlags).read(&c, args)
+		f, err := file.readToAct(&c, args)
 		if err != nil {
 			return err
 		}
@@ -183,6 +193,10 @@ func faultsOf(f *tradefile.File) error {
 			faults = append(faults, fault)
 		}
 	}
+	return firstOf(faults)
+}
+
+func firstOf(faults []error) error {
 	if more := len(faults) - faultsShown; more > 0 {
 		faults = append(faults[:faultsShown], fmt.Errorf("and %d more", more))
 	}

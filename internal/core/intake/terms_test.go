@@ -82,7 +82,7 @@ func TestEveryTermIsSignedAndSurvivesEveryEncoding(t *testing.T) {
 		if err := file.Write(&text); err != nil {
 			t.Fatal(err)
 		}
-		parsed, err := tradefile.Parse("trades.csv", text.Bytes(), 0)
+		parsed, err := tradefile.Parse("trades.csv", text.Bytes(), tradefile.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

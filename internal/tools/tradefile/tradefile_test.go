@@ -23,7 +23,7 @@ func TestAFaultNamesItsFileLineAndColumn(t *testing.T) {
 		"buyer_signature," + header + "AAAA," + good:               "t.csv, line 2, column 1 (buyer_signature)",
 		"{}\n\n{\"cash\": -1}":                                     "t.csv, line 3: write one obligation to a line",
 	} {
-		f, err := Parse("t.csv", []byte(text), 0)
+		f, err := Parse("t.csv", []byte(text), Options{})
 		if err == nil {
 			err = f.Rows[len(f.Rows)-1].Fault
 		}
@@ -34,7 +34,7 @@ func TestAFaultNamesItsFileLineAndColumn(t *testing.T) {
 }
 
 func TestWhatASpreadsheetWritesIsReadAndWrittenBack(t *testing.T) {
-	f, err := Parse("", []byte("\ufeffDesk,Cash,Quantity,ISIN,Seller,Buyer,Trade_ID\r\nrates,9223372036854775807,2,X,b,a,\" T,\"\"1\"\r\n"), 20270104)
+	f, err := Parse("", []byte("\ufeffDesk,Cash,Quantity,ISIN,Seller,Buyer,Trade_ID\r\nrates,9223372036854775807,2,X,b,a,\"' T,\"\"1\"\r\n"), Options{Date: 20270104, Ignore: []string{"desk"}})
 	if err != nil || f.Rows[0].Fault != nil {
 		t.Fatal(err, f)
 	}
@@ -48,7 +48,7 @@ func TestWhatASpreadsheetWritesIsReadAndWrittenBack(t *testing.T) {
 		if err := f.Write(&text); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := Parse("", text.Bytes(), 0); err != nil || again.CSV != f.CSV || again.Rows[0].Obligation != want {
+		if again, err := Parse("", text.Bytes(), Options{}); err != nil || again.CSV != f.CSV || again.Rows[0].Obligation != want {
 			t.Errorf("%s is read as %+v, %v", &text, again, err)
 		}
 	}

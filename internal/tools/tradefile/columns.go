@@ -1,0 +1,71 @@
+package tradefile
+
+import (
+	"slices"
+	"strings"
+
+	"korvane.example/korvane/internal/base/textfile"
+)
+
+// A Column is one of a CSV file. A file may have them in any order.
+type Column int
+
+// The columns. A file must have those from TradeID to Cash.
+const (
+	TradeDate Column = iota
+	TradeID
+	Buyer
+	Seller
+	ISIN
+	Quantity
+	Cash
+	Cancel
+	BuyerSignature
+	SellerSignature
+	Shape
+	Venue
+	SettlementDate
+	LastDay
+	AcceptBy
+	MayHold
+	acceptByMS
+	currency
+	// Only a file of sides has these two.
+	Reference
+	Tolerance
+	// Only a list of outcomes has these three.
+	parts
+	tradeQuantity
+	tradeCash
+	columns
+)
+
+var names = [columns]string{
+	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
+	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "parts", "trade_quantity", "trade_cash",
+}
+
+// columnNamed has the folded names, and those others that can mean nothing else. Amount, nominal and price are not among
+// them, since they may be in other units.
+var columnNamed = func() map[string]Column {
+	named := map[string]Column{
+		"valuedate": SettlementDate, "settledate": SettlementDate, "settlementday": SettlementDate, "intendedsettlementdate": SettlementDate,
+		"qty": Quantity, "ccy": currency, "ref": Reference, "ourref": Reference, "ourreference": Reference,
+	}
+	for c, name := range names {
+		named[textfile.Fold(name)] = Column(c)
+	}
+	return named
+}()
+
+// outcomeNotes has the folded names under which a list of outcomes says what became of a trade, in CSV or JSON.
+var outcomeNotes = strings.Fields(`cycle state firstcycle reason shortmember shortasset lacked cause reference next part buyerreference sellerreference final
+	shortfall trieduntil matched heldby`)
+
+// listsOutcomes reports whether these are the names in a list of outcomes.
+func listsOutcomes(header []string) bool {
+	has := func(name string) bool {
+		return slices.ContainsFunc(header, func(other string) bool { return textfile.Fold(other) == name })
+	}
+	return has("state") && has("firstcycle")
+}

@@ -1,0 +1,94 @@
+package tradefile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/textfile"
+	"korvane.example/korvane/protocol"
+)
+
+func (f *File) parseJSON(text []byte) {
+	number := 0
+	for line := range bytes.Lines(text) {
+		number++
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		row := Row{Line: number}
+		if err := f.parseObject(&row, line); err != nil {
+			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
+		} else if row.OneSided() && f.options.Kind != Sides {
+			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
+		}
+		f.Rows = append(f.Rows, row)
+	}
+}
+
+// parseObject respells the keys of a line as the API has them, and leaves their values to the API's decoder.
+func (f *File) parseObject(row *Row, line []byte) error {
+	keys, values, err := splitObject(line)
+	if err != nil {
+		return err
+	}
+	row.Outcome = listsOutcomes(keys)
+	var kept []string
+	var partOf protocol.PartOf
+	for i, key := range keys {
+		folded, value := textfile.Fold(key), string(values[i])
+		switch c, known := columnNamed[folded]; {
+		case f.options.ignores(key), row.Outcome && slices.Contains(outcomeNotes, folded):
+		case row.Outcome && folded == "partof":
+			err = json.Unmarshal(values[i], &partOf)
+		case known && c == currency:
+			if !strings.EqualFold(value, `"`+f.options.Currency+`"`) {
+				err = fmt.Errorf("this network settles only %s, and not %.80s", f.options.Currency, value)
+			}
+		case known:
+			kept = append(kept, `"`+names[c]+`":`+value)
+			if value == "false" {
+				row.denied |= 1 << c
+			}
+		default:
+			quoted, _ := json.Marshal(key) // A string cannot fail.
+			kept = append(kept, string(quoted)+":"+value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var m pb.Obligation
+	if err := protojson.Unmarshal([]byte("{"+strings.Join(kept, ",")+"}"), &m); err != nil {
+		return err
+	}
+	row.Obligation = api.ToObligation(&m)
+	row.takeWhole(partOf)
+	return nil
+}
+
+// splitObject returns the keys and the values of a JSON object. Unlike a map, it keeps a key that comes twice.
+func splitObject(line []byte) (keys []string, values []json.RawMessage, _ error) {
+	if err := json.Unmarshal(line, new(struct{})); err != nil {
+		return nil, nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	_, _ = decoder.Token() // The line is known to be well formed.
+	for decoder.More() {
+		token, _ := decoder.Token()
+		key, _ := token.(string)
+		var value json.RawMessage
+		if err := decoder.Decode(&value); err != nil {
+			return nil, nil, err
+		}
+		keys = append(keys, key)
+		values = append(values, value)
+	}
+	return keys, values, nil
+}

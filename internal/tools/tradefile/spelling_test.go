@@ -1,0 +1,92 @@
+package tradefile
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/protocol"
+)
+
+// first returns the first row of a file, or the first fault.
+func first(text string, options Options) (Row, error) {
+	options.Currency = "EUR"
+	f, err := Parse("t.csv", []byte(text), options)
+	if err != nil {
+		return Row{}, err
+	}
+	return f.Rows[0], f.Rows[0].Fault
+}
+
+func withColumn(name, cell string) string {
+	return strings.TrimSpace(header) + "," + name + "\n20270104,T,a,b,X,1,1," + cell + "\n"
+}
+
+func TestASettlementDateIsHonouredHoweverItIsSpelt(t *testing.T) {
+	texts := []string{`{"Value Date": 20270128}`, `{"settlementDate": 20270128, "currency": "eur"}`}
+	for _, name := range []string{"Settlement Date", "settlementDate", "SETTLEMENT-DATE ", "value_date", "Settle Date"} {
+		texts = append(texts, withColumn(name, "20270128"))
+	}
+	for _, date := range []string{"2027-01-28", " 2027/1/28 ", "28.01.2027", "28/01/2027", "1/28/2027", "28-JAN-2027", "2027-01-28 00:00:00"} {
+		texts = append(texts, withColumn("settlement_date", date))
+	}
+	for _, text := range texts {
+		if row, err := first(text, Options{}); err != nil || row.SettlementDate != 20270128 {
+			t.Errorf("%q is due on %d: %v", text, row.SettlementDate, err)
+		}
+	}
+}
+
+func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
+	for text, want := range map[string]string{
+		withColumn("Due", "20270128"):               `cannot honour column 8 ("Due")`,
+		withColumn("hold", "true"):                  `cannot honour column 8 ("hold")`,
+		withColumn("tolerance", "5"):                `cannot honour column 8 ("tolerance")`,
+		withColumn("state", "cancelled"):            `cannot honour column 8 ("state")`,
+		withColumn("", "20270128"):                  "in a column that has no name",
+		withColumn("Currency", "USD"):               `"USD" is not EUR`,
+		withColumn("value_date", "1/2/2027"):        "may be 20270201 or 20270102",
+		withColumn("accept_by", "2027-01-04 17:00"): "with its zone",
+		withColumn("last_day,Last Day", "0,0"):      "last_day is there twice",
+		header + "20270104,2.02701E+15,a,b,X,1,1":   "a spreadsheet has rounded",
+		header + "20270104,T,a,b,X,1,1.23457E+11":   "may have been rounded",
+		"Value date: 2027-01-28\n" + header:         "is above the header",
+		`{"cash": "1", "Cash": "2"}`:                "duplicate field",
+		`{"desk": "rates"}`:                         `unknown field "desk"`,
+		`{"currency": "USD"}`:                       "settles only EUR",
+	} {
+		if _, err := first(text, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+	for _, text := range []string{withColumn("Trading Desk", "rates"), `{"tradingDesk": "rates"}`, withColumn("ccy", "eur"), withColumn("", "")} {
+		if _, err := first(text, Options{Ignore: []string{"trading_desk"}}); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestAStraySpaceMakesNoSecondIdentity(t *testing.T) {
+	text := header
+	for _, id := range []string{"T", "T ", "\u00a0T", "'T ", "é", "e\u0301"} {
+		text += "20270104," + id + ",a,b,X,1,1\n"
+	}
+	f, err := Parse("", []byte(text), Options{})
+	if err != nil || !slices.Equal(f.Repeats(), []int{0, 0, 0, 3, 4, 4}) {
+		t.Fatal(f.Repeats(), err)
+	}
+}
+
+func TestEveryIDIsWrittenAsTextAndReadBack(t *testing.T) {
+	for _, id := range []string{"-4711", "=1+1", "'", "'-1", "'a", " T", "T ", "2.02701E+15"} {
+		written := File{CSV: true, Rows: []Row{{Obligation: protocol.Obligation{Identity: protocol.Identity{TradeID: id, Buyer: id}}}}}
+		var text bytes.Buffer
+		if err := written.Write(&text); err != nil {
+			t.Fatal(err)
+		}
+		if row, err := first(text.String(), Options{}); err != nil || row.Obligation != written.Rows[0].Obligation || !strings.Contains(text.String(), ",'"+id+",") {
+			t.Errorf("%q is written as %q, and read as %q: %v", id, &text, row.TradeID, err)
+		}
+	}
+}
