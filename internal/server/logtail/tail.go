@@ -110,14 +110,15 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 	reply.ready = n.Ready()
 	reply.status = log.Status()
 	reply.handovers = n.Net().HandoversAfter(epoch)
-	return readers.end(n, reply.encode(), versioned)
+	return readers.end(n.Folder, n.Log, reply.encode(), versioned)
 }
 
 // A Tail is a worker's view of its council process's log. It is believed, since both have one operator.
 type Tail struct {
 	self   protocol.NodeID
 	worker int
-	node   *replica.Node
+	folder folder
+	fatal  func(error)
 	net    *protocol.Network // for its rosters, which all configuration versions share
 	links  transport.Network
 	// plainUntil is until when its requests go without its versions.
@@ -144,7 +145,8 @@ func New(c *config.Node, links transport.Network) *Tail {
 
 // Attach gives the tail the node that reads it, and has that run it.
 func (t *Tail) Attach(n *replica.Node) {
-	t.node = n
+	t.folder = n.Folder
+	t.fatal = n.Fatal
 	n.Go(t.run)
 }
 

@@ -3,6 +3,7 @@ package logtail
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -26,6 +27,12 @@ const (
 )
 
 var errFirstRelease = errors.New("a worker runs an earlier release than its authority's folder allows, and gets no blocks until it is upgraded")
+
+// A folder is what this package needs of a [replica.DataFolder].
+type folder interface {
+	Version() int
+	Raise(version int) error
+}
 
 // Readers is what a council process knows of the releases that its workers run.
 type Readers struct {
@@ -67,8 +74,8 @@ func (all *Readers) hear(r *wire.Reader) (versioned bool) {
 }
 
 // end finishes a reply. It must come after the blocks have been read, so that the folder's version is no older than they are.
-func (all *Readers) end(n *replica.Node, reply []byte, versioned bool) ([]byte, error) {
-	version := n.Folder.Version()
+func (all *Readers) end(own folder, log *slog.Logger, reply []byte, versioned bool) ([]byte, error) {
+	version := own.Version()
 	if versioned {
 		return wire.AppendUint(reply, version), nil
 	}
@@ -79,7 +86,7 @@ func (all *Readers) end(n *replica.Node, reply []byte, versioned bool) ([]byte, 
 	defer all.mu.Unlock()
 	if time.Since(all.loggedAt) >= refusalLogInterval {
 		all.loggedAt = time.Now()
-		n.Log.Error("refusing a worker", "err", errFirstRelease)
+		log.Error("refusing a worker", "err", errFirstRelease)
 	}
 	return nil, errFirstRelease
 }
@@ -87,7 +94,7 @@ func (all *Readers) end(n *replica.Node, reply []byte, versioned bool) ([]byte, 
 // call sends a request with the worker's versions, or without if the council process cannot read them.
 func (t *Tail) call(ctx context.Context, request []byte) (tailReply, error) {
 	if time.Now().After(*t.plainUntil.Load()) {
-		ending := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, t.worker), protocol.Version), t.node.Folder.Version())
+		ending := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, t.worker), protocol.Version), t.folder.Version())
 		data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, append(request[:len(request):len(request)], ending...))
 		if _, refused := errors.AsType[transport.RemoteError](err); !refused {
 			return t.take(data, err)
@@ -108,8 +115,8 @@ func (t *Tail) take(data []byte, err error) (tailReply, error) {
 	if err := r.Done(); err != nil {
 		return tailReply{}, err
 	}
-	if err := t.node.Folder.Raise(version); err != nil {
-		t.node.Fatal(err)
+	if err := t.folder.Raise(version); err != nil {
+		t.fatal(err)
 		return tailReply{}, err
 	}
 	return reply, nil
