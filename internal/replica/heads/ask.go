@@ -31,11 +31,11 @@ type keeper struct {
 	replied, answered bool
 	// failed says that a question has ended with neither, so that being linked is no reason to wait for it.
 	failed bool
-	// current says that the last answer is, as far as is known, from its present run.
+	// current says that the last answer is, as far as is known, from its present run, and that the link has held since.
 	current bool
 	run     uint64
 
-	sent   []byte // the last deposit, unless the link has been down since
+	sent   []byte // the last deposit since that answer
 	sentAt time.Time
 }
 
@@ -50,7 +50,9 @@ type answer struct {
 // ask puts the question to each keeper whose answer is needed. One whose last answer is not dealt with cannot add to it.
 func (g *Guard) ask(ctx context.Context) {
 	for _, k := range g.keepers {
-		if k.current || k.asking || time.Now().Before(k.askAfter) || g.awaits(k) || !g.Links.Alive(int(k.id)) {
+		alive := g.Links.Alive(int(k.id))
+		k.current = k.current && alive // The group may fork while its keepers are out of reach.
+		if !alive || k.current || k.asking || time.Now().Before(k.askAfter) || g.awaits(k) {
 			continue
 		}
 		k.asking = true
@@ -130,10 +132,7 @@ func (g *Guard) deposit() {
 		return
 	}
 	for _, k := range g.keepers {
-		switch {
-		case !g.Links.Alive(int(k.id)):
-			k.sent = nil
-		case k.current && !g.awaits(k) && (!bytes.Equal(k.sent, g.bundle) || time.Since(k.sentAt) >= repeatEvery):
+		if k.current && !g.awaits(k) && (!bytes.Equal(k.sent, g.bundle) || time.Since(k.sentAt) >= repeatEvery) {
 			g.send(k.id, msgDeposit, append(wire.AppendUint(nil, k.run), g.bundle...))
 			k.sent = g.bundle
 			k.sentAt = time.Now()
