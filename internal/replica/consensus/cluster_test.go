@@ -58,14 +58,15 @@ type cluster struct {
 
 // node is one process. Twins are two nodes with one index.
 type node struct {
-	c      *cluster
-	id     int
-	index  int
-	key    ed25519.PrivateKey
-	dir    string
-	faulty atomic.Bool // It may sign twice, having a twin or having lost its disk.
-	log    atomic.Pointer[Log]
-	lanes  [][2]chan packet
+	c       *cluster
+	id      int
+	index   int
+	key     ed25519.PrivateKey
+	dir     string
+	founded bool        // It has had its first start.
+	faulty  atomic.Bool // It may sign twice, having a twin or having lost its disk.
+	log     atomic.Pointer[Log]
+	lanes   [][2]chan packet
 	// reply, if set, answers calls in the place of the log.
 	reply   atomic.Value
 	drip    atomic.Int64 // The least time that it takes over each chunk of a reply.
@@ -256,7 +257,7 @@ func (n *node) open() *Log {
 	c, fatal := n.c, n.fatal
 	l, err := Open(Config{
 		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: n.key, Net: n, Admit: admit,
-		Handover: c.handover, Retired: c.retired, MaxBacklog: c.maxBacklog,
+		Handover: c.handover, Retired: c.retired, MaxBacklog: c.maxBacklog, Founding: !n.founded,
 		Fatal: func(err error) {
 			if fatal != nil {
 				fatal <- err
@@ -266,6 +267,7 @@ func (n *node) open() *Log {
 		},
 	})
 	c.check(err)
+	n.founded = true
 	n.log.Store(l)
 	return l
 }
@@ -468,7 +470,7 @@ func (c *cluster) propose(round int32, entry string, edits ...func(*types.Block)
 	c.check(err)
 	proposal := types.NewProposal(1, round, -1, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
 	proposal.Signature = ed25519.Sign(c.keys[c.chain.proposer(1, round)], types.ProposalSignBytes(c.chain.id, proposal.ToProto()))
-	return proposed{proposal, parts}
+	return proposed{proposal: proposal, block: block, parts: parts}
 }
 
 func (p proposed) message() []byte { return encodeProposal(p.proposal, blockBytes(p.parts)) }

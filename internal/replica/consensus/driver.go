@@ -41,6 +41,9 @@ type peer struct {
 	heardAt     time.Time
 	fresh       bool   // It has answered since this node started.
 	lowest      uint64 // The lowest height that it has reported since then.
+	empty       bool   // See guard.go.
+	probed      bool   // The guard has asked it for a block.
+	astray      bool   // It is on another history than this node, and is not heeded until it starts again or this one goes on.
 	repairAt    time.Time
 	nextBlockAt time.Time // When repair may next send it a block.
 	failedAt    time.Time // When it last left a request unanswered.
@@ -84,9 +87,9 @@ type driver struct {
 	announcedAt time.Time
 	helpUntil   time.Time
 
-	at      position // The height and round for which messages were last released.
-	given   map[given]bool
-	guarded bool // CaughtUp has been let through.
+	at    position // The height and round for which messages were last released.
+	given map[given]bool
+	guardian
 	fetcher
 	earlier backfiller
 }
@@ -138,7 +141,7 @@ func (d *driver) run() {
 		case a := <-d.answers:
 			if a.kind == kindEarlier {
 				d.onEarlier(a)
-			} else {
+			} else if !d.onProbe(a) {
 				d.onAnswer(a)
 			}
 		case <-timer.C:
@@ -178,6 +181,7 @@ func (d *driver) review() {
 	if height := d.damagedAt.Swap(0); height != 0 {
 		d.dropDamaged(height)
 	}
+	d.reviewFork()
 	d.guard()
 	d.backfill()
 	if d.full.Load() {
@@ -252,23 +256,6 @@ func (d *driver) stopEngine() {
 	}
 }
 
-// guard lets CaughtUp return.
-func (d *driver) guard() {
-	if d.guarded {
-		return
-	}
-	reached, height := 1, d.top()
-	for _, p := range d.members() {
-		if p.fresh && p.lowest <= height {
-			reached++
-		}
-	}
-	if reached >= d.chain.quorum {
-		d.guarded = true
-		close(d.caughtUp)
-	}
-}
-
 func (d *driver) handle(m message) {
 	d.forgetReplaced()
 	seated := m.tenure == d.known[m.from].tenure && !d.known[m.from].replacing
@@ -278,7 +265,7 @@ func (d *driver) handle(m message) {
 			d.onStatus(m.from, body)
 		}
 	case *decided:
-		if seated {
+		if seated && !d.known[m.from].astray {
 			d.onPeriod(m.from, body)
 		}
 	default:
@@ -334,7 +321,7 @@ func (d *driver) release() {
 
 // deliver reports false if the message is too early, as CometBFT would drop it.
 func (d *driver) deliver(m message) bool {
-	if m.height() < d.at.Height {
+	if m.height() < d.at.Height || d.known[m.from].astray {
 		return true
 	}
 	if m.height() > d.at.Height || d.engine == nil {
@@ -347,6 +334,9 @@ func (d *driver) deliver(m message) bool {
 }
 
 func (d *driver) deliverProposal(from int, p proposed) bool {
+	if !d.follows(from, p.block, p.block.LastCommit) {
+		return true // CometBFT would panic if a quorum backed it.
+	}
 	if p.proposal.Round > d.at.Round {
 		return false
 	}

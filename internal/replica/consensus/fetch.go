@@ -107,9 +107,9 @@ func (d *driver) claimants(height uint64) (count int) {
 	return count
 }
 
-func (d *driver) reachable(i int) bool {
-	return time.Since(d.known[i].heardAt) < statusLife && d.alive(i)
-}
+func (d *driver) reachable(i int) bool { return d.heard(i) && !d.known[i].astray }
+
+func (d *driver) heard(i int) bool { return time.Since(d.known[i].heardAt) < statusLife && d.alive(i) }
 
 // alive does not go by the heartbeats on a thin line, where they are late whenever it is busy.
 func (d *driver) alive(peer int) bool {
@@ -161,7 +161,11 @@ func (d *driver) fetch() {
 	if !d.meter.AllSlow(fetchTimeout, d.downloads(awaited)...) {
 		return
 	}
-	source, from := d.source(max(next, d.doubted, d.prunedUpTo()))
+	wanted := max(next, d.doubted, d.prunedUpTo())
+	if d.forkedAt != 0 {
+		wanted = next
+	}
+	source, from := d.source(wanted)
 	if source < 0 {
 		if doubt := time.Since(d.doubtedAt); d.doubted != 0 && (doubt > fetchTimeout && len(d.open) == 0 || doubt > maxDoubt) {
 			d.forgetDoubts()
@@ -222,10 +226,11 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 	for turn := range d.known {
 		i := (d.asked + 1 + turn) % len(d.known)
 		p := &d.known[i]
-		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
+		if p.height < next || !d.heard(i) || p.claimed != nil && d.doubted == next {
 			continue
 		}
-		if asking(d.open, i) {
+		// A peer that is astray is still asked now and then, since an old commit may have been shown against it.
+		if asking(d.open, i) || p.astray && time.Since(p.failedAt) < distrustFor {
 			continue
 		}
 		switch sinceFailure := time.Since(p.failedAt); {
@@ -265,6 +270,11 @@ func (d *driver) onAnswer(a answer) {
 	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
 		return
 	}
+	if blocks[0].Height > next && d.forkedAt != 0 || blocks[0].Height <= next && !d.continues(a.Peer, blocks, next) {
+		d.known[a.Peer].failedAt = time.Now()
+		a.Failed()
+		return
+	}
 	a.Won(d.downloads(d.open)...)
 	d.cancelFetches(maxHeight + 1)
 	last := blocks[len(blocks)-1].Height
@@ -287,7 +297,16 @@ func (d *driver) onAnswer(a answer) {
 		return
 	}
 	d.stopEngine()
-	d.storeFetched(blocks)
+	// The consensus may have decided another block before it stopped.
+	if now := d.top() + 1; now <= next || now > last || d.continues(a.Peer, blocks, now) {
+		d.storeFetched(blocks)
+	}
+}
+
+// continues reports whether the block of this height, among those that were fetched, follows the one before it here.
+func (d *driver) continues(from int, blocks fetched, height uint64) bool {
+	b := blocks[height-blocks[0].Height]
+	return d.follows(from, b.block, b.commit)
 }
 
 func (d *driver) storeFetched(blocks fetched) {

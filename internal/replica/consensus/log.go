@@ -85,6 +85,8 @@ type Config struct {
 	Validators []ed25519.PublicKey // The whole group, as it began.
 	Key        crypto.Signer       // Its Ed25519 key, which votes in the periods that list it.
 	Net        Network
+	// Founding says that the group is new, so that this node has forgotten nothing if it has no log. It must be set for one start only.
+	Founding bool
 
 	// Admit checks an entry, and must be safe for concurrent use. Entries with one
 	// key mean the same, though their bytes may differ. Urgent ones go first. It gives the
@@ -163,6 +165,10 @@ type Log struct {
 	keptFrom  atomic.Uint64 // From this height on, an honest peer is known to have the blocks.
 	caughtUp  chan struct{}
 
+	empty          atomic.Bool // See guard.go.
+	forkedAt       uint64      // Unless zero, a height at which a quorum has another block. It is the driver's.
+	fork, obstacle concern     // See Trouble.
+
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 	stopped  chan struct{}
@@ -199,7 +205,10 @@ func Open(cfg Config) (*Log, error) {
 	if err := errors.Join(vfs.MkdirAll(blocks, 0o700), vfs.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
 		return nil, fmt.Errorf("consensus: %w", err)
 	}
-	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key, cfg.Log)
+	if err := noteEmptyFolder(cfg); err != nil {
+		return nil, fmt.Errorf("consensus: %w", err)
+	}
+	signer, err := openSigner(filepath.Join(cfg.Dir, signerFile), chain, cfg.Key, cfg.Log)
 	if err != nil {
 		return nil, fmt.Errorf("consensus: opening the signer's state: %w", err)
 	}
@@ -250,6 +259,9 @@ func (l *Log) load(blocks string) (err error) {
 	}
 	if err := l.loadPeriods(); err != nil {
 		return errors.Join(fmt.Errorf("loading the periods: %w", err), l.store.close())
+	}
+	if err := errors.Join(l.loadEmpty(), l.loadFork()); err != nil {
+		return errors.Join(err, l.store.close())
 	}
 	return nil
 }
@@ -419,7 +431,7 @@ func (l *Log) Prune(below uint64) {
 
 // CaughtUp is the signing guard. It waits until enough peers to make a quorum with
 // this node have each reported, since Open, a height that this node has reached.
-// It returns the height reached.
+// No more of them may be empty than could be Byzantine (guard.go). It returns the height reached.
 func (l *Log) CaughtUp(ctx context.Context) (uint64, error) {
 	select {
 	case <-l.caughtUp:

@@ -211,7 +211,7 @@ func (d *driver) onPeriod(from int, b *decided) {
 			vouching++
 		}
 	}
-	if vouching <= d.chain.faults && d.doubtful(b) {
+	if vouching <= d.chain.faults && d.doubtful(b.commit) {
 		return
 	}
 	before := d.chain.latest()
@@ -228,9 +228,9 @@ func (l *Log) retired(t *period, node int) bool {
 
 // doubtful reports whether retired keys and today's Byzantine nodes could have forged a block between
 // them. It is then believed only from more peers than could be Byzantine.
-func (l *Log) doubtful(b *decided) bool {
-	t, serving := l.chain.at(b.block.Height), 0
-	for i, sig := range b.commit.Signatures {
+func (l *Log) doubtful(commit *types.Commit) bool {
+	t, serving := l.chain.at(commit.Height), 0
+	for i, sig := range commit.Signatures {
 		if sig.BlockIDFlag == types.BlockIDFlagCommit && !l.retired(t, t.nodes[i]) {
 			serving++
 		}
@@ -241,7 +241,7 @@ func (l *Log) doubtful(b *decided) bool {
 // corroborate returns as many of a peer's blocks as can be believed. If that is none,
 // they are kept until other peers have answered the same request.
 func (d *driver) corroborate(from int, blocks fetched) fetched {
-	first := slices.IndexFunc(blocks, d.doubtful)
+	first := slices.IndexFunc(blocks, func(b *decided) bool { return d.doubtful(b.commit) })
 	if first != 0 {
 		d.forgetDoubts()
 		if first > 0 {

@@ -25,10 +25,14 @@ func (d *driver) announce() {
 }
 
 func (d *driver) sendStatus(to int) {
-	s := status{Nonce: d.nonce, Echo: d.known[to].status.Nonce, Epoch: d.chain.latest().epoch}
+	s := status{Nonce: d.nonce, Echo: d.known[to].status.Nonce, Epoch: d.chain.latest().epoch, Step: stepSound}
+	if d.empty.Load() {
+		s.Step = stepEmpty
+	}
 	s.Base, s.Height = d.store.span()
 	if v := d.view.Load(); v != nil {
 		s.Voting = true
+		s.Step = 0
 		if uint64(v.height) == s.Height+1 {
 			s.Round = v.round
 			s.Step = uint8(v.step)
@@ -45,11 +49,11 @@ func (d *driver) onStatus(from int, s status) {
 	p.height = s.Height
 	p.heardAt = time.Now()
 	d.peers[from].following.Store(!s.Voting)
-	if s.Echo == d.nonce && (!p.fresh || s.Height < p.lowest) {
-		p.fresh = true
-		p.lowest = s.Height
+	if s.Echo == d.nonce {
+		p.noteFresh(s)
 	}
 	if s.Nonce != before.Nonce {
+		p.forgive()
 		d.sendStatus(from) // It has just started, and its guard is waiting.
 	}
 	d.offerPeriod(from, before.Epoch)
@@ -57,7 +61,7 @@ func (d *driver) onStatus(from int, s status) {
 	if !s.Voting || stuck && (s.Height < d.top() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
 		d.helpUntil = time.Now().Add(helpFor)
 	}
-	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {
+	if s.Voting && stuck && !p.astray && time.Since(p.repairAt) >= repairEvery {
 		p.repairAt = time.Now()
 		d.repair(from, s)
 	}

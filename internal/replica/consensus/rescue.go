@@ -15,7 +15,7 @@ type proof func(record []byte, height uint64) bool
 // proves is the log's proof. It takes no block that would be in doubt if a peer sent it.
 func (l *Log) proves(record []byte, height uint64) bool {
 	b, err := l.chain.decodeDecided(record)
-	return err == nil && b.Height == height && !l.doubtful(b)
+	return err == nil && b.Height == height && !l.doubtful(b.commit)
 }
 
 // A stretch is the records of consecutive blocks.

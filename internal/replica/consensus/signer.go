@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -19,7 +21,8 @@ import (
 )
 
 const (
-	slotSize = 4096
+	signerFile = "signer"
+	slotSize   = 4096
 	// The signer's file keeps all of this node's votes in so many rounds, which is
 	// enough to pass two dead proposers with no sync of the WAL.
 	keptRounds = 3
@@ -60,6 +63,7 @@ type signer struct {
 	file   vfs.File
 	slot   int64 // The one to write next.
 
+	lost  bool // Both slots were damaged, which no torn write explains.
 	last  position
 	votes []*types.Vote // The latest at last.Height, oldest first.
 }
@@ -69,20 +73,39 @@ func openSigner(path string, c *chain, key crypto.Signer, log *slog.Logger) (*si
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	file, err := vfs.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	s := &signer{chain: c, key: key, public: cmted25519.PubKey(key.Public().(ed25519.PublicKey)), file: file}
+	s := &signer{chain: c, key: key, public: cmted25519.PubKey(key.Public().(ed25519.PublicKey))}
 	data := make([]byte, 2*slotSize)
 	copy(data, found)
+	damaged := 0
 	for slot := range int64(2) {
-		if last, votes, ok := s.decode(data[slot*slotSize:][:slotSize]); ok && last.after(s.last) {
+		written := data[slot*slotSize:][:slotSize]
+		contents, whole := unseal(written)
+		if !whole {
+			if !bytes.Equal(written, zeros[:slotSize]) {
+				damaged++
+			}
+			continue
+		}
+		// What is whole was written on purpose, and may be a vote that has been sent.
+		last, votes, err := s.decode(contents)
+		if err != nil {
+			return nil, fmt.Errorf("%s holds a state that this program cannot read, so run the release that wrote it: %w", path, err)
+		}
+		if last.after(s.last) {
 			s.last = last
 			s.votes = votes
 			s.slot = 1 - slot
 		}
 	}
+	s.lost = damaged == 2
+	if s.lost {
+		log.Warn("the record of this node's last votes is damaged, so it counts as a node that has lost its disk", "file", path)
+	}
+	file, err := vfs.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	s.file = file
 	// This gives a new file its full size, and writes again what a crash or a failed sync left only in the page cache.
 	if err := writeSynced(file, data, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -90,24 +113,26 @@ func openSigner(path string, c *chain, key crypto.Signer, log *slog.Logger) (*si
 	return s, nil
 }
 
-func (s *signer) decode(slot []byte) (last position, votes []*types.Vote, ok bool) {
-	contents, _ := unseal(slot)
+func (s *signer) decode(contents []byte) (last position, votes []*types.Vote, _ error) {
 	n, err := binary.Decode(contents, binary.BigEndian, &last)
 	if err != nil {
-		return last, nil, false
+		return last, nil, err
+	}
+	if last.Height < 1 || last.Height > maxHeight || last.Round < 0 || last.Step < stepProposal || last.Step > stepPrecommit {
+		return last, nil, errMalformed
 	}
 	fields, err := split(contents[n:])
 	if err != nil {
-		return last, nil, false
+		return last, nil, err
 	}
 	for _, field := range fields {
 		vote, err := s.chain.decodeBallot([][]byte{field})
 		if err != nil {
-			return last, nil, false
+			return last, nil, err
 		}
 		votes = append(votes, vote...)
 	}
-	return last, votes, true
+	return last, votes, nil
 }
 
 // advance notes a signature, in memory only. A proposal has no vote.

@@ -41,7 +41,7 @@ type status struct {
 	Height   uint64 // The last block that is synced.
 	Epoch    uint32 // Of the last period that it knows.
 	Round    int32
-	Step     uint8
+	Step     uint8 // Or, if it is not voting, stepSound or stepEmpty.
 	Voting   bool
 	HasBlock bool // It has this round's proposal and block.
 }
@@ -49,6 +49,7 @@ type status struct {
 // proposed is a proposal with its whole block.
 type proposed struct {
 	proposal *types.Proposal
+	block    *types.Block
 	parts    *types.PartSet
 }
 
@@ -210,7 +211,7 @@ func (c *chain) decodeFetched(msg []byte) (fetched, error) {
 		if err != nil {
 			return nil, err
 		}
-		if blocks[i].Height != blocks[0].Height+uint64(i) {
+		if blocks[i].Height != blocks[0].Height+uint64(i) || i > 0 && !blocks[i].block.LastBlockID.Equals(blocks[i-1].commit.BlockID) {
 			return nil, errMalformed
 		}
 	}
@@ -271,7 +272,7 @@ func (c *chain) decodeProposal(header, data []byte) (proposed, error) {
 	} else if last.Height != 0 || last.Round != 0 || !last.BlockID.IsZero() {
 		err = errMalformed
 	}
-	return proposed{proposal: proposal, parts: parts}, err
+	return proposed{proposal: proposal, block: block, parts: parts}, err
 }
 
 // listsAreShort reports whether an encoded block has at most maxEntries entries, and little else. It sums over all the
