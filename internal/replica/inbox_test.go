@@ -103,7 +103,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		id := g.Node(i)
 		seed := sha256.Sum256([]byte(id.String() + " vote"))
 		n, err := Open(Options{
-			Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
+			Config: &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
 			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues, logs: &logs}, Fatal: func(err error) { t.Error(err) },
 		}, noRole{}, Alone{})
 		check(err)

@@ -24,6 +24,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -62,6 +63,10 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	founding, err := o.Config.MayFound(n.Log)
+	if err != nil {
+		return nil, err
+	}
 	links := logLinks{Self: n.Self, hosting: &n.Registrar.hosting}
 	log, err := consensus.Open(consensus.Config{
 		Dir:        filepath.Join(o.Config.DataDir, "log"),
@@ -73,6 +78,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Replacing:  n.Registrar.Replacing,
 		Key:        o.Config.Keys.Vote,
 		Net:        links,
+		Founding:   founding,
 		Admit:      func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
 		SignedIn:   func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
 		Closes:     machine.IsCut,
@@ -87,6 +93,11 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		return nil, err
 	}
 	o.Config.Host.AtExit(func() { log.Close() })
+	if founding || log.Height() > 0 {
+		if err := o.Config.SpendFounding(); err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+	}
 	// The log asks the registrar about handovers while it opens, so it has to come last.
 	n.Orderer.log = log
 	n.shortLog = log.Short

@@ -247,6 +247,11 @@ func (h *Health) Readiness() error {
 	if lack, lacks := h.Lack(); lacks {
 		return fmt.Errorf("it does not sign: %w", lack)
 	}
+	if log := h.registrar.consensusLog; log != nil {
+		if err := log.Trouble(); err != nil {
+			return err
+		}
+	}
 	if !h.Ready() {
 		return errors.New("it has not caught up with its peers, and does not sign yet")
 	}

@@ -189,7 +189,7 @@ func TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard(t *testing.T) {
 			links := lingering{relinking{logWires{self: id, queues: &[protocol.Nodes]chan wired{}}, map[int]protocol.Key{}}, new(atomic.Bool)}
 			links.queues[other] = sent
 			n := must(Open(Options{
-				Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+				Config: &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
 				Log:    slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }, Links: links,
 			}, noRole{}, Alone{}))
 			log := n.Registrar.consensusLog
@@ -199,7 +199,7 @@ func TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard(t *testing.T) {
 			answer := (<-sent).msg
 			passesOnTheWordOf := func(seat protocol.NodeID) bool {
 				log.Receive(seat.Index(), slices.Clone(answer))
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // A bare quorum first waits for the rest.
 				defer cancel()
 				_, err := log.CaughtUp(ctx)
 				return err == nil

@@ -70,7 +70,7 @@ func thinLogs(b *testing.B, g protocol.Group, limit func(from, to int) *rate.Lim
 		links := must(transport.New(transport.Config{Self: int(g.Node(i)), Peers: peers, Key: keys[i], Listen: ports[i].Addr().String()}))
 		wires := logLinks{Self: &Self{Options: Options{Links: links}, ID: g.Node(i), Group: g}, hosting: new(atomic.Bool)}
 		log := must(consensus.Open(consensus.Config{
-			Dir: b.TempDir(), Chain: "thin", Self: i, Validators: public, Key: keys[i], Net: wires, Fatal: func(err error) { b.Error(err) },
+			Dir: b.TempDir(), Chain: "thin", Founding: true, Self: i, Validators: public, Key: keys[i], Net: wires, Fatal: func(err error) { b.Error(err) },
 			Admit: func(entry []byte) ([32]byte, bool, bool) { return sha256.Sum256(entry), false, true },
 		}))
 		links.Handle(TopicLog, wires.hear(log))

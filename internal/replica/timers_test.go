@@ -88,6 +88,12 @@ type testReplica struct {
 	counter *Follower[*counter, uint64]
 }
 
+func foundersFolder(t *testing.T) string {
+	dir := t.TempDir()
+	must(0, config.MarkFounding(dir))
+	return dir
+}
+
 // runTitleNet runs four replicas, with real logs and disks, on the clock of the test's bubble.
 func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks) (replicas []testReplica) {
 	const g = protocol.TitleNet
@@ -99,7 +105,7 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 		keys.Link = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		keys.Attest = edsig.NewKey(sha256.Sum256([]byte(id.String())))
 		n := must(Open(Options{
-			Config:  &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+			Config:  &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
 			Log:     slog.New(slog.DiscardHandler),
 			Links:   links[id],
 			Enquire: func(context.Context, string) (transport.Notice, error) { return transport.Notice{}, transport.ErrDown },
