@@ -4,6 +4,7 @@ package governance
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/sim/plant"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/status"
 	"korvane.example/korvane/protocol"
@@ -27,9 +29,12 @@ type shownMotion struct {
 func (c *cluster) motion(words ...string) (shown shownMotion) {
 	c.Helper()
 	cmd := exec.CommandContext(c.ctx, harness.Korvane(c), slices.Concat([]string{"motion"}, words, []string{"--json", "--timeout", "1m", "--genesis", c.GenesisPath()})...)
-	cmd.Stderr = os.Stderr
+	var said strings.Builder
+	cmd.Stderr = &said
 	out, err := cmd.Output()
-	c.must(err)
+	if err != nil {
+		c.Fatalf("korvane motion %v: %v: %s", words, err, &said)
+	}
 	c.must(json.Unmarshal(out, &shown))
 	return shown
 }
@@ -114,4 +119,52 @@ func TestTheVersionSwitchesOnlyOnceEveryNodeIsReadyOrLeftBehind(t *testing.T) {
 	c.want(strings.Count(c.report().String(), "was left behind"), 0)
 	finish()
 	c.audit()
+}
+
+// The network runs a release that knows one more version than this one, and switches to that.
+func TestAReleaseStopsAtALaterVersion(t *testing.T) {
+	c := start(t)
+	later := filepath.Join(t.TempDir(), "later")
+	edit := plant.Edit{"../../protocol/version.go", fmt.Sprint("\tVersion = ", protocol.Version), fmt.Sprint("\tVersion = ", protocol.Version+1)}
+	if out, err := exec.CommandContext(c.ctx, "go", "build", "-overlay", plant.Overlay(t, []plant.Edit{edit}, nil), "-o", later, "../faults/shortlog").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, id := range localnet.All() {
+		c.Configure(id, localnet.NodeOptions{Binary: later})
+	}
+	c.restart(c.Kill, localnet.All()...)
+	c.must(c.Enact(c.ctx, c.client, protocol.SetVersion{Version: protocol.Version + 1}))
+	c.settles() // This release's SDK goes on.
+
+	for _, test := range []struct {
+		id   protocol.NodeID
+		stop func(protocol.NodeID) error
+		says string
+	}{
+		{0, c.Kill, "run the version that wrote it"},
+		{2, c.Wipe, "install a later release"},
+		{protocol.TitleNet.Node(1), c.Wipe, "install a later release"},
+	} {
+		c.Configure(test.id, localnet.NodeOptions{MayFail: true})
+		c.must(test.stop(test.id))
+		c.must(c.StartNode(test.id))
+		its := func(e localnet.Exit) bool { return e.Node == test.id }
+		c.until(func() bool { return slices.ContainsFunc(c.Exits(), its) })
+		if exit := c.Exits()[slices.IndexFunc(c.Exits(), its)]; exit.Code != 1 || !strings.Contains(exit.Log, test.says) {
+			t.Errorf("%s ends with %d, and says %s", test.id, exit.Code, exit.Log)
+		}
+		c.must(c.Kill(test.id))
+		c.Configure(test.id, localnet.NodeOptions{Binary: later})
+		c.restart(c.Kill, test.id)
+	}
+	c.settles()
+	c.want(c.report().Groups[0].Signing, protocol.Authorities)
+
+	history := filepath.Join(t.TempDir(), "history")
+	c.must(exec.CommandContext(c.ctx, harness.Korvane(t), "export", "--history", history, "--genesis", c.GenesisPath()).Run())
+	out, err := exec.CommandContext(c.ctx, harness.Korvane(t), "audit", "--history", history, "--genesis", c.GenesisPath()).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "install a later release") || strings.Contains(string(out), "panic") {
+		t.Errorf("the audit ends with %v, and says %s", err, out)
+	}
+	t.Logf("%s", out)
 }
