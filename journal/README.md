@@ -63,6 +63,7 @@ The commit is the one that brought the choice in.
 | [54 Holds and urgent marks](54-holds.md) | A modification is a one-sided row with a version; held obligations are struck; urgent ones are exchanged on the finished fit | Moving urgent obligations to the front of the book; rewriting lots (both reasoned) | Nothing is added to netting unless an urgent obligation is left out |
 | [Members' files](members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
 | [55 One way to the disk](55-file-system-seam.md) | The path chooses the file system; the faulty disk is our own; an unknown format stops a node | Passing a file system around; Pebble's `vfs` (both reasoned) | |
+| [56 Switching the protocol version](56-switching-versions.md) | Approvals are gathered outside the log, and one ballot carries them with every node's readiness | Ordinary ballots; asking the known workers; cutting off at the cut (all reasoned) | Until then a new node does just what an old one does |
 
 ## Bugs
 
