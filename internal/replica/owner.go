@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
@@ -96,7 +97,7 @@ func (f *DataFolder) open() error {
 	if err != nil {
 		return err
 	}
-	label, err := f.Read(ownerFile)
+	label, err := readSealed(filepath.Join(c.DataDir, ownerFile), f.log)
 	if err != nil {
 		return err
 	}
@@ -180,9 +181,9 @@ func (f *DataFolder) Raise(version int) error {
 	return nil
 }
 
-// Read returns what Write has put in a file of the folder, or nothing if that is missing or damaged.
-func (f *DataFolder) Read(name string) ([]byte, error) {
-	return readSealed(filepath.Join(f.config.DataDir, name), f.log)
+// Load decodes what Write has put in a file of the folder. One that is missing or damaged gives the zero value.
+func Load[T any](f *DataFolder, name string, read func(*wire.Reader) T) (T, error) {
+	return loadSealed(filepath.Join(f.config.DataDir, name), f.log, read)
 }
 
 // Write replaces a small file of the folder, durably.

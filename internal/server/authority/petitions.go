@@ -56,13 +56,9 @@ func readPetitions(r *wire.Reader) (all governance.Petitions) {
 }
 
 func openCanvasser(n *replica.Node, l *lookahead) (*canvasser, error) {
-	data, err := n.Folder.Read(petitionsFile)
+	kept, err := replica.Load(n.Folder, petitionsFile, readPetitions) // If it is damaged, the others pass their approvals on again.
 	if err != nil {
 		return nil, err
-	}
-	kept, err := wire.Parse(data, readPetitions)
-	if err != nil {
-		kept = nil // Each approval was kept by five authorities, and the others pass it on again.
 	}
 	c := &canvasser{node: n, lookahead: l, turn: make(chan struct{}, 1)}
 	c.kept.Store(&kept)
