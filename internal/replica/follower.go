@@ -405,7 +405,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		n.Orderer.log.Requeue(key)
 	}
 	effective, blobs := loaded.Effective()
-	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
+	f.auditLog.Record(block.Height, block.Epoch, effective, blobs, machine.ChoiceOf(f.stateMachine)...)
 	f.recorded.Raise(block.Height)
 	n.forwarders.repay(effective)
 	n.forwarders.noteBlock(entries, effective)

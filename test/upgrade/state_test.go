@@ -94,7 +94,7 @@ func rerun[M machine.StateMachine[Out], Out any](h history, name auditlog.Name, 
 		m.Apply(b.Height, loaded.Entries)
 		applied = b.Height
 		effective, blobs := loaded.Effective()
-		log.Record(b.Height, b.Epoch, effective, blobs)
+		log.Record(b.Height, b.Epoch, effective, blobs, machine.ChoiceOf(m)...)
 	}
 }
 

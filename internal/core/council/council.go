@@ -68,6 +68,8 @@ type state struct {
 	settling        *settlement // cycle settled+1, once it has an attempt
 	// proposing says that the present block makes an attempt, and waits for the job that nets it.
 	proposing bool
+	// chosen is what the present block has chosen, if that is to be recorded. It is not part of a snapshot.
+	chosen *netting.Fit
 
 	// funds is what each account can pay: its total less its reservations, by the
 	// ledgers' latest receipts and the commits since. It guides the fitting of a
@@ -154,6 +156,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	if c.needsWork() {
 		panic("the council was given a block before the result of its job")
 	}
+	c.chosen = nil
 	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Claim.Kind {

@@ -105,10 +105,10 @@ func (c *Council) advance() {
 }
 
 // propose makes the next attempt. It runs in a job, on a draft of the council.
-func (c *Council) propose() {
+func (c *Council) propose(chooser Chooser) {
 	c.heedBars()
 	s, d := c.settling, c.due()
-	c.fit()
+	c.fit(chooser)
 	s.netting.charge(s.round, d.book, s.fit)
 	var cover []protocol.Leg
 	if s.round == preLocked {
@@ -150,7 +150,7 @@ func (c *Council) salt(ledger protocol.Group) protocol.Salt {
 }
 
 // fit chooses what the next attempt takes.
-func (c *Council) fit() {
+func (c *Council) fit(chooser Chooser) {
 	s, book := c.settling, c.due().book
 	s.limited = nil
 	s.shortMembers = nil
@@ -173,7 +173,7 @@ func (c *Council) fit() {
 	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = book.Fit(netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds), WithoutSearch: c.withoutSearch})
+	s.fit = c.choose(chooser, book, netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds), WithoutSearch: c.withoutSearch})
 	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}

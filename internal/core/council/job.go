@@ -66,11 +66,13 @@ func (j *Job) Search() Search {
 }
 
 // Run does the work. It takes the cycle's tally, which must be complete, if the job needs it.
-func (j *Job) Run(tally *Tally) {
+func (j *Job) Run(tally *Tally) { j.run(tally, nil) }
+
+func (j *Job) run(tally *Tally, chooser Chooser) {
 	c := &j.draft
 	c.tally = tally
 	if c.proposing {
-		c.propose()
+		c.propose(chooser)
 	} else {
 		c.decideOutcomes()
 	}
@@ -95,6 +97,8 @@ type Inline struct {
 	Contributions func(cycle uint64) []intake.Chunk
 	// Fill, unless it is nil, is called in place of Contributions. It completes a tally, in chunks of any size.
 	Fill func(*Tally)
+	// Chooser, unless it is nil, takes the place of the search in the cycles whose choices are recorded.
+	Chooser Chooser
 }
 
 // Apply implements machine.StateMachine. It returns all of the block's instructions.
@@ -114,7 +118,7 @@ func (c Inline) runJob() []machine.Bulletin {
 		tally = c.NewTally()
 		c.fill(tally)
 	}
-	job.Run(tally)
+	job.run(tally, c.Chooser)
 	return c.Resume(job)
 }
 

@@ -158,6 +158,7 @@ func (b Book) favourUrgent(fit Fit, funds Funds) Fit {
 		}
 		r.claimants = slices.DeleteFunc(r.claimants, r.retire)
 	}
+	r.fit.Reordered = r.flipped != nil
 	return r.finish()
 }
 

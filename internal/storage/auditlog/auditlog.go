@@ -51,17 +51,23 @@ func ReadHead(r *wire.Reader) Head {
 	}
 }
 
-// An auditRecord is the entries of one block as the log had them, and the blobs that they name.
+// An auditRecord is the entries of one block as the log had them, and the blobs that they name. It ends with what the state
+// machine chose in that block, if anything. All but the last piece of a long choice go ahead, in records that have no entries.
 type auditRecord struct {
 	height  uint64
 	epoch   uint32
 	entries [][]byte
 	blobs   []protocol.Hash
+	choice  []byte
 }
+
+// choicePiece is the most bytes of a choice in one audit record.
+const choicePiece = protocol.ChunkSize
 
 func (f auditRecord) append(b []byte) []byte {
 	b = wire.AppendChunks(wire.AppendUint(wire.AppendUint(b, f.height), f.epoch), f.entries)
-	return wire.AppendList(b, f.blobs, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
+	b = wire.AppendList(b, f.blobs, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
+	return append(b, f.choice...)
 }
 
 func readAuditRecord(r *wire.Reader) auditRecord {
@@ -70,6 +76,7 @@ func readAuditRecord(r *wire.Reader) auditRecord {
 		epoch:   r.Uint32(),
 		entries: machine.ReadItems(r),
 		blobs:   wire.List(r, sha256.Size, (*wire.Reader).Hash),
+		choice:  r.Rest(),
 	}
 }
 
@@ -104,22 +111,30 @@ func (t *Log) Head() Head { return *t.head.Load() }
 // Restore moves the end to where it was at a checkpoint. The records must be as of the same block.
 func (t *Log) Restore(h Head) { t.head.Store(&h) }
 
-// Record adds what [machine.Loaded.Effective] returned for a block.
-func (t *Log) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash) {
+// Record adds what [machine.Loaded.Effective] returned for a block, and what [machine.ChoiceOf] did.
+func (t *Log) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash, choice ...byte) {
 	if len(entries) == 0 {
 		return
 	}
-	f := auditRecord{height: height, epoch: epoch, blobs: blobs}
+	head := t.Head()
+	for ; len(choice) > choicePiece; choice = choice[choicePiece:] {
+		head = t.put(head, auditRecord{height: height, epoch: epoch, choice: choice[:choicePiece]})
+	}
+	f := auditRecord{height: height, epoch: epoch, blobs: blobs, choice: choice}
 	for _, e := range entries {
 		f.entries = append(f.entries, encode(e))
 	}
 	for _, blob := range blobs {
 		t.records.Keep(blob)
 	}
+	t.Restore(t.put(head, f))
+}
+
+func (t *Log) put(head Head, f auditRecord) Head {
 	data := f.append(nil)
-	head := t.Head().next(data)
+	head = head.next(data)
 	t.records.Put(auditRecordKey(head.AuditRecords), append(data, head.Chain[:]...))
-	t.Restore(head)
+	return head
 }
 
 func encode(e machine.Entry) []byte {

@@ -132,6 +132,7 @@ type Block struct {
 	Height      uint64
 	Epoch       uint32 // of the roster that is to have signed its entries
 	Size        int    // in the file
+	Choice      []byte // as given to [Log.Record]
 
 	entries [][]byte
 	hashes  []protocol.Hash
@@ -177,6 +178,7 @@ type Reader struct {
 	head       Head
 	height     uint64
 	epoch      uint32
+	continued  bool // whether the last audit record was only a piece of a choice
 }
 
 // NewReader verifies the header of an audit log of this network, which learns the rosters in it.
@@ -236,18 +238,28 @@ func (r *Reader) AuditRecords() uint64 { return r.head.AuditRecords }
 
 // Next returns the next block. It returns io.EOF only at an end that the signed head names.
 func (r *Reader) Next() (*Block, error) {
-	var chunks [][]byte
-	b, err := r.next(func(_ Head, chunk []byte) error {
-		chunks = append(chunks, chunk)
-		return nil
-	})
-	if err == nil {
-		b.blobs = chunks[1:]
+	var choice []byte
+	for size := 0; ; {
+		var chunks [][]byte
+		b, err := r.next(func(_ Head, chunk []byte) error {
+			chunks = append(chunks, chunk)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		choice = append(choice, b.Choice...)
+		size += b.Size
+		if !r.continued {
+			b.blobs = chunks[1:]
+			b.Choice = choice
+			b.Size = size
+			return b, nil
+		}
 	}
-	return b, err
 }
 
-// Skim checks the next block as Next does, and keeps none of it. That is for a file whose end has not been checked yet,
+// Skim checks the next audit record as Next does, and keeps none of it. That is for a file whose end has not been checked yet,
 // in which a forged audit record may name any number of blobs. Visit is given the audit record and then each blob,
 // with the head that ends in that record. Those bytes are true if the head is.
 func (r *Reader) Skim(visit func(head Head, chunk []byte) error) error {
@@ -275,7 +287,7 @@ func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error)
 		return nil, errors.New("the audit record does not match its hash, or is out of its place")
 	}
 	f, err := wire.Parse(data, readAuditRecord)
-	if err != nil || f.height <= r.height {
+	if err != nil || f.height < r.height || (f.height == r.height) != r.continued {
 		return nil, errors.New("the audit record is malformed")
 	}
 	if f.epoch > r.SignedHead.Epoch {
@@ -287,7 +299,7 @@ func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error)
 	if err := visit(head, record); err != nil {
 		return nil, err
 	}
-	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Epoch: f.epoch, Size: 4 + len(record), entries: f.entries, hashes: f.blobs}
+	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Epoch: f.epoch, Size: 4 + len(record), entries: f.entries, hashes: f.blobs, Choice: f.choice}
 	for _, hash := range f.blobs {
 		blob, err := r.chunk()
 		if err != nil {
@@ -304,5 +316,6 @@ func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error)
 	r.head = head
 	r.height = f.height
 	r.epoch = f.epoch
+	r.continued = len(f.entries) == 0 && len(f.blobs) == 0 && len(f.choice) == choicePiece
 	return b, nil
 }

@@ -24,6 +24,8 @@ type councilAudit struct {
 
 	// own finds the council's cuts as a shard's are found.
 	own vetter
+	// recorded gives the council the choices in its audit log, in place of the search.
+	recorded recordedChoice
 
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
@@ -65,7 +67,7 @@ func newCouncil(r *replayedLog) *councilAudit {
 		replayedLog: r, limits: newLimitBook(), own: vetter{governance: governance.New(r.audit.genesis)},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill}
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded}
 	return c
 }
 
@@ -196,6 +198,7 @@ func (c *councilAudit) play(b *loaded) error {
 	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
 	var verdicts [len(protocol.Groups)][]protocol.Certificate
 	open := c.Closed() + 1
+	c.recorded.encoded = b.Choice
 	instructions := c.Apply(b.Height, b.entries)
 	c.limits.take(b.entries, open, c.Closed()+1)
 	for _, instruction := range instructions {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -246,6 +247,9 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 			}
 			if !b.HoldsOnly(b.checked.Effective()) {
 				return errors.New("the history holds junk: an entry, a row or a blob that had no effect")
+			}
+			if !bytes.Equal(b.Choice, machine.ChoiceOf(p)) {
+				return errors.New("the history holds junk: a choice of exclusions that no attempt made")
 			}
 			for _, e := range b.entries {
 				if len(e.Shares) > 0 {

@@ -87,6 +87,8 @@ type Fit struct {
 	// Lost is the cash value of Excluded. No choice among this book's obligations that leaves no account
 	// short loses less than LeastLost.
 	Lost, LeastLost Sum
+	// Reordered says that package netting has moved obligations for the sake of urgent ones. Exchanges by age may then be left unmade.
+	Reordered bool
 
 	// The rest is set only if netting has a bug. Unsearched says that the search was given up. [Book.Fit] then
 	// makes no choice at all, and package netting makes one without it.

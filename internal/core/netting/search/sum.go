@@ -3,6 +3,8 @@ package search
 import (
 	"math"
 	"math/bits"
+
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A Sum is a signed 128-bit total. It cannot wrap, since a book holds fewer
@@ -14,6 +16,17 @@ type Sum struct {
 
 // SumOf returns the Sum that equals n.
 func SumOf(n int64) Sum { return Sum{hi: n >> 63, lo: uint64(n)} }
+
+// Append appends the sum's encoding.
+func (s Sum) Append(b []byte) []byte { return wire.AppendUint(wire.AppendInt(b, s.hi), s.lo) }
+
+// ReadSum undoes Append.
+func ReadSum(r *wire.Reader) Sum {
+	return Sum{
+		hi: r.Int(),
+		lo: r.Uint(),
+	}
+}
 
 // Plus returns s+n.
 func (s Sum) Plus(n int64) Sum {

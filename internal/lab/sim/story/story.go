@@ -49,6 +49,7 @@ type World struct {
 	blobs    map[protocol.Hash][]byte
 	serial   uint64
 	pageSize int
+	inline   *council.Inline
 }
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
@@ -60,15 +61,16 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 		}))
 	}
 	var issued []machine.Bulletin
-	inline := play(w, auditlog.Council, &issued, func(r machine.Records) *council.Inline {
+	w.inline = new(council.Inline)
+	w.inline = play(w, auditlog.Council, &issued, func(r machine.Records) *council.Inline {
 		c := council.New(w.Net, r)
 		if w.pageSize > 0 {
 			c.SetPageSize(w.pageSize)
 		}
-		return &council.Inline{Council: c, Contributions: w.Intake}
+		return &council.Inline{Council: c, Contributions: w.Intake, Chooser: w.inline.Chooser}
 	})
-	w.Council = inline.Council
-	w.CouncilRecords = w.Records[inline]
+	w.Council = w.inline.Council
+	w.CouncilRecords = w.Records[w.inline]
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
 		for _, b := range issued {
 			w.Instructions[b.Claim.Stream] = append(w.Instructions[b.Claim.Stream], b)
@@ -103,7 +105,7 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 		effortBefore, _ := effort(lead)
 		out := lead.Apply(height, loaded.Entries)
 		effective, blobs := loaded.Effective()
-		w.AuditLogs[name].Record(height, w.epochs[g], effective, blobs)
+		w.AuditLogs[name].Record(height, w.epochs[g], effective, blobs, machine.ChoiceOf(lead)...)
 		if junk := loaded.Junk(); junk != "" {
 			w.Junk = append(w.Junk, junk)
 		}
@@ -115,7 +117,8 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 			return
 		}
 		audited = nil
-		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
+		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) ||
+			!bytes.Equal(machine.ChoiceOf(lead), machine.ChoiceOf(understudy)) {
 			w.t.Fatalf("%T goes another way if it restarts before block %d, and is given only the entries that had an effect", lead, height)
 		}
 		total, finished := effort(lead)
@@ -138,6 +141,11 @@ func effort(stateMachine any) (total uint64, finished bool) {
 func (w *World) SetPageSize(accounts int) {
 	w.pageSize = accounts
 	w.Council.SetPageSize(accounts)
+}
+
+// SetChooser has the council make its choices in another way than by the search, from the next block on.
+func (w *World) SetChooser(chooser council.Chooser) {
+	w.inline.Chooser = chooser
 }
 
 // Blob returns a batch that has been stored.

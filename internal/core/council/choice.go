@@ -1,0 +1,72 @@
+package council
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/core/netting/search"
+	"korvane.example/korvane/protocol"
+)
+
+// A Chooser says what an attempt excludes from a book. A node searches for that. An audit takes it from the
+// history and checks it, so it needs no search but that of version 1, whose history has no choices.
+type Chooser interface {
+	Choose(netting.Book, netting.Request) netting.Fit
+}
+
+// choose searches, unless the cycle's choices are recorded and there is a chooser.
+func (c *Council) choose(chooser Chooser, book netting.Book, request netting.Request) (fit netting.Fit) {
+	if !c.rules.RecordsChoices() {
+		return book.Fit(request)
+	}
+	if chooser != nil {
+		fit = chooser.Choose(book, request)
+	} else {
+		fit = book.Fit(request)
+	}
+	c.chosen = new(fit)
+	return fit
+}
+
+// Choice implements machine.Choosing. An attempt that tries every obligation, for want of a balance check, chooses nothing.
+func (c *Council) Choice() []byte {
+	if c.chosen == nil {
+		return nil
+	}
+	return AppendChoice(nil, c.chosen)
+}
+
+// AppendChoice appends all of a fit on which the council acts, except its legs and the value that it loses, which follow from the rest.
+func AppendChoice(b []byte, fit *netting.Fit) []byte {
+	next := 0
+	b = wire.AppendList(b, fit.Excluded, func(short netting.Shortfall, b []byte) []byte {
+		b = wire.AppendUint(b, short.Index-next)
+		next = short.Index + 1
+		b = wire.AppendUint(wire.AppendUint(b, short.Account.Member()), short.Account.Asset())
+		return wire.AppendInt(b, short.ShortfallAmount)
+	})
+	b = protocol.AppendAccounts(b, fit.Wanting)
+	b = wire.AppendList(b, fit.Spenders, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
+	b = fit.LeastLost.Append(wire.AppendInt(b, fit.Steps))
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, fit.Reordered), fit.Unsearched), fit.Mended)
+}
+
+// ReadChoice undoes AppendChoice.
+func ReadChoice(r *wire.Reader) (fit netting.Fit) {
+	next := 0
+	fit.Excluded = wire.List(r, 4, func(r *wire.Reader) (short netting.Shortfall) {
+		short.Index = next + int(r.Uint32())
+		next = short.Index + 1
+		member := protocol.Member(r.Uint32())
+		short.Account = protocol.AccountOf(member, protocol.Asset(r.Uint32()))
+		short.ShortfallAmount = r.Int()
+		return short
+	})
+	fit.Wanting = protocol.ReadAccounts(r)
+	fit.Spenders = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
+	fit.Steps = r.Int()
+	fit.LeastLost = search.ReadSum(r)
+	fit.Reordered = r.Bool()
+	fit.Unsearched = r.Bool()
+	fit.Mended = r.Bool()
+	return fit
+}

@@ -1,0 +1,234 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A recordedChoice is a [council.Chooser] that never searches. It holds what the history says that an attempt
+// excluded to the rules, by its own arithmetic. The proposal's digest then shows that this is what the nodes chose.
+type recordedChoice struct {
+	encoded []byte // from the audit record that is being played
+}
+
+// Choose implements council.Chooser.
+func (r *recordedChoice) Choose(book netting.Book, request netting.Request) netting.Fit {
+	fit, err := wire.Parse(r.encoded, council.ReadChoice)
+	if err != nil {
+		panic(blocked{error: errors.New("an attempt is made, and the history does not say what it excluded")})
+	}
+	if err := checkChoice(book, request, &fit); err != nil {
+		panic(blocked{error: fmt.Errorf("an attempt's exclusions break the rules: %w", err)})
+	}
+	return fit
+}
+
+// A choice is a fit under examination.
+type choice struct {
+	*netting.Fit
+	book  netting.Book
+	funds netting.Funds
+	// excluded has the obligation of each of the fit's shortfalls.
+	excluded []netting.Tried
+	// net has what each account gains from the obligations that are kept.
+	net netSums
+}
+
+type netSums map[protocol.Account]netting.Sum
+
+// add counts an obligation as settled, or with a sign of -1 undoes that.
+func (n netSums) add(o *netting.Obligation, sign int64) {
+	for _, t := range transfersOf(o) {
+		n[t.from] = n[t.from].Plus(-sign * t.amount)
+		n[t.to] = n[t.to].Plus(sign * t.amount)
+	}
+}
+
+type transfer struct {
+	from, to protocol.Account
+	amount   int64
+}
+
+// The two transfers of an obligation.
+const (
+	payment = iota
+	delivery
+)
+
+func transfersOf(o *netting.Obligation) [2]transfer {
+	return [...]transfer{
+		payment:  {from: protocol.AccountOf(o.Buyer, protocol.Cash), to: protocol.AccountOf(o.Seller, protocol.Cash), amount: o.Cash},
+		delivery: {from: protocol.AccountOf(o.Seller, o.Security), to: protocol.AccountOf(o.Buyer, o.Security), amount: o.Quantity},
+	}
+}
+
+// checkChoice holds a fit to the rules, and gives it the legs and the loss that follow from its exclusions.
+func checkChoice(book netting.Book, request netting.Request, fit *netting.Fit) error {
+	c := &choice{Fit: fit, book: book, funds: request.Funds, net: netSums{}}
+	for o := range book.Tried() {
+		c.net.add(&o.Obligation, 1)
+		if next := len(c.excluded); next < len(fit.Excluded) && fit.Excluded[next].Index == o.Position {
+			c.excluded = append(c.excluded, o)
+		}
+	}
+	if len(c.excluded) < len(fit.Excluded) {
+		return fmt.Errorf("position %d is excluded, and the cycle does not try it", fit.Excluded[len(c.excluded)].Index)
+	}
+	if len(c.excluded) > 0 && len(c.shortAccounts()) == 0 {
+		return errors.New("obligations are excluded, though all would fit together")
+	}
+	if request.Rule == netting.ByMember {
+		return cmp.Or(c.checkByMember(), c.addUp(), c.checkFigures())
+	}
+	for i := range c.excluded {
+		c.net.add(&c.excluded[i].Obligation, -1)
+	}
+	if err := cmp.Or(c.addUp(), c.checkFigures(), c.checkShortfalls()); err != nil {
+		return err
+	}
+	return c.checkFairness()
+}
+
+// level returns what an account has left, which is negative if it is short.
+func (c *choice) level(account protocol.Account) int64 {
+	return c.net[account].Plus(c.funds.Of(account)).Capped()
+}
+
+func (c *choice) shortAccounts() (short []protocol.Account) {
+	for account, net := range c.net {
+		if net.Negative() && c.level(account) < 0 {
+			short = append(short, account)
+		}
+	}
+	slices.Sort(short)
+	return short
+}
+
+func (c *choice) spent(member protocol.Member) bool {
+	_, found := slices.BinarySearch(c.Spenders, member)
+	return found
+}
+
+func (c *choice) addUp() error {
+	if short := c.shortAccounts(); len(short) > 0 {
+		return fmt.Errorf("account %x is left short", uint64(short[0]))
+	}
+	c.Legs = nil
+	for _, account := range slices.Sorted(maps.Keys(c.net)) {
+		if amount := c.net[account].Capped(); amount != 0 {
+			c.Legs = append(c.Legs, protocol.Leg{Account: account, Amount: amount})
+		}
+	}
+	c.Lost = netting.Sum{}
+	for i := range c.excluded {
+		c.Lost = c.Lost.Plus(c.excluded[i].Cash)
+	}
+	return nil
+}
+
+// checkFigures checks what a fit says beside its exclusions, as far as that can be done without the search.
+func (c *choice) checkFigures() error {
+	inBook := func(account protocol.Account) bool {
+		_, found := c.net[account]
+		return found
+	}
+	switch {
+	case c.Steps < 0:
+		return fmt.Errorf("it took %d steps", c.Steps)
+	case c.LeastLost.Negative() || c.Lost.Less(c.LeastLost):
+		return errors.New("it settles more than its own bound on the value")
+	case !slices.IsSorted(c.Spenders) || slices.ContainsFunc(c.Spenders, func(m protocol.Member) bool { return !inBook(protocol.AccountOf(m, protocol.Cash)) }):
+		return errors.New("the members who spent the budget are not a sorted list of the cycle's parties")
+	case slices.ContainsFunc(c.Wanting, func(a protocol.Account) bool { return !inBook(a) }):
+		return errors.New("it asks the ledgers about an account that has no part in the cycle")
+	}
+	for _, short := range c.Excluded {
+		// Otherwise an obligation could be excluded on a figure that is too low.
+		if _, asked := slices.BinarySearch(c.Wanting, short.Account); short.ShortfallAmount > 0 && !asked {
+			return fmt.Errorf("it blames account %x, and does not ask its ledger about it", uint64(short.Account))
+		}
+	}
+	return nil
+}
+
+// checkShortfalls makes sure that each exclusion has a true reason: an account that lacks just so much, or a budget that both parties have spent.
+func (c *choice) checkShortfalls() error {
+	for i, short := range c.Excluded {
+		o := &c.excluded[i]
+		fits, blamed := true, false
+		for _, t := range transfersOf(&o.Obligation) {
+			if lack := t.amount - c.level(t.from); lack > 0 {
+				fits = false
+				blamed = blamed || short.Account == t.from && short.ShortfallAmount == lack
+			}
+		}
+		switch {
+		case fits && (!c.spent(o.Buyer) || !c.spent(o.Seller)):
+			return fmt.Errorf("position %d is excluded, though it would fit", o.Position)
+		case fits && short != netting.Shortfall{Index: o.Position}, !fits && !blamed:
+			return fmt.Errorf("position %d is given a shortfall that neither party had", o.Position)
+		}
+	}
+	return nil
+}
+
+// checkByMember follows the rule that leaves nothing to choose. Short members go in waves, each judged on the levels that the last has left.
+func (c *choice) checkByMember() error {
+	business := map[protocol.Member][]netting.Tried{}
+	for _, o := range c.excluded {
+		business[o.Buyer] = append(business[o.Buyer], o)
+		business[o.Seller] = append(business[o.Seller], o)
+	}
+	waves := map[protocol.Member]int{} // in which each member went
+	lacks := map[protocol.Account]int64{}
+	undone := map[int]bool{} // by position
+	suspects := c.shortAccounts()
+	for wave := 1; len(suspects) > 0; wave++ {
+		var members []protocol.Member
+		for _, account := range suspects {
+			if level := c.level(account); level < 0 && cmp.Or(waves[account.Member()], wave) == wave {
+				lacks[account] = -level
+				waves[account.Member()] = wave
+				members = append(members, account.Member())
+			}
+		}
+		slices.Sort(members)
+		suspects = nil
+		for _, member := range slices.Compact(members) {
+			for _, o := range business[member] {
+				if !undone[o.Position] {
+					undone[o.Position] = true
+					c.net.add(&o.Obligation, -1)
+					transfers := transfersOf(&o.Obligation)
+					suspects = append(suspects, transfers[payment].to, transfers[delivery].to)
+				}
+			}
+		}
+	}
+	for o := range c.book.Tried() {
+		if !undone[o.Position] && waves[o.Buyer]+waves[o.Seller] > 0 {
+			return fmt.Errorf("position %d is kept, though a party to it was short", o.Position)
+		}
+	}
+	for i, short := range c.Excluded {
+		o, member := &c.excluded[i], short.Account.Member()
+		switch {
+		case !undone[o.Position]:
+			return fmt.Errorf("position %d is excluded, though neither party was short", o.Position)
+		case member != o.Buyer && member != o.Seller || short.ShortfallAmount <= 0 || short.ShortfallAmount != lacks[short.Account]:
+			return fmt.Errorf("position %d is given a shortfall that neither party had", o.Position)
+		}
+	}
+	if len(c.Spenders) > 0 {
+		return errors.New("it blames the budget, which cannot bind under the member rule")
+	}
+	return nil
+}
