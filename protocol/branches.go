@@ -6,9 +6,6 @@ package protocol
 // was open, since it may be settled after a switch. To take in an entry, a state machine asks the one in force at
 // that place in its log. A node's own latest knowledge may be ahead of both, and must not decide anything replicated.
 
-// FramesChanges reports whether a motion may have changes that carry their length, which a client can skip.
-func (n *Network) FramesChanges() bool { return n.ProtocolVersion() >= 2 }
-
 // SparesLateCycles reports whether a late cycle leaves an undated obligation that fails in it all the tries that it had.
 func (n *Network) SparesLateCycles() bool { return n.ProtocolVersion() >= 2 }
 
