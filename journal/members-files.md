@@ -17,7 +17,7 @@ The options were reasoned, and tried against files saved in about 75 ways. None 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
 | Unknown columns | Refused by name, with `--ignore-columns` | A warning: no program reads it. More synonyms alone: the list never ends. |
-| `9.9E+05` | Refused | Reading it: a spreadsheet writes 990,123 in the same way, so it cannot be told from an exact amount. |
+| `9.9E+05` | Refused, unless it has every digit, or the row is signed | Reading it: a spreadsheet writes 990,123 in the same way, so it cannot be told from an exact amount. |
 | `28/01/2027` | Read, if both orders cannot give different days | One order for the file: a file of early dates would still be a guess. |
 | A space around an id | Trimmed, unless the row is signed or an apostrophe comes first | Refusing: fixed-width exports are ordinary. Keeping: it booked a second trade. Trusting quotes: many programs quote every cell. |
 | An identity twice | The whole file is refused, if the command would sign it. Signed rows are sent, and the answer names the first. | Dropping the copy: two equal fills are two trades. |

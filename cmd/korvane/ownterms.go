@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/tradefile"
@@ -44,9 +45,9 @@ func (c *caller) requireOwnTerms(ctx context.Context, f *tradefile.File) error {
 	return beforeWriting(err)
 }
 
-// asideLimit bounds a read that only adds to an answer, and so must not hold it up.
+// asideLimit bounds a read that only adds to an answer, and so must not hold up what is to be sent.
 func (c *caller) asideLimit(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, c.timeout/8)
+	return context.WithTimeout(ctx, min(c.timeout/8, 15*time.Second))
 }
 
 // watchForRetries is called before rows are sent. It returns a function that notes which of the acknowledged ones have ended.
@@ -68,8 +69,6 @@ func (c *caller) watchForRetries(ctx context.Context) func(context.Context, []pr
 				identities[len(identities)-1].TradeID = a.TradeID // That of a pair of sides is new.
 			}
 		}
-		ctx, cancel := c.asideLimit(ctx)
-		defer cancel()
 		statuses, _ := c.Status(ctx, identities...) // One that goes unanswered has no state.
 		for i, status := range statuses {
 			retries[i].takeEnd(status)

@@ -80,6 +80,7 @@ under the same trade date.` + sideFileHelp,
 		Args: cobra.MaximumNArgs(1),
 	}
 	side.nameSide(cmd)
+	side.kind = tradefile.NewSides
 	side.giveTerms(cmd)
 	cmd.Flags().Uint8Var(&side.Shape, "shape", 0, "divide the trade into so many `parts`, from 2 to 16")
 	cmd.Flags().Uint64Var(&side.Side.Tolerance, "tolerance", 0, "as the buyer, how far the seller's cash may be from yours, in minor units")

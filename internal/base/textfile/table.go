@@ -106,8 +106,11 @@ func (t *Table) findHeader(head []byte, known func(string) bool) (titles int) {
 // isTitle reports whether a row is a label, with at most one value, that says nothing about a column.
 func isTitle(cells []string, known func(string) bool) bool {
 	filled := slices.DeleteFunc(slices.Clone(cells), isEmpty)
-	label, _, _ := strings.Cut(strings.ReplaceAll(filled[0], "=", ":"), ":")
-	return len(filled) <= 2 && strings.Trim(label, "0123456789.") != "" && !known(Fold(strings.TrimLeft(label, "#")))
+	namesColumn := func(cell string) bool {
+		label := cell[:strings.IndexAny(cell+":", ":=0123456789")]
+		return known(Fold(strings.TrimLeft(label, "#")))
+	}
+	return len(filled) <= 2 && strings.Trim(filled[0], "0123456789.") != "" && !slices.ContainsFunc(filled, namesColumn)
 }
 
 func isEmpty(cell string) bool { return Trim(cell) == "" }

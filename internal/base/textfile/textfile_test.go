@@ -65,7 +65,7 @@ func TestATableIsReadHoweverItWasSaved(t *testing.T) {
 }
 
 func TestNothingThatMattersIsPassedOverAsATitle(t *testing.T) {
-	for _, above := range []string{"a,1,X", "5,heal", "Cash,100", "# ISIN: X", "isin=X"} {
+	for _, above := range []string{"a,1,X", "5,heal", "Cash,100", "# ISIN: X", "isin=X", "Cash 100", "Trades,Cash: 100"} {
 		if _, err := NewTable(strings.NewReader(above+"\ntrade_id,cash,isin\nb,2,X\n"), known); err == nil || !strings.HasPrefix(err.Error(), "line 1: ") {
 			t.Errorf("%q above the header: %v", above, err)
 		}

@@ -62,6 +62,9 @@ var columnNamed = func() map[string]Column {
 var outcomeNotes = strings.Fields(`cycle state firstcycle reason shortmember shortasset lacked cause reference next part buyerreference sellerreference final
 	shortfall trieduntil matched heldby`)
 
+// sideNotes is outcomeNotes for a list of sides, which is JSON.
+var sideNotes = strings.Fields("state reason code differs expiresms savedas savedcash firstcycle")
+
 // listsOutcomes reports whether these are the names in a list of outcomes.
 func listsOutcomes(header []string) bool {
 	has := func(name string) bool {

@@ -18,7 +18,7 @@ func (f *File) Repeats() []int {
 			continue
 		}
 		id := protocol.SideID{Identity: row.Identity}
-		if f.options.Kind == Sides {
+		if f.options.Kind == Sides || f.options.Kind == NewSides && row.TradeID == "" {
 			id.Reference = row.Side.Reference
 		}
 		if !row.Signed() { // Nobody who reads the file could tell two ways of writing an accent apart.

@@ -65,7 +65,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		}
 	}
 	required := []Column{TradeDate, TradeID, Buyer, Seller, ISIN, Quantity, Cash}
-	if f.options.Kind == Sides {
+	if f.options.Kind.sides() {
 		required[1] = Reference
 	}
 	var needed []string
@@ -123,7 +123,7 @@ type cellReader struct {
 // set sets one of the row's fields. Its error is to follow the cell's text.
 func (r *cellReader) set(c Column, cell string) (err error) {
 	const minorUnits = "minor units, such as cents"
-	switch text := textfile.Trim(cell); c {
+	switch text := expand(textfile.Trim(cell), r.signed); c {
 	case TradeDate:
 		r.TradeDate, err = parseDate(text)
 	case SettlementDate:
@@ -145,7 +145,7 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case Venue:
 		r.Venue, err = r.parseName(cell)
 	case ISIN:
-		r.ISIN = text
+		r.ISIN = textfile.Trim(cell)
 	case Quantity:
 		r.Quantity, err = parseAmount(text, "units")
 	case tradeQuantity:

@@ -25,7 +25,7 @@ func (f *File) parseJSON(text []byte) {
 		row := Row{Line: number}
 		if err := f.parseObject(&row, line); err != nil {
 			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
-		} else if row.OneSided() && f.options.Kind != Sides {
+		} else if row.OneSided() && !f.options.Kind.sides() {
 			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
 		}
 		f.Rows = append(f.Rows, row)
@@ -38,13 +38,17 @@ func (f *File) parseObject(row *Row, line []byte) error {
 	if err != nil {
 		return err
 	}
-	row.Outcome = listsOutcomes(keys)
+	listsSides := slices.Contains(keys, "state") && slices.Contains(keys, "sender")
+	row.Outcome = !listsSides && listsOutcomes(keys)
 	var kept []string
 	var partOf protocol.PartOf
 	for i, key := range keys {
 		folded, value := textfile.Fold(key), string(values[i])
 		switch c, known := columnNamed[folded]; {
 		case f.options.ignores(key), row.Outcome && slices.Contains(outcomeNotes, folded):
+		case listsSides && slices.Contains(sideNotes, folded):
+		case listsSides && key == "sender":
+			kept = append(kept, `"sender":`+strings.Replace(strings.ToUpper(value), `"`, `"PARTY_`, 1))
 		case row.Outcome && folded == "partof":
 			err = json.Unmarshal(values[i], &partOf)
 		case known && c == currency:

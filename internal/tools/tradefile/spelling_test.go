@@ -28,7 +28,7 @@ func TestASettlementDateIsHonouredHoweverItIsSpelt(t *testing.T) {
 	for _, name := range []string{"Settlement Date", "settlementDate", "SETTLEMENT-DATE ", "value_date", "Settle Date"} {
 		texts = append(texts, withColumn(name, "20270128"))
 	}
-	for _, date := range []string{"2027-01-28", " 2027/1/28 ", "28.01.2027", "28/01/2027", "1/28/2027", "28-JAN-2027", "2027-01-28 00:00:00"} {
+	for _, date := range []string{"2027-01-28", " 2027/1/28 ", "28.01.2027", "28/01/2027", "1/28/2027", "28-JAN-2027", "2027-01-28 00:00:00", "2.0270128E+07"} {
 		texts = append(texts, withColumn("settlement_date", date))
 	}
 	for _, text := range texts {
@@ -87,6 +87,15 @@ func TestEveryIDIsWrittenAsTextAndReadBack(t *testing.T) {
 		}
 		if row, err := first(text.String(), Options{}); err != nil || row.Obligation != written.Rows[0].Obligation || !strings.Contains(text.String(), ",'"+id+",") {
 			t.Errorf("%q is written as %q, and read as %q: %v", id, &text, row.TradeID, err)
+		}
+	}
+}
+
+func TestOnlyASignatureVouchesForTheZerosOfAnExponent(t *testing.T) {
+	for signature, want := range map[string]uint64{"": 0, strings.Repeat("B", 85) + "A==": 990000} {
+		row, err := first("buyer_signature,"+header+signature+",20270104,T,a,b,X,1,9.9E+05", Options{})
+		if row.Cash != want || (err == nil) != (want != 0) {
+			t.Errorf("with the signature %q the cash is %d: %v", signature, row.Cash, err)
 		}
 	}
 }

@@ -21,9 +21,13 @@ const (
 	Trades Kind = iota
 	// Sides have references, and need no trade ids.
 	Sides
+	// NewSides are Sides that are to be sent, so that no two may share a trade id either.
+	NewSides
 	// SavedTrades only name trades, so they may be the sides from which those were matched.
 	SavedTrades
 )
+
+func (k Kind) sides() bool { return k == Sides || k == NewSides }
 
 // Options say how to read a file.
 type Options struct {
