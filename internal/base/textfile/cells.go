@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -26,6 +27,20 @@ var scientific = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
 
 // Rounded reports whether a cell has the form in which a spreadsheet saves a long number, having dropped its last digits.
 func Rounded(cell string) bool { return strings.Contains(cell, "+") && scientific.MatchString(cell) }
+
+// Expand writes out a number such as 1.25E+02, if no digit can have been lost: it has them all, or something else vouches for it.
+func Expand(cell string, vouched bool) string {
+	if !Rounded(cell) {
+		return cell
+	}
+	mantissa, exponent, _ := strings.Cut(strings.ToUpper(cell), "E+")
+	digits := strings.NewReplacer(".", "", ",", "").Replace(mantissa)
+	power, err := strconv.ParseUint(exponent, 10, 5)
+	if zeros := int(power) + 1 - len(digits); err == nil && (zeros == 0 || zeros > 0 && vouched) {
+		return digits + strings.Repeat("0", zeros)
+	}
+	return cell
+}
 
 // Inert returns a text as a cell. It puts an apostrophe before one that a spreadsheet would run, or that a reader
 // would trim or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.

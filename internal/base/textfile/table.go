@@ -27,10 +27,11 @@ type Table struct {
 	Header []string
 	// Offset is where in the undecoded file the rows begin, for [Table.Part]. It is 0 if they need decoding.
 	Offset int64
+	// Separator is the character between cells.
+	Separator rune
 
-	reader    *csv.Reader
-	separator rune
-	padded    bool
+	reader *csv.Reader
+	padded bool
 }
 
 // NewTable reads up to the header, which is the first row with two names that are known. It gives them to known folded.
@@ -41,11 +42,11 @@ func NewTable(file io.Reader, known func(folded string) bool) (*Table, error) {
 	start = bytes.Clone(start)
 	text := transform.NewReader(raw, decoder())
 	head, _, _ := transform.Bytes(decoder(), start)
-	if !bytes.Contains(head, []byte("\n")) {
+	if first, _, _ := bytes.Cut(head, []byte("\n")); bytes.Contains(bytes.TrimRight(first, "\r"), []byte("\r")) {
 		text = transform.NewReader(text, returnsToNewlines)
 		head = bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
 	}
-	t := &Table{separator: ','}
+	t := &Table{Separator: ','}
 	titles := t.findHeader(head, known)
 	t = t.Part(text)
 
@@ -55,7 +56,7 @@ func NewTable(file io.Reader, known func(folded string) bool) (*Table, error) {
 			return nil, err
 		} else if !isTitle(title, known) {
 			return nil, fmt.Errorf("line %d: %.80q is above the header, and is more than a title: move it into the table, or delete it",
-				t.Line(0), strings.Join(title, string(t.separator)))
+				t.Line(0), strings.Join(title, string(t.Separator)))
 		}
 	}
 	t.reader.LazyQuotes = false
@@ -78,7 +79,7 @@ func NewTable(file io.Reader, known func(folded string) bool) (*Table, error) {
 func (t *Table) findHeader(head []byte, known func(string) bool) (titles int) {
 	most := 1
 	for _, separator := range separators {
-		trial := (&Table{separator: separator}).Part(bytes.NewReader(head))
+		trial := (&Table{Separator: separator}).Part(bytes.NewReader(head))
 		trial.reader.LazyQuotes = true
 		for row := range headRows {
 			cells, _ := trial.Next()
@@ -92,7 +93,7 @@ func (t *Table) findHeader(head []byte, known func(string) bool) (titles int) {
 			if names > most {
 				most = names
 				titles = row
-				t.separator = separator
+				t.Separator = separator
 				t.padded = padded
 			}
 			if names > 1 {
@@ -119,8 +120,8 @@ func isEmpty(cell string) bool { return Trim(cell) == "" }
 func (t *Table) Part(rows io.Reader) *Table {
 	part := *t
 	part.reader = csv.NewReader(bufio.NewReaderSize(rows, headBytes))
-	part.reader.Comma = t.separator
-	part.reader.TrimLeadingSpace = t.padded && t.separator != '\t'
+	part.reader.Comma = t.Separator
+	part.reader.TrimLeadingSpace = t.padded && t.Separator != '\t'
 	part.reader.FieldsPerRecord = -1
 	part.reader.ReuseRecord = true
 	return &part

@@ -43,7 +43,7 @@ func TestATableIsReadHoweverItWasSaved(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain":      "trade_id,cash\n\"a,;é\",1\nb,2\n",
 		"marked":     "\ufeffTrade ID,CASH\r\n\"a,;é\",1\r\nb,2",
-		"returns":    "tradeId,cash\r\"a,;é\",1\rb,2\r",
+		"returns":    "tradeId,cash\r\"a,;é\",1\rb,2\n",
 		"UTF-16":     utf16("trade_id\tcash\r\na,;é\t1\r\nb\t2\r\n"),
 		"semicolons": "sep=;\ntrade_id;cash\n\"a,;é\";1\n;\n  \nb;2\n;\n",
 		"padded":     "trade_id, \"cash\"\n\"a,;é\", \"1\"\nb, 2\n",

@@ -78,6 +78,8 @@ func dealTrades(from string, count int, writers map[int]*csv.Writer) (trades int
 		for column := range fields {
 			fields[column] = r.text(column)
 		}
+		fields[5] = r.amount(5)
+		fields[6] = r.amount(6)
 		if err := out.Write(fields); err != nil {
 			return trades, fmt.Errorf("writing a share: %w", err)
 		}

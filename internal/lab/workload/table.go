@@ -160,7 +160,7 @@ var formatted = regexp.MustCompile(`^[0-9]{1,3}([,. \x{a0}\x{202f}][0-9]{3})+$|^
 
 // amount returns an amount, which may be wrong on purpose. One that a spreadsheet has formatted is an error, since it would pass for such a one.
 func (r *row) amount(column int) string {
-	text := r.word(column)
+	text := textfile.Expand(r.word(column), false)
 	if strings.ContainsFunc(text, func(c rune) bool { return c < '0' || c > '9' }) && (textfile.Rounded(text) || formatted.MatchString(text)) {
 		r.fail(column, "%q is a formatted number: save the column as plain digits", text)
 	}
@@ -185,7 +185,7 @@ func (r *row) keep(column int) TradeID {
 }
 
 func (r *row) number(column int) int64 {
-	n, err := strconv.ParseInt(r.word(column), 10, 64)
+	n, err := strconv.ParseInt(textfile.Expand(r.word(column), false), 10, 64)
 	if err != nil {
 		r.fail(column, "%q is not a whole number of 64 bits", r.text(column))
 	}
@@ -204,6 +204,8 @@ func (r *row) ms(column int) float64 {
 	ms, err := strconv.ParseFloat(r.word(column), 64)
 	if err != nil || math.IsNaN(ms) || math.IsInf(ms, 0) {
 		r.fail(column, "%q is not a time in milliseconds", r.text(column))
+	} else if r.reader.Separator == ';' && formatted.MatchString(r.word(column)) {
+		r.fail(column, "%q may have a point for thousands, as files with semicolons do: save the column as plain digits", r.text(column))
 	}
 	return ms
 }

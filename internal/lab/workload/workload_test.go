@@ -87,6 +87,7 @@ func TestErrorsSayWhere(t *testing.T) {
 		{"trades.csv", trades + "5,t\n", "trades.csv:2: column flaw"},
 		{"trades.csv", trades + "5,t\"x\n", "line 2, column 4"},
 		{"balances.csv", "member,asset,amount\nA,CASH,9223372036854775807\nB,CASH,1\n", "balances.csv:3: column amount"},
+		{"faults.csv", "at_ms;action;target\n10.011;heal;\n", "faults.csv:2: column at_ms"},
 		{"faults.csv", "at_ms,action,target\n1,kill,ledger/0\n", "faults.csv:2: column target"},
 	} {
 		files := maps.Clone(foreign)

@@ -123,7 +123,7 @@ type cellReader struct {
 // set sets one of the row's fields. Its error is to follow the cell's text.
 func (r *cellReader) set(c Column, cell string) (err error) {
 	const minorUnits = "minor units, such as cents"
-	switch text := expand(textfile.Trim(cell), r.signed); c {
+	switch text := textfile.Expand(textfile.Trim(cell), r.signed); c {
 	case TradeDate:
 		r.TradeDate, err = parseDate(text)
 	case SettlementDate:

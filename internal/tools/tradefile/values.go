@@ -18,20 +18,6 @@ import (
 
 func orZero(text string) string { return cmp.Or(text, "0") }
 
-// expand writes out a number such as 1.25E+02, if no digit can have been lost: it has them all, or a signature vouches for it.
-func expand(text string, signed bool) string {
-	if !textfile.Rounded(text) {
-		return text
-	}
-	mantissa, exponent, _ := strings.Cut(strings.ToUpper(text), "E+")
-	digits := strings.NewReplacer(".", "", ",", "").Replace(mantissa)
-	power, err := strconv.ParseUint(exponent, 10, 5)
-	if zeros := int(power) + 1 - len(digits); err == nil && (zeros == 0 || zeros > 0 && signed) {
-		return digits + strings.Repeat("0", zeros)
-	}
-	return text
-}
-
 // parseAmount takes only digits. A point or a comma may mark thousands, or an amount in major units.
 func parseAmount(text, unit string) (uint64, error) {
 	amount, err := strconv.ParseUint(text, 10, 64)
