@@ -11,8 +11,6 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A script leads three honest nodes through the first height, while nothing that they send arrives.
@@ -269,25 +267,23 @@ func lockOneOfSeven(t *testing.T) (c *cluster, locked *node) {
 // One node of a bare quorum is locked, and the proposal of its next turn is lost. Every other message arrives at once.
 func TestABareQuorumWithOneLockedNodeSoonDecides(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "log-lone-lock-doubles-the-wait", `five honest nodes decided nothing`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const limit, missedTurn = 20 * time.Second, 6
-			c, locked := lockOneOfSeven(t)
-			c.setDrop(func(_, _ *node, msg []byte) bool {
-				if msg[0] != kindProposal {
-					return false
-				}
-				body, _ := c.chain.decode(msg)
-				p, ok := body.(proposed)
-				return ok && p.proposal.Round == missedTurn
-			})
-			l := locked.log.Load()
-			for began := time.Now(); l.Height() == 0; time.Sleep(100 * time.Millisecond) {
-				if time.Since(began) > limit {
-					t.Fatalf("five honest nodes decided nothing in %v, and wait %v for prevotes in round %d",
-						limit, l.timeouts.at(cstypes.RoundStepPrevoteWait), l.Status().Round)
-				}
+	synctest.Test(t, func(t *testing.T) {
+		const limit, missedTurn = 20 * time.Second, 6
+		c, locked := lockOneOfSeven(t)
+		c.setDrop(func(_, _ *node, msg []byte) bool {
+			if msg[0] != kindProposal {
+				return false
 			}
+			body, _ := c.chain.decode(msg)
+			p, ok := body.(proposed)
+			return ok && p.proposal.Round == missedTurn
 		})
+		l := locked.log.Load()
+		for began := time.Now(); l.Height() == 0; time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > limit {
+				t.Fatalf("five honest nodes decided nothing in %v, and wait %v for prevotes in round %d",
+					limit, l.timeouts.at(cstypes.RoundStepPrevoteWait), l.Status().Round)
+			}
+		}
 	})
 }

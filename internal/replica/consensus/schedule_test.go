@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+var schedules = flag.Int("schedules", 6, "how many random Byzantine schedules to run")
+
+// A plot is what the Byzantine nodes do in one round of the first height. They never help to decide.
+type plot struct {
+	shown    []*node       // Who gets the proposal, if it is theirs.
+	locker   *node         // Who alone is given a quorum of prevotes, once they can complete one.
+	delay    time.Duration // How long they keep that quorum back.
+	hurried  []*node       // Who is sent their votes for no block.
+	backedAt time.Time
+	done     bool
+}
+
+// A plotter plays as many Byzantine nodes as the budget allows. It sees every honest vote at once.
+type plotter struct {
+	*cluster
+	random    *rand.Rand
+	byzantine []int
+	honest    []*node
+	plots     []*plot // By round.
+}
+
+func (p *plotter) some(count int) (nodes []*node) {
+	for _, i := range p.random.Perm(len(p.honest))[:count] {
+		nodes = append(nodes, p.honest[i])
+	}
+	return nodes
+}
+
+func (p *plotter) tell(msg []byte, nodes ...*node) {
+	for _, n := range nodes {
+		n.log.Load().Receive(p.byzantine[0], msg)
+	}
+}
+
+func (p *plotter) begin(round int32) {
+	enough := p.chain.quorum - p.chain.faults
+	next := &plot{shown: p.some(enough), delay: time.Duration(p.random.IntN(3)*p.random.IntN(20+25*int(round))) * time.Millisecond}
+	next.locker = p.some(1)[0]
+	if p.random.IntN(3) == 0 {
+		next.hurried = p.some(p.random.IntN(len(p.honest) + 1))
+	}
+	p.plots = append(p.plots, next)
+	if slices.Contains(p.byzantine, p.chain.proposer(1, round)) && p.random.IntN(4) > 0 {
+		p.tell(p.propose(round, fmt.Sprint("round ", round)).message(), next.shown...)
+	}
+	others := slices.DeleteFunc(slices.Clone(next.hurried), func(n *node) bool { return n == next.locker })
+	p.tell(p.votes(round, cmtproto.PrevoteType, types.BlockID{}, p.byzantine...), others...)
+	p.tell(p.votes(round, cmtproto.PrecommitType, types.BlockID{}, p.byzantine...), next.hurried...)
+}
+
+// backers returns a block for which enough honest nodes have prevoted in a round, and those nodes.
+func (p *plotter) backers(round int32) (id types.BlockID, indexes []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	byBlock := map[string][]int{}
+	for _, n := range p.honest {
+		if vote := p.signed[fmt.Sprint(n.index, position{1, round, stepPrevote})]; vote != nil && !vote.BlockID.IsZero() {
+			key := vote.BlockID.Key()
+			byBlock[key] = append(byBlock[key], n.index)
+			if len(byBlock[key])+len(p.byzantine) == p.chain.quorum {
+				return vote.BlockID, byBlock[key]
+			}
+		}
+	}
+	return id, nil
+}
+
+// step returns the latest round.
+func (p *plotter) step() int {
+	for _, n := range p.honest {
+		for len(p.plots) <= n.log.Load().Status().Round {
+			p.begin(int32(len(p.plots)))
+		}
+	}
+	for round := max(0, len(p.plots)-3); round < len(p.plots); round++ {
+		plot := p.plots[round]
+		id, backers := p.backers(int32(round))
+		if backers == nil || plot.done {
+			continue
+		}
+		if plot.backedAt.IsZero() {
+			plot.backedAt = time.Now()
+		}
+		if time.Since(plot.backedAt) >= plot.delay {
+			plot.done = true
+			p.tell(p.votes(int32(round), cmtproto.PrevoteType, id, slices.Concat(backers, p.byzantine)...), plot.locker)
+		}
+	}
+	return len(p.plots) - 1
+}
+
+// Byzantine nodes keep giving single honest nodes a lock, so that every honest vote is needed. For some rounds each proposal also misses an honest
+// node. From then on every message arrives, and the Byzantine nodes carry on.
+func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
+	t.Parallel()
+	const limit = 60 * time.Second
+	for seed := range uint64(*schedules) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				p := &plotter{cluster: newCluster(t, []int{7, 7, 4}[seed%3]), random: random}
+				p.delay = []time.Duration{0, 5, 15, 75}[random.IntN(4)] * time.Millisecond
+				p.byzantine = random.Perm(p.chain.size)[:p.chain.faults]
+				for _, n := range p.nodes {
+					if !slices.Contains(p.byzantine, n.index) {
+						p.honest = append(p.honest, n)
+					}
+				}
+				var missed []*node // By round.
+				for range 2 + random.IntN(2*p.chain.size) {
+					missed = append(missed, p.some(1)[0])
+				}
+				var lossy atomic.Bool
+				lossy.Store(true)
+				p.setDrop(func(from, to *node, msg []byte) bool {
+					if !slices.Contains(p.honest, from) || !slices.Contains(p.honest, to) {
+						return true
+					}
+					if msg[0] != kindProposal || !lossy.Load() {
+						return false
+					}
+					body, _ := p.chain.decode(msg)
+					round := int(body.(proposed).proposal.Round)
+					return round < len(missed) && missed[round] == to
+				})
+				for _, n := range p.nodes {
+					n.open() // The Byzantine nodes only seem alive.
+				}
+				entry := p.entry(100)
+				for _, n := range p.honest {
+					p.check(n.log.Load().Submit(entry, false))
+					n.log.Load().StartVoting()
+				}
+				began := time.Now()
+				for slices.ContainsFunc(p.honest, func(n *node) bool { return n.log.Load().Height() == 0 }) {
+					round := p.step()
+					if round >= len(missed) {
+						lossy.Store(false)
+					}
+					if time.Since(began) > limit {
+						t.Fatalf("nothing is decided after %v, in round %d, and the last proposal was lost before round %d", limit, round, len(missed))
+					}
+					time.Sleep(5 * time.Millisecond)
+				}
+				t.Logf("decided after %v, in round %d of which %d lossy", time.Since(began), len(p.plots)-1, len(missed))
+				for _, n := range p.honest {
+					p.record(n, n.read(1))
+				}
+			})
+		})
+	}
+}
