@@ -10,20 +10,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
 var schedules = flag.Int("schedules", 6, "how many random Byzantine schedules to run")
 
+const plotterStep = 5 * time.Millisecond
+
 // A plot is what the Byzantine nodes do in one round of the first height. They never help to decide.
 type plot struct {
-	shown    []*node       // Who gets the proposal, if it is theirs.
-	locker   *node         // Who alone is given a quorum of prevotes, once they can complete one.
-	delay    time.Duration // How long they keep that quorum back.
-	hurried  []*node       // Who is sent their votes for no block.
-	backedAt time.Time
-	done     bool
+	shown        []*node   // Who gets the proposal, if it is theirs.
+	locker       *node     // Who alone is given a quorum of prevotes, once they can complete one.
+	hurried      []*node   // Who is sent their votes for no block.
+	waitingSince time.Time // When the locker began its last wait for prevotes.
+	done         bool
 }
 
 // A plotter plays as many Byzantine nodes as the budget allows. It sees every honest vote at once.
@@ -32,6 +34,7 @@ type plotter struct {
 	random    *rand.Rand
 	byzantine []int
 	honest    []*node
+	sloth     int     // In so many rounds of four they give nobody a lock.
 	plots     []*plot // By round.
 }
 
@@ -50,8 +53,14 @@ func (p *plotter) tell(msg []byte, nodes ...*node) {
 
 func (p *plotter) begin(round int32) {
 	enough := p.chain.quorum - p.chain.faults
-	next := &plot{shown: p.some(enough), delay: time.Duration(p.random.IntN(3)*p.random.IntN(20+25*int(round))) * time.Millisecond}
-	next.locker = p.some(1)[0]
+	next := &plot{shown: p.some(enough)}
+	next.done = round > 0 && p.random.IntN(4) < p.sloth
+	// The node that has just proposed has longest to wait for its turn.
+	for back := int32(p.chain.size - p.random.IntN(2)); next.locker == nil; back-- {
+		if index := p.chain.proposer(1, round+back); !slices.Contains(p.byzantine, index) {
+			next.locker = p.nodes[index]
+		}
+	}
 	if p.random.IntN(3) == 0 {
 		next.hurried = p.some(p.random.IntN(len(p.honest) + 1))
 	}
@@ -94,10 +103,15 @@ func (p *plotter) step() int {
 		if backers == nil || plot.done {
 			continue
 		}
-		if plot.backedAt.IsZero() {
-			plot.backedAt = time.Now()
+		l := plot.locker.log.Load()
+		if v := l.view.Load(); v == nil || int(v.round) != round || v.step != cstypes.RoundStepPrevoteWait {
+			continue
 		}
-		if time.Since(plot.backedAt) >= plot.delay {
+		if plot.waitingSince.IsZero() {
+			plot.waitingSince = time.Now()
+		}
+		// At the last moment, so that the others cannot learn of it in time.
+		if time.Since(plot.waitingSince)+3*plotterStep >= l.timeout(timeout{Height: 1, Round: int32(round), Step: cstypes.RoundStepPrevoteWait}) {
 			plot.done = true
 			p.tell(p.votes(int32(round), cmtproto.PrevoteType, id, slices.Concat(backers, p.byzantine)...), plot.locker)
 		}
@@ -105,8 +119,8 @@ func (p *plotter) step() int {
 	return len(p.plots) - 1
 }
 
-// Byzantine nodes keep giving single honest nodes a lock, so that every honest vote is needed. For some rounds each proposal also misses an honest
-// node. From then on every message arrives, and the Byzantine nodes carry on.
+// Byzantine nodes keep giving single honest nodes a lock, so that every honest vote is needed. For some rounds each proposal also misses some honest
+// nodes. From then on every message arrives, and the Byzantine nodes carry on.
 func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 	t.Parallel()
 	const limit = 60 * time.Second
@@ -115,7 +129,7 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				p := &plotter{cluster: newCluster(t, []int{7, 7, 4}[seed%3]), random: random}
+				p := &plotter{cluster: newCluster(t, []int{7, 7, 4}[seed%3]), random: random, sloth: random.IntN(5)}
 				p.delay = []time.Duration{0, 5, 15, 75}[random.IntN(4)] * time.Millisecond
 				p.byzantine = random.Perm(p.chain.size)[:p.chain.faults]
 				for _, n := range p.nodes {
@@ -123,9 +137,10 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 						p.honest = append(p.honest, n)
 					}
 				}
-				var missed []*node // By round.
-				for range 2 + random.IntN(2*p.chain.size) {
-					missed = append(missed, p.some(1)[0])
+				var missed [][]*node // By round.
+				for round := range int32(2 + random.IntN(2*p.chain.size)) {
+					others := slices.DeleteFunc(p.some(len(p.honest)), func(n *node) bool { return n.index == p.chain.proposer(1, round) })
+					missed = append(missed, others[:p.chain.faults])
 				}
 				var lossy atomic.Bool
 				lossy.Store(true)
@@ -138,7 +153,7 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 					}
 					body, _ := p.chain.decode(msg)
 					round := int(body.(proposed).proposal.Round)
-					return round < len(missed) && missed[round] == to
+					return round < len(missed) && slices.Contains(missed[round], to)
 				})
 				for _, n := range p.nodes {
 					n.open() // The Byzantine nodes only seem alive.
@@ -157,7 +172,7 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 					if time.Since(began) > limit {
 						t.Fatalf("nothing is decided after %v, in round %d, and the last proposal was lost before round %d", limit, round, len(missed))
 					}
-					time.Sleep(5 * time.Millisecond)
+					time.Sleep(plotterStep)
 				}
 				t.Logf("decided after %v, in round %d of which %d lossy", time.Since(began), len(p.plots)-1, len(missed))
 				for _, n := range p.honest {
