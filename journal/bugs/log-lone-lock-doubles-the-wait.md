@@ -1,6 +1,6 @@
 # log-lone-lock-doubles-the-wait: one locked node can hold up a bare quorum for minutes
 
-**This bug is open. It delays a group, and nothing is lost.**
+**Fixed. It delayed a group, and nothing was lost.** The first two sections describe it as it was.
 
 ## How it showed
 
@@ -20,16 +20,29 @@ CometBFT takes a block as the one to propose again only while it is in the round
 In every round until then the prevotes are split, and each node waits for the silent ones. `timeouts` takes that for a wait that was too short, and doubles it, up to five minutes (`maxTimeout`).
 Each further turn of seven rounds thus takes up to 128 times as long as the one before.
 
-## Test
+## Cure
 
-`TestABareQuorumWithOneLockedNodeSoonDecides` runs seven nodes on a fake clock, and is expected to fail. One proposal of the locked node is lost, and every other message after round 0 arrives at once.
-It prints `five honest nodes decided nothing in 20s`. That limit is the test's own. With no limit they decided after 143 s, and after 1.9 s if no proposal was lost.
-It failed as expected in 576 runs of 576, on one processor and on four, and 140 of those were under the race detector. One loop of 200 was stopped by its own time limit after 186 of them.
+No voting rule and no message has changed, so it works beside nodes of 49ec826.
 
-## What is left to try
+1. A proposer offers the block with the latest quorum of prevotes, even if it learnt of that quorum late (`backed.go`).
+2. The waits for votes are bounded by a figure that grows by 50 ms a round.
+3. The wait for a proposal grows by half, instead of doubling, for two rounds of *each* turn of seven. Byzantine proposers have those in every turn, and only the first was allowed for.
 
-No cure was tried. The bug was understood too late for a change of the consensus to be tested and attacked. These might work:
+## Tests
 
-- A node that learns of a quorum of prevotes from an earlier round could propose that block in its turn, if it has the block or can fetch it. Any honest proposer's round could then decide.
-- The wait for prevotes could grow only when a prevote has really come after it ended. A Byzantine node can send such votes on purpose, so it would have to take more late voters than can be Byzantine, or grow slowly otherwise.
-  The wait must still grow enough for a slow link.
+`TestABareQuorumWithOneLockedNodeSoonDecides` is the case above, which took 143 s. In `TestRandomByzantineSchedulesEndWellWithinACycle`, Byzantine nodes give one honest node a lock at the last moment of a round,
+again and again, and for up to 15 rounds every proposal also misses two honest nodes. These are single runs of 300 schedules on a fake clock, with a limit of 60 s:
+
+| code | over the limit | median of the rest |
+| --- | --- | --- |
+| before | 45 | 4.3 s |
+| change 1 alone | 31 | 3.4 s |
+| change 2 alone | 2 | 4.8 s |
+| changes 1 and 2 | 3 | 3.8 s |
+| 1 and 2 at every other node, and the old rules at the rest | 30 | 4.1 s |
+| all three | 0, and the worst took 53 s | 3.8 s |
+
+The three that 1 and 2 left were still losing proposals, or had only just stopped, and that led to change 3. A first version of the schedules gave the lock at a random moment, and lost each proposal at one node.
+It told nothing apart: the old code's worst was 12 s.
+
+No bound is proved. While proposals between honest nodes keep being lost, the wait for them still doubles, as a slow link needs.

@@ -1,0 +1,43 @@
+# Founding a network once, and never giving way to a fork
+
+## The problem
+
+Three replicas on empty folders began again from the genesis, a member's cash was gone, and the sound replica gave way. Five authorities that booted before their
+volumes were mounted spoilt a network that had lost no disk: with every volume back, it stayed stalled in 6 runs of 7. The guard counted an empty peer as caught up,
+and a fetched block needed only a good commit.
+
+## Who counts as empty
+
+| option | outcome |
+| --- | --- |
+| A node with no blocks | Reasoned. Empty nodes fetch from one stale survivor, count as sound, and go on without the disk that is up to date. `TestWhatEmptyNodesHaveFetchedDoesNotMakeThemSound` is that case. It also stops a new group that restarts before its first block. |
+| **A node that began without a log, until its guard passes** | Chosen. The file `log/empty` carries that across restarts. A folder of 49ec826 has no such file, and is sound. |
+
+With at most *f* empty nodes counted, a council needs three sound ones and a ledger two. Alone, that would stop five empty authorities beside two sound ones with whole logs,
+which used to recover. So a group also goes on once **all** its members have reported and there is a block: no disk that is present has more to give. The price is that a volume that
+is merely unmounted may have more. Only the heads that other groups keep can tell that.
+
+Three lost disks with two authorities switched off used to go on, and now wait for one of the two. Those five could have decided a block that the other two lack.
+
+The word travels in the status, in the step of a node that is not voting, which 49ec826 never reads. A message of its own could be lost apart from the height that it qualifies.
+
+## Old disks look sound
+
+Volumes that come back after the group has gone on are five old disks, and backups made before the first start are five founders. Either is a quorum at once. So a quorum of which
+at most *f* are voting waits two seconds for the rest, and for as long as blocks keep coming. If a peer has pruned the next block, it is asked for its first one, and a good commit holds the guard for good.
+Waiting on a peer's bare claim lost, since one Byzantine node could then stop every start. Requiring all 15 at a founding lost too: networks are set up with a node missing.
+
+## Where the mark is
+
+`join` and `init` often run on another host than the node's, so they cannot write in `data_dir`. The mark is left in `data/` in the node's own folder, and the node moves it.
+One that it cannot remove would count at every start, so it does not count. That costs a step under systemd, whose `/etc` is read-only.
+
+A volume that is mounted over `data/` hides the mark until the day on which it is not mounted, and a backup may hold it. So the node also writes `founded` beside `node.toml` where it can.
+A mark that expires lost: the origin and the nodes' clocks may be days apart by design.
+
+## Forks
+
+A block is taken only on top of the node's own last one, whether it is fetched or proposed. CometBFT panics if a quorum backs a block with another parent, so such a proposal never reaches it, and its
+signers' votes are not heeded until they restart. Exiting was the other option. It would need an operator on the sound hosts too, and those are the ones that must serve the blocks.
+
+Nothing can be checked across pruned blocks, so a node that has seen a fork skips none, and remembers that in `log/fork`. A node that was away until the fork had pruned all that it could compare still takes it for its own history.
