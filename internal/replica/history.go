@@ -35,7 +35,7 @@ type books interface {
 // guardHeads has the node keep the other groups' signed heads, and go by those of its own.
 func (n *Node) guardHeads(log *consensus.Log) error {
 	path := filepath.Join(n.Config.DataDir, "heads")
-	saved, err := readSealed(path, n.Log)
+	saved, err := loadSealed(path, n.Log, heads.ReadSaved)
 	if err != nil {
 		return err
 	}

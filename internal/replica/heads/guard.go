@@ -44,7 +44,7 @@ type Config struct {
 	Stop func(stopped bool)
 	// UntilCalm says how long to put off work that should not fall on a cut-off.
 	UntilCalm func() time.Duration
-	// Save replaces, durably, what the next start gives to New.
+	// Save replaces, durably, what the next start reads with ReadSaved.
 	Save func([]byte) error
 	Log  *slog.Logger
 }
@@ -81,7 +81,7 @@ type mail struct {
 }
 
 // New returns a guard that starts from what an earlier one saved, if anything. Call it before the links start.
-func New(c Config, saved []byte) *Guard {
+func New(c Config, saved Saved) *Guard {
 	g := &Guard{
 		Config: c, group: c.Self.Group(), run: rand.Uint64(),
 		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),

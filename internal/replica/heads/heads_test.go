@@ -196,7 +196,7 @@ func (w *world) start(from past, ids ...protocol.NodeID) {
 				w.locked(func() { n.saved = data })
 				return nil
 			},
-		}, from.saved)
+		}, ReadSaved(wire.NewReader(from.saved)))
 		ctx, end := context.WithCancel(w.Context())
 		n.end = end
 		w.locked(func() { w.nodes[id] = n })

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -79,17 +78,24 @@ func (g *Guard) encode() []byte {
 	return appendHeads(wire.AppendChunks(nil, g.deposits[:]), g.lacked)
 }
 
-// load ignores a file that is damaged.
-func (g *Guard) load(saved []byte) {
-	r := wire.NewReader(saved)
-	deposits := r.Chunks()
-	lacked := wire.List(r, 1, readHead)
-	if r.Done() != nil {
-		return
+// Saved is what a guard leaves for the next start. The zero value is that of an empty data folder.
+type Saved struct {
+	deposits [][]byte
+	lacked   []head
+}
+
+// ReadSaved reads what [Config.Save] was given.
+func ReadSaved(r *wire.Reader) Saved {
+	return Saved{
+		deposits: r.Chunks(),
+		lacked:   wire.List(r, 1, readHead),
 	}
-	copy(g.deposits[:], deposits)
-	g.lacked = slices.Clone(lacked)
-	for _, h := range lacked {
+}
+
+func (g *Guard) load(saved Saved) {
+	copy(g.deposits[:], saved.deposits)
+	g.lacked = saved.lacked
+	for _, h := range saved.lacked {
 		g.wants = append(g.wants, &want{head: h, from: g.Self, binding: true})
 	}
 }
