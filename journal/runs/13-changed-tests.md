@@ -300,3 +300,13 @@ That other reader also took the changes to test/independent:
 
 Founding needs a mark, so the tests that make their own folders for a new group now leave one. `TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard` also gives the guard 3 s of its fake clock
 instead of 1 s, since a bare quorum now waits 2 s for the rest. With 1 s its two checks that the guard holds would have passed for that reason alone. A second reader has yet to check this.
+
+## With members' files and answers
+
+These are their author's own account, and await a second reader.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The fakes of `TestAMandateIsAnsweredWhateverTwoAuthoritiesDo` answer a read | Yes. They panicked on one, so the test demanded "in force" from three beside two who deny it, which is [the bug](../bugs/sdk-overtaken-mandate-called-in-force.md). | Yes. The faults and every assertion are the same. |
+| `offline.txtar` and `TestWhatASpreadsheetWritesIsReadAndWrittenBack` name `desk` as ignored, and the latter puts an apostrophe before an id's space | They pinned the dropping of columns, and a stray space as part of an id. | Yes. They expect the same values. |
+| `withdrawals.txtar` expects "barred" for a withdrawal that overtakes its side | It expected "withdrawn" of a side that did not exist. | Yes. The late side must still be refused. |
