@@ -24,6 +24,7 @@ const (
 	keyCommit      = 'c' // a cycle: the version in which it was committed
 	keyEntry       = 'e' // a cycle, a member and a step: an entry of the journal
 	keyTransaction = 'o' // a signer and an id: the answer
+	keyPaid        = 'p' // a payer and an account: a transfer has paid it
 	keyTime        = 't' // a height: when that block was applied
 	keyVerdict     = 'v' // a cycle and an attempt: the certificate applied
 )

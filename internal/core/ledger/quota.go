@@ -1,6 +1,11 @@
 package ledger
 
-import "korvane.example/korvane/protocol"
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
 
 // Every ledger transaction that a ledger answers is recorded for good, even a refusal, so each member has a quota
 // of transfers. The ledger has no clock. It renews the quotas at each commit, or at each balance check during a
@@ -26,16 +31,52 @@ func (l *Ledger) charge(o *protocol.Transaction) {
 	}
 }
 
-// chargeOpenings counts the accounts that a transfer has opened against its payer's quota.
-func (l *Ledger) chargeOpenings(o *protocol.Transaction, openings int) {
-	if payer, isMember := l.net.Member(o.From); isMember {
-		l.usage.Add(payer, protocol.OpeningWeight*openings)
-	}
-}
-
 func (l *Ledger) renewQuotas() {
 	l.usage = nil
 	l.issuerUsage -= min(l.issuerUsage, protocol.IssuerQuotaPerCycle)
+}
+
+// takeRoom reports whether the ledger has room for the accounts that a transaction may open. If so, it counts them against a payer's quota.
+func (l *Ledger) takeRoom(o *protocol.Transaction, postings []protocol.Leg) bool {
+	payer, isMember := l.net.Member(o.From)
+	if o.Kind == protocol.Transfer && l.net.WeighsFirstPayments() {
+		return l.takeRoomByPayments(payer, postings)
+	}
+	openings := l.openings(o.Kind, postings)
+	if !l.hasRoomFor(o.Kind, openings) {
+		return false
+	}
+	if isMember {
+		l.usage.Add(payer, protocol.OpeningWeight*openings)
+	}
+	return true
+}
+
+// takeRoomByPayments takes an account for a new one if this payer has never paid it, which the payer knows. Whether
+// it is empty is the payee's secret, and must show neither in the quota nor in the answer.
+func (l *Ledger) takeRoomByPayments(payer protocol.Member, postings []protocol.Leg) bool {
+	var firsts []protocol.Account
+	for _, p := range postings {
+		if _, paid := l.records.Get(paidKey(payer, p.Account)); !paid {
+			firsts = append(firsts, p.Account)
+		}
+	}
+	slices.Sort(firsts)
+	firsts = slices.Compact(firsts)
+	// Accounts that were paid before may have been emptied, so those payments too must stop short of the limit.
+	possible, most := len(l.net.Members)*max(1, len(l.net.Securities)), l.maxAccounts/4*3
+	if !l.hasRoomFor(protocol.Transfer, len(firsts)) || possible+len(postings) > most && l.accounts()+len(postings) > most {
+		return false
+	}
+	for _, account := range firsts {
+		l.records.Put(paidKey(payer, account), nil)
+	}
+	l.usage.Add(payer, protocol.OpeningWeight*len(firsts))
+	return true
+}
+
+func paidKey(payer protocol.Member, account protocol.Account) []byte {
+	return wire.AppendUint(wire.AppendUint([]byte{keyPaid}, payer), account)
 }
 
 // openings counts the postings of a mint or a transfer that pay an empty account.
@@ -55,12 +96,13 @@ func (l *Ledger) hasRoomFor(kind protocol.TransactionKind, openings int) bool {
 	if kind == protocol.Transfer {
 		limit /= 2
 	}
-	if openings == 0 {
-		return true
-	}
-	accounts := openings
+	return openings == 0 || l.accounts()+openings <= limit
+}
+
+// accounts counts those that have a balance.
+func (l *Ledger) accounts() (count int) {
 	for i := range l.portfolios {
-		accounts += len(l.portfolios[i].totals)
+		count += len(l.portfolios[i].totals)
 	}
-	return accounts <= limit
+	return count
 }

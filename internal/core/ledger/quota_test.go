@@ -88,22 +88,55 @@ func TestAMemberOpensFewAccountsInOneCycle(t *testing.T) {
 	}
 }
 
-func TestTransactionsOpenNoAccountsPastTheLimit(t *testing.T) {
-	c := cast.Sized(20, 1)
+func TestAPayerIsChargedOnlyOnceForAnAccount(t *testing.T) {
+	c := cast.Sized(1001, 1)
 	l := ledger.New(c.Net, titleNet, machine.Memory{})
-	l.SetMaxAccounts(10)
-	for _, step := range []struct {
-		kind       protocol.TransactionKind
-		first, end int
-		want       protocol.Reason
-	}{
+	transferEach(c, l, protocol.Mint, 0, 1)
+	answered := 0
+	for ok := true; ok; answered++ {
+		_, ok = transferEach(c, l, protocol.Transfer, 1, 1001)
+	}
+	story.Want(t, "the transfers answered", answered-1, 1+(protocol.TransferQuota-1000*protocol.OpeningWeight)/(1000+protocol.TransactionWeight))
+}
+
+type roomStep struct {
+	kind       protocol.TransactionKind
+	first, end int
+	want       protocol.Reason
+}
+
+func TestAFullLedgerDoesNotTellWhatThePayeeHolds(t *testing.T) {
+	takeRoomSteps(t, protocol.Version, 20, []roomStep{
+		{kind: protocol.Mint, first: 0, end: 1},
+		{kind: protocol.Transfer, first: 1, end: 11, want: protocol.TooManyAccounts},
+		{kind: protocol.Transfer, first: 1, end: 5},
+		{kind: protocol.Mint, first: 0, end: 10},
+		{kind: protocol.Transfer, first: 9, end: 10, want: protocol.TooManyAccounts},
+		{kind: protocol.Transfer, first: 10, end: 11, want: protocol.TooManyAccounts},
+		{kind: protocol.Transfer, first: 1, end: 5},
+		{kind: protocol.Mint, first: 0, end: 21, want: protocol.TooManyAccounts},
+		{kind: protocol.Mint, first: 0, end: 15},
+		{kind: protocol.Transfer, first: 1, end: 2, want: protocol.TooManyAccounts},
+		{kind: protocol.Mint, first: 0, end: 20},
+	})
+}
+
+func TestTransactionsOpenNoAccountsPastTheLimit(t *testing.T) {
+	takeRoomSteps(t, protocol.FirstVersion, 10, []roomStep{
 		{kind: protocol.Mint, first: 0, end: 1},
 		{kind: protocol.Transfer, first: 1, end: 6, want: protocol.TooManyAccounts},
 		{kind: protocol.Transfer, first: 1, end: 5},
 		{kind: protocol.Mint, first: 0, end: 11, want: protocol.TooManyAccounts},
 		{kind: protocol.Mint, first: 0, end: 10},
 		{kind: protocol.Transfer, first: 1, end: 10},
-	} {
+	})
+}
+
+func takeRoomSteps(t *testing.T, version, limit int, steps []roomStep) {
+	c := cast.New(cast.WithSize(30, 1), func(g *protocol.Genesis) { g.Version = version })
+	l := ledger.New(c.Net, titleNet, machine.Memory{})
+	l.SetMaxAccounts(limit)
+	for _, step := range steps {
 		answer, _ := transferEach(c, l, step.kind, step.first, step.end)
 		story.Want(t, fmt.Sprintf("%+v", step), answer.Reason, step.want)
 	}

@@ -134,11 +134,9 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 	if reason := l.judge(o, postings); reason != protocol.OK {
 		return reason
 	}
-	openings := l.openings(o.Kind, postings)
-	if !l.hasRoomFor(o.Kind, openings) {
+	if !l.takeRoom(o, postings) {
 		return protocol.TooManyAccounts
 	}
-	l.chargeOpenings(o, openings)
 	payer, _ := l.net.Member(o.From)
 	for _, p := range postings {
 		switch asset := p.Account.Asset(); o.Kind {
