@@ -168,7 +168,7 @@ func (j *judge) pairs() {
 			}
 			if other := j.partner(s.terms, s.match); other != nil {
 				j.hold(bothSides, "two sides that are matched each name the other", other.match.GetReference() == s.terms.Reference, s.terms, s.match, other.match)
-				j.oldestFirst(s, other, all)
+				j.nearestFirst(s, other, all)
 			}
 			if s.finalState() == pb.SideStatus_STATE_UNMATCHED {
 				j.hold(whoPairs, "in the end no two sides that agree are both unmatched", !slices.ContainsFunc(all, func(other *sideFacts) bool {
@@ -184,10 +184,13 @@ func (j *judge) pairs() {
 	}
 }
 
-// oldestFirst looks for a side that had certainly waited for longer than the one that was taken, and was still waiting.
-func (j *judge) oldestFirst(s, taken *sideFacts, all []*sideFacts) {
+// nearestFirst looks for a side that was still waiting, and had nearer cash than the one that was taken, or as near and had certainly waited for longer.
+func (j *judge) nearestFirst(s, taken *sideFacts, all []*sideFacts) {
 	if taken.kept == 0 || taken.kept > s.firstSent {
 		return
+	}
+	gap := func(other *sideFacts) uint64 {
+		return max(s.terms.Cash, other.terms.Cash) - min(s.terms.Cash, other.terms.Cash)
 	}
 	for _, rival := range all {
 		if rival == taken || rival.kept == 0 || rival.kept > s.firstSent || !matches(s.terms, rival.terms) {
@@ -195,7 +198,8 @@ func (j *judge) oldestFirst(s, taken *sideFacts, all []*sideFacts) {
 		}
 		next := j.partner(rival.terms, rival.match)
 		waiting := (rival.withdrawalSent == 0 || rival.withdrawalSent > s.matched) && (next == nil || next.firstSent > s.matched)
-		j.hold(whoPairs, "a side without a trade id takes the oldest that agrees", !waiting || rival.kept > taken.firstSent, s.terms, "took", taken.terms, "before", rival.terms)
+		better := gap(rival) < gap(taken) || gap(rival) == gap(taken) && rival.kept <= taken.firstSent
+		j.hold(whoPairs, "a side without a trade id takes the nearest in cash that agrees, and then the oldest", !waiting || !better, s.terms, "took", taken.terms, "before", rival.terms)
 	}
 }
 

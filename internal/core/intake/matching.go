@@ -336,7 +336,7 @@ func (s *Shard) answerOldSide(row *Row, key sideKey, history *sideHistory) proto
 
 func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protocol.Date) (ruling sideRuling) {
 	if row.TradeID == "" {
-		ruling.opposite = s.matching.unmatched.oldestOpposite(row)
+		ruling.opposite = s.matching.unmatched.opposite(row, s.net.MatchesNearestCash())
 	} else {
 		ruling.earlier = s.searchFor(row)
 		if u := s.inSlot(row, row.Side.From.Other()); u != nil && s.mismatch(row, &u.Row) == 0 {

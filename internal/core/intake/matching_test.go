@@ -159,9 +159,17 @@ func TestASideCannotEnterTwoShards(t *testing.T) {
 	}
 }
 
+func TestASideWithoutATradeIDTakesTheNearestThatAgrees(t *testing.T) {
+	takesTheOldestOfTheBest(t, protocol.Version, func(a, b uint64) uint64 { return max(a, b) - min(a, b) })
+}
+
+func TestInVersionOneASideTakesTheOldestThatAgrees(t *testing.T) {
+	takesTheOldestOfTheBest(t, protocol.FirstVersion, func(_, _ uint64) uint64 { return 0 })
+}
+
 // The amounts lie round the edges of the index's bands.
-func TestASideWithoutATradeIDTakesTheOldestThatAgrees(t *testing.T) {
-	w, random := story.New(t), rand.New(rand.NewPCG(1, 2))
+func takesTheOldestOfTheBest(t *testing.T, version int, gap func(a, b uint64) uint64) {
+	w, random := story.New(t, func(g *protocol.Genesis) { g.Version = version }), rand.New(rand.NewPCG(1, 2))
 	var waiting []protocol.Obligation
 	matches := 0
 	for batch := range 30 {
@@ -183,7 +191,13 @@ func TestASideWithoutATradeIDTakesTheOldestThatAgrees(t *testing.T) {
 				side = w.Side(side, seller, reference, 0)
 			}
 			rows = append(rows, side)
-			if at := slices.IndexFunc(waiting, func(other protocol.Obligation) bool { return side.Matches(&other) }); at >= 0 {
+			at := -1
+			for i, other := range waiting {
+				if side.Matches(&other) && (at < 0 || gap(side.Cash, other.Cash) < gap(side.Cash, waiting[at].Cash)) {
+					at = i
+				}
+			}
+			if at >= 0 {
 				want = append(want, waiting[at].Side.Reference)
 				waiting = slices.Delete(waiting, at, at+1)
 				matches++

@@ -215,20 +215,27 @@ func (b *unmatchedSides) remove(u *unmatchedSide) {
 	}
 }
 
-// oldestOpposite returns the oldest side that a side without a trade id matches, or nil.
-func (b *unmatchedSides) oldestOpposite(row *Row) (oldest *unmatchedSide) {
+// opposite returns the side that a side without a trade id takes, or nil. Of those that it matches, that is the
+// one with the nearest cash if byCash is set, and then the oldest.
+func (b *unmatchedSides) opposite(row *Row, byCash bool) (best *unmatchedSide) {
+	var bestGap uint64
 	key := bandOf(row, row.Side.From.Other())
 	lowest := row.Cash - min(row.Cash, protocol.MaxTolerance)
 	for number := lowest / bandWidth; number <= (row.Cash+protocol.MaxTolerance)/bandWidth; number++ {
 		key.terms.Cash = number
 		for _, q := range b.bands[key] {
-			near := max(q.cash, row.Cash)-min(q.cash, row.Cash) <= max(q.tolerance, row.Side.Tolerance)
-			if near && (oldest == nil || q.sides[0].number < oldest.number) {
-				oldest = q.sides[0]
+			gap := max(q.cash, row.Cash) - min(q.cash, row.Cash)
+			near := gap <= max(q.tolerance, row.Side.Tolerance)
+			if !byCash {
+				gap = 0
+			}
+			if near && (best == nil || gap < bestGap || gap == bestGap && q.sides[0].number < best.number) {
+				best = q.sides[0]
+				bestGap = gap
 			}
 		}
 	}
-	return oldest
+	return best
 }
 
 // room returns how many more sides like this one its sender may surely have under a quota.

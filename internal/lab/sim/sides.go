@@ -124,6 +124,20 @@ func (c *checker) oldestWaiting(id protocol.Identity, from protocol.Party, wante
 	return nil
 }
 
+// partnerOf returns the waiting side that a new one takes: of those that agree, the oldest with the nearest cash.
+func (c *checker) partnerOf(o protocol.Obligation) (partner *keptSide) {
+	gap := func(s *keptSide) uint64 { return max(o.Cash, s.Cash) - min(o.Cash, s.Cash) }
+	for {
+		nearer := c.oldestWaiting(o.Identity, o.Side.From.Other(), func(other *keptSide) bool {
+			return apart(o, other.Obligation) == 0 && (partner == nil || gap(other) < gap(partner))
+		})
+		if nearer == nil {
+			return partner
+		}
+		partner = nearer
+	}
+}
+
 // underTradeID returns a party's waiting side with a row's trade id.
 func (c *checker) underTradeID(o protocol.Obligation, from protocol.Party) *keptSide {
 	return c.oldestWaiting(o.Identity, from, func(*keptSide) bool { return o.TradeID != "" })
@@ -254,7 +268,7 @@ func (c *checker) takeNewSide(s *keptSide) protocol.Answer {
 	case c.underTradeID(o, o.Side.From) != nil:
 		return protocol.Answer{Reason: protocol.SideExists}
 	}
-	opposite := c.oldestWaiting(o.Identity, o.Side.From.Other(), func(other *keptSide) bool { return apart(o, other.Obligation) == 0 })
+	opposite := c.partnerOf(o)
 	c.matching.sides = append(c.matching.sides, s)
 	c.matching.saved[o] = true
 	if opposite == nil {

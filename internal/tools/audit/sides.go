@@ -30,7 +30,7 @@ func (s *shardAudit) noteOnce(key, value []byte) {
 }
 
 // consent checks the answer to a one-sided row against the audit's own books. If the answer acknowledges a trade or a
-// cancellation, it returns that as if both parties had signed it, and otherwise nil. Where the oldest of several sides is
+// cancellation, it returns that as if both parties had signed it, and otherwise nil. Where one of several sides is
 // to be taken, the audit relies on the state machine, which it runs again.
 func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
 	switch {
