@@ -69,9 +69,10 @@ func cycleJSON(c client.Cycle) any {
 		Carried  uint64         `json:"carried"`
 		Rejected uint64         `json:"rejected"`
 		Waiting  uint64         `json:"waiting,omitzero"`
+		Late     bool           `json:"late,omitzero"`
 		Attempts []attempt      `json:"attempts"`
 		Netting  client.Netting `json:"netting,omitzero"`
-	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Waiting: c.Waiting, Attempts: attempts, Netting: c.Netting}
+	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Waiting: c.Waiting, Late: c.Late, Attempts: attempts, Netting: c.Netting}
 }
 
 func cycleText(w io.Writer, c client.Cycle) {
@@ -85,6 +86,9 @@ func cycleText(w io.Writer, c client.Cycle) {
 	fmt.Fprintln(w)
 	if c.Settled+c.Carried+c.Rejected > 0 {
 		fmt.Fprintf(w, "value: %.2f%% settled, and members' funds allowed at most %.2f%%\n", float64(c.Netting.ValueSettled)/100, float64(c.Netting.ValueBound)/100)
+	}
+	if c.Late && c.Carried > 0 {
+		fmt.Fprintln(w, "it ran late, so what it carried has not used up a try, unless too much had failed")
 	}
 	if c.Netting.FellBack {
 		fmt.Fprintln(w, "netting worked around a bug of its own, so less may have settled than could have")

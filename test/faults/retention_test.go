@@ -158,7 +158,7 @@ func (s *story) awaitState(o protocol.Obligation, state client.State) {
 func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 	t.Parallel()
 	g := protocol.DefaultGenesis("retention")
-	g.TradeDays, g.CarryCycles, g.Shards = 1, 6, 2
+	g.TradeDays, g.CarryCycles, g.Shards = 1, 0, 2
 	tellOverDays(t, g, 0, 0, func(s *story) {
 		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
 		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
@@ -168,7 +168,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		s.wantAnswer(paid, first, client.Pending)
 		s.wantAnswer(unpaid, first, client.Pending)
 
-		// The window has long passed the date, but one of its trades is still carried.
+		// The window has long passed the date, but one of its trades is still carried, since all those cycles were late.
 		s.skipTo(5)
 		s.wantAnswer(paid, first, client.Settled)
 		s.wantAnswer(unpaid, first, client.Carried)
@@ -180,6 +180,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 				s.wantAnswer(o, protocol.Answer{Reason: protocol.Forgotten}, client.Forgotten)
 			}
 		}
+		s.skipTo(6)
 		s.skipTo(8)
 		forgotten()
 		s.prune()

@@ -179,7 +179,7 @@ func TestChangesOfRules(t *testing.T) {
 		c.want(c.after(0, c.save(c.trade("short", "bank", bond, 1, 1))).State, either(enacted, client.Settled, client.Carried))
 	})
 	c.try(protocol.SetCarry{Cycles: 0}, c.Kill, some(5, 3), func(enacted bool) {
-		c.want(c.after(c.settles(), unpaid).Reason, either(enacted, protocol.OK, protocol.Shortfall))
+		c.want(c.after(c.timelyFrom(c.settles()), unpaid).Reason, either(enacted, protocol.OK, protocol.Shortfall))
 	})
 
 	var waiting protocol.Obligation

@@ -181,6 +181,19 @@ func (c *cluster) settles() uint64 {
 	return s.Cycle
 }
 
+// timelyFrom waits for the first cycle, from this one on, that counts as a try.
+func (c *cluster) timelyFrom(number uint64) uint64 {
+	c.Helper()
+	c.until(func() bool {
+		cycle := c.cycle(number)
+		if cycle.Late {
+			number++
+		}
+		return cycle.State == client.Committed && !cycle.Late
+	})
+	return number
+}
+
 func (c *cluster) cycle(number uint64) client.Cycle {
 	c.Helper()
 	cycle, err := c.as("bank").Cycle(c.ctx, number)

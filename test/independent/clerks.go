@@ -268,7 +268,11 @@ func (r *run) playClerks(outer context.Context) error {
 		})
 	}
 	if err == nil {
-		err = r.closeBooks(r.known().open(now()) + r.known().latest().carry + 1)
+		var last uint64
+		err = r.await("the last tries", func(ctx context.Context) { last = r.lastTry(ctx) })
+		if err == nil {
+			err = r.closeBooks(last)
+		}
 	}
 	return errors.Join(ignoreStall(err), outer.Err())
 }

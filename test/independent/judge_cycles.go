@@ -133,10 +133,11 @@ func (j *judge) attempts() bool {
 			j.saw(oneCertificate, "at rest, an authority had a verdict without its certificate", x.Sent > j.quiet && a.Certificate == nil)
 		}
 		if x.r.State == pb.GetCycleResponse_STATE_COMMITTED {
-			same = same && len(x.r.Attempts) == len(c.Attempts) && x.r.Settled == c.Settled && x.r.Carried == c.Carried && x.r.Rejected == c.Rejected
+			same = same && len(x.r.Attempts) == len(c.Attempts) && x.r.Settled == c.Settled && x.r.Carried == c.Carried && x.r.Rejected == c.Rejected && x.r.Late == c.Late
 		}
 		j.hold(oneCertificate, "every authority tells the same story of a cycle", same, x.entry, "cycle", x.q.Cycle)
 	}
+	j.lateness()
 	return true
 }
 

@@ -331,7 +331,7 @@ func (j *judge) ending(t *trade) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.first+j.net.configVersionOf(number).carry, id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.first+j.net.configVersionOf(number).carry+j.spared(t.first, number), id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
@@ -354,7 +354,7 @@ func (j *judge) ending(t *trade) {
 	case s.State == pb.Status_STATE_SETTLED:
 		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.first+ed.carry, id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.first+ed.carry+j.spared(t.first, s.Cycle), id, s)
 		if j.heldBy(t, s.Cycle) != 0 {
 			return // Its reason is for heldStatus.
 		}

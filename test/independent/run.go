@@ -353,8 +353,11 @@ func (r *run) perform(outer context.Context) error {
 	}
 	if err == nil {
 		// Whatever was saved has been tried for the last time by this cycle.
-		last := r.known().open(now()) + r.known().latest().carry + 1
-		err = r.await("the last cycle to settle at every node", func(ctx context.Context) { r.settled(ctx, last) })
+		var last uint64
+		err = r.await("the last cycle to settle at every node", func(ctx context.Context) {
+			last = r.lastTry(ctx)
+			r.settled(ctx, last)
+		})
 		stopReading()
 		readers.Wait()
 		if err == nil {

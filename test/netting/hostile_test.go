@@ -127,7 +127,7 @@ func (a *attack) pointsLost(c *cluster, signed []protocol.Obligation) float64 {
 			case s.State == client.Settled && s.Cycle == 1:
 				funds[protocol.AccountOf(o.Buyer, protocol.Cash)] -= o.Cash
 				funds[protocol.AccountOf(o.Seller, protocol.Cash)] += o.Cash
-			case s.Reason == protocol.Shortfall:
+			case s.Reason == protocol.Shortfall, s.State == client.Carried && s.Shortfall.Member != "":
 				lost += o.Cash
 			default:
 				c.t.Fatalf("the honest obligation %+v is %+v", o, s)
@@ -167,7 +167,11 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	cycle, err := c.as(0).Cycle(c.ctx, 1)
 	c.must(err)
 	t.Logf("%d attempts, and %+v", len(cycle.Attempts), cycle.Netting)
-	if n := cycle.Netting; !n.Bound || n.Steps > n.Budget || cycle.Settled+cycle.Rejected != uint64(len(signed)) {
+	failed := cycle.Rejected
+	if cycle.Late { // It was kept open past the next cut-off.
+		failed += cycle.Carried
+	}
+	if n := cycle.Netting; !n.Bound || n.Steps > n.Budget || cycle.Settled+failed != uint64(len(signed)) {
 		t.Errorf("the cycle is %+v", cycle)
 	}
 	out, err := exec.CommandContext(c.ctx, harness.Korvane(t), "cycle", "--genesis", c.GenesisPath(), "--member", "mallory", "1").CombinedOutput()

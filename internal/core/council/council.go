@@ -35,6 +35,7 @@ const (
 	keyOutcome     = 'o' // a committed cycle and a page: what it did with those that are exceptions
 	keyRequest     = 'q' // a signer and an id: the request, and its answer
 	keyLot         = 'w' // a committed cycle, a page and a date: obligations that wait for that date
+	keyLate        = 'z' // a committed cycle: it was late
 	keyTree        = 't' // a committed cycle and a number: a part of its Merkle trees
 )
 
@@ -62,6 +63,7 @@ type state struct {
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest
 	netted          uint64        // the obligations of the cycles committed since the genesis or the last Restore
+	pace            pace
 	carried         carried
 	waiting         waiting
 	mandates        mandateHistory

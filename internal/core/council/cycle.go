@@ -38,6 +38,7 @@ type settlement struct {
 	// These describe the last attempt.
 	configVersion uint32 // the latest when it was made
 	fit           netting.Fit
+	late          bool                        // whether it takes its cycle for late
 	replies       [len(protocol.Groups)]reply // by ledger
 	// limited has the accounts in which a deposit could change a first attempt, each with one more than it was fitted to.
 	// Once a ledger's reply is complete, only those of its accounts remain that had so much.
@@ -47,6 +48,7 @@ type settlement struct {
 
 	// These are built by jobs, and are not part of a snapshot.
 	due           *due
+	carry         carrying // of the last attempt
 	outcomeLeaves []branch // of the last attempt
 	cycleOutcomes *cycleOutcomes
 	roots         []bool         // which of its failures are root causes by the figures to which it was fitted
@@ -109,6 +111,8 @@ func (c *Council) propose(chooser Chooser) {
 	c.heedBars()
 	s, d := c.settling, c.due()
 	c.fit(chooser)
+	s.late = c.late()
+	s.carry = c.carrying()
 	s.netting.charge(s.round, d.book, s.fit)
 	var cover []protocol.Leg
 	if s.round == preLocked {
@@ -120,7 +124,7 @@ func (c *Council) propose(chooser Chooser) {
 	var outcomes protocol.TreeHead
 	parallel.Each(len(protocol.Ledgers)+1, func(i int) {
 		if i == len(protocol.Ledgers) {
-			s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+			s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, s.carry)
 			outcomes = treeOver(s.outcomeLeaves).Head()
 			return
 		}
@@ -250,6 +254,8 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 		c.retry(CauseShortfall)
 	case len(s.limited) > 0:
 		c.retry(CauseDeposit)
+	case !c.heedLateness():
+		c.retry(CauseLate)
 	default:
 		c.decide(protocol.Commit, NoCause)
 		c.reviseCauses()
@@ -329,7 +335,8 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 func (c *Council) decideOutcomes() {
 	s, d := c.settling, c.due()
 	if s.outcomeLeaves == nil { // A snapshot does not have them.
-		s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+		s.carry = c.carrying()
+		s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, s.carry)
 	}
 	failed := d.failures(s.fit.Excluded)
 	s.roots = s.rootCauses(c.rules, failed, nil)
@@ -352,7 +359,7 @@ func (c *Council) reviseCauses() {
 
 func (c *Council) decideOutcomesBy(failed failures, roots []bool) {
 	s, d := c.settling, c.due()
-	end := d.decideOutcomes(failed, roots, s.outcomeLeaves, uint64(c.rules.CarryCycles))
+	end := d.decideOutcomes(failed, roots, s.outcomeLeaves, s.carry)
 	end.summary.assertAccountsFor(d.rows.Len() + len(d.withdrawn))
 	s.cycleOutcomes = &end
 }
@@ -360,6 +367,7 @@ func (c *Council) decideOutcomesBy(failed failures, roots []bool) {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
+	c.keepPace()
 	c.settled++
 	c.netted += end.summary.Settled + end.summary.Carried + end.summary.Rejected + end.summary.Waiting
 	c.previous = s.attempts[len(s.attempts)-1].Digest
@@ -379,6 +387,9 @@ func (c *Council) commit() {
 		c.records.Put(r.key, r.value)
 	}
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
+	if s.late {
+		c.records.Put(lateKey(c.settled), nil)
+	}
 	c.accumulate()
 	c.updateRules()
 }

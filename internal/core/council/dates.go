@@ -29,7 +29,10 @@ type note struct {
 	told       State
 	toldHeldBy protocol.Party
 	anyShort   bool
-	short      protocol.Account
+	// spared is how many late cycles have not counted among its tries, and charged is the party whose place it holds since (late.go).
+	charged protocol.Party
+	spared  uint32
+	short   protocol.Account
 }
 
 func (n *note) dated() bool { return n.last != 0 }

@@ -187,11 +187,11 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 }
 
 // expired reports whether an obligation that is left out now has been carried for long enough.
-func (d *due) expired(n *note, savedFor, carryCycles uint64) bool {
+func (d *due) expired(n *note, savedFor uint64, carry carrying) bool {
 	if n.dated() {
 		return n.last < d.nextDay
 	}
-	return d.cycle-savedFor >= carryCycles
+	return d.cycle-savedFor >= carry.cycles+uint64(n.spared)
 }
 
 func after(ref intake.Ref, n int) intake.Ref {
@@ -230,7 +230,7 @@ func (r *ruling) remember() {
 }
 
 // ruleOnStruck completes the ruling on an obligation that is not tried.
-func (d *due) ruleOnStruck(r *ruling, carryCycles uint64) {
+func (d *due) ruleOnStruck(r *ruling, carry carrying) {
 	var held bool
 	r.hold, held = slices.BinarySearch(d.held, uint32(r.position))
 	r.State = Rejected
@@ -242,7 +242,7 @@ func (d *due) ruleOnStruck(r *ruling, carryCycles uint64) {
 		return
 	}
 	r.HeldBy = r.note.heldBy
-	if d.expired(&r.note, r.Ref.Cycle, carryCycles) {
+	if d.expired(&r.note, r.Ref.Cycle, carry) {
 		r.Reason = protocol.Held
 	} else {
 		r.State = Carried
@@ -251,7 +251,7 @@ func (d *due) ruleOnStruck(r *ruling, carryCycles uint64) {
 
 // rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
 // struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
-func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carryCycles uint64, visit func(*ruling)) {
+func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
 	var o ruling
 	withdrawn := s.withdrawn
 	withdrawBefore := func(index uint32) {
@@ -286,16 +286,17 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carryCycles uin
 			o.Ref = intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: index}
 			o.Status = Status{State: Settled, Cycle: d.cycle}
 			o.note = d.noteAt(position)
+			carry.apply(&o.note, position)
 			o.position = position
 			o.shortfall = notShort
 			switch position {
 			case nextStruck:
-				d.ruleOnStruck(&o, carryCycles)
+				d.ruleOnStruck(&o, carry)
 				struck++
 			case nextShort:
 				o.State = Carried
 				o.ShortfallAmount = protocol.Leg{Account: shortfalls[short].Account, Amount: shortfalls[short].ShortfallAmount}
-				if d.expired(&o.note, s.cycle, carryCycles) {
+				if d.expired(&o.note, s.cycle, carry) {
 					o.State = Rejected
 					o.Reason = rejection(o.ShortfallAmount)
 				}
@@ -327,11 +328,11 @@ func gallop(low, high int, reached func(int) bool) int {
 
 // hashOutcomes returns the leaves of the proposal's commitment to the outcomes. It is on the way from the cut-off
 // to finality, so it hashes only the exceptions, a strand on each core, and leaves their causes to decideOutcomes.
-func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) []branch {
+func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) []branch {
 	parts := make([]*outcomeTree, len(d.strands))
 	parallel.Each(len(parts), func(i int) {
 		part := new(outcomeTree)
-		d.rulings(&d.strands[i], shortfalls, carryCycles, func(r *ruling) {
+		d.rulings(&d.strands[i], shortfalls, carry, func(r *ruling) {
 			if !r.unchanged {
 				part.add(&r.Outcome)
 			}
@@ -356,13 +357,15 @@ type cycleOutcomes struct {
 
 // kept numbers the shortfalls and the held obligations that are carried on, together in order of age, and counts them.
 // The others get no meaningful number.
-func (d *due) kept(shortfalls []netting.Shortfall, carryCycles uint64) (slots, heldSlots []int32, count int) {
+func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldSlots []int32, count int) {
 	number := func(position int) int32 {
 		slot, savedFor := int32(count), d.cycle
 		if position < len(d.carried.refs) {
 			savedFor = d.carried.refs[position].Cycle
 		}
-		if n := d.Tally.noteAt(position); !d.expired(&n, savedFor, carryCycles) {
+		n := d.Tally.noteAt(position)
+		carry.apply(&n, position)
+		if !d.expired(&n, savedFor, carry) {
 			count++
 		}
 		return slot
@@ -419,14 +422,14 @@ func (s *strandOutcomes) add(r *ruling) {
 
 // decideOutcomes takes the fit's failures, for each whether it is a root cause, and the leaves that hashOutcomes made of them.
 // The certificate waits for it, so each strand is paged on a core of its own.
-func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carryCycles uint64) cycleOutcomes {
+func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carry carrying) cycleOutcomes {
 	shortfalls := failed.shortfalls
-	slots, heldSlots, count := d.kept(shortfalls, carryCycles)
+	slots, heldSlots, count := d.kept(shortfalls, carry)
 	c := cycleOutcomes{carried: newCarried(count)}
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
 		s := strandOutcomes{pages: pager{cycle: d.cycle}, trails: trailWriter{history: d.history, cycle: d.cycle}}
-		d.rulings(&d.strands[n], shortfalls, carryCycles, func(r *ruling) {
+		d.rulings(&d.strands[n], shortfalls, carry, func(r *ruling) {
 			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {
 				terms := &failed.terms[r.shortfall]
 				r.KnockOn = !rootCauses[r.shortfall]

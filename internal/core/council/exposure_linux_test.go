@@ -60,7 +60,7 @@ func BenchmarkMandates(b *testing.B) {
 				}
 				cut := time.Now()
 				d := newDue(t, lastBars{})
-				d.hashOutcomes([]netting.Shortfall{}, 0)
+				d.hashOutcomes([]netting.Shortfall{}, carrying{})
 				b.ReportMetric(time.Since(cut).Seconds()*1000, "ms-after-cut")
 				locking := time.Now()
 				t.venues.exposures.released(carried{}, &waiting{})

@@ -54,6 +54,7 @@ func TestWhatIsAcknowledgedHasOneOutcomeAfterABar(t *testing.T) {
 		w.Run()
 		w.Deposit("cyd", cash, 10)
 		w.Enact(changes[1])
+		w.Run()
 		w.Settle()
 		story.Want(t, "the last before the bar", w.Status(last), council.Status{State: council.Rejected, Cycle: 2, Reason: reason})
 		story.Want(t, "the one carried", w.Status(carried), council.Status{State: council.Rejected, Cycle: 2, Reason: reason})
@@ -149,7 +150,12 @@ func TestAReplacedKeyDoesNothingNew(t *testing.T) {
 }
 
 func TestALateCycleKeepsItsOwnRules(t *testing.T) {
-	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	lateCycleKeepsItsOwnRules(t, protocol.FirstVersion, council.Rejected)
+	lateCycleKeepsItsOwnRules(t, protocol.Version, council.Carried)
+}
+
+func lateCycleKeepsItsOwnRules(t *testing.T, version int, withoutCarries council.State) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Version, g.CarryCycles = version, 0 })
 	w.Cut()
 	first := w.Trade("ada", "bob", "GILT", 1, 1)
 	w.Enact(protocol.SetCarry{Cycles: 5}, protocol.SetDeadline{MS: 7})
@@ -163,7 +169,7 @@ func TestALateCycleKeepsItsOwnRules(t *testing.T) {
 		}
 		w.Exchange() // The commit's receipts bring the next cycle's attempt.
 	}
-	story.Want(t, "both", []council.State{w.Status(first).State, w.Status(second).State}, []council.State{council.Rejected, council.Carried})
+	story.Want(t, "both", []council.State{w.Status(first).State, w.Status(second).State}, []council.State{withoutCarries, council.Carried})
 }
 
 func TestAHaltLetsAPendingLockResolve(t *testing.T) {

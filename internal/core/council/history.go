@@ -18,6 +18,7 @@ const (
 	CauseShortfall Cause = "shortfall" // a ledger refused the lock
 	CauseDeposit   Cause = "deposit"   // funds had arrived that could change what settles
 	CauseDeadline  Cause = "deadline"  // a receipt did not come in time
+	CauseLate      Cause = "late"      // the next cycle was cut first, which spares something that the attempt would reject
 )
 
 // An Attempt is a proposal and what became of it.
@@ -58,6 +59,8 @@ type Cycle struct {
 	// Waiting counts those that it put by for their settlement dates.
 	Waiting uint64
 	Netting Netting
+	// Late says that it did not count among the tries of what it spared. It is a record of its own.
+	Late bool
 }
 
 func (c Cycle) append(b []byte) []byte {
@@ -77,7 +80,7 @@ func (c *Council) Cycle(cycle uint64) Cycle {
 
 // CycleIn tells the story of a settled cycle, to one who has the council's records.
 func CycleIn(records machine.Records, cycle uint64) Cycle {
-	story, _ := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
+	story, committed := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
 		return Cycle{
 			Attempts: wire.List(r, 1, readAttempt),
 			Settled:  r.Uint(),
@@ -87,5 +90,8 @@ func CycleIn(records machine.Records, cycle uint64) Cycle {
 			Netting:  readNetting(r),
 		}
 	})
+	if committed {
+		_, story.Late = records.Get(lateKey(cycle))
+	}
 	return story
 }

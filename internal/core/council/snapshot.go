@@ -51,7 +51,7 @@ func (c *Council) Snapshot() []byte {
 	if c.settling != nil {
 		b = c.settling.append(b)
 	}
-	return b
+	return c.appendLateness(b)
 }
 
 // Restore implements machine.StateMachine.
@@ -107,6 +107,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.settling = readSettlement(r)
 		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
+	s.readLateness(r)
 	if err := r.Done(); err != nil {
 		return err
 	}

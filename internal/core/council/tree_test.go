@@ -45,7 +45,7 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 
 func (d *due) outcomesOf(fit *netting.Fit, leaves []branch) cycleOutcomes {
 	failed := d.failures(fit.Excluded)
-	return d.decideOutcomes(failed, failed.rootCauses(), leaves, 3)
+	return d.decideOutcomes(failed, failed.rootCauses(), leaves, carrying{cycles: 3})
 }
 
 // Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.
@@ -86,16 +86,16 @@ func TestRootCausesDoNotDependOnHowTheSecuritiesAreDivided(t *testing.T) {
 func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	d, fit := randomCycle(600*protocol.PagePositions, 2, 300)
 	records := machine.Memory{}
-	for _, r := range d.outcomesOf(fit, d.hashOutcomes(fit.Excluded, 3)).records {
+	for _, r := range d.outcomesOf(fit, d.hashOutcomes(fit.Excluded, carrying{cycles: 3})).records {
 		records.Put(r.key, r.value)
 	}
 	var tree outcomeTree
 	for i := range d.strands {
-		d.rulings(&d.strands[i], fit.Excluded, 3, func(r *ruling) { tree.add(&r.Outcome) })
+		d.rulings(&d.strands[i], fit.Excluded, carrying{cycles: 3}, func(r *ruling) { tree.add(&r.Outcome) })
 	}
 	leaves := tree.finish(1)
 	whole := treeOver(leaves)
-	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != treeOver(d.hashOutcomes(fit.Excluded, 3)).Head() {
+	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != treeOver(d.hashOutcomes(fit.Excluded, carrying{cycles: 3})).Head() {
 		t.Fatalf("the tree has %d leaves, or is not the proposal's", len(leaves))
 	}
 	for page := range 600 {
@@ -119,11 +119,11 @@ func BenchmarkOutcomes(b *testing.B) {
 			d, fit := randomCycle(size.rows, size.shards, 16)
 			b.Run("propose", func(b *testing.B) {
 				for b.Loop() {
-					d.hashOutcomes(fit.Excluded, 3)
+					d.hashOutcomes(fit.Excluded, carrying{cycles: 3})
 				}
 			})
 			b.Run("conclude", func(b *testing.B) {
-				leaves := d.hashOutcomes(fit.Excluded, 3)
+				leaves := d.hashOutcomes(fit.Excluded, carrying{cycles: 3})
 				for b.Loop() {
 					d.outcomesOf(fit, leaves)
 				}

@@ -87,10 +87,13 @@ func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 		moveRetentionCutoff()
 	}
 	story.Want(t, "while pending", w.Submit(unfunded, unsent), remembered)
-	w.Settle()
-	moveRetentionCutoff()
-	story.Want(t, "its state", w.Status(unfunded).State, council.Carried)
-	story.Want(t, "while carried", w.Submit(unfunded, unsent), remembered)
+	// The five cycles that waited were late, so all its six tries are still to come.
+	for range 1 + 5 {
+		w.Settle()
+		moveRetentionCutoff()
+		story.Want(t, "its state", w.Status(unfunded).State, council.Carried)
+		story.Want(t, "while carried", w.Submit(unfunded, unsent), remembered)
+	}
 
 	w.Settle()
 	story.Want(t, "its state", w.Status(unfunded).State, council.Rejected)

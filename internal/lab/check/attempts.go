@@ -39,6 +39,9 @@ type cycle struct {
 	afterMs   float64           // Neither ledger applied the commit before this.
 	appliedMs [2]float64        // Each ledger had applied it by this.
 
+	// firstTry is the earliest cycle that can have first tried an obligation which is still open in this one.
+	firstTry int64
+
 	legs     []posting  // What settled, netted for each account.
 	settlers []bool     // By member, whether anything of its settled.
 	excluded []*leftOut // The obligations that were tried and left out.
@@ -127,6 +130,32 @@ func (c *checker) checkAttempts() {
 		}
 	}
 	c.timeCycles()
+	c.countTries()
+}
+
+// overran reports whether a cycle was heard to be final only after the cut-off that follows its own. The record
+// does not have the cycle before its first, which is taken to be in time unless a fault can have held it up.
+func (c *checker) overran(index int) bool {
+	if index < 0 {
+		return slices.ContainsFunc(c.w.Faults, func(f workload.Fault) bool { return float64(f.AtMs) < c.cycles[0].cutoffMs })
+	}
+	y := &c.cycles[index]
+	return max(y.appliedMs[titleNet], y.appliedMs[reserve]) > y.cutoffMs+float64(c.cycleMs)
+}
+
+// countTries gives each cycle its firstTry. A late cycle need not count as a try, and every other does.
+func (c *checker) countTries() {
+	var timely []int64
+	for i := range c.cycles {
+		if beyond := len(timely) - c.w.CarryCycles; beyond > 0 {
+			c.cycles[i].firstTry = timely[beyond-1] + 1
+		} else {
+			c.cycles[i].firstTry = min(c.base, c.number(i)-int64(c.w.CarryCycles))
+		}
+		if !c.overran(i-1) && !c.overran(i) {
+			timely = append(timely, c.number(i))
+		}
+	}
 }
 
 // layOutCycles fixes which cycles are followed. Numbers need not start at 1, as the cluster may be older than the

@@ -161,13 +161,12 @@ func (c *checker) fillCycles() {
 	}
 }
 
-// listLeftOut lists an obligation in each cycle that left it out, or may have. A rejection shows exactly which cycles
-// tried the obligation, and a settlement only that those from Due did.
+// listLeftOut lists an obligation in each cycle that left it out, or may have.
 func (c *checker) listLeftOut(o *leftOut) {
 	for n := max(min(o.Earliest, o.Ended), c.base); n <= min(o.Ended, c.lastCycle()); n++ {
 		switch y := &c.cycles[n-c.base]; {
 		case !o.Rejected && n == o.Ended:
-		case o.Rejected || n >= o.Due:
+		case n >= o.Due:
 			y.excluded = append(y.excluded, o)
 		default:
 			y.unsure = append(y.unsure, o)

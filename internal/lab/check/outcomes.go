@@ -164,7 +164,7 @@ func (c *rowChecker) place(ob *obligation) {
 	switch {
 	case o.Cycle < earliest:
 		c.broke(Obligations, "%s was sent at %v ms, but %s in cycle %d, which was over by %v", ob, ob.AtMs, o.Fate, o.Cycle, last.decidedMs())
-	case o.Cycle-carry > due:
+	case last.firstTry > due:
 		c.broke(Obligations, "%s was acknowledged in time for cycle %d, but %s only in cycle %d", ob, due, o.Fate, o.Cycle)
 	case o.Fate == workload.Rejected && o.Cycle-carry < earliest:
 		c.broke(Obligations, "%s was rejected in cycle %d, but cannot have been tried before cycle %d, and is due %d more", ob, o.Cycle, earliest, carry)
@@ -174,7 +174,10 @@ func (c *rowChecker) place(ob *obligation) {
 
 	ob.placed = true
 
-	firstTried := max(o.Cycle-carry, earliest)
+	firstTried := max(last.firstTry, earliest)
+	if o.Fate == workload.Rejected {
+		due = min(due, o.Cycle-carry) // It has had all its tries.
+	}
 	if o.Fate == workload.Rejected || firstTried < o.Cycle {
 		c.summary.LeftOut = append(c.summary.LeftOut, leftOut{
 			Row: o.Row, Part: ob.part, Buyer: ob.Buyer, Seller: ob.Seller, ISIN: ob.ISIN, Quantity: ob.Quantity, Cash: ob.Cash,

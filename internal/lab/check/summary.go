@@ -66,7 +66,7 @@ type movement struct {
 // A leftOut is an obligation that some cycle left out, or may have.
 type leftOut struct {
 	Quantity, Cash workload.Amount
-	// It can have been tried from cycle Earliest on, was acknowledged in time for cycle Due, and ended in cycle Ended.
+	// It can have been tried from cycle Earliest on, was surely tried from cycle Due on, and ended in cycle Ended.
 	Earliest, Due, Ended int64
 	Row, Part            int32
 	Buyer, Seller        workload.Member

@@ -75,6 +75,8 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 				return err
 			} else if cycle.Carried == 0 {
 				break
+			} else if cycle.Late {
+				last++
 			}
 		}
 		s.done.Store(int64(s.total))

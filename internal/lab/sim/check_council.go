@@ -15,15 +15,17 @@ import (
 
 // A register is the model of intake and of cycles.
 type register struct {
-	height     uint64                     // of the council's last block
-	mandates   map[[2]string]givenMandate // by member and venue
-	closed     uint64
-	batches    map[protocol.Hash]bool
-	lapsed     map[protocol.Hash]bool // batches that were ordered too late
-	saved      []*saved
-	identities map[protocol.Identity]*saved
-	cycles     []*cycle // the first is number 1
-	committed  uint64
+	height       uint64                     // of the council's last block
+	mandates     map[[2]string]givenMandate // by member and venue
+	closed       uint64
+	overdueRun   int    // how many of the last commits in a row may have been late
+	closedBefore uint64 // as it was before the last block
+	batches      map[protocol.Hash]bool
+	lapsed       map[protocol.Hash]bool // batches that were ordered too late
+	saved        []*saved
+	identities   map[protocol.Identity]*saved
+	cycles       []*cycle // the first is number 1
+	committed    uint64
 	// parts has the legs that each ledger was asked to lock, by digest.
 	parts map[protocol.Hash][]protocol.Leg
 	// releases has the releases of reservations that have been enacted.
@@ -56,6 +58,9 @@ type cycle struct {
 	settled nets // of the obligations that the council says it settled
 	// least is the least that each account had available at any of its locks.
 	least map[protocol.Account]int64
+	late  bool
+	// These are the last cycle cut: at its last attempt, and before and after the block of its commit.
+	closedAtAttempt, closedBefore, closedAfter uint64
 }
 
 // short reports whether a ledger could not have paid, at one of its locks, for all that the last attempt tried.
@@ -95,7 +100,7 @@ func newRegister() register {
 // takeIn works out the answers to a block's batches, and compares the shards'.
 func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	batches, honest := 0, true
-	closedBefore := c.closed // A shard decides what to fetch before it applies any of a block.
+	c.closedBefore = c.closed // A shard decides what to fetch before it applies any of a block.
 	for _, e := range entries {
 		switch s := e.Claim; {
 		case s.Kind == protocol.Cut:
@@ -106,7 +111,7 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 			honest = honest && c.count(e)
 		case s.Kind == protocol.Mandates:
 			honest = honest && c.takeMandate(e)
-		case s.Kind == protocol.BatchStored && c.Lapsing && closedBefore >= s.Number+lapseCycles:
+		case s.Kind == protocol.BatchStored && c.Lapsing && c.closedBefore >= s.Number+lapseCycles:
 			c.lapsed[s.Root] = true
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
 			c.batches[s.Root] = true
@@ -225,6 +230,9 @@ func (c *checker) conclude() {
 	if fresh && (number != c.committed+1 || number > uint64(len(c.cycles))) {
 		c.fail(cycleOrder, "cycle %d is committed after %d", number, c.committed)
 		return
+	}
+	if fresh {
+		c.judgeLateness(number)
 	}
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
@@ -367,6 +375,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 	}
 	model, tried := c.cycles[p.Cycle-1], 0
 	model.law = *c.law()
+	model.closedAtAttempt = c.closed
 	model.whole = nets{}
 	c.judgeLimits(p.Cycle)
 	for _, o := range c.saved {

@@ -48,7 +48,7 @@ func (c *checker) early(o *saved, cycle uint64) bool { return c.dayOf(cycle) < o
 // lastTry reports whether a cycle that leaves an obligation out must reject it. In a run, fail_days is 0.
 func (c *checker) lastTry(o *saved, cycle uint64) bool {
 	if !o.Dated() {
-		return cycle >= o.first+c.lawOf(cycle).carry
+		return cycle >= o.first+c.lawOf(cycle).carry+c.lateCycles(o.first, cycle)
 	}
 	last := o.LastDay
 	if last == 0 {

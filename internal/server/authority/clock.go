@@ -247,7 +247,8 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	if due == c.closed+1 {
 		c.rightOfWay.due(due, time.Duration(net.CycleMS)*time.Millisecond, c.blockTime())
 	}
-	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
+	// The latest goes first, so that the log knows the earlier cycles to be late before it tries any.
+	for cycle := min(due, c.closed+maxCutsAhead); cycle > c.closed; cycle-- {
 		say = append(say, net.ClockVote(protocol.Cut, cycle, c.round))
 	}
 	if retentionCutoff := min(c.dueRetentionCutoff, c.allowedRetentionCutoff); retentionCutoff > c.retentionCutoff {

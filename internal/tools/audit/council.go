@@ -35,6 +35,7 @@ type councilAudit struct {
 	carried   []due
 	limits    *limitBook
 	dates     dateBook
+	tries     tryBook
 	previous  protocol.Hash
 	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
@@ -52,11 +53,13 @@ type due struct {
 	lastDay protocol.Date
 	told    council.Status
 	heldBy  protocol.Party
+	tries   tries
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
 type attempt struct {
 	proposal protocol.Proposal
+	closed   uint64 // the last cycle that had been cut
 	legs     [len(protocol.Groups)][]protocol.Leg
 	locked   [len(protocol.Groups)]bool
 }
@@ -201,6 +204,7 @@ func (c *councilAudit) play(b *loaded) error {
 	c.recorded.encoded = b.Choice
 	instructions := c.Apply(b.Height, b.entries)
 	c.limits.take(b.entries, open, c.Closed()+1)
+	c.tries.block = [2]uint64{open - 1, c.Closed()}
 	for _, instruction := range instructions {
 		ledger := protocol.Group(instruction.Claim.Stream)
 		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Claim))
@@ -249,7 +253,7 @@ func (c *councilAudit) checkAccumulator(item []byte) error {
 func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
 	digest := c.Network().ProposalDigest(&lock.Proposal)
 	if c.attempts[digest] == nil {
-		c.attempts[digest] = &attempt{proposal: lock.Proposal}
+		c.attempts[digest] = &attempt{proposal: lock.Proposal, closed: c.Closed()}
 	}
 	c.attempts[digest].legs[ledger] = lock.Part.Legs
 }
@@ -301,6 +305,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 	holders := c.holders[c.cycle]
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	c.dates.begin(c.Network(), c.cycle)
+	if err := c.tries.begin(c.dates.rules, c.cycle, a.closed, c.Cycle(c.cycle).Late); err != nil {
+		return err
+	}
 	outcome := func(d due) error {
 		status, changed := cmp.Or(d.told, council.Status{State: council.Settled}), false
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
@@ -311,7 +318,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
-		if err := cmp.Or(c.dates.take(&d, status), checkHold(d.heldBy, status)); err != nil {
+		if err := cmp.Or(c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		if changed || d.ref.Cycle < c.cycle && status.Final() {
@@ -360,7 +367,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return err
 	}
 	c.carried = carried
-	if err := c.dates.close(); err != nil {
+	if err := cmp.Or(c.dates.close(), c.tries.close()); err != nil {
 		return err
 	}
 	if err := c.limits.close(c.Network(), c.cycle); err != nil {

@@ -33,6 +33,15 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is acknowledged under a mandate that ended with its member's key": {
 			{"../../core/governance/mandates.go", "(s.signedIn == net.ConfigVersion ||", "(true ||"},
 		},
+		"is rejected for its try in a late cycle": {
+			{"../../core/council/late.go", "n.spared++", ""},
+		},
+		"the cycle is called late, and was not": {
+			{"../../core/council/late.go", "c.closed > c.settled+1", "c.closed > c.settled"},
+		},
+		"is carried beyond its last try": {
+			{"../../core/council/late.go", "n.spared++", "n.spared += 2"},
+		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
 		},
@@ -54,7 +63,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/matching.go", "s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
 		},
 		"is acknowledged with terms on which its sides do not agree": {
-			{"../../core/intake/unmatched.go", "near && (oldest", "(near || true) && (oldest"},
+			{"../../core/intake/unmatched.go", "near && (best", "(near || true) && (best"},
 			{"../../core/intake/matching.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
 		},
 		"is rejected as cancelled, and was not": {
@@ -107,7 +116,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -1,0 +1,27 @@
+package check
+
+import (
+	"strings"
+	"testing"
+)
+
+// Row 7 is first tried in cycle 1, and is due one more try.
+func TestOnlyALateCycleNeedNotCountAsATry(t *testing.T) {
+	more := edit{"r/attempts.csv", "", "4,1,ee,commit,0,4000,commit,4040,commit,4041\n5,1,ff,commit,0,5000,commit,5040,commit,5041\n"}
+	for _, c := range []struct {
+		finalMs, rejectedIn string
+		passes              bool
+	}{
+		{finalMs: "3000", rejectedIn: "2", passes: true},
+		{finalMs: "3000", rejectedIn: "3"},
+		{finalMs: "3001", rejectedIn: "2", passes: true},
+		{finalMs: "3001", rejectedIn: "3", passes: true},
+		{finalMs: "3001", rejectedIn: "4", passes: true},
+		{finalMs: "3001", rejectedIn: "5"},
+	} {
+		report := checkStory(t, Options{}, more, edit{"r/attempts.csv", "commit,2041", "commit," + c.finalMs}, edit{"r/outcomes.csv", "rejected,2", "rejected," + c.rejectedIn})
+		if report.Passed != c.passes || !c.passes && !strings.Contains(report.String(), "but rejected only in cycle") {
+			t.Errorf("%+v:\n%s", c, report)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"errors"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
+)
+
+// slowRun is the fewest slow cycles after which a late one may count as a try.
+const slowRun = 8
+
+// A tryBook holds each cycle to the tries that undated obligations are due. It sees whole blocks, so of a cut
+// in the block of a commit it does not know which came first. There it relies on the state machine, which it runs again.
+type tryBook struct {
+	// These are the last cycle cut: before and after the present block, and before and after that of the last commit.
+	block, lastCommit [2]uint64
+	// slow counts the commits since the last timely one, between which and the commit before a cut may have come.
+	slow int
+
+	late  bool
+	carry uint64
+	room  protocol.Division
+	// failed counts the cycle's undated failures, and crowded says that the last cycle was late, and had too many to spare them all.
+	failed  int64
+	crowded bool
+	// unspared says that an obligation is rejected for a try in this late cycle.
+	unspared bool
+}
+
+// tries counts the cycles in which an undated obligation has failed before: all of them, those
+// that were timely, and those that were late and may have had no place for it.
+type tries struct{ all, timely, crowded uint32 }
+
+// begin turns to a cycle that is committed, given the last that had been cut at its last attempt, and the council's word on its lateness.
+func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, late bool) error {
+	must := rules.SparesLateCycles() && (b.lastCommit[0] >= cycle || closedAtAttempt > cycle)
+	may := rules.SparesLateCycles() && (b.lastCommit[1] >= cycle || b.block[1] > cycle)
+	must = must && b.slow < slowRun
+	switch {
+	case b.lastCommit[1] < cycle && b.block[1] == cycle:
+		b.slow = 0
+	case b.block[1] > b.lastCommit[0]:
+		b.slow++
+	}
+	b.crowded = b.late && b.failed > b.room.Common
+	b.failed = 0
+	b.unspared = false
+	b.late = late
+	b.carry = uint64(rules.CarryCycles)
+	b.room = protocol.Divide(rules.ObligationTotal, len(rules.Members), 1)
+	b.lastCommit = b.block
+	switch {
+	case late && !may:
+		return errors.New("the cycle is called late, and was not")
+	case must && !late:
+		return errors.New("the cycle was late, and is not called so")
+	}
+	return nil
+}
+
+// take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
+func (b *tryBook) take(d *due, status council.Status) error {
+	rejected := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held
+	if d.timing.Dated() || !rejected && status.State != council.Carried {
+		return nil
+	}
+	t := &d.tries
+	if b.crowded && t.all > 0 {
+		t.crowded++
+	}
+	b.failed++
+	t.all++
+	if !b.late {
+		t.timely++
+	}
+	switch counted := uint64(t.timely + t.crowded); {
+	case !rejected && uint64(t.timely) > b.carry:
+		return errors.New("is carried beyond its last try")
+	case !rejected || counted > b.carry:
+		return nil
+	case !b.late || counted < b.carry:
+		return errors.New("is rejected before its last try")
+	}
+	b.unspared = true
+	return nil
+}
+
+// close checks that a late cycle has counted as a try only if its places can have run out.
+func (b *tryBook) close() error {
+	if b.unspared && b.failed <= b.room.Common {
+		return errors.New("an obligation is rejected for its try in a late cycle, which had room to spare it")
+	}
+	return nil
+}

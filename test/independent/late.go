@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// lastTry waits for the cycle by which all that has been saved so far has had its tries, and returns it. A late cycle is no try.
+func (r *run) lastTry(ctx context.Context) uint64 {
+	number := r.known().open(now())
+	last := number + r.known().latest().carry + 1
+	// What is carried now has no more tries left than what is saved for the open cycle.
+	for node := 0; number < last && ctx.Err() == nil; node = (node + 1) % len(groups[council]) {
+		c, _ := r.call(ctx, groups[council][node], &pb.GetCycleRequest{Pass: r.authToken(rich[0], council), Cycle: number}).(*pb.GetCycleResponse)
+		if c.GetState() != pb.GetCycleResponse_STATE_COMMITTED {
+			sleep(ctx, 100*time.Millisecond)
+			continue
+		}
+		if c.Late {
+			last++
+		}
+		number++
+	}
+	return last
+}
+
+// slowRun is how many late cycles in a row it takes, at the least, before one may count as a try.
+const slowRun = 8
+
+// lateness holds what the authorities say of each cycle's lateness against when its commit was seen, and against halts and backlogs.
+func (j *judge) lateness() {
+	inTime := func(number uint64) bool {
+		return number == 0 || reachedBy(j.committed, j.net.cutoff(number+1)-clockSlack-j.slew.Microseconds()) >= number
+	}
+	run := 0
+	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
+		late, timely := j.cycles[number].Late, inTime(number-1) && inTime(number)
+		j.hold(excludedFairly, "a cycle is late only if it or the one before was committed after the next cut-off", !late || !timely, "cycle", number)
+		if run < slowRun && j.proposedAfter(number, number+1) {
+			j.hold(excludedFairly, "a cycle that waited past the next cut is late", late, "cycle", number)
+		}
+		run++
+		if timely {
+			run = 0
+		}
+	}
+}
+
+// spared counts the late cycles from one up to another. No run has enough failures to use up the places of what they spare.
+func (j *judge) spared(first, last uint64) (count uint64) {
+	for number := first; number <= last && number < uint64(len(j.cycles)); number++ {
+		if j.cycles[number].Late {
+			count++
+		}
+	}
+	return count
+}
