@@ -68,8 +68,8 @@ func matchCommand() *cobra.Command {
 		Use:   "match [FILE]",
 		Short: "Send your own side of trades, to be matched with the other party's",
 		Long: `Match signs and sends your sides of the trades in FILE or standard input, or of the one that
-the flags describe. Sides with a trade id pair by it. A side without one pairs with the oldest
-opposite side that has none, and has the same terms. The seller's cash settles.
+the flags describe. Sides with a trade id pair by it. A side without one pairs with an opposite
+side that has none and agrees: the nearest in cash, and then the oldest. The seller's cash settles.
 
 A side is "matched", which acknowledges the trade, or it is kept "unmatched" and shown to the
 other party. It binds you until it expires or you withdraw it. Sending it again is safe,
