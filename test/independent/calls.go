@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -31,6 +32,7 @@ type caller struct {
 	net     *network
 	current atomic.Pointer[network]
 	record  *recorder
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	clients sync.Map // by address and link key
 	routes  [nodeCount]atomic.Pointer[pb.GetRoutesResponse]
 	streams atomic.Int64
@@ -56,6 +58,7 @@ func (c *caller) client(address string, link ed25519.PublicKey) *http.Client {
 	client, ok := c.clients.Load(address + string(link))
 	if !ok {
 		client, _ = c.clients.LoadOrStore(address+string(link), &http.Client{Transport: &http.Transport{
+			DialContext:         c.dial,
 			ForceAttemptHTTP2:   true,
 			DisableCompression:  true,
 			TLSHandshakeTimeout: callTimeout,

@@ -282,7 +282,7 @@ func (r *run) closeBooks(last uint64) error {
 	if err := r.await("the last cycle to settle at every node", func(ctx context.Context) { r.settled(ctx, last) }); err != nil {
 		return err
 	}
-	r.record.add(entry{Kind: noteQuiet})
+	r.noteQuiet()
 	fmt.Fprintln(r.log, "reading the clerks' books at every node")
 	for _, member := range clerks {
 		if err := r.await("the books of "+member, func(ctx context.Context) {

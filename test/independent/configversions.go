@@ -38,6 +38,7 @@ const (
 	replaceVenueKey     = 35
 	setVenueLimit       = 36
 	setTotal            = 50
+	setVersion          = 64 // Its name is the bytes of the version, and of the list of those who are left behind.
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
@@ -52,7 +53,8 @@ var changeKinds = [...]struct{ name, fields string }{
 	releaseReservations: {"release reservations", "tr"},
 	admitVenue:          {"admit venue", "tku"}, suspendVenue: {"suspend venue", "t"}, reinstateVenue: {"reinstate venue", "t"},
 	replaceVenueKey: {"replace venue key", "tk"}, setVenueLimit: {"venue limit", "tu"},
-	setTotal: {"total", "wu"},
+	setTotal:   {"total", "wu"},
+	setVersion: {"protocol version", "t"},
 }
 
 type change struct {

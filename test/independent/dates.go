@@ -56,7 +56,7 @@ const dateTwists = 6
 
 // startDating plays each twist at least once. Whatever may still be open when the load stops is then cancelled.
 func (r *run) startDating(ctx context.Context) {
-	for twist := range dateTwists {
+	for twist := range r.twists("dates", dateTwists) {
 		dice := r.dice(fmt.Sprint("dates", twist))
 		r.writers.Go(func() {
 			open := r.tradeWithDates(dice, twist)

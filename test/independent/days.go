@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -57,10 +57,15 @@ type booking struct {
 	cycle uint64
 }
 
-var dayFaults = []struct {
+type dayFault struct {
 	name    string
 	inflict func(*calendar)
-}{
+}
+
+// hostDayFaults need real files or real commands.
+var hostDayFaults = []string{"the archive folders hang", "a data folder of another format, or node"}
+
+var dayFaults = []dayFault{
 	{"the archive folders are away", (*calendar).archivesAway},
 	{"the archive folders come after the start", (*calendar).archivesLate},
 	{"the archive folders hang", (*calendar).archivesHang},
@@ -88,15 +93,16 @@ func (r *run) playDays(outer context.Context) error {
 	c.pass(0, everyNode)
 	c.within("the opening balances", r.endowClerks)
 	var deck []int
+	faults := slices.DeleteFunc(slices.Clone(dayFaults), func(f dayFault) bool { return r.world != nil && slices.Contains(hostDayFaults, f.name) })
 	for shift() <= -longCycle && c.err == nil {
 		c.within("a day's business", c.business)
 		c.within("the answers to old trades", c.sendAgain)
 		// The last days are calm too, so that no fault takes the clocks past the present.
 		if passed := int((shift() - c.began) / day); passed >= calmDays && passed < r.days-2 && c.err == nil {
 			if len(deck) == 0 {
-				deck = c.dice.Perm(len(dayFaults))
+				deck = c.dice.Perm(len(faults))
 			}
-			f := dayFaults[deck[0]]
+			f := faults[deck[0]]
 			deck = deck[1:]
 			fmt.Fprintln(r.log, dateOf(clock()), f.name)
 			r.record.add(entry{Kind: noteEpisode, Text: f.name})
@@ -126,7 +132,7 @@ func (c *calendar) within(what string, f func(context.Context)) {
 
 // setClocks puts some nodes' wall clocks so far ahead of the run's.
 func (r *run) setClocks(ahead time.Duration, nodes []int) error {
-	return r.clocks.Set(shift()+ahead, shift()+time.Duration(r.days+1)*day, ids(nodes)...)
+	return r.clocks(shift()+ahead, shift()+time.Duration(r.days+1)*day, ids(nodes)...)
 }
 
 // pass lets so many cut-offs pass, and waits until some nodes have settled them. The next is then half a cycle away, unless the present is reached first.
@@ -134,7 +140,7 @@ func (c *calendar) pass(cycles int, nodes []int) {
 	clockShift.Add(int64(min(time.Duration(cycles)*longCycle, -shift())))
 	c.today = clock()
 	c.sdk.Close()
-	c.sdk = client.New(c.sdk.Network(), client.ClockOffset(shift()))
+	c.sdk = c.newSDK(c.sdk.Network())
 	c.err = errors.Join(c.err, c.setClocks(0, everyNode))
 	c.awaitSettled(c.known().open(now())-1, nodes)
 }
@@ -250,12 +256,12 @@ func (c *calendar) serveToday(p promise, when string) {
 	})
 }
 
-// archives lists the archive folders of some nodes' processes.
+// archives lists the archive folders of some nodes' processes. In a simulation, the paths hold until those next end.
 func (c *calendar) archives(nodes []int) (folders []string) {
 	for _, node := range nodes {
 		for _, number := range c.processes(node) {
 			c.err = errors.Join(c.err, c.onProcess(node, number, func(p localnet.Process) error {
-				folders = append(folders, filepath.Join(p.DataDir(), "archive"))
+				folders = append(folders, filepath.Join(c.onDisk(p.DataDir()), "archive"))
 				return nil
 			}))
 		}
@@ -274,13 +280,13 @@ func (c *calendar) restartCouncil(meanwhile func()) {
 // takeAway does to archive folders what a lost mount does, and loses no data.
 func (c *calendar) takeAway(nodes []int) (bringBack func()) {
 	c.note("take the archive away", nodes)
-	folders := slices.DeleteFunc(c.archives(nodes), func(folder string) bool { return os.Rename(folder, folder+".away") != nil })
+	folders := slices.DeleteFunc(c.archives(nodes), func(folder string) bool { return vfs.Rename(folder, folder+".away") != nil })
 	c.observe(archiveApart, "the run has made archive folders", len(folders) > 0)
 	return func() {
-		for _, folder := range folders {
+		for _, folder := range c.archives(nodes) {
 			// A node that was wiped meanwhile has lost this one too.
-			if _, err := os.Stat(folder + ".away"); err == nil {
-				c.err = errors.Join(c.err, os.RemoveAll(folder), os.Rename(folder+".away", folder))
+			if _, err := vfs.Stat(folder + ".away"); err == nil {
+				c.err = errors.Join(c.err, vfs.RemoveAll(folder), vfs.Rename(folder+".away", folder))
 			}
 		}
 	}

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +13,8 @@ import (
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -223,26 +223,38 @@ func (e *episode) damage(nodes []int) {
 	seed := e.dice.Uint64()
 	e.each("damage", nodes, func(id protocol.NodeID) error {
 		dice := rand.New(rand.NewPCG(seed, uint64(id)))
-		return filepath.WalkDir(e.cluster.DataDir(id), func(path string, file fs.DirEntry, err error) error {
-			if err != nil || file.IsDir() || dice.IntN(5) != 0 {
-				return err
+		return eachFile(e.onDisk(e.cluster.DataDir(id)), func(path string) error {
+			if dice.IntN(5) != 0 {
+				return nil
 			}
-			data, err := os.ReadFile(path)
+			data, err := vfs.ReadFile(path)
 			if err != nil || len(data) == 0 {
 				return err
 			}
 			switch at := dice.IntN(len(data)); dice.IntN(4) {
 			case 0:
-				return os.Remove(path)
+				return vfs.Remove(path)
 			case 1:
 				data = data[:at]
 			default:
 				data[at] ^= 0x10
 			}
-			return os.WriteFile(path, data, 0o600)
+			return disk.WriteFile(path, data)
 		})
 	})
 	e.forgot(nodes)
+}
+
+func eachFile(dir string, visit func(path string) error) error {
+	entries, err := vfs.ReadDir(dir)
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); entry.IsDir() {
+			err = errors.Join(err, eachFile(path, visit))
+		} else {
+			err = errors.Join(err, visit(path))
+		}
+	}
+	return err
 }
 
 // whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or the timeout ends.
@@ -330,7 +342,7 @@ func faultSummary(entries []*entry) string {
 	}
 	var parts []string
 	for _, action := range []string{"kill", "pause", "wipe", "rollback", "damage", "partition", "mute", "deafen", "replace",
-		"kill one process", "pause one process", "wipe one process", "move shards", "corrupt", "cut the power", "fail syncs", "fill", "take the archive away", "hang the archive"} {
+		"kill one process", "pause one process", "wipe one process", "move shards", "corrupt", "slow down", "flap", "move clocks", "cut the power", "fail syncs", "fill", "take the archive away", "hang the archive"} {
 		if counts[action] > 0 {
 			parts = append(parts, fmt.Sprint(action, " ", counts[action]))
 		}

@@ -38,9 +38,12 @@ var agenda = []func(*run, *rand.Rand){
 
 // govern goes through the agenda in a seeded order, once and then until the context ends.
 func (r *run) govern(ctx context.Context) {
-	dice := r.dice("operators")
-	for round := 0; ; round++ {
-		for _, item := range some(dice, agenda, len(agenda)) {
+	dice, items := r.dice("operators"), r.agenda
+	if items == nil {
+		items = agenda
+	}
+	for round := 0; len(items) > 0; round++ {
+		for _, item := range some(dice, items, len(items)) {
 			if r.ctx.Err() != nil || round > 0 && !sleep(ctx, upTo(dice, 2*cycle)) {
 				return
 			}
@@ -123,6 +126,22 @@ func (r *run) enact(ctx context.Context, dice *rand.Rand, changes ...change) {
 	for r.known().enacting(r.net.motionDigest(m)) == nil && sleep(ctx, 20*time.Millisecond) {
 	}
 	r.readMotions(ctx, groups[council])
+}
+
+// switchVersion takes a network from the first protocol version to the second, and leaves nobody behind. Until the
+// log has the approvals they are only with the authorities that have heard them, so operators give them again.
+func (r *run) switchVersion(dice *rand.Rand) {
+	if !sleep(r.ctx, upTo(dice, 3*cycle)) || r.switched.Swap(true) {
+		return
+	}
+	five := some(dice, groups[council], 5)
+	m := r.motion(five[0], time.Hour, change{kind: setVersion, name: string(enc{}.uint(2).uint(0))})
+	for turn := 0; r.known().enacting(r.net.motionDigest(m)) == nil && sleep(r.ctx, cycle/10); turn++ {
+		if turn%30 == 0 {
+			r.approve(r.ctx, m, five)
+		}
+	}
+	r.readMotions(r.ctx, groups[council])
 }
 
 func (r *run) admitAndList(dice *rand.Rand) {

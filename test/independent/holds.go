@@ -25,7 +25,7 @@ func (r *run) modification(o *pb.Obligation, sender pb.Party, replaces uint64, h
 const holdTwists = 4
 
 func (r *run) startHolding(ctx context.Context) {
-	for twist := range holdTwists {
+	for twist := range r.twists("holds", holdTwists) {
 		dice := r.dice(fmt.Sprint("holds", twist))
 		r.writers.Go(func() {
 			r.holdTrade(dice, twist)

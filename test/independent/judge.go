@@ -89,7 +89,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.sideStatuses()
 	}
 	// The rest needs to know how everything ended.
-	if j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") &&
+	if !j.beyondBudget() && j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") &&
 		j.attempts() && j.verdicts() && j.statuses() && j.reservations() {
 		j.netting()
 		j.keepBooks()
@@ -164,6 +164,9 @@ func (j *judge) notesOf(kind string) (notes []*entry) {
 	return notes
 }
 
+// beyondBudget reports whether the run ended with a group that stood still, as it may when it has lost too many disks.
+func (j *judge) beyondBudget() bool { return len(j.notesOf(noteBeyondBudget)) > 0 }
+
 // atRest reports whether a call is one of the final reads.
 func (j *judge) atRest(e *entry) bool { return j.quiet != 0 && e.Sent > j.quiet }
 
@@ -186,6 +189,7 @@ func (j *judge) notes() {
 		j.hold(locksHold, "with every fault undone, the network goes on", false, "gave up waiting for", e.Text, "at", e.Got)
 		j.quiet = 0
 	}
+	j.saw(catchesUp, "a group that had lost too many disks, and stood still", j.beyondBudget())
 	crashes := j.notesOf(noteCrash)
 	for node := range nodeCount {
 		i := slices.IndexFunc(crashes, func(e *entry) bool { return e.Node == node })

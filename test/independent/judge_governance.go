@@ -150,6 +150,8 @@ func (j *judge) motions() {
 			j.hold(fiveOperators, "four approvals do nothing", ed == nil, v.note)
 		case ed == nil && impossible != nil:
 			j.saw(fiveOperators, "five approvals of what cannot be carried out did nothing", true)
+		case ed == nil && j.beyondBudget():
+		case len(v.changes) == 1 && v.changes[0].kind == setVersion: // It also waits until every node is ready.
 		case v.fifthCounted != 0:
 			first := ed != nil
 			for cycle := j.net.open(v.fifthCounted); first && cycle < ed.since-1; cycle++ {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -226,12 +227,33 @@ func race(fs ...func()) {
 
 // every starts an actor that takes a step after each random pause, of the given mean, until the context ends.
 func (r *run) every(ctx context.Context, group *sync.WaitGroup, name string, pause time.Duration, step func(*rand.Rand)) {
+	if !r.takesPart(name) {
+		return
+	}
 	dice := r.dice(name)
 	group.Go(func() {
 		for sleep(ctx, upTo(dice, 2*pause)) {
 			step(dice)
 		}
 	})
+}
+
+// takesPart reports whether an actor is in this run. A simulated run has only some, and so is cheap, and
+// has quiet spells as well as busy ones. The faults count on the others.
+func (r *run) takesPart(actor string) bool {
+	needed := actor == "trades" || strings.HasPrefix(actor, "storm") || strings.HasSuffix(actor, " news") || strings.HasSuffix(actor, " info")
+	return r.share == 0 || needed || r.dice("part of "+actor).Float64() < r.share
+}
+
+// twists yields those of the ways to play something that are in this run.
+func (r *run) twists(of string, count int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for twist := range count {
+			if r.takesPart(fmt.Sprint(of, " twist ", twist)) && !yield(twist) {
+				return
+			}
+		}
+	}
 }
 
 // paced stretches a pause that suits 600 obligations a second to suit the run's rate.
@@ -272,7 +294,7 @@ func (r *run) startWriters(ctx context.Context) {
 	for i := range 2 {
 		r.every(ctx, &r.writers, fmt.Sprint("wards", i), 60*ms, r.dabble)
 	}
-	for i := range 2 * cancelTwists {
+	for i := range r.twists("cancellations", 2*cancelTwists) {
 		// Each way of cancelling is played at least once.
 		dice := r.dice(fmt.Sprint("cancellations", i))
 		r.writers.Go(func() {

@@ -31,7 +31,11 @@ func main() {
 	obligations := flag.Int("obligations", 40_000, "obligations in each of those")
 	only := flag.String("only", "", "deal only the faults whose names have this in them")
 	record := flag.String("judge", "", "run nothing, and judge this record")
+	seeds := flag.String("simulate", "", "simulate these `seeds` instead, such as 7 or 1-100, or so many new ones with +100; each seed chooses all the rest")
 	flag.Parse()
+	if *seeds != "" {
+		os.Exit(simulateCommand(*seeds, s.dir))
+	}
 	for node := range s.workers {
 		s.workers[node] = *workers
 	}

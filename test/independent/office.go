@@ -165,7 +165,7 @@ func (r *run) askFreshSDK(member string, id identity) {
 	if !usesSDK() {
 		return
 	}
-	sdk := client.New(r.cluster.Network())
+	sdk := r.newSDK(r.cluster.Network())
 	defer sdk.Close()
 	statuses, err := r.handle(sdk, member).Status(r.ctx, sdkIdentity(id))
 	if note := (entry{Kind: noteFreshSDK, Text: fmt.Sprint(err)}); r.ctx.Err() == nil {
@@ -233,6 +233,10 @@ func (r *run) exportAndAudit() error {
 	history := filepath.Join(r.dir, "history")
 	defer os.RemoveAll(history)
 	korvane := func(command, kind string) {
+		if r.world != nil {
+			r.record.add(r.withoutCommand(kind, history))
+			return
+		}
 		cmd := exec.CommandContext(r.ctx, r.binary, command, "--history", history, "--genesis", r.cluster.GenesisPath(), "--json")
 		if kind != noteForgery { // Its complaint would read like a finding.
 			cmd.Stderr = r.log

@@ -207,18 +207,37 @@ func (r *run) readThroughSDK(ctx context.Context, dice *rand.Rand, handle *clien
 	}
 }
 
+// noteQuiet says that reads are final from now on.
+func (r *run) noteQuiet() {
+	r.record.add(entry{Kind: noteQuiet})
+	sleep(r.ctx, time.Millisecond) // In a simulation, the first would otherwise be sent at the very same instant.
+}
+
 // audit asks every single node for everything, once the given cycle has settled everywhere and the load has stopped.
 func (r *run) audit(quiet uint64) error {
-	r.record.add(entry{Kind: noteQuiet})
+	r.noteQuiet()
 	fmt.Fprintln(r.log, "reading everything from every node")
+	atOnce := 1
+	if r.world != nil {
+		atOnce = 16 // Each moment costs as much as the work in it.
+	}
 	// everywhere gives each node all the requests. Timeout is for each one, as a long run has many.
 	everywhere := func(group int, what string, requests []proto.Message) error {
 		errs := make([]error, nodeCount)
 		var all sync.WaitGroup
 		for _, node := range groups[group] {
 			all.Go(func() {
-				for i := 0; i < len(requests) && errs[node] == nil; i++ {
-					errs[node] = r.await(what+" at "+nodeName(node), func(ctx context.Context) { r.insist(ctx, []int{node}, 1, 1, requests[i]) })
+				for some := range slices.Chunk(requests, atOnce) {
+					errs[node] = r.await(what+" at "+nodeName(node), func(ctx context.Context) {
+						var calls sync.WaitGroup
+						for _, request := range some {
+							calls.Go(func() { r.insist(ctx, []int{node}, 1, 1, request) })
+						}
+						calls.Wait()
+					})
+					if errs[node] != nil {
+						return
+					}
 				}
 			})
 		}

@@ -28,6 +28,7 @@ const (
 	noteFlood        = "flood"         // From Sent to Got the member in Text flooded the authorities.
 	noteCrash        = "crash"         // A node ended by itself.
 	noteStall        = "stall"         // With every fault undone, the run gave up waiting for Text.
+	noteBeyondBudget = "beyond budget" // Nodes, more than the budget allows, got empty disks. Their group stood still, and the run ended.
 	noteQuiet        = "quiet"         // Everything is answered and settled, so reads from here on are final.
 	sdkPositions     = "SDK"           // One ledger's half of a read through the SDK, by the reader in Stream.
 	sdkFeed          = "SDK feed"      // The next page of a member's feed through the SDK.
@@ -149,6 +150,8 @@ type recorder struct {
 	zip  *gzip.Writer
 	slew slewMeter
 	err  error
+	// simulated says that the host's clock plays no part.
+	simulated bool
 }
 
 func newRecorder(path string) (*recorder, error) {
@@ -167,7 +170,9 @@ func (r *recorder) add(e entry) {
 	line, err := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.slew.note(steadyclock.Host())
+	if !r.simulated {
+		r.slew.note(steadyclock.Host())
+	}
 	if err == nil {
 		_, err = r.zip.Write(append(line, '\n'))
 	}

@@ -24,6 +24,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol" // Only to describe a cluster to localnet, and to start the SDK.
 	"korvane.example/korvane/test/clockshift"
+	"korvane.example/korvane/test/simulation"
 )
 
 const (
@@ -58,6 +59,14 @@ type settings struct {
 	workers     [7]int // at each authority
 	dir         string
 	log         io.Writer
+	// agenda is what the operators go through. If it is nil, that is the whole of it.
+	agenda []func(*run, *rand.Rand)
+	// firstVersion has the network start with the first protocol version.
+	firstVersion bool
+	// share, unless it is zero, is the chance that each actor of the load takes part.
+	share float64
+	// world is nil unless the nodes are simulated.
+	world *simulation.World
 }
 
 // A run is the cluster and everybody who uses it.
@@ -67,7 +76,7 @@ type run struct {
 	cluster  *localnet.Cluster
 	binary   string            // the shipped program
 	programs map[string]string // by their packages
-	clocks   clockshift.Clocks
+	clocks   func(wall, running time.Duration, ids ...protocol.NodeID) error
 	disks    *disks
 	// excuses has, for a node whose disk is failing, a pattern for the complaint with which it may stop.
 	excuses [nodeCount]atomic.Value
@@ -92,6 +101,7 @@ type run struct {
 	// floor is held by whoever has a motion under way, and itemsDone counts the items of the agenda.
 	floor     chan struct{}
 	itemsDone atomic.Int64
+	switched  atomic.Bool // Whether the motion to switch the protocol version has been made.
 	// retirements counts each seat's holders that have stopped because they were replaced.
 	retirements [nodeCount]atomic.Int64
 	// workerShards has the shards of each worker in use, by its number. Only the faults use it.
@@ -149,6 +159,9 @@ func play(ctx context.Context, s settings) (err error) {
 		nodes, others = shortLog, append(others, adversary, trickling)
 	}
 	for _, program := range slices.Compact(append([]string{nodes}, others...)) {
+		if s.world != nil {
+			break
+		}
 		if r.programs[program], err = build(ctx, s.dir, program); err != nil {
 			return err
 		}
@@ -160,6 +173,7 @@ func play(ctx context.Context, s settings) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
+	record.simulated = s.world != nil
 	r.caller = &caller{record: record}
 
 	options := localnet.Options{
@@ -174,13 +188,21 @@ func play(ctx context.Context, s settings) (err error) {
 	for node, count := range s.workers {
 		options.WorkersAt[protocol.NodeID(node)] = count
 	}
+	if s.world != nil {
+		r.simulate(&g, &options)
+	} else if s.scene == days {
+		folder := clockshift.Clocks(filepath.Join(filepath.Dir(r.binary), "clocks"))
+		r.clocks = folder.Set
+		options.Env = append(options.Env, folder.Env())
+		if err := os.Mkdir(string(folder), 0o700); err != nil {
+			return err
+		}
+	}
 	origin := clock
 	if s.scene == days {
-		r.clocks = clockshift.Clocks(filepath.Join(filepath.Dir(r.binary), "clocks"))
-		options.Env = append(options.Env, r.clocks.Env())
 		// No cut-off comes by itself, for the next is always half a cycle away.
 		origin = func() time.Time { return clock().Add(-longCycle / 2) }
-		if err := errors.Join(os.Mkdir(string(r.clocks), 0o700), r.setClocks(0, everyNode)); err != nil {
+		if err := r.setClocks(0, everyNode); err != nil {
 			return err
 		}
 	} else {
@@ -198,6 +220,7 @@ func play(ctx context.Context, s settings) (err error) {
 			err = errors.Join(err, r.disks.unmount())
 		}
 	}()
+	r.dial = r.cluster.Dial
 	if s.deck == "disks" {
 		if r.disks, err = mountDisks(r.cluster, filepath.Dir(r.binary)); err != nil {
 			return err
@@ -221,7 +244,7 @@ func (r *run) noteExit(exit localnet.Exit) {
 	switch {
 	case exit.Code == localnet.RetiredCode && exit.Worker == 0:
 		r.retirements[exit.Node].Add(1)
-	case exit.Code == localnet.RetiredCode || r.lying[exit.Node].Load():
+	case exit.Code == localnet.RetiredCode || exit.Code == simulation.PowerCutCode || r.lying[exit.Node].Load():
 	case exit.Code == localnet.RestartCode && (r.damaged[exit.Node].Load() || complaint != "" || r.closing.Load()):
 	case complaint != "":
 		r.observe(diskFailure, "a node whose disk fails stops with exit code 1, and says why", exit.Code == 1 && regexp.MustCompile(complaint).MatchString(exit.Log), exit, exit.Log)
@@ -254,7 +277,7 @@ func (r *run) begin() error {
 	if err != nil {
 		return err
 	}
-	r.net, r.today, r.sdk = n, clock(), client.New(cluster.Network())
+	r.net, r.today, r.sdk = n, clock(), r.newSDK(cluster.Network())
 	r.current.Store(n)
 	r.inFlight, r.floor = make(chan struct{}, 300), make(chan struct{}, 1)
 	r.backups, r.shapes, r.mandates = map[int]bool{}, map[identity]uint32{}, map[mandateID][]*pb.Mandate{}
@@ -286,6 +309,15 @@ func (r *run) begin() error {
 		r.keep(key)
 	}
 	return nil
+}
+
+// newSDK returns a client that goes by the run's clock and network.
+func (r *run) newSDK(network *protocol.Network) *client.Client {
+	options := []client.Option{client.ClockOffset(shift())}
+	if r.world != nil {
+		options = append(options, client.DialWith(r.world.Dial))
+	}
+	return client.New(network, options...)
 }
 
 func readKey(name string) (ed25519.PrivateKey, error) {

@@ -55,7 +55,7 @@ const shapeTwists = 7
 
 // startShaping plays each twist at least once.
 func (r *run) startShaping(ctx context.Context) {
-	for twist := range shapeTwists {
+	for twist := range r.twists("shapes", shapeTwists) {
 		dice := r.dice(fmt.Sprint("shapes", twist))
 		r.writers.Go(func() {
 			r.shape(dice, twist)

@@ -181,7 +181,7 @@ func (r *run) cancellationRequest(o *pb.Obligation, sender pb.Party, firstCycle 
 const sideTwists = 7
 
 func (r *run) startMatching(ctx context.Context) {
-	for twist := range sideTwists {
+	for twist := range r.twists("sides", sideTwists) {
 		dice := r.dice(fmt.Sprint("sides", twist))
 		r.writers.Go(func() {
 			r.tradeBySides(dice, twist)
@@ -312,6 +312,9 @@ func (r *run) askSides(reader string, ids []sideID) *pb.GetSidesRequest {
 
 // lastOfSides has each seller ask about every side of its trades, and a stranger about one.
 func (r *run) lastOfSides() []proto.Message {
+	if len(r.sides) == 0 {
+		return nil
+	}
 	byFeed := map[feed][]sideID{}
 	for _, id := range r.sides {
 		f := feed{member: id.seller, shard: r.net.shard(id.identity)}

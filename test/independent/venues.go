@@ -118,6 +118,9 @@ func (r *run) startVenues(ctx context.Context) {
 			r.give(r.nextMandate(member, oldVenue, noLimit, noLimit))
 		}
 		for _, member := range limited {
+			if !r.takesPart("mandates " + member) {
+				continue
+			}
 			dice := r.dice("mandates " + member)
 			r.writers.Go(func() {
 				r.meetLimits(member)
@@ -126,7 +129,7 @@ func (r *run) startVenues(ctx context.Context) {
 				}
 			})
 		}
-		for twist := range venueTwists {
+		for twist := range r.twists("venues", venueTwists) {
 			dice := r.dice(fmt.Sprint("venue", twist))
 			r.writers.Go(func() {
 				r.tradeAtVenue(dice, twist)
@@ -340,7 +343,9 @@ func (r *run) lastOfVenues(last uint64) []proto.Message {
 	}
 	requests = append(requests, own)
 	for _, reader := range slices.Concat(limited, wards, []string{oldVenue, newVenue, aloof}) {
-		requests = append(requests, &pb.GetMandatesRequest{Pass: r.authToken(reader, council)})
+		if reader != newVenue || n.latest().venueLimits[newVenue] != 0 { // A simulated run may never admit it.
+			requests = append(requests, &pb.GetMandatesRequest{Pass: r.authToken(reader, council)})
+		}
 	}
 	for cycle := uint64(1); cycle <= last; cycle += 1 + last/20 {
 		for _, reader := range []string{oldVenue, operatorName(0), thin[0]} {

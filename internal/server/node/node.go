@@ -128,7 +128,10 @@ func Serve(ctx context.Context, options replica.Options, adjust func(*replica.Op
 
 // NewLog writes to standard error. KORVANE_LOG=debug adds a line for each step of
 // a cycle, and those are a fraction of a millisecond apart.
-func (p Process) NewLog() *slog.Logger {
+func (p Process) NewLog() *slog.Logger { return slog.New(p.LogHandler(os.Stderr)) }
+
+// LogHandler is the handler of NewLog, for any writer.
+func (p Process) LogHandler(out io.Writer) slog.Handler {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(os.Getenv("KORVANE_LOG"))) // anything else leaves it at info
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
@@ -138,7 +141,7 @@ func (p Process) NewLog() *slog.Logger {
 		return a
 	}}
 	if p.JSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.NewJSONHandler(out, options)
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.NewTextHandler(out, options)
 }

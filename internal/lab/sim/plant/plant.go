@@ -2,7 +2,9 @@
 package plant
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -22,29 +24,31 @@ func WithoutAssertions(folder string) Edit {
 // Overlay writes the edited files, and returns a list of them and of the added ones for
 // the go command's -overlay flag. The source is left alone.
 func Overlay(t *testing.T, edits []Edit, added map[string]string) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	maps.Copy(replace, added)
-	write := func(name string, data []byte) string {
-		path := filepath.Join(dir, name)
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
+	list, err := Write(t.TempDir(), edits, added)
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, e := range edits {
+	return list
+}
+
+// Write is Overlay into a given folder.
+func Write(dir string, edits []Edit, added map[string]string) (list string, _ error) {
+	replace := map[string]string{}
+	maps.Copy(replace, added)
+	for i, e := range edits {
 		file := e[0]
 		old := e[1]
 		planted := e[2]
-		from := file
-		if edited, ok := replace[file]; ok {
-			from = edited
-		}
-		source, err := os.ReadFile(from)
+		source, err := os.ReadFile(cmp.Or(replace[file], file))
 		if err != nil || strings.Count(string(source), old) != 1 {
-			t.Fatalf("%s no longer has %q exactly once: plant the same bug in the code as it is now (%v)", file, old, err)
+			return "", fmt.Errorf("%s no longer has %q exactly once: make the same change in the code as it is now (%v)", file, old, err)
 		}
-		replace[file] = write(filepath.Base(file), []byte(strings.Replace(string(source), old, planted, 1)))
+		replace[file] = filepath.Join(dir, fmt.Sprint(i, "-", filepath.Base(file)))
+		if err := os.WriteFile(replace[file], []byte(strings.Replace(string(source), old, planted, 1)), 0o600); err != nil {
+			return "", err
+		}
 	}
-	list, _ := json.Marshal(map[string]any{"Replace": replace})
-	return write("overlay.json", list)
+	list = filepath.Join(dir, "overlay.json")
+	text, _ := json.Marshal(map[string]any{"Replace": replace})
+	return list, os.WriteFile(list, text, 0o600)
 }

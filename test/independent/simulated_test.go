@@ -1,0 +1,97 @@
+//go:build long
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/lab/sim/plant"
+	"korvane.example/korvane/test/simulation"
+)
+
+var (
+	seedFlag = flag.Uint64("seed", 0, "the seed that TestSeed simulates")
+	dirFlag  = flag.String("dir", "", "an empty folder for its record and logs")
+)
+
+// TestSeed is the program behind -simulate, and ends the process. KORVANE_PACKETS names a file for a list of all that is sent.
+func TestSeed(t *testing.T) {
+	if *dirFlag == "" {
+		t.Skip("it is run by -simulate, and by the other tests")
+	}
+	if !simulation.Exact {
+		fmt.Println(mayNotRepeat)
+	}
+	s, start := draw(*seedFlag)
+	simulation.Run(t, s.seed, start, func(w *simulation.World) {
+		s.world, s.dir, s.log = w, *dirFlag, os.Stdout
+		packets := bufio.NewWriter(nil)
+		if path := os.Getenv("KORVANE_PACKETS"); path != "" {
+			file, err := os.Create(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			packets.Reset(file)
+			w.Packets = packets
+		}
+		kept, err := check(context.Background(), s, "")
+		if err != nil {
+			fmt.Println("FAILED:", err)
+		}
+		fmt.Printf("%s%s, over %s.\n", tracePrefix, w.Trace(), time.Since(start))
+		_ = packets.Flush() // It is only for debugging.
+		if err != nil || !kept {
+			os.Exit(1)
+		}
+		os.Exit(0)
+	})
+}
+
+const mayNotRepeat = "The runtime is not the simulation's own, so this run may not repeat."
+
+func buildSimulator(t *testing.T, planted ...plant.Edit) simulator {
+	if testing.Short() {
+		t.Skip("it builds the runtime again")
+	}
+	s, err := newSimulator(t.Context(), t.TempDir(), planted...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.inexact != nil {
+		if strings.HasPrefix(runtime.Version(), "go1.26.") { // The edits were written for this one.
+			t.Fatal(s.inexact)
+		}
+		t.Log(mayNotRepeat, s.inexact)
+	}
+	return s
+}
+
+// fixedSeeds is how many CI plays, from 1.
+const fixedSeeds = 16
+
+// TestSimulatedSeeds plays the fixed seeds, and then the first again.
+func TestSimulatedSeeds(t *testing.T) {
+	s := buildSimulator(t)
+	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds))
+	seeds = append(seeds, seeds[0])
+	traces := map[uint64]string{}
+	s.playAll(t.Context(), seeds, func(e ending) bool {
+		_, trace, _ := strings.Cut(e.output, tracePrefix)
+		if !e.passed {
+			t.Errorf("%s\n\tgo run ./test/independent -simulate %d", e.why(), e.seed)
+		}
+		if first, again := traces[e.seed]; again && first != trace && s.inexact == nil {
+			t.Errorf("seed %d did not repeat: compare the files that KORVANE_PACKETS has it write\n%s%s", e.seed, first, trace)
+		}
+		traces[e.seed] = trace
+		return true
+	})
+}
