@@ -41,7 +41,7 @@ func (r *Report) addHeads(s *observations, g protocol.Group) {
 	}
 	if ids, height := judged(LostHistory); len(ids) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s has signed for block %d, but the history at %s ends before that, and no node that answers has it. "+
-			"They sign nothing until a node of the group starts on a data folder that does.", titles[g], height, list(ids)))
+			"They sign nothing until they can fetch it: start the nodes whose true data folders are left.", titles[g], height, list(ids)))
 	}
 	if ids, height := judged(OtherHistory); len(ids) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The history at %s differs from the one that %s signed for at block %d. "+
