@@ -29,8 +29,8 @@ type keeper struct {
 	askAfter time.Time
 	// Since this node started, it has given some reply, which is a refusal if its program keeps no heads; and it has given an answer.
 	replied, answered bool
-	// failed says that a question has ended with neither, so that being linked is no reason to wait for it.
-	failed bool
+	// pause, unless zero, follows questions that have ended with neither. Being linked is then no reason to wait for it.
+	pause time.Duration
 	// current says that the last answer is, as far as is known, from its present run, and that the link has held since.
 	current bool
 	run     uint64
@@ -52,6 +52,9 @@ func (g *Guard) ask(ctx context.Context) {
 	for _, k := range g.keepers {
 		alive := g.Links.Alive(int(k.id))
 		k.current = k.current && alive // The group may fork while its keepers are out of reach.
+		if !alive {
+			k.pause = 0
+		}
 		if !alive || k.current || k.asking || time.Now().Before(k.askAfter) || g.awaits(k) {
 			continue
 		}
@@ -98,8 +101,8 @@ func (g *Guard) hear(a answer) {
 		k.askAfter = time.Now().Add(repeatEvery)
 		return
 	case a.err != nil:
-		k.failed = true
-		k.askAfter = time.Now().Add(beat)
+		k.pause = min(max(2*k.pause, beat/4), askEvery)
+		k.askAfter = time.Now().Add(k.pause)
 		return
 	}
 	binding := !k.answered && !g.quorumOf(k.id.Group(), hasAnswered)

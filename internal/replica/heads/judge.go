@@ -95,7 +95,7 @@ func (g *Guard) admit(done chan struct{}) {
 func (g *Guard) asked() bool {
 	linking := time.Since(g.began) < linkPatience || time.Since(g.awaited) < linkGrace
 	return time.Since(g.awaited) >= answerPatience || !slices.ContainsFunc(g.keepers, func(k *keeper) bool {
-		return !k.replied && !g.quorumOf(k.id.Group(), hasReplied) && (linking || !k.failed && g.Links.Alive(int(k.id)))
+		return !k.replied && !g.quorumOf(k.id.Group(), hasReplied) && (linking || k.pause == 0 && g.Links.Alive(int(k.id)))
 	})
 }
 
