@@ -40,4 +40,8 @@ A mark that expires lost: the origin and the nodes' clocks may be days apart by 
 A block is taken only on top of the node's own last one, whether it is fetched or proposed. CometBFT panics if a quorum backs a block with another parent, so such a proposal never reaches it, and its
 signers' votes are not heeded until they restart. Exiting was the other option. It would need an operator on the sound hosts too, and those are the ones that must serve the blocks.
 
+That was not enough. If the fork's votes came before its proposal, the sound node had a quorum's precommits for a block that it would never take, and passed them to the nodes whose volumes
+had come back. All then waited for that block for ever. So a node that sees a fork drops its WAL, unless it may hold a lock. The fork's quorum may also have carried it past a prevote, which a bare quorum then lacked for ever, so it first
+votes for no block at each step that it skipped, as it could have done by waiting.
+
 Nothing can be checked across pruned blocks, so a node that has seen a fork skips none, and remembers that in `log/fork`. A node that was away until the fork had pruned all that it could compare still takes it for its own history.

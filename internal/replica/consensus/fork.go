@@ -75,6 +75,7 @@ func (d *driver) follows(from int, block *types.Block, commit *types.Commit) boo
 	if bytes.Equal(own[:], block.LastBlockID.Hash) {
 		return true
 	}
+	heeded := !d.known[from].astray
 	d.known[from].astray = true
 	// A proposal's last commit has been checked only as far as a quorum.
 	if d.chain.verifyCommit(commit.BlockID, commit.Height, commit) != nil || d.doubtful(commit) {
@@ -83,8 +84,12 @@ func (d *driver) follows(from int, block *types.Block, commit *types.Commit) boo
 	nodes := d.chain.at(commit.Height).nodes
 	for i, sig := range commit.Signatures {
 		if sig.BlockIDFlag == types.BlockIDFlagCommit {
+			heeded = heeded || !d.known[nodes[i]].astray
 			d.known[nodes[i]].astray = true
 		}
+	}
+	if heeded {
+		d.forgetVotes()
 	}
 	if d.forkedAt == 0 {
 		d.noteFork(height, fmt.Sprintf("its group has two histories: its own block %d is %x, and a quorum has signed on top of %x instead. It keeps its own",
@@ -98,6 +103,19 @@ func (d *driver) noteFork(height uint64, words string) {
 	d.fork.set(errors.New(words), time.Time{})
 	if err := replaceSynced(filepath.Join(d.cfg.Dir, forkFile), seal(nil, binary.BigEndian.AppendUint64(nil, height), []byte(words))); err != nil {
 		d.fail(fmt.Errorf("noting a fork: %w", err))
+	}
+}
+
+// forgetVotes begins the next height afresh. The fork's votes may have come before its blocks, and a quorum of them would have this node,
+// and all to whom it passed them on, wait for ever for a block that does not follow. The signer still knows what it has signed.
+func (d *driver) forgetVotes() {
+	d.stopEngine()
+	height := int64(d.top()) + 1
+	if d.signer.mayBeLocked(height) {
+		return // Only the WAL has that lock.
+	}
+	if err := errors.Join(d.signer.fillSkipped(height), d.removeSynced(walFile)); err != nil {
+		d.fail(fmt.Errorf("forgetting a fork's votes: %w", err))
 	}
 }
 

@@ -20,11 +20,15 @@ func (n *node) growTo(height uint64, size int) {
 }
 
 // Three nodes of four begin a second history out of the fourth's hearing, as those of an earlier release would on empty folders.
-// It then meets that history as a proposal, or as blocks to fetch. Later they have pruned all that it could compare.
+// It then meets that history as a proposal, as votes for a block that it lacks, or as blocks to fetch. Later they have pruned all that it could compare.
 func TestASoundNodeNeverGivesWayToAFork(t *testing.T) {
 	t.Parallel()
-	for _, lead := range []uint64{0, 2, 2 * nearBlocks} {
-		t.Run(fmt.Sprint("ahead by ", lead), func(t *testing.T) {
+	for _, tc := range []struct {
+		lead      uint64
+		votesOnly bool
+	}{{0, false}, {0, true}, {2, false}, {2 * nearBlocks, false}} {
+		lead := tc.lead
+		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := withPast(t, 4, 100)
 				strays, sound := c.nodes[:3], c.nodes[3]
@@ -53,8 +57,8 @@ func TestASoundNodeNeverGivesWayToAFork(t *testing.T) {
 						t.Fatalf("it says %v", err)
 					}
 				}
-				c.setDrop(func(from, _ *node, msg []byte) bool {
-					return from == sound && !slices.Contains([]byte{kindStatus, kindRequest}, msg[0])
+				c.setDrop(func(from, to *node, msg []byte) bool {
+					return tc.votesOnly && to == sound && msg[0] == kindProposal || from == sound && !slices.Contains([]byte{kindStatus, kindRequest}, msg[0])
 				})
 				strays[0].growTo(top+lead+1, 100)
 				wantSteadfast()

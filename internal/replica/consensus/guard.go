@@ -148,7 +148,7 @@ func (d *driver) waitedForTheRest(height uint64) bool {
 		d.quorumHeight = height
 	}
 	for i := range d.members() {
-		if p := &d.known[i]; p.fresh && p.status.Base > height+1 && !p.probed {
+		if p := &d.known[i]; p.fresh && p.status.Base > height+1 && !p.probed && time.Since(p.failedAt) > 4*tickEvery {
 			p.probed = true
 			d.probes = append(d.probes, d.call(i, kindRequest, p.status.Base))
 		}
@@ -163,7 +163,10 @@ func (d *driver) onProbe(a answer) bool {
 		return false
 	}
 	d.probes = slices.Delete(d.probes, i, i+1)
-	if len(a.blocks) > 0 && !d.doubtful(a.blocks[0].commit) {
+	if p := &d.known[a.Peer]; len(a.blocks) == 0 {
+		p.probed = false
+		p.failedAt = time.Now()
+	} else if !d.doubtful(a.blocks[0].commit) {
 		d.proved = max(d.proved, a.blocks[0].Height)
 	}
 	return true

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -63,9 +64,10 @@ type signer struct {
 	file   vfs.File
 	slot   int64 // The one to write next.
 
-	lost  bool // Both slots were damaged, which no torn write explains.
-	last  position
-	votes []*types.Vote // The latest at last.Height, oldest first.
+	recalled bool // The WAL has been read, which may have had a later vote than the file.
+	lost     bool // Both slots were damaged, which no torn write explains.
+	last     position
+	votes    []*types.Vote // The latest at last.Height, oldest first.
 }
 
 func openSigner(path string, c *chain, key crypto.Signer, log *slog.Logger) (*signer, error) {
@@ -174,6 +176,43 @@ func (s *signer) save() error {
 func (s *signer) holdsAllBefore(at position) bool {
 	earlier := int(2*at.Round + max(0, at.Step-stepPrevote))
 	return earlier == 0 || at.Height == s.last.Height && at.Round < keptRounds && len(s.votes) == earlier
+}
+
+// mayBeLocked reports false only if the file has all of this node's votes from a height on, and none is a precommit for a block.
+func (s *signer) mayBeLocked(height int64) bool {
+	if !s.recalled || s.last.Height != height {
+		return !s.recalled || s.last.Height > height
+	}
+	locks := func(v *types.Vote) bool { return v.Type == cmtproto.PrecommitType && !v.BlockID.IsZero() }
+	return len(s.votes) == 2*keptRounds || slices.ContainsFunc(s.votes, locks)
+}
+
+// fillSkipped votes for no block at each step of a height that this node has passed without a vote, so that its group can follow it there.
+// It needs a node that cannot be locked. Such a node would have cast those very votes if it had waited.
+func (s *signer) fillSkipped(height int64) error {
+	set := s.chain.at(height).set
+	index, _ := set.GetByAddress(s.public.Address())
+	if s.last.Height != height || s.last.Round >= keptRounds || index < 0 {
+		return nil
+	}
+	var all []*types.Vote
+	for round := range s.last.Round + 1 {
+		for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+			vote := &types.Vote{Type: kind, Height: height, Round: round, Timestamp: voteTime(height), ValidatorIndex: index, ValidatorAddress: s.public.Address()}
+			if i := slices.IndexFunc(s.votes, func(v *types.Vote) bool { return positionOf(v) == positionOf(vote) }); i >= 0 {
+				all = append(all, s.votes[i])
+			} else if s.last.after(positionOf(vote)) {
+				signature, err := s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto()))
+				if err != nil {
+					return err
+				}
+				vote.Signature = signature
+				all = append(all, vote)
+			}
+		}
+	}
+	s.votes = all
+	return s.save()
 }
 
 // signVote fills in the vote's time and signature. It is safe to send if that

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 func TestTheSignerDoesNotTakeAnUnknownSlotForAnEmptyOne(t *testing.T) {
@@ -47,4 +49,26 @@ func TestANodeThatHasLostBothSlotsIsEmpty(t *testing.T) {
 			n.stop()
 		}
 	})
+}
+
+// A power cut can leave a lock in the WAL alone, and a fork must not make the node drop that.
+func TestANodeMayBeLockedUnlessItKnowsAllItsVotes(t *testing.T) {
+	c := newCluster(t, 4)
+	s, err := openSigner(filepath.Join(t.TempDir(), signerFile), c.chain, c.keys[0], slog.Default())
+	c.check(err)
+	defer s.close()
+	if !s.mayBeLocked(1) {
+		t.Error("it is sure before it has read its WAL")
+	}
+	s.recalled = true
+	noWAL, id := func() error { return nil }, c.propose(0, "first").proposal.BlockID
+	c.check(s.signVote(c.vote(0, 1, 1, cmtproto.PrevoteType, id), noWAL))
+	c.check(s.fillSkipped(1))
+	if s.mayBeLocked(1) || len(s.votes) != 3 || !s.votes[0].BlockID.IsZero() || !s.votes[1].BlockID.IsZero() || !s.votes[2].BlockID.Equals(id) {
+		t.Errorf("after one prevote in round 1 it has %v", s.votes)
+	}
+	c.check(s.signVote(c.vote(0, 1, 1, cmtproto.PrecommitType, id), noWAL))
+	if !s.mayBeLocked(1) || s.mayBeLocked(2) {
+		t.Error("a precommit for a block locks its own height, and no other")
+	}
 }

@@ -17,6 +17,8 @@ import (
 	"korvane.example/korvane/internal/storage/vfs"
 )
 
+const walFile = "wal"
+
 // maxWAL is the size of the file between heights. It is filled with zeros, so that
 // a sync changes nothing but its contents: an append costs three times as much.
 const maxWAL = 1 << 20
@@ -47,7 +49,7 @@ type wal struct {
 // and the whole records that followed it. So there is never a torn tail, nor a
 // missing marker that would make a later replay skip this height and its lock.
 func openWAL(e *engine, after int64) (*wal, error) {
-	w := &wal{engine: e, path: filepath.Join(e.log.cfg.Dir, "wal"), after: after}
+	w := &wal{engine: e, path: filepath.Join(e.log.cfg.Dir, walFile), after: after}
 	data, err := disk.ReadOrSalvage(w.path, e.log.cfg.Log)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -78,6 +80,7 @@ func openWAL(e *engine, after int64) (*wal, error) {
 			}
 		}
 	}
+	e.log.signer.recalled = true
 	return w, w.rewrite(after, w.replay)
 }
 
