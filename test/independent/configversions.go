@@ -192,6 +192,17 @@ func (n *network) configVersionOf(cycle uint64) *configVersion {
 	return n.configVersions[0]
 }
 
+// protocolVersion returns the one under which a cycle is settled.
+func (n *network) protocolVersion(cycle uint64) uint64 {
+	version := n.Version
+	for _, ed := range n.configVersions[:n.configVersionOf(cycle).number+1] {
+		if len(ed.motion.changes) == 1 && ed.motion.changes[0].kind == setVersion {
+			version++
+		}
+	}
+	return version
+}
+
 // cutoff returns when a cycle is due to close, in Unix microseconds like every time in a record.
 func (n *network) cutoff(cycle uint64) int64 { return n.configVersionOf(cycle).cutoff(cycle) }
 

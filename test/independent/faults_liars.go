@@ -70,7 +70,7 @@ func (e *episode) reform(nodes []int, began int64) {
 	e.each("wipe", nodes, e.cluster.Wipe)
 	e.forgotPart("", began, nodes...)
 	for _, node := range nodes {
-		e.cluster.Configure(protocol.NodeID(node), localnet.NodeOptions{ClockOffset: clockOffset(node)})
+		e.cluster.Configure(protocol.NodeID(node), e.usualOptions(node))
 		e.lying[node].Store(false)
 	}
 }

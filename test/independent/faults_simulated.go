@@ -10,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/simulation"
 )
+
+const workersLost = "every worker lost, and council processes that stand by"
 
 var (
 	networkFaults = []fault{
@@ -25,6 +28,14 @@ var (
 		{"links that come and go", (*episode).flap},
 		{"wall clocks that jump", (*episode).jumpClocks},
 		{"clocks that are wrong from a start", (*episode).missetClocks},
+		{"a node at the far end of the world", (*episode).goFar},
+	}
+	simulatedSeatFaults = []fault{{"a replica replaced while another is down", (*episode).replaceBesideOneDown}}
+	// Every authority has workers in a run with one of these, which is its only fault.
+	allWorkerFaults = []fault{
+		{workersLost, (*episode).loseWorkers},
+		{"every worker lost under a lock", (*episode).loseWorkersUnderLock},
+		{"council processes that begin to stand by, before their workers start", (*episode).beginToStandBy},
 	}
 	simulatedLiarFaults = []fault{
 		{"twins that share a key", (*episode).twins},
@@ -151,5 +162,122 @@ func (e *episode) wipeBeyondBudget() {
 	if e.settled(ctx, e.known().open(now())); ctx.Err() != nil {
 		e.record.add(entry{Kind: noteBeyondBudget, Nodes: nodes})
 		e.err = errors.Join(e.err, errStalled)
+	}
+}
+
+// goFar restarts a node at the end of a line whose round trip is nearly the longest over which links are made.
+func (e *episode) goFar() {
+	node := pick(e.dice, everyNode)
+	e.kill([]int{node})
+	e.note("slow down", []int{node})
+	e.world.SetLine(protocol.NodeID(node), simulation.Line{Delay: time.Second + upTo(e.dice, time.Second)})
+	e.each("start", []int{node}, e.start)
+	e.err = errors.Join(e.err, e.await("a distant node to hear its peers", func(ctx context.Context) {
+		for sleep(ctx, cycle/4) {
+			if info, _ := e.call(ctx, node, &pb.GetInfoRequest{}).(*pb.GetInfoResponse); len(info.GetHears()) > len(groups[groupOf(node)])/2 {
+				return
+			}
+		}
+	}))
+	e.world.SetLine(protocol.NodeID(node), e.usualLine(node))
+}
+
+// replaceBesideOneDown replaces a replica while another is down, so that the outgoing one is needed to order its own handover.
+func (e *episode) replaceBesideOneDown() {
+	nodes := some(e.dice, groups[pick(e.dice, ledgers)], 2)
+	heir, c := e.nominate(nodes[0])
+	if e.err != nil {
+		return
+	}
+	began := now()
+	e.kill(nodes[1:])
+	e.err = errors.Join(e.err, e.await("a handover beside a replica that is down", func(ctx context.Context) {
+		e.enact(ctx, e.dice, c)
+		for e.known().holder(nodes[0]).Address != c.heir.Address && sleep(ctx, 20*time.Millisecond) {
+		}
+		e.forgotPart("", began, nodes[0])
+		e.backups[nodes[0]] = false
+		if heir.Seat(ctx, e.sdk) == nil { // It fails only with the context.
+			for _, node := range without(everyNode, nodes[1:]) {
+				e.until(ctx, node, func(info *pb.GetInfoResponse) bool { return info.SettledCycle >= e.known().latest().since+1 })
+			}
+		}
+	}))
+	e.err = errors.Join(e.err, heir.Kill())
+}
+
+func (e *episode) killWorkers() {
+	for _, node := range e.divided() {
+		for _, number := range e.processes(node)[1:] {
+			e.hit("kill", node, number)
+		}
+	}
+}
+
+// loseWorkers has the council processes take over from all the workers. The clients first fall silent, since
+// nothing is promised of a batch that was stored in the last six seconds.
+func (e *episode) loseWorkers() {
+	e.linger()
+	e.world.PauseClients(true)
+	sleep(e.ctx, 7*time.Second)
+	e.killWorkers()
+	e.world.PauseClients(false)
+	e.besideLiars(nil)
+}
+
+// loseWorkersUnderLock takes every shard away while a cycle is locked and the next has been cut. The lock must not wait for them.
+func (e *episode) loseWorkersUnderLock() {
+	e.setDeadline(10 * time.Minute)
+	ledger := groups[pick(e.dice, ledgers)]
+	e.note("mute", ledger)
+	e.err = errors.Join(e.err, e.cluster.Cut(ids(ledger), ids(groups[council])))
+	sleep(e.ctx, 2*cycle+upTo(e.dice, cycle))
+	var locked uint64
+	e.err = errors.Join(e.err, e.await("an authority's word on a cycle", func(ctx context.Context) {
+		e.until(ctx, 0, func(info *pb.GetInfoResponse) bool { locked = info.SettledCycle + 1; return true })
+		c, _ := e.insist(ctx, groups[council], 1, 1, &pb.GetCycleRequest{Pass: e.authToken(rich[0], council), Cycle: locked}).(*pb.GetCycleResponse)
+		if len(c.GetAttempts()) == 0 { // The ledger has yet to report the commit before.
+			locked--
+		}
+	}))
+	e.killWorkers()
+	e.heal()
+	e.err = errors.Join(e.err, e.await("a verdict that needs no worker", func(ctx context.Context) {
+		for _, node := range slices.Concat(groups[titleNet], groups[reserve]) {
+			e.until(ctx, node, func(info *pb.GetInfoResponse) bool { return info.SettledCycle >= locked })
+		}
+	}))
+	e.revive()
+	e.setDeadline(2 * cycle)
+}
+
+// beginToStandBy sets the council processes up to offer the shards too, of which they have nothing, and starts them before their workers.
+func (e *episode) beginToStandBy() {
+	// Nodes that have been down at different times have files of blocks that begin at different heights.
+	for range 3 {
+		away := some(e.dice, groups[council], 2)
+		e.kill(away)
+		sleep(e.ctx, upTo(e.dice, cycle))
+		e.each("start", away, e.start)
+		sleep(e.ctx, cycle/2)
+	}
+	e.linger()
+	e.survey(groups[council])
+	e.kill(groups[council])
+	e.standsBy = true
+	for _, node := range groups[council] {
+		e.cluster.Configure(protocol.NodeID(node), e.usualOptions(node))
+	}
+	e.each("start", groups[council], func(id protocol.NodeID) error { return e.onProcess(int(id), 0, localnet.Process.Start) })
+	for range 30 {
+		sleep(e.ctx, cycle/10)
+		e.survey(groups[council])
+	}
+}
+
+// survey asks some nodes how they are, for the record.
+func (e *episode) survey(nodes []int) {
+	for _, node := range nodes {
+		e.call(e.ctx, node, &pb.GetInfoRequest{})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -84,6 +85,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.intakeUnderStress()
 	j.afterForgetting()
 	j.readiness()
+	j.keptBlocks()
 	if j.quiet != 0 {
 		j.pairs()
 		j.sideStatuses()
@@ -364,6 +366,30 @@ func (j *judge) intakeUnderStress() {
 		j.hold(overload, "others are acknowledged during a flood", during(note), "from", note.Sent, "to", note.Got)
 	}
 }
+
+// keptBlocks checks that a node whose disk was left alone never has fewer blocks than it once said it had synced.
+func (j *judge) keptBlocks() {
+	var heights [nodeCount][]mark
+	var since [nodeCount]int64
+	for _, e := range j.entries {
+		if e.Kind == noteForgot || e.Kind == noteFault && !slices.Contains(harmless, e.Text) {
+			for _, node := range e.Nodes {
+				heights[node], since[node] = nil, e.Got
+				if e.Text == "replace" { // The heir answers from some moment on, and is then noted to have forgotten.
+					since[node] = math.MaxInt64
+				}
+			}
+		}
+		if info, ok := e.response.(*pb.GetInfoResponse); ok && e.Sent > since[e.Node] {
+			before := reachedBy(heights[e.Node], e.Sent)
+			j.hold(catchesUp, "a node with a sound disk keeps its last block", info.Height >= before, e, "has", info.Height, "after", before)
+			heights[e.Node] = raise(heights[e.Node], e.Got, info.Height)
+		}
+	}
+}
+
+// harmless are the faults that leave what a node has synced as it is.
+var harmless = []string{"kill", "start", "pause", "resume", "partition", "mute", "deafen", "kill one process", "pause one process", "cut the power"}
 
 // afterForgetting checks that a node that lost its memory never answers from before where all the others had come by then.
 func (j *judge) afterForgetting() {

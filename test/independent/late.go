@@ -38,6 +38,10 @@ func (j *judge) lateness() {
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		late, timely := j.cycles[number].Late, inTime(number-1) && inTime(number)
 		j.hold(excludedFairly, "a cycle is late only if it or the one before was committed after the next cut-off", !late || !timely, "cycle", number)
+		if j.net.protocolVersion(number) == 1 {
+			j.hold(excludedFairly, "no cycle is late under the first protocol version", !late, "cycle", number)
+			continue
+		}
 		if run < slowRun && j.proposedAfter(number, number+1) {
 			j.hold(excludedFairly, "a cycle that waited past the next cut is late", late, "cycle", number)
 		}

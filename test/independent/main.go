@@ -29,12 +29,12 @@ func main() {
 	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that the market's day ends after so long; there is then no SDK, audit or handover")
 	cycles := flag.Int("cycles", 288, "cycles with -play scale")
 	obligations := flag.Int("obligations", 40_000, "obligations in each of those")
-	only := flag.String("only", "", "deal only the faults whose names have this in them")
+	only := flag.String("only", "", "deal only the faults whose names have this in them; with -simulate, play only the seeds that have one")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	seeds := flag.String("simulate", "", "simulate these `seeds` instead, such as 7 or 1-100, or so many new ones with +100; each seed chooses all the rest")
 	flag.Parse()
 	if *seeds != "" {
-		os.Exit(simulateCommand(*seeds, s.dir))
+		os.Exit(simulateCommand(*seeds, *only, s.dir))
 	}
 	for node := range s.workers {
 		s.workers[node] = *workers

@@ -61,6 +61,8 @@ type settings struct {
 	log         io.Writer
 	// agenda is what the operators go through. If it is nil, that is the whole of it.
 	agenda []func(*run, *rand.Rand)
+	// standsBy has the council processes of authorities with workers offer the shards too.
+	standsBy bool
 	// firstVersion has the network start with the first protocol version.
 	firstVersion bool
 	// share, unless it is zero, is the chance that each actor of the load takes part.
@@ -207,7 +209,7 @@ func play(ctx context.Context, s settings) (err error) {
 		}
 	} else {
 		for node := range nodeCount {
-			options.Nodes[protocol.NodeID(node)] = localnet.NodeOptions{ClockOffset: clockOffset(node), MayFail: s.deck == "disks"}
+			options.Nodes[protocol.NodeID(node)] = r.usualOptions(node)
 		}
 	}
 	if r.cluster, err = localnet.Create(filepath.Join(s.dir, "cluster"), g, options); err != nil {
@@ -235,6 +237,11 @@ func play(ctx context.Context, s settings) (err error) {
 		return err
 	}
 	return perform(ctx)
+}
+
+// usualOptions are those of an honest node of the market or the clerks.
+func (r *run) usualOptions(node int) localnet.NodeOptions {
+	return localnet.NodeOptions{ClockOffset: clockOffset(node), MayFail: r.deck == "disks", StandsBy: r.standsBy}
 }
 
 // noteExit records a node that has ended by itself. That is a crash, unless it lies, retires, has a failing disk,

@@ -33,12 +33,13 @@ const seedPatience = 10 * time.Minute
 // A simulator is the program that plays one seed, in a folder where each seed that fails leaves its own.
 type simulator struct {
 	program, dir string
+	cores        int
 	// inexact says why a seed may not repeat, if that is so.
 	inexact error
 }
 
 func newSimulator(ctx context.Context, dir string, planted ...plant.Edit) (s simulator, err error) {
-	s.dir = dir
+	s.dir, s.cores = dir, runtime.GOMAXPROCS(0)
 	tools := filepath.Join(dir, "program")
 	if err := os.MkdirAll(tools, 0o755); err != nil {
 		return s, err
@@ -92,13 +93,13 @@ func (e ending) why() string {
 	return text[:min(len(text), 400)]
 }
 
-// playAll plays seeds on all cores, until tell returns false. Only those that fail keep their folders, unless there is just one.
+// playAll plays seeds on all its cores, until tell returns false. Only those that fail keep their folders, unless there is just one.
 func (s simulator) playAll(ctx context.Context, seeds []uint64, tell func(ending) bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var all errgroup.Group
 	var telling sync.Mutex
-	all.SetLimit(runtime.GOMAXPROCS(0))
+	all.SetLimit(s.cores)
 	for _, seed := range seeds {
 		all.Go(func() error {
 			if ctx.Err() != nil {
@@ -119,29 +120,36 @@ func (s simulator) playAll(ctx context.Context, seeds []uint64, tell func(ending
 	_ = all.Wait() // None returns an error.
 }
 
-// parseSeeds reads a seed, a range of them, or a plus sign and a count of new ones.
-func parseSeeds(text string) (seeds []uint64, _ error) {
+// parseSeeds reads a seed, a range of them, or a plus sign and a count of new ones. It keeps those that deal some fault.
+func parseSeeds(text, only string) (seeds []uint64, _ error) {
 	from, to, _ := strings.Cut(strings.TrimPrefix(text, "+"), "-")
 	first, errFirst := strconv.ParseUint(from, 10, 63)
 	last, errLast := strconv.ParseUint(cmp.Or(to, from), 10, 63)
+	most := last - first + 1
 	if strings.HasPrefix(text, "+") && to == "" {
+		most = first
 		first = 1e6 + rand.Uint64N(1e9)
-		last += first - 1
+		last = first + 1e6 - 1
 	}
 	if errFirst != nil || errLast != nil || last < first || last-first >= 1e6 {
 		return nil, fmt.Errorf("-simulate takes a seed, a range such as 1-100, or +100 for new ones, and at most a million, but not %q", text)
 	}
-	for seed := first; seed <= last; seed++ {
-		seeds = append(seeds, seed)
+	for seed := first; seed <= last && uint64(len(seeds)) < most; seed++ {
+		if deals(seed, only) {
+			seeds = append(seeds, seed)
+		}
+	}
+	if len(seeds) == 0 {
+		return nil, fmt.Errorf("none of the seeds %s has a fault with %q in its name", text, only)
 	}
 	return seeds, nil
 }
 
 // simulateCommand returns the command's exit code.
-func simulateCommand(text, dir string) int {
+func simulateCommand(text, only, dir string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	failures, err := simulateSeeds(ctx, text, dir, os.Stdout)
+	failures, err := simulateSeeds(ctx, text, only, dir, os.Stdout)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "independent:", err)
 		return 2
@@ -149,8 +157,8 @@ func simulateCommand(text, dir string) int {
 	return min(failures, 1)
 }
 
-func simulateSeeds(ctx context.Context, text, dir string, out io.Writer) (failures int, err error) {
-	seeds, err := parseSeeds(text)
+func simulateSeeds(ctx context.Context, text, only, dir string, out io.Writer) (failures int, err error) {
+	seeds, err := parseSeeds(text, only)
 	if err == nil && dir == "" {
 		dir, err = os.MkdirTemp("", "korvane-simulation-")
 	}

@@ -24,7 +24,7 @@ import (
 func simulatedDecks(workers bool) [][]fault {
 	// These aim at a node's processor, or need programs of their own.
 	left := []string{"a flooding member", "a member spends its quota", "a liar trickles", "a liar stops reading", "liars send what might", "liars pad"}
-	decks := [][]fault{allFaults, allFaults, seatFaults, networkFaults, liarFaults, simulatedLiarFaults, beyondBudgetFaults}
+	decks := [][]fault{allFaults, allFaults, slices.Concat(seatFaults, simulatedSeatFaults), networkFaults, liarFaults, simulatedLiarFaults, beyondBudgetFaults}
 	if workers {
 		decks = append(decks, workerFaults, workerFaults, workerFaults)
 	}
@@ -57,6 +57,10 @@ func draw(seed uint64) (s settings, start time.Time) {
 	for range pick(dice, []int{1, 1, 2}) {
 		s.faults = append(s.faults, pick(dice, pick(dice, simulatedDecks(s.workers != [7]int{}))))
 	}
+	if s.standsBy = dice.IntN(3) == 0; dice.IntN(16) == 0 {
+		f := pick(dice, allWorkerFaults)
+		s.faults, s.workers, s.standsBy = []fault{f}, [7]int{1, 1, 1, 1, 1, 1, 1}, f.name == workersLost
+	}
 	s.agenda = append([]func(*run, *rand.Rand){}, some(dice, agenda, dice.IntN(3)/2)...)
 	if s.firstVersion = dice.IntN(5) == 0; s.firstVersion {
 		s.agenda = append(s.agenda, (*run).switchVersion)
@@ -85,9 +89,18 @@ func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 	r.programs = map[string]string{shipped: shipped, adversary: adversary}
 	r.clocks = r.world.SetClocks
 	options.Simulator, options.Binary, options.Relays = r.world, shipped, false
+	if dice.IntN(3) == 0 {
+		options.Moved = r.world.Move
+	}
 	for node := range nodeCount {
 		r.world.SetLine(protocol.NodeID(node), r.usualLine(node))
 	}
+}
+
+// deals reports whether a seed has a fault with some text in its name. A run of days has that for its name.
+func deals(seed uint64, text string) bool {
+	s, _ := draw(seed)
+	return strings.Contains(s.scene, text) || slices.ContainsFunc(s.faults, func(f fault) bool { return strings.Contains(f.name, text) })
 }
 
 // onDisk returns where package vfs finds a process's data folder.

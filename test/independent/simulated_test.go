@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/lab/sim/plant"
+	"korvane.example/korvane/test/harness"
 	"korvane.example/korvane/test/simulation"
 )
 
@@ -65,6 +66,7 @@ func buildSimulator(t *testing.T, planted ...plant.Edit) simulator {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.cores = 4 // as a cluster has
 	if s.inexact != nil {
 		if strings.HasPrefix(runtime.Version(), "go1.26.") { // The edits were written for this one.
 			t.Fatal(s.inexact)
@@ -79,8 +81,9 @@ const fixedSeeds = 16
 
 // TestSimulatedSeeds plays the fixed seeds, and then the first again.
 func TestSimulatedSeeds(t *testing.T) {
+	harness.AwaitRoom(t)
 	s := buildSimulator(t)
-	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds))
+	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
 	seeds = append(seeds, seeds[0])
 	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {

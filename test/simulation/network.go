@@ -47,6 +47,26 @@ func (w *World) Cut(from, to protocol.NodeID, cut bool) {
 	}
 }
 
+// elsewhere is the host to which nodes move.
+var elsewhere = netip.AddrFrom4([4]byte{127, 0, 0, 2})
+
+// Move has other nodes reach whoever listens at an address only at another one, which it returns.
+func (w *World) Move(address string) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := netip.MustParseAddrPort(address)
+	w.moved[at] = true
+	return netip.AddrPortFrom(elsewhere, at.Port()).String()
+}
+
+// PauseClients holds up all that clients send and are sent, or lets it through again.
+func (w *World) PauseClients(paused bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.clients.paused = paused
+	w.stir()
+}
+
 // reaches reports whether packets get from one process to another at present. It needs w.mu.
 func (w *World) reaches(from, to *process) bool {
 	if from.paused || to.paused || from.hidden[to] || to.hidden[from] {
@@ -187,6 +207,11 @@ func (p *process) connect(at netip.AddrPort) (_ *conn, takes time.Duration, _ er
 	w := p.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if at.Addr() == elsewhere {
+		at = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), at.Port())
+	} else if to := w.listeners[at]; w.moved[at] && len(to) > 0 && to[0].owner.seat != p.seat {
+		return nil, grain, syscall.EHOSTUNREACH
+	}
 	if p.dead || len(w.listeners[at]) == 0 {
 		return nil, grain, syscall.ECONNREFUSED
 	}

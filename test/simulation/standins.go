@@ -39,6 +39,8 @@ var curveEdits = []plant.Edit{
 
 // ownEdits are in this module.
 var ownEdits = []plant.Edit{
+	// A log is pruned a file at a time, and a run is too short to fill one of the usual size.
+	{"internal/replica/consensus/store.go", "segmentSize   = 1 << 20", "segmentSize = 1 << 14"},
 	ahead("protocol/edsig/edsig.go", "Verify(digest [32]byte, sig Signature) bool {", "return ed25519.StandsIn(k.encoded[:], digest[:], sig[:])"),
 	ahead("protocol/edsig/batch.go", "verify(signedDigests []SignedDigest, valid []bool) {",
 		"for i, s := range signedDigests { valid[i] = s.Key != nil && s.Key.Verify(s.Digest, s.Signature) }; return"),

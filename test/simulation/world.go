@@ -52,6 +52,7 @@ type World struct {
 	clocks         [outside + 1]struct{ wall, running time.Duration }
 
 	listeners map[netip.AddrPort][]*listener
+	moved     map[netip.AddrPort]bool
 	lines     [outside + 1]Line
 	cut       [outside + 1][outside + 1]bool
 	trace     hash.Hash
@@ -68,7 +69,8 @@ func Run(t *testing.T, seed uint64, start time.Time, play func(*World)) {
 		time.Sleep(time.Until(start))
 		w := &World{
 			dice: rand.New(rand.NewPCG(seed, 0)), began: start, trace: sha256.New(),
-			disks: map[string]*simdisk.Disk{}, backups: map[string]*simdisk.Disk{}, listeners: map[netip.AddrPort][]*listener{},
+			disks: map[string]*simdisk.Disk{}, backups: map[string]*simdisk.Disk{},
+			listeners: map[netip.AddrPort][]*listener{}, moved: map[netip.AddrPort]bool{},
 		}
 		w.changed = sync.NewCond(&w.mu)
 		w.clients = w.newProcess(outside, "clients")

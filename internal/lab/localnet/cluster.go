@@ -60,6 +60,9 @@ type Options struct {
 	OnExit func(Exit)
 	// Simulator, if set, runs the nodes in place of this host. It needs no Relays to cut links.
 	Simulator Simulator
+	// Moved, if set, is given each address of the genesis at which a node listens for peers, and returns
+	// where the others really reach it. They have that under [peers].
+	Moved func(listed string) string
 }
 
 // NodeOptions say how one node differs from the rest.

@@ -184,6 +184,11 @@ func (n *node) saveConfig() error {
 		f.Shards = config.FormatShards(nil)
 	}
 	f.Newcomer = n.holder > 0
+	for _, to := range All() {
+		if c.options.Moved != nil && config.Linked(n.id, to) {
+			f.Peers[to.String()] = c.options.Moved(entry(&c.network.Genesis, to).PeerAddress)
+		}
+	}
 	for to, relays := range c.relays[n.id] {
 		for worker, r := range relays {
 			f.Peers[config.WorkerID{Node: protocol.NodeID(to), Worker: worker}.String()] = r.listener.Addr().String()
