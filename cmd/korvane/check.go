@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -53,7 +52,7 @@ It exits with 3 if a promise was broken.`,
 			spareMemory()
 			options.Progress = cmd.ErrOrStderr()
 			if summaryFile != "" {
-				summary, err := summarize(workloadDir, recordDir, options.Progress)
+				summary, err := summarize(workloadDir, recordDir, options)
 				if err != nil {
 					return err
 				}
@@ -107,23 +106,23 @@ func checkFolders(workloadDir, recordDir string, o check.Options) (check.Report,
 		return check.Report{}, err
 	}
 	if shares == 0 {
-		whole := sync.OnceValues(func() (*check.Summary, error) { return summarize(workloadDir, recordDir, o.Progress) })
+		whole := sync.OnceValues(func() (*check.Summary, error) { return summarize(workloadDir, recordDir, o) })
 		return check.Join(1, func(int) (*check.Summary, error) { return whole() }, o)
 	}
 	return check.Join(shares, func(share int) (*check.Summary, error) {
-		return summarize(workload.ShareFolder(workloadDir, share), workload.ShareFolder(recordDir, share), nil)
+		return summarize(workload.ShareFolder(workloadDir, share), workload.ShareFolder(recordDir, share), check.Options{OutsideFaults: o.OutsideFaults})
 	}, o)
 }
 
 // summarize loads one share of a workload and of its record, and judges its rows.
-func summarize(workloadDir, recordDir string, progress io.Writer) (*check.Summary, error) {
+func summarize(workloadDir, recordDir string, options check.Options) (*check.Summary, error) {
 	var (
 		loads errgroup.Group
 		read  atomic.Int64
 		w     *workload.Workload
 		rec   *workload.Record
 	)
-	end := showLongWork(progress, "Reading folders", func() (int64, int64) { return read.Load(), 2 })
+	end := showLongWork(options.Progress, "Reading folders", func() (int64, int64) { return read.Load(), 2 })
 	loads.Go(func() (err error) { defer read.Add(1); w, err = workload.Load(workloadDir); return })
 	loads.Go(func() (err error) { defer read.Add(1); rec, err = workload.LoadRecord(recordDir); return })
 	err := loads.Wait()
@@ -131,5 +130,5 @@ func summarize(workloadDir, recordDir string, progress io.Writer) (*check.Summar
 	if err != nil {
 		return nil, err
 	}
-	return check.Summarize(w, rec, progress), nil
+	return check.Summarize(w, rec, options), nil
 }

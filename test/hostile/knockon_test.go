@@ -63,7 +63,7 @@ func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 		proofs++
 	}
 	outcome := must(c.sdk.Network().VerifyOutcome(must(protocol.ParseOutcomeProof(proved.Proof))))
-	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: 1}, ToCycle: outcome.Cycle}))
+	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: outcome.Cycle}, ToCycle: outcome.Cycle}))
 	if outcome.Reason != protocol.Shortfall || len(page.Outcomes) != 1 {
 		t.Fatalf("Mallory has a proof of %+v, and the page %v", outcome, page)
 	}

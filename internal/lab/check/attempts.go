@@ -69,8 +69,8 @@ type timetable struct {
 }
 
 // newTimetable reads attempts.csv as the check of the whole record will, and leaves its faults for that to report.
-func newTimetable(w *workload.Workload, rec *workload.Record, named []int64) timetable {
-	c := &checker{violations: violations{}, w: w, rec: rec, joined: joined{named: named}}
+func newTimetable(w *workload.Workload, rec *workload.Record, named []int64, o Options) timetable {
+	c := &checker{Options: o, violations: violations{}, w: w, rec: rec, joined: joined{named: named}}
 	c.checkAttempts()
 	return c.timetable
 }
@@ -137,7 +137,7 @@ func (c *checker) checkAttempts() {
 // does not have the cycle before its first, which is taken to be in time unless a fault can have held it up.
 func (c *checker) overran(index int) bool {
 	if index < 0 {
-		return slices.ContainsFunc(c.w.Faults, func(f workload.Fault) bool { return float64(f.AtMs) < c.cycles[0].cutoffMs })
+		return c.OutsideFaults || slices.ContainsFunc(c.w.Faults, func(f workload.Fault) bool { return float64(f.AtMs) < c.cycles[0].cutoffMs })
 	}
 	y := &c.cycles[index]
 	return max(y.appliedMs[titleNet], y.appliedMs[reserve]) > y.cutoffMs+float64(c.cycleMs)

@@ -113,7 +113,7 @@ type checker struct {
 
 // Record checks a record against its workload, which must not be a share of a divided one.
 func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
-	summary := Summarize(w, rec, o.Progress)
+	summary := Summarize(w, rec, o)
 	report, err := Join(1, func(int) (*Summary, error) { return summary, nil }, o)
 	if err != nil {
 		panic(fmt.Sprint("check: a share must be joined with the others: ", err))

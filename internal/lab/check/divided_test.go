@@ -83,7 +83,7 @@ func copyTrade(from, to *workload.Workload, t workload.Trade) workload.Trade {
 }
 
 func joinShares(shares []share, o Options) (Report, error) {
-	return Join(len(shares), func(i int) (*Summary, error) { return Summarize(shares[i].w, shares[i].rec, nil), nil }, o)
+	return Join(len(shares), func(i int) (*Summary, error) { return Summarize(shares[i].w, shares[i].rec, o), nil }, o)
 }
 
 // checkWholeAndDivided checks a record whole, and in three shares whose summaries go through files. Both ways must find
@@ -92,7 +92,7 @@ func checkWholeAndDivided(t *testing.T, w *workload.Workload, rec *workload.Reco
 	t.Helper()
 	whole, shares, path := Record(w, rec, o), divide(w, rec, 3), filepath.Join(t.TempDir(), "summary")
 	divided, err := Join(len(shares), func(i int) (*Summary, error) {
-		if err := Summarize(shares[i].w, shares[i].rec, nil).Save(path); err != nil {
+		if err := Summarize(shares[i].w, shares[i].rec, o).Save(path); err != nil {
 			return nil, err
 		}
 		return LoadSummary(path)

@@ -25,3 +25,12 @@ func TestOnlyALateCycleNeedNotCountAsATry(t *testing.T) {
 		}
 	}
 }
+
+// The record does not say when the cycle before its first became final.
+func TestTheFirstCycleMayBeLateOnlyAfterAFault(t *testing.T) {
+	for _, faults := range []bool{false, true} {
+		if report := checkStory(t, Options{OutsideFaults: faults}, edit{"r/outcomes.csv", "rejected,2", "rejected,3"}); report.Passed != faults {
+			t.Errorf("with faults %v:\n%s", faults, report)
+		}
+	}
+}

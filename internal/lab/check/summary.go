@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/gob"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -97,15 +96,15 @@ type rowChecker struct {
 	summary     *Summary
 }
 
-// Summarize judges every row of one share of a record, and sums up the share for [Join]. It shows its progress on out.
-func Summarize(w *workload.Workload, rec *workload.Record, out io.Writer) *Summary {
+// Summarize judges every row of one share of a record, and sums up the share for [Join].
+func Summarize(w *workload.Workload, rec *workload.Record, o Options) *Summary {
 	s := &Summary{
 		Spec: w.Spec, Violations: violations{}, Events: w.Events, Faults: w.Faults,
 		Results: rec.Events, Attempts: rec.Attempts, BoundCycles: rec.BoundCycles, Reads: rec.Reads,
 		Named: namedCycles(rec), Cycles: map[int64]*cycleSummary{}, Holdings: map[replica][]holding{},
 	}
-	c := &rowChecker{violations: s.Violations, timetable: newTimetable(w, rec, s.Named), w: w, rec: rec, summary: s}
-	runSteps(out, "Judging rows", []func(){
+	c := &rowChecker{violations: s.Violations, timetable: newTimetable(w, rec, s.Named, o), w: w, rec: rec, summary: s}
+	runSteps(o.Progress, "Judging rows", []func(){
 		func() { c.identities = w.Identities() },
 		func() { s.Totals = *workload.TotalRows(w, rec, c.identities) },
 		c.checkShare, c.checkOutcomes, c.sumMovements, c.noteCycles, c.listOpening, c.listHoldings,

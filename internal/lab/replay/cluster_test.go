@@ -76,7 +76,9 @@ func TestOnRealProcesses(t *testing.T) {
 
 		results, errs := drive(t, owner.Local.GenesisPath(), shares...)
 		must(t, errors.Join(errs...))
-		report, err := check.Join(3, func(i int) (*check.Summary, error) { return check.Summarize(shares[i], results[i].Record, nil), nil }, check.Options{})
+		report, err := check.Join(3, func(i int) (*check.Summary, error) {
+			return check.Summarize(shares[i], results[i].Record, check.Options{}), nil
+		}, check.Options{})
 		must(t, err)
 		if !report.Passed {
 			t.Error(report)
