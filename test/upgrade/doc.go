@@ -2,7 +2,7 @@
 //
 // Each folder of testdata but writers has the fixtures of one release, which the script freeze made from that commit:
 //
-//   - histories.tar.zst has exports, each with its genesis, the audit's report, and the hashes of checkpoints or snapshots. One has proofs.
+//   - histories.tar.zst has exports, each with its genesis, the audit's report, and the hashes of checkpoints, or of its last state. One has proofs.
 //   - folders.tar.zst has a whole network that was killed between a lock and its verdict, and what the release answered once it was restarted.
 //
 // A failure here means that stored data no longer opens as it did. Put the change behind a branch in protocol/branches.go, and leave the fixtures alone.

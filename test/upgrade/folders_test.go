@@ -58,14 +58,14 @@ func TestOldFoldersGoOnAsTheyWouldHave(t *testing.T) {
 			})
 			same(t, member+"'s positions", slices.Concat(held.Cash.Positions, held.Bonds.Positions), positions)
 		}
-		buyer := as(t, local, sdk, want.Trades[0].Buyer)
-		statuses, err := buyer.Status(ctx, want.Trades...)
+		party := as(t, local, sdk, want.Trades[0].Buyer)
+		statuses, err := party.Status(ctx, want.Trades...)
 		must(t, err)
 		for i, status := range statuses {
 			same(t, "the status of "+want.Trades[i].TradeID, status, want.Statuses[i])
 		}
 		var unmatched []protocol.SideID
-		for side, err := range buyer.UnmatchedSides(ctx, client.SideQuery{}) {
+		for side, err := range party.UnmatchedSides(ctx, client.SideQuery{}) {
 			must(t, err)
 			unmatched = append(unmatched, side.SideID)
 		}

@@ -67,8 +67,8 @@ func rerun[M machine.StateMachine[Out], Out any](h history, name auditlog.Name, 
 			if applied < stops[0] {
 				m.Apply(stops[0], nil)
 			}
-			if want, noted := snapshots[stops[0]]; noted && sha256.Sum256(m.Snapshot()) != want {
-				t.Fatalf("the snapshot of %s at height %d has changed", name.File(), stops[0])
+			if want, noted := snapshots[stops[0]]; noted && sha256.Sum256(r.appendAll(m.Snapshot())) != want {
+				t.Fatalf("the snapshot or the records of %s at height %d have changed", name.File(), stops[0])
 			}
 			if want, noted := checkpoints[stops[0]]; noted && sha256.Sum256(r.checkpoint(stops[0], m, append(log.Head().Append(nil), m.Snapshot()...))) != want {
 				t.Fatalf("the checkpoint of %s at height %d has changed, in its snapshot or its records", name.File(), stops[0])
@@ -104,13 +104,28 @@ type records struct {
 	t        *testing.T
 	blobs    map[protocol.Hash][]byte
 	contents archive.Contents
+	own      machine.Memory // the state machine's, without the audit log's
 }
 
 func openRecords(t *testing.T) *records {
 	a, err := archive.Open(t.TempDir(), func(err error) { t.Error(err) })
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
-	return &records{Archive: a, t: t, blobs: map[protocol.Hash][]byte{}}
+	return &records{Archive: a, t: t, blobs: map[protocol.Hash][]byte{}, own: machine.Memory{}}
+}
+
+func (r *records) Put(key, value []byte) {
+	r.Archive.Put(key, value)
+	if key[0] != auditlog.KeyAuditRecord {
+		r.own.Put(key, value)
+	}
+}
+
+func (r *records) appendAll(b []byte) []byte {
+	for _, key := range slices.Sorted(maps.Keys(r.own)) {
+		b = append(append(b, key...), r.own[key]...)
+	}
+	return b
 }
 
 func (r *records) KeepReadable(blob protocol.Hash, beginning []byte) {

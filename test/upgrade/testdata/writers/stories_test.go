@@ -6,12 +6,14 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/hostilebook"
@@ -20,7 +22,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// freeze writes a world's export, what the audit says of it, and the hash of each state machine's last snapshot.
+// freeze writes a world's export, what the audit says of it, and the hash of each state machine's last snapshot with all its records.
 func freeze(t *testing.T, name string, w *story.World) {
 	e := exportOf(t, w)
 	e.undivided = true
@@ -31,15 +33,21 @@ func freeze(t *testing.T, name string, w *story.World) {
 	dir := filepath.Join(os.Getenv("FREEZE_INTO"), "histories", name)
 	must(t, os.CopyFS(dir, os.DirFS(e.dir)))
 	snapshots := map[string]map[uint64]protocol.Key{}
-	note := func(name auditlog.Name, snapshot []byte) {
+	note := func(name auditlog.Name, snapshot []byte, records machine.Records) {
+		all := records.(machine.Memory)
+		for _, key := range slices.Sorted(maps.Keys(all)) {
+			if key[0] != machine.SlotKeys { // Those stand for a store of blobs.
+				snapshot = append(append(snapshot, key...), all[key]...)
+			}
+		}
 		snapshots[name.File()] = map[uint64]protocol.Key{w.Height(name.Group): sha256.Sum256(snapshot)}
 	}
-	note(auditlog.Council, w.Council.Snapshot())
+	note(auditlog.Council, w.Council.Snapshot(), w.CouncilRecords)
 	for i, shard := range w.Shards {
-		note(auditlog.Shard(i), shard.Snapshot())
+		note(auditlog.Shard(i), shard.Snapshot(), w.Records[shard])
 	}
 	for _, g := range protocol.Ledgers {
-		note(auditlog.Ledger(g), w.Ledgers[g].Snapshot())
+		note(auditlog.Ledger(g), w.Ledgers[g].Snapshot(), w.Records[w.Ledgers[g]])
 	}
 	for file, value := range map[string]any{"genesis.json": w.Net.Genesis, "report.json": report, "snapshots.json": snapshots} {
 		text, err := json.MarshalIndent(value, "", " ")
