@@ -33,7 +33,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is acknowledged under a mandate that ended with its member's key": {
 			{"../../core/governance/mandates.go", "(s.signedIn == net.ConfigVersion ||", "(true ||"},
 		},
-		"is rejected for its try in a late cycle": {
+		"is rejected before its last try": {
 			{"../../core/council/late.go", "n.spared++", ""},
 		},
 		"the cycle is called late, and was not": {
@@ -64,6 +64,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		},
 		"is acknowledged with terms on which its sides do not agree": {
 			{"../../core/intake/unmatched.go", "near && (best", "(near || true) && (best"},
+			{"../../core/intake/unmatched.go", "if !byCash {", "if true {"},
 			{"../../core/intake/matching.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
 		},
 		"is rejected as cancelled, and was not": {
