@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// The Byzantine nodes vote for no block as soon as each round begins, so the others give it up without
+// two distant honest nodes, whose votes they need. Only the growth of the wait for votes ends that.
+func TestByzantineHasteCannotShutOutDistantNodesForACycle(t *testing.T) {
+	t.Parallel()
+	const limit = 150 * time.Second // Half a cycle.
+	const oneWay = 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		honest, distant := c.nodes[:c.chain.quorum], c.nodes[:c.chain.faults]
+		var byzantine []int
+		for _, n := range c.nodes[c.chain.quorum:] {
+			byzantine = append(byzantine, n.index)
+		}
+		c.setDrop(func(from, to *node, msg []byte) bool {
+			if !slices.Contains(honest, from) || !slices.Contains(honest, to) {
+				return true
+			}
+			if !slices.Contains(distant, from) && !slices.Contains(distant, to) {
+				return false
+			}
+			if l, msg := to.log.Load(), bytes.Clone(msg); l != nil {
+				time.AfterFunc(oneWay, func() { l.Receive(from.index, msg) })
+			}
+			return true
+		})
+		for _, n := range c.nodes {
+			n.open() // The Byzantine nodes only seem alive.
+		}
+		entry := c.entry(100)
+		for _, n := range honest {
+			c.check(n.log.Load().Submit(entry, false))
+			n.log.Load().StartVoting()
+		}
+		began, near, next := time.Now(), honest[len(distant)].log.Load(), 0
+		for ; near.Height() == 0; time.Sleep(plotterStep) {
+			for ; next <= near.Status().Round; next++ {
+				for _, n := range honest[len(distant):] {
+					for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+						n.log.Load().Receive(byzantine[0], c.votes(int32(next), kind, types.BlockID{}, byzantine...))
+					}
+				}
+			}
+			if time.Since(began) > limit {
+				t.Fatalf("nothing is decided after %v, in round %d", limit, next-1)
+			}
+		}
+		t.Logf("decided after %v, in round %d", time.Since(began), next-1)
+	})
+}
