@@ -43,12 +43,13 @@ type peer struct {
 	lowest      uint64 // The lowest height that it has reported since then.
 	empty       bool   // See guard.go.
 	probed      bool   // The guard has asked it for a block.
-	astray      bool   // It is on another history than this node, and is not heeded until it starts again or this one goes on.
 	repairAt    time.Time
 	nextBlockAt time.Time // When repair may next send it a block.
 	failedAt    time.Time // When it last left a request unanswered.
 	withheldAt  time.Time // The same, for a request of earlier blocks.
 	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
+
+	allegiance // See astray.go.
 
 	lacking position  // The last round whose block it lacked.
 	copies  int       // How often it has been sent that block.
@@ -141,7 +142,7 @@ func (d *driver) run() {
 		case a := <-d.answers:
 			if a.kind == kindEarlier {
 				d.onEarlier(a)
-			} else if !d.onProbe(a) {
+			} else if !d.onProbe(a) && !d.onComparison(a) {
 				d.onAnswer(a)
 			}
 		case <-timer.C:
@@ -182,6 +183,7 @@ func (d *driver) review() {
 		d.dropDamaged(height)
 	}
 	d.reviewFork()
+	d.compareHistories()
 	d.guard()
 	d.backfill()
 	if d.full.Load() {
@@ -265,7 +267,7 @@ func (d *driver) handle(m message) {
 			d.onStatus(m.from, body)
 		}
 	case *decided:
-		if seated && !d.known[m.from].astray {
+		if seated && !d.known[m.from].astray() {
 			d.onPeriod(m.from, body)
 		}
 	default:
@@ -321,7 +323,7 @@ func (d *driver) release() {
 
 // deliver reports false if the message is too early, as CometBFT would drop it.
 func (d *driver) deliver(m message) bool {
-	if m.height() < d.at.Height || d.known[m.from].astray {
+	if m.height() < d.at.Height || d.known[m.from].astray() {
 		return true
 	}
 	if m.height() > d.at.Height || d.engine == nil {

@@ -107,7 +107,7 @@ func (d *driver) claimants(height uint64) (count int) {
 	return count
 }
 
-func (d *driver) reachable(i int) bool { return d.heard(i) && !d.known[i].astray }
+func (d *driver) reachable(i int) bool { return d.heard(i) && !d.known[i].astray() }
 
 func (d *driver) heard(i int) bool { return time.Since(d.known[i].heardAt) < statusLife && d.alive(i) }
 
@@ -226,11 +226,10 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 	for turn := range d.known {
 		i := (d.asked + 1 + turn) % len(d.known)
 		p := &d.known[i]
-		if p.height < next || !d.heard(i) || p.claimed != nil && d.doubted == next {
+		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
 			continue
 		}
-		// A peer that is astray is still asked now and then, since an old commit may have been shown against it.
-		if asking(d.open, i) || p.astray && time.Since(p.failedAt) < distrustFor {
+		if asking(d.open, i) {
 			continue
 		}
 		switch sinceFailure := time.Since(p.failedAt); {

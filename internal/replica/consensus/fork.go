@@ -75,17 +75,15 @@ func (d *driver) follows(from int, block *types.Block, commit *types.Commit) boo
 	if bytes.Equal(own[:], block.LastBlockID.Hash) {
 		return true
 	}
-	heeded := !d.known[from].astray
-	d.known[from].astray = true
+	heeded := d.known[from].suspect(height)
 	// A proposal's last commit has been checked only as far as a quorum.
 	if d.chain.verifyCommit(commit.BlockID, commit.Height, commit) != nil || d.doubtful(commit) {
 		return false
 	}
 	nodes := d.chain.at(commit.Height).nodes
 	for i, sig := range commit.Signatures {
-		if sig.BlockIDFlag == types.BlockIDFlagCommit {
-			heeded = heeded || !d.known[nodes[i]].astray
-			d.known[nodes[i]].astray = true
+		if p := &d.known[nodes[i]]; sig.BlockIDFlag == types.BlockIDFlagCommit && nodes[i] != d.cfg.Self && !p.agrees {
+			heeded = p.suspect(height) || heeded
 		}
 	}
 	if heeded {
@@ -131,15 +129,6 @@ func (l *Log) loadFork() error {
 	return nil
 }
 
-// forgive heeds a peer again, but not what it sent while it was astray.
-func (p *peer) forgive() {
-	if p.astray {
-		p.astray = false
-		p.held = nil
-		p.heldWeight = 0
-	}
-}
-
 // reviewFork forgets a fork once a quorum has gone on with this node's history.
 func (d *driver) reviewFork() {
 	if d.forkedAt == 0 {
@@ -152,9 +141,6 @@ func (d *driver) reviewFork() {
 	d.cfg.Log.Info("the group has gone on with this node's history", "from", d.forkedAt)
 	d.forkedAt = 0
 	d.fork.set(nil, time.Time{})
-	for i := range d.known {
-		d.known[i].forgive()
-	}
 	if err := d.removeSynced(forkFile); err != nil {
 		d.fail(fmt.Errorf("forgetting a fork: %w", err))
 	}

@@ -96,7 +96,7 @@ func (d *driver) tally(height uint64) (t tally) {
 	}
 	count(d.empty.Load())
 	for _, p := range d.members() {
-		if p.fresh && !p.astray && p.lowest <= height {
+		if p.fresh && !p.astray() && p.lowest <= height {
 			count(p.empty)
 			if p.status.Voting {
 				t.voting++

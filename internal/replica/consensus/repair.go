@@ -53,7 +53,7 @@ func (d *driver) onStatus(from int, s status) {
 		p.noteFresh(s)
 	}
 	if s.Nonce != before.Nonce {
-		p.forgive()
+		p.forgive(false)
 		d.sendStatus(from) // It has just started, and its guard is waiting.
 	}
 	d.offerPeriod(from, before.Epoch)
@@ -61,7 +61,7 @@ func (d *driver) onStatus(from int, s status) {
 	if !s.Voting || stuck && (s.Height < d.top() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
 		d.helpUntil = time.Now().Add(helpFor)
 	}
-	if s.Voting && stuck && !p.astray && time.Since(p.repairAt) >= repairEvery {
+	if s.Voting && stuck && !p.astray() && time.Since(p.repairAt) >= repairEvery {
 		p.repairAt = time.Now()
 		d.repair(from, s)
 	}
