@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -81,9 +80,9 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 	recorded watermark.Height // the last block whose effects are in the audit log
 	stalled  time.Time        // since when it has looked for a checkpoint without saying so, or zero
 
-	restoring sync.RWMutex // A read of history holds this, and so holds up no block.
+	restoring restoreLock // A read of history holds this, and so holds up no block.
 
-	mu           sync.RWMutex
+	mu           restoreLock
 	stateMachine M
 	given        uint64 // the last block whose entries the state machine has taken, though a job may have yet to finish it
 }
@@ -468,8 +467,8 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 
 // restore brings the records and the state machine to a checkpoint that is on this disk.
 func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
-	f.restoring.Lock()
-	f.mu.Lock()
+	unlockHistory := f.restoring.lockForRestore()
+	unlock := f.mu.lockForRestore()
 	f.archive.DropUnindexed()
 	err := f.load(ctx, c.contents)
 	if err == nil && c.height > 0 {
@@ -485,8 +484,8 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	}
 	f.given = c.height
 	f.learn()
-	f.mu.Unlock()
-	f.restoring.Unlock()
+	unlock()
+	unlockHistory()
 	f.since = f.stretch()
 	f.applied.Raise(c.height)
 	f.recorded.Raise(c.height)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"korvane.example/korvane/internal/core/machine"
@@ -29,7 +28,7 @@ type records struct {
 	*archive.Archive
 	of *checkpoints
 	// restoring, unless it is nil, is held for writing while some records are missing.
-	restoring *sync.RWMutex
+	restoring *restoreLock
 }
 
 func (c *checkpoints) records() records { return records{Archive: c.archive, of: c} }

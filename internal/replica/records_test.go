@@ -99,7 +99,7 @@ func newUnmovedPast(t *testing.T, archiveDir string) past {
 		f.Blobs.Divide()
 		must(f.Blobs.Put([]byte{i}))
 	}
-	return past{checkpoints: c, peers: peers, history: records{Archive: c.archive, of: c, restoring: new(sync.RWMutex)}}
+	return past{checkpoints: c, peers: peers, history: records{Archive: c.archive, of: c, restoring: new(restoreLock)}}
 }
 
 func TestWhatARebuildNeedsStaysInTheDataFolder(t *testing.T) {

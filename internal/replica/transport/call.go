@@ -155,7 +155,7 @@ func (p *peer) begin(c *call) *outbound {
 	if !p.callable() {
 		return nil
 	}
-	p.calls[c] = true
+	p.calls = append(p.calls, c)
 	return p.out[Bulk].current.Load()
 }
 
@@ -170,7 +170,7 @@ func (p *peer) progress(c *call) {
 func (p *peer) end(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.calls, c)
+	p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 }
 
 // callable reports whether the link works both ways. It needs p.mu.
@@ -198,7 +198,7 @@ func (p *peer) roundTrip(bulk *outbound) int32 {
 func (p *peer) tickCalls() {
 	callable := p.callable()
 	mayResume := p.connected.Load() && !p.own()
-	for c := range p.calls {
+	for _, c := range p.calls {
 		c.silence++
 		if !callable && (!c.underWay || !mayResume) {
 			c.fail(ErrDown)

@@ -75,7 +75,6 @@ func (m *Transport) newPeer(at int, to Peer) *peer {
 		tls:       tlspin.MutualClient(m.config.Key, to.Key),
 		log:       m.log.With("peer", nodeOf(at)),
 		calling:   make(chan struct{}, maxCalls),
-		calls:     map[*call]bool{},
 	}
 	if m.budgets[p.index] == nil {
 		m.budgets[p.index] = newBudgets()

@@ -196,7 +196,7 @@ type peer struct {
 
 	mu    sync.Mutex
 	in    [lanes][]*inbound // Oldest first.
-	calls map[*call]bool
+	calls []*call           // Oldest first.
 }
 
 // New checks the configuration and returns a transport that is not yet started.

@@ -126,7 +126,7 @@ type Tail struct {
 	// leased is until when the council process may be taken to be ready.
 	leased   atomic.Pointer[time.Time]
 	replies  watermark.Height // counts the replies at the head
-	fetching sync.Mutex       // so that shards which are equally far behind share a call
+	fetching chan struct{}    // holds a token during a fetch, so that shards which are equally far behind share a call
 
 	mu     sync.Mutex
 	status consensus.Status
@@ -137,7 +137,7 @@ type Tail struct {
 
 // New returns the tail of a worker with this configuration. It is empty until it runs.
 func New(c *config.Node, links transport.Network) *Tail {
-	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}}
+	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}, fetching: make(chan struct{}, 1)}
 	t.leased.Store(new(time.Time))
 	t.plainUntil.Store(new(time.Time))
 	return t
@@ -235,8 +235,8 @@ func (t *Tail) Read(ctx context.Context, height uint64) (consensus.Block, error)
 
 // fetch gets a stretch that lies behind the head.
 func (t *Tail) fetch(ctx context.Context, height uint64) (consensus.Block, error) {
-	t.fetching.Lock()
-	defer t.fetching.Unlock()
+	t.fetching <- struct{}{}
+	defer func() { <-t.fetching }()
 	if block, err := t.cached(height); err == nil {
 		return block, nil
 	}
