@@ -196,7 +196,7 @@ func (n *network) configVersionOf(cycle uint64) *configVersion {
 func (n *network) protocolVersion(cycle uint64) uint64 {
 	version := n.Version
 	for _, ed := range n.configVersions[:n.configVersionOf(cycle).number+1] {
-		if len(ed.motion.changes) == 1 && ed.motion.changes[0].kind == setVersion {
+		if ed.motion.switches() {
 			version++
 		}
 	}

@@ -110,6 +110,7 @@ func (j *judge) configVersionsShown() {
 
 // motions holds each motion's fate against the approvals that were sent for it.
 func (j *judge) motions() {
+	j.versionSwitch()
 	type votes struct {
 		motion
 		sent, counted map[int]bool
@@ -151,7 +152,7 @@ func (j *judge) motions() {
 		case ed == nil && impossible != nil:
 			j.saw(fiveOperators, "five approvals of what cannot be carried out did nothing", true)
 		case ed == nil && j.beyondBudget():
-		case len(v.changes) == 1 && v.changes[0].kind == setVersion: // It also waits until every node is ready.
+		case v.switches(): // It also waits until every node is ready.
 		case v.fifthCounted != 0:
 			first := ed != nil
 			for cycle := j.net.open(v.fifthCounted); first && cycle < ed.since-1; cycle++ {

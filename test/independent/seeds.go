@@ -83,7 +83,7 @@ const tracePrefix = "\nThe trace is "
 // why returns the lines that best say why a seed failed.
 func (e ending) why() string {
 	lines := strings.Split(e.output, "\n")
-	for _, mark := range []string{"panic: ", "fatal error: ", "SIGQUIT", "FAILED"} {
+	for _, mark := range []string{"panic: ", "fatal error: ", "SIGQUIT", "gave up waiting", "FAILED"} {
 		if i := slices.IndexFunc(lines, func(line string) bool { return strings.Contains(line, mark) }); i >= 0 {
 			lines = lines[max(0, i-1):min(len(lines), i+2)]
 			break

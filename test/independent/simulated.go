@@ -113,7 +113,7 @@ func (r *run) onDisk(dataDir string) string {
 
 // usualLine returns a node's line when it has no fault.
 func (r *run) usualLine(node int) simulation.Line {
-	far := pick(r.dice("distances"), []time.Duration{1, 3, 6}) * time.Millisecond
+	far := pick(r.dice("distances"), []time.Duration{time.Millisecond, 3 * time.Millisecond, 6 * time.Millisecond})
 	return simulation.Line{Delay: far/2 + upTo(r.dice(nodeName(node)), far/2), Jitter: far / 4}
 }
 

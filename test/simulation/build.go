@@ -51,6 +51,19 @@ func rand() uint64 {
 		"var isIdleInSynctest = [len(waitReasonStrings)]bool{\nwaitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 }
 
+// libraryEdits are in the toolchain's standard library. A map whose keys are pointers is in the order of their addresses,
+// which no seed decides. These are the maps of that kind that it goes through.
+var libraryEdits = []plant.Edit{
+	{"context/context.go", "import (", `import ("maps"; "slices"`},
+	{"context/context.go", "children map[canceler]struct{}", "born int; children map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.born++; p.children[child] = p.born"},
+	{"context/context.go", "child := range c.children", "_, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] })"},
+	{"net/http/server.go", "c := range s.activeConn {\n\t\tc.rwc", `_, c := range slices.SortedFunc(maps.Keys(s.activeConn), func(a, b *conn) int {
+		return strings.Compare(a.rwc.RemoteAddr().String(), b.rwc.RemoteAddr().String())
+	}) { c.rwc`},
+}
+
 // Build compiles a package's long tests into a folder, with some edits of this module's files, and returns the program.
 // If the toolchain's runtime is not as expected it leaves that alone, and says why in inexact.
 func Build(ctx context.Context, dir, pkg string, planted ...plant.Edit) (program string, inexact, err error) {
@@ -83,6 +96,7 @@ func Build(ctx context.Context, dir, pkg string, planted ...plant.Edit) (program
 	}
 	edits := slices.Concat(
 		within(filepath.Join(goroot, "src", "runtime"), runtimeEdits), within(filepath.Join(goroot, "src", "crypto"), cryptoEdits),
+		within(filepath.Join(goroot, "src"), libraryEdits),
 		within(filepath.Join(curve, "primitives", "ed25519"), curveEdits), within(filepath.Dir(gomod), ownEdits), planted,
 		[]plant.Edit{{gomod, "\ngo 1.", fmt.Sprintf("\nreplace %s => %q\ngo 1.", curveModule, curve)}},
 	)
