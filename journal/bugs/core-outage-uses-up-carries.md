@@ -5,4 +5,4 @@ The missed cycles settled back to back, and each counted as a try. From version 
 council: `TestAnOutageUsesUpNoTry` and the others in late_test.go. check: `TestOnlyALateCycleNeedNotCountAsATry`. audit: `TestAHistoryWithAnOutagePasses`, with three planted bugs.
 
 Tests that counted late cycles as tries were changed. The books of `TestManyDaysWithEveryFeature` now foresee which cycles are late. `TestOldDatesAreForgottenAndStillAudited` keeps its trade
-carried by five late cycles where it had a carry limit of 6. The governance test waits for a timely cycle, and the hostile book's test takes carried for rejected if its cycle was late.
+carried by five late cycles where it had a carry limit of 6. The governance test waits for a timely cycle, and the hostile book's test, which holds its one cycle open, runs under version 1.

@@ -127,7 +127,7 @@ func (a *attack) pointsLost(c *cluster, signed []protocol.Obligation) float64 {
 			case s.State == client.Settled && s.Cycle == 1:
 				funds[protocol.AccountOf(o.Buyer, protocol.Cash)] -= o.Cash
 				funds[protocol.AccountOf(o.Seller, protocol.Cash)] += o.Cash
-			case s.Reason == protocol.Shortfall, s.State == client.Carried && s.Shortfall.Member != "":
+			case s.Reason == protocol.Shortfall:
 				lost += o.Cash
 			default:
 				c.t.Fatalf("the honest obligation %+v is %+v", o, s)
@@ -151,7 +151,9 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	a := newAttack(t, hostilebook.EightCents)
 	a.genesis.CycleMS = 10_000
 	a.genesis.CarryCycles = 0
-	// The first cycle stays open until all is saved, however slow this host is.
+	// The first cycle stays open until all is saved, however slow this host is. That can make it late, and only
+	// in version 1 does the book still end with it.
+	a.genesis.Version = protocol.FirstVersion
 	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, harness.DroppingProgram), Env: []string{"KORVANE_DROP=uncut"}})
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
@@ -167,11 +169,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	cycle, err := c.as(0).Cycle(c.ctx, 1)
 	c.must(err)
 	t.Logf("%d attempts, and %+v", len(cycle.Attempts), cycle.Netting)
-	failed := cycle.Rejected
-	if cycle.Late { // It was kept open past the next cut-off.
-		failed += cycle.Carried
-	}
-	if n := cycle.Netting; !n.Bound || n.Steps > n.Budget || cycle.Settled+failed != uint64(len(signed)) {
+	if n := cycle.Netting; !n.Bound || n.Steps > n.Budget || cycle.Settled+cycle.Rejected != uint64(len(signed)) {
 		t.Errorf("the cycle is %+v", cycle)
 	}
 	out, err := exec.CommandContext(c.ctx, harness.Korvane(t), "cycle", "--genesis", c.GenesisPath(), "--member", "mallory", "1").CombinedOutput()
