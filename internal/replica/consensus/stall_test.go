@@ -287,3 +287,13 @@ func TestABareQuorumWithOneLockedNodeSoonDecides(t *testing.T) {
 		}
 	})
 }
+
+// None of the locked node's proposals arrives, so another node must offer its block.
+func TestAnotherNodeProposesTheBlockOfALoneLock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, locked := lockOneOfSeven(t)
+		c.setDrop(func(from, _ *node, msg []byte) bool { return from == locked && msg[0] == kindProposal })
+		c.eventually("a block", func() bool { return locked.log.Load().Height() > 0 })
+	})
+}
