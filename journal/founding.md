@@ -38,10 +38,35 @@ A mark that expires lost: the origin and the nodes' clocks may be days apart by 
 ## Forks
 
 A block is taken only on top of the node's own last one, whether it is fetched or proposed. CometBFT panics if a quorum backs a block with another parent, so such a proposal never reaches it, and its
-signers' votes are not heeded until they restart. Exiting was the other option. It would need an operator on the sound hosts too, and those are the ones that must serve the blocks.
+signers' votes are not heeded until they restart or show this node's block. Exiting was the other option. It would need an operator on the sound hosts too, and those are the ones that must serve the blocks.
 
 That was not enough. If the fork's votes came before its proposal, the sound node had a quorum's precommits for a block that it would never take, and passed them to the nodes whose volumes
 had come back. All then waited for that block for ever. So a node that sees a fork drops its WAL, unless it may hold a lock. The fork's quorum may also have carried it past a prevote, which a bare quorum then lacked for ever, so it first
 votes for no block at each step that it skipped, as it could have done by waiting.
 
 Nothing can be checked across pruned blocks, so a node that has seen a fork skips none, and remembers that in `log/fork`. A node that was away until the fork had pruned all that it could compare still takes it for its own history.
+
+## The attempt to break it
+
+By somebody who wrote none of the above.
+
+**One node left on a fork stopped a sound quorum for good.** It kept showing commits that the restored nodes had once signed, so those were no longer heeded, and only their restart ended that, until it showed the next.
+`TestAGroupGoesOnBesideNodesThatAreLeftOnAFork` failed in 5 cases of 6. A suspect is now asked for a block that both should have, and the same hash clears it until it restarts (`astray.go`).
+Nothing else is fetched from it meanwhile. Going by its height lost, by reasoning: a stray may be at the very same height.
+
+These held, in one run each on 15 processes:
+
+| case | outcome |
+| --- | --- |
+| Three replicas, or five authorities, lose their disks after pruning | The group stops and says why. The survivors keep their blocks, but nothing rebuilds the rest from them. |
+| As many boot without their volumes, beside whole logs | They rebuild and go on. With the volumes back, the audit passes. |
+| Three replicas boot without their volumes, beside one that is behind | The guard lets them by, and the signed heads stop them. With the volumes back, no cash is missing. |
+| Three replicas get their marks back, without `founded` | The same. |
+| Nodes of 49ec826 found a network beside these, and five of both kinds are wiped | It goes on. |
+
+Not cured, and found by reading:
+
+- `join` leaves a mark in any folder that has keys and no `node.toml`, until the first handover. Only the signed heads stop a quorum of those.
+- Once a quorum has signed two histories, a Byzantine node can replay the lost one's votes at each height that it reached, and so stall the group. Votes do not name their parent.
+- A node that has seen a fork, and is then away until its own history has been pruned, stays stopped.
+- A quorum that is wiped before the first block needs its marks again.

@@ -46,3 +46,18 @@ The three that 1 and 2 left were still losing proposals, or had only just stoppe
 It told nothing apart: the old code's worst was 12 s.
 
 No bound is proved. While proposals between honest nodes keep being lost, the wait for them still doubles, as a slow link needs.
+
+## The attempt to break it
+
+Change 2 opened another stall. Two Byzantine nodes vote for no block as each round begins, so the near nodes give it up before the votes of two distant honest ones arrive. Only a longer wait ends that.
+So from round 15 the bound also doubles every four rounds. These are single runs of seven nodes on a fake clock, and `TestByzantineHasteCannotShutOutDistantNodesForACycle` keeps the second row:
+
+| delay each way | the timers of 49ec826 | steps alone | now |
+| --- | --- | --- | --- |
+| 1 s | 28 s | 55 s | 41 s |
+| 2 s | 37 s | over 150 s | 90 s |
+| 3 s | 116 s | over 150 s | 98 s |
+
+That is the time for one block, so over such links the attack still costs a cycle. The 300 schedules end by round 16, and are as before: a median of 3.8 s, and 52 s at worst.
+
+No test failed without change 1, and `TestAnotherNodeProposesTheBlockOfALoneLock` now does. By reading, it sets only what a proposer offers, and no vote depends on that.
