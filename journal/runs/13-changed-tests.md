@@ -299,7 +299,8 @@ That other reader also took the changes to test/independent:
 `TestTheExitCodeGoesByTheCauseWhoeverMetIt` checks the codes. One case is reversed on purpose: a malformed volume now gives 1, since no restart repairs it. A second reader has yet to check this.
 
 Founding needs a mark, so the tests that make their own folders for a new group now leave one. `TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard` also gives the guard 3 s of its fake clock
-instead of 1 s, since a bare quorum now waits 2 s for the rest. With 1 s its two checks that the guard holds would have passed for that reason alone. A second reader has yet to check this.
+instead of 1 s, since a bare quorum now waits 2 s for the rest. With 1 s its two checks that the guard holds would have passed for that reason alone. A second reader found these as strict, and also
+`TestABareQuorumWithOneLockedNodeSoonDecides`, which lost only its mark as a known bug.
 
 ## With members' files and answers
 
