@@ -52,7 +52,7 @@ A network founded by 49ec826 was upgraded in nine seats, settled, and went back 
 
 ## What failed
 
-No head was ever renewed in the first build: half a beat was added to the time since the zero time, which overflowed. Every existing quick test passed, since nothing else needs heads. The metric `signed_head_height` shows that state.
+No head was ever renewed in the first build: half a beat was added to the time since the zero time, which overflowed. No older test noticed, since nothing else needs heads. The metric `signed_head_height` shows that state.
 
 ## Limits
 
