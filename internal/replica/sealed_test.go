@@ -59,8 +59,8 @@ func TestOnlyDamageToAnIndexAsksForARestart(t *testing.T) {
 		t.Run(cause.Error(), func(t *testing.T) {
 			d, dir, stopped := simdisk.New(rand.New(rand.NewPCG(1, 1))), t.TempDir(), make(chan error, 2)
 			defer d.Mount(dir)()
-			d.Intercept(func(op simdisk.Op, path string) error {
-				if op != simdisk.Create || !strings.HasSuffix(path, "0-0000000008.run.tmp") {
+			d.Intercept(func(call simdisk.Call) error {
+				if call.Op != simdisk.Create || !strings.HasSuffix(call.Path, "0-0000000008.run.tmp") {
 					return nil // It is not the merge.
 				}
 				return cause
@@ -86,11 +86,11 @@ func TestDamageThatASaveMeetsFirstAsksForARestart(t *testing.T) {
 	defer c.archive.Close()
 	c.fetcher.Blobs = must(blob.Open(filepath.Join(dir, "blobs")))
 	defer c.fetcher.Blobs.Close()
-	d.Intercept(func(op simdisk.Op, path string) error {
-		if op == simdisk.Rename && strings.HasSuffix(path, ".run.tmp") {
-			return vfs.Link(path, filepath.Join(dir, "run"))
+	d.Intercept(func(call simdisk.Call) error {
+		if call.Op == simdisk.Rename && strings.HasSuffix(call.Path, ".run.tmp") {
+			return vfs.Link(call.Path, filepath.Join(dir, "run"))
 		}
-		if run, err := vfs.OpenFile(filepath.Join(dir, "run"), os.O_WRONLY, 0); op == simdisk.Sync && err == nil {
+		if run, err := vfs.OpenFile(filepath.Join(dir, "run"), os.O_WRONLY, 0); call.Op == simdisk.Sync && err == nil {
 			return run.Truncate(1) // That is between its writing and its opening.
 		}
 		return nil

@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/volume"
@@ -82,25 +80,6 @@ func (e *episode) powerCut(nodes []int) {
 	})
 	e.excuse(nodes, "")
 	e.observe(ownDisks, "seen: a power cut", true)
-}
-
-// excuse lets nodes stop with a complaint that matches a pattern, or with none ends that.
-func (e *episode) excuse(nodes []int, complaint string) {
-	for _, node := range nodes {
-		e.excuses[node].Store(complaint)
-	}
-}
-
-// writeUntilOneStops makes a group's log grow, for at most a while.
-func (e *episode) writeUntilOneStops(group int, most time.Duration) {
-	exits := len(e.cluster.Exits())
-	for began := time.Now(); len(e.cluster.Exits()) == exits && time.Since(began) < most && sleep(e.ctx, cycle/5); {
-		if group != council {
-			o := e.transaction(pb.Order_KIND_MINT, "", rich[0], []string{titleNet: securities[0], reserve: cash}[group], 1)
-			o.Postings = slices.Repeat(o.Postings, 1024)
-			e.spawn(func() { e.place(e.ctx, group, e.signTransaction(o, group)) })
-		}
-	}
 }
 
 // failSyncs fills the pool under a group's thin volumes, so that writes succeed and syncs fail. The group is started again with

@@ -24,7 +24,7 @@ import (
 func simulatedDecks(workers bool) [][]fault {
 	// These aim at a node's processor, or need programs of their own.
 	left := []string{"a flooding member", "a member spends its quota", "a liar trickles", "a liar stops reading", "liars send what might", "liars pad"}
-	decks := [][]fault{allFaults, allFaults, slices.Concat(seatFaults, simulatedSeatFaults), networkFaults, liarFaults, simulatedLiarFaults, beyondBudgetFaults}
+	decks := [][]fault{allFaults, allFaults, slices.Concat(seatFaults, simulatedSeatFaults), networkFaults, liarFaults, simulatedLiarFaults, beyondBudgetFaults, simulatedDiskFaults, simulatedDiskFaults}
 	if workers {
 		decks = append(decks, workerFaults, workerFaults, workerFaults)
 	}

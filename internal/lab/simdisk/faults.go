@@ -18,12 +18,19 @@ const (
 	Remove Op = "remove"
 )
 
+// A Call is an Op on a whole path. Size is how many bytes it writes.
+type Call struct {
+	Op   Op
+	Path string
+	Size int
+}
+
 type faults struct {
 	failingSyncs int
 	syncDelay    time.Duration
 	countdown    int
 	alarm        func()
-	intercept    func(Op, string) error
+	intercept    func(Call) error
 }
 
 func (d *Disk) set(change func(*faults)) {
@@ -47,8 +54,8 @@ func (d *Disk) Before(n int, alarm func()) {
 	})
 }
 
-// Intercept has a function see every Op beforehand, with its whole path, and fail it by returning an error. The function may use the disk.
-func (d *Disk) Intercept(see func(op Op, path string) error) {
+// Intercept has a function see every Op beforehand, and fail it by returning an error. The function may use the disk.
+func (d *Disk) Intercept(see func(Call) error) {
 	d.set(func(f *faults) { f.intercept = see })
 }
 
@@ -63,12 +70,12 @@ func (d *Disk) SetRoom(free int64) {
 }
 
 // perform does an Op, with the lock, once the faults have had their turn.
-func (d *Disk) perform(op Op, path string, do func() error) error {
+func (d *Disk) perform(call Call, do func() error) error {
 	d.mu.Lock()
 	d.faults.countdown--
 	now := d.faults
 	var delay time.Duration
-	if op == Sync && now.syncDelay > 0 {
+	if call.Op == Sync && now.syncDelay > 0 {
 		delay = time.Duration(d.random.Int64N(int64(now.syncDelay)))
 	}
 	d.mu.Unlock()
@@ -76,14 +83,14 @@ func (d *Disk) perform(op Op, path string, do func() error) error {
 		now.alarm()
 	}
 	if now.intercept != nil {
-		if err := now.intercept(op, path); err != nil {
-			return failure(string(op), path, err)
+		if err := now.intercept(call); err != nil {
+			return failure(string(call.Op), call.Path, err)
 		}
 	}
 	if delay > 0 {
 		time.Sleep(delay)
 	}
-	return d.look(string(op), path, do)
+	return d.look(string(call.Op), call.Path, do)
 }
 
 // look calls a function with the lock.

@@ -38,8 +38,8 @@ func (f *file) ifOpen(do func() error) func() error {
 
 func (f *file) look(op string, do func() error) error { return f.disk.look(op, f.name, f.ifOpen(do)) }
 
-func (f *file) modify(do func() error) error {
-	return f.disk.perform(Write, f.name, f.ifOpen(func() error {
+func (f *file) modify(size int, do func() error) error {
+	return f.disk.perform(Call{Op: Write, Path: f.name, Size: size}, f.ifOpen(func() error {
 		if !f.writable() {
 			return syscall.EBADF
 		}
@@ -84,7 +84,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (n int, _ error) {
 }
 
 func (f *file) Write(data []byte) (n int, _ error) {
-	err := f.modify(func() (err error) {
+	err := f.modify(len(data), func() (err error) {
 		if f.flag&os.O_APPEND != 0 {
 			f.offset = f.inode.seen.size
 		}
@@ -96,7 +96,7 @@ func (f *file) Write(data []byte) (n int, _ error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (n int, _ error) {
-	err := f.modify(func() (err error) {
+	err := f.modify(len(data), func() (err error) {
 		n, err = f.disk.write(f.inode, data, offset)
 		return err
 	})
@@ -104,7 +104,7 @@ func (f *file) WriteAt(data []byte, offset int64) (n int, _ error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.modify(func() error {
+	return f.modify(0, func() error {
 		f.disk.truncate(f.inode, size)
 		return nil
 	})
@@ -123,7 +123,7 @@ func (f *file) Seek(offset int64, whence int) (int64, error) {
 }
 
 func (f *file) Sync() error {
-	return f.disk.perform(Sync, f.name, f.ifOpen(func() error { return f.disk.sync(f.inode) }))
+	return f.disk.perform(Call{Op: Sync, Path: f.name}, f.ifOpen(func() error { return f.disk.sync(f.inode) }))
 }
 
 func (f *file) Stat() (info fs.FileInfo, _ error) {

@@ -78,7 +78,7 @@ func (v *view) with(op, path string, do func(*inode) error) error {
 
 // create gives an inode a name that must be free.
 func (v *view) create(path string, n *inode) error {
-	return v.disk.perform(Create, v.whole(path), func() error {
+	return v.disk.perform(Call{Op: Create, Path: v.whole(path)}, func() error {
 		at, err := v.find(path)
 		switch {
 		case err != nil:
@@ -233,7 +233,7 @@ func (v *view) Link(from, to string) error {
 }
 
 func (v *view) Rename(from, to string) error {
-	return v.disk.perform(Rename, v.whole(from), func() error {
+	return v.disk.perform(Call{Op: Rename, Path: v.whole(from)}, func() error {
 		source, err := v.existing(from)
 		if err != nil {
 			return err
@@ -257,7 +257,7 @@ func (v *view) Rename(from, to string) error {
 }
 
 func (v *view) Remove(path string) error {
-	return v.disk.perform(Remove, v.whole(path), func() error {
+	return v.disk.perform(Call{Op: Remove, Path: v.whole(path)}, func() error {
 		at, err := v.existing(path)
 		switch {
 		case err != nil:
