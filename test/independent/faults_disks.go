@@ -227,9 +227,7 @@ func (e *episode) refuseFiles() {
 		e.each("start", nodes, e.start)
 		e.writeUntilOneStops(group, map[string]time.Duration{"spare": cycle, "merge": 12 * cycle}[aim])
 	})
-	if aim == "spare" {
-		e.writeUntilOneStops(group, 12*cycle)
-	}
+	e.writeUntilOneStops(group, 3*cycle)
 }
 
 // purposeOf tells the files that are written in the background by their names.

@@ -389,7 +389,8 @@ func (j *judge) keptBlocks() {
 }
 
 // harmless are the faults that leave what a node has synced as it is.
-var harmless = []string{"kill", "start", "pause", "resume", "partition", "mute", "deafen", "kill one process", "pause one process", "cut the power"}
+var harmless = []string{"kill", "start", "pause", "resume", "partition", "mute", "deafen", "kill one process", "pause one process", "cut the power",
+	"await a write", "fail syncs", "fill the disks", "slow down the disks", "refuse the spare", "refuse the merge", "mend the disks"}
 
 // afterForgetting checks that a node that lost its memory never answers from before where all the others had come by then.
 func (j *judge) afterForgetting() {

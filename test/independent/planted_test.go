@@ -61,7 +61,7 @@ func TestTheSimulationFindsOldBugs(t *testing.T) {
 	}
 	harness.AwaitRoom(t)
 	sound := buildSimulator(t)
-	for _, bug := range slices.Concat(oldBugs) {
+	for _, bug := range slices.Concat(oldBugs, oldDiskBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			seeds, err := parseSeeds("1-100000", bug.fault)
 			if err != nil {
@@ -88,7 +88,7 @@ func TestTheSimulationFindsOldBugs(t *testing.T) {
 // TestTheOldBugsCanStillBePlanted keeps the edits in step with the code.
 func TestTheOldBugsCanStillBePlanted(t *testing.T) {
 	t.Chdir("../..")
-	for _, bug := range slices.Concat(oldBugs) {
+	for _, bug := range slices.Concat(oldBugs, oldDiskBugs) {
 		plant.Overlay(t, bug.edits, nil)
 	}
 }
