@@ -171,8 +171,11 @@ func (e *episode) whileDisksFail(nodes []int, complaint error, last func()) {
 func (e *episode) dropSyncs() {
 	group := e.dice.IntN(len(groups))
 	nodes := groups[group]
-	for range 3 {
-		aim, least := e.aim(), pick(e.dice, []int{0, 8 << 10}) // A small write shares its page with the next, which mends it.
+	for round := range 2 {
+		aim, least := regexp.MustCompile(`/log/blocks/\d`), 8<<10 // A small write shares its page with the next, which mends it.
+		if round > 0 || group == council {
+			aim, least = e.aim(), 0
+		}
 		e.whileDisksFail(nodes, syscall.EIO, func() {
 			e.onDisks("fail syncs", nodes, func(_ string, d *simdisk.Disk) {
 				d.Intercept(func(call simdisk.Call) error {
@@ -190,7 +193,7 @@ func (e *episode) dropSyncs() {
 				e.ready(ctx, node)
 			}
 		}))
-		e.linger()
+		sleep(e.ctx, upTo(e.dice, cycle)) // A checkpoint soon makes up for a lost block.
 		e.cutPower(nodes)
 		e.each("start", nodes, e.start)
 		if e.settle("settlement after the power cut"); e.err != nil {
