@@ -286,6 +286,10 @@ func (c *StateMachine) cut(e machine.Entry) (amendments []protocol.Amendment) {
 		return nil
 	}
 	c.closed = s.Number
+	// A switch goes first, so that nothing can void it: the nodes that it leaves behind have parted from the others since it counted.
+	if i := slices.IndexFunc(c.motionStatuses, (*MotionStatus).switches); i >= 0 {
+		amendments = c.enact(c.motionStatuses[i])
+	}
 	for _, d := range c.motionStatuses {
 		if d.State != Open || len(d.Approvals) < protocol.Council.Quorum() {
 			continue
@@ -340,7 +344,7 @@ func (c *StateMachine) tidy() {
 	forgettable := func(d *MotionStatus) bool { return d.State != Open && c.over(d.Motion) }
 	surplus := -maxEnded
 	for _, d := range c.motionStatuses {
-		if d.State == Open && (c.expired(d.Motion) || d.Motion.Repairs < c.net.Repairs && c.tooFarAhead(d.Motion)) {
+		if d.State == Open && !d.switches() && (c.expired(d.Motion) || d.Motion.Repairs < c.net.Repairs && c.tooFarAhead(d.Motion)) {
 			d.State = Lapsed
 			d.Cycle = c.closed
 		}

@@ -11,7 +11,7 @@ import (
 // To the nodes that it would leave behind, a switch is a forgery, which ends the block's ballots. So one that
 // does not count must do the same here, or those nodes would come to another state though nothing has switched.
 func (c *StateMachine) takeSwitch(height uint64, e machine.Entry, s protocol.Switch) {
-	if !c.Takes(s.Petition) {
+	if !c.Takes(e.Epoch, s.Petition) {
 		c.ballotsEnded = height + 1
 		e.Ignore()
 		return
@@ -19,19 +19,36 @@ func (c *StateMachine) takeSwitch(height uint64, e machine.Entry, s protocol.Swi
 	c.open(s.Motion).Approvals = s.Approvals
 }
 
-// Takes reports whether a switch with this petition would count if it were ordered now. Only one counts at a
-// time, or the nodes that two of them left behind could together be more than the fault budget.
-func (c *StateMachine) Takes(p protocol.Petition) bool {
+// Takes reports whether a switch with this petition would count if it were ordered now, in an epoch. Only one counts at
+// a time, or the nodes that two of them left behind could together be more than the fault budget. None counts while a
+// handover is due, since the newcomer has signed no readiness.
+func (c *StateMachine) Takes(epoch uint32, p protocol.Petition) bool {
 	_, switching := c.Switching()
-	return !switching && c.PetitionState(p.Motion) == Open && !c.tooFarAhead(p.Motion) && c.net.Carries(p) == nil
+	return !switching && c.PetitionState(p.Motion) == Open && !c.tooFarAhead(p.Motion) && c.net.Carries(p) == nil && c.lastEpoch() <= epoch
+}
+
+// lastEpoch returns the epoch that begins when every node that an amendment has voted in has its seat.
+func (c *StateMachine) lastEpoch() (epoch uint32) {
+	for _, a := range c.net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			if _, ok := change.(protocol.ReplaceNode); ok {
+				epoch++
+			}
+		}
+	}
+	return epoch
+}
+
+// switches reports whether the motion is a switch that has counted. The next cut enacts it, whatever happens before.
+func (d *MotionStatus) switches() bool {
+	_, ok := d.Motion.SetsVersion()
+	return ok && d.State == Open
 }
 
 // Switching returns the switch that the next cut is to enact, if there is one.
 func (c *StateMachine) Switching() (protocol.SetVersion, bool) {
-	for _, d := range c.motionStatuses {
-		if change, ok := d.Motion.SetsVersion(); ok && d.State == Open && len(d.Approvals) >= protocol.Council.Quorum() {
-			return change, true
-		}
+	if i := slices.IndexFunc(c.motionStatuses, (*MotionStatus).switches); i >= 0 {
+		return c.motionStatuses[i].Motion.SetsVersion()
 	}
 	return protocol.SetVersion{}, false
 }

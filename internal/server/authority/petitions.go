@@ -164,7 +164,7 @@ func (c *canvasser) canvass(ctx context.Context, state *governance.StateMachine)
 		n.Links.Send(int(peer), transport.Bulk, replica.TopicPetitions, msg)
 	}
 	for _, p := range open {
-		if !state.Takes(p) {
+		if !state.Takes(n.Net().Epoch(), p) {
 			continue
 		}
 		if s := c.gather(ctx, p); n.Net().AllReady(n.Net().Epoch(), s) {
