@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -181,6 +182,8 @@ type Reader struct {
 	continued  bool // whether the last audit record was only a piece of a choice
 }
 
+var laterVersion = regexp.MustCompile(`^([2-9]|[1-9][0-9]{1,3})\n$`)
+
 // NewReader verifies the header of an audit log of this network, which learns the rosters in it.
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
 	r := &Reader{net: net, from: bufio.NewReaderSize(file, 64<<10), head: start(name.StateMachine)}
@@ -188,6 +191,8 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	switch found, isAuditLog := bytes.CutPrefix(line, []byte(magic)); {
 	case !isAuditLog:
 		return nil, errors.New("it is not an audit log")
+	case laterVersion.Match(found):
+		return nil, fmt.Errorf("its format is %s, and this program reads %s: %w", bytes.TrimSpace(found), version[:1], protocol.ErrUnknownVersion)
 	case string(found) != version:
 		return nil, fmt.Errorf("its format is %.8q, and this program reads %s", bytes.TrimSpace(found), version[:1])
 	}

@@ -101,7 +101,7 @@ func (a *Audit) addShard(shard int) error {
 }
 
 // Run audits the export. An error says nothing about the history: the context has ended, a file or a shard's report cannot
-// be read, or the temporary folder, in which the state machines keep their records, has failed.
+// be read, the history is of a later release, or the temporary folder, in which the state machines keep their records, has failed.
 func (a *Audit) Run(ctx context.Context) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -54,8 +54,17 @@ var errBlocked = errors.New("another audit log is at fault")
 
 func (r *replayedLog) fail(err error) {
 	if err != nil && !errors.Is(err, errBlocked) {
-		r.note(&Finding{AuditRecord: r.auditRecord, Cycle: r.cycle, What: err.Error()})
+		r.blame(Finding{AuditRecord: r.auditRecord, Cycle: r.cycle}, err)
 	}
+}
+
+// blame notes an error as a finding. One that says that only a later release can judge the history ends the audit instead.
+func (r *replayedLog) blame(f Finding, err error) {
+	if errors.Is(err, protocol.ErrUnknownVersion) {
+		r.audit.fail(fmt.Errorf("%s: %w", r.name.File(), err))
+	}
+	f.What = err.Error()
+	r.note(&f)
 }
 
 // read gives each block to more, until that has had enough. It returns the audit record that it has reached.
@@ -110,7 +119,7 @@ func (f hostFile) Read(into []byte) (int, error) {
 
 func (r *replayedLog) skim(ctx context.Context) {
 	if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return r.earlier.skim(r.audit.genesis, blocks) }); err != nil {
-		r.note(&Finding{AuditRecord: auditRecord, What: err.Error()})
+		r.blame(Finding{AuditRecord: auditRecord}, err)
 	}
 }
 
