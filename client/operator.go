@@ -113,7 +113,14 @@ func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(got[0], petitions.besides(h.client.Network(), got[0])...), nil
+	// Approvals are verified here, so this client must know of any operator who has been replaced.
+	unheard := func(d MotionStatus) bool { return d.State == Enacted && !h.client.Network().Enacted(d.Digest) }
+	if petitions.any() && slices.ContainsFunc(got[0], unheard) {
+		if err := h.client.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return append(got[0], petitions.besides(h.client.Network(), got[0], h.client.now())...), nil
 }
 
 func (c *Client) toMotionStatus(m *pb.Docket) (MotionStatus, error) {

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
@@ -32,16 +33,35 @@ type petitionTally struct {
 	states [protocol.Authorities]State
 }
 
-// besides returns the petitions that are neither among the logged motions nor enacted.
-func (l *petitionLists) besides(net *protocol.Network, logged []MotionStatus) (statuses []MotionStatus) {
-	for _, t := range l.tally(net) {
-		for _, ended := range []State{Lapsed, Void, Enacted} {
-			if len(slices.DeleteFunc(slices.Clone(t.states[:]), func(s State) bool { return s != ended })) >= believed(protocol.Council) {
-				t.State = ended
-			}
+// judge sets the state, and reports whether the petition is to be shown. Unless more authorities
+// give it a state than could be lying, it goes by the motion itself, which its mover must have signed.
+func (t *petitionTally) judge(net *protocol.Network, now time.Time) bool {
+	moved := slices.Contains(t.Approvers, int(t.Motion.Mover))
+	for _, state := range []State{Enacted, Void, Lapsed, Open} {
+		if len(slices.DeleteFunc(slices.Clone(t.states[:]), func(s State) bool { return s != state })) >= believed(protocol.Council) {
+			t.State = state
+			return state != Enacted && (state != Open || moved)
 		}
-		shown := t.State == Lapsed || t.State == Void || t.State == Open && slices.Contains(t.Approvers, int(t.Motion.Mover))
-		if shown && !net.Enacted(t.Digest) && !slices.ContainsFunc(logged, func(d MotionStatus) bool { return d.Digest == t.Digest }) {
+	}
+	if net.Allows(t.Motion) != nil {
+		t.State = Void
+	} else if t.Motion.Lapses <= now.UnixMilli() {
+		t.State = Lapsed
+	}
+	return moved
+}
+
+// any reports whether some authority has told of a petition.
+func (l *petitionLists) any() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.byAuthority[:], func(list []*pb.Petition) bool { return len(list) > 0 })
+}
+
+// besides returns the petitions that are neither among the logged motions nor enacted.
+func (l *petitionLists) besides(net *protocol.Network, logged []MotionStatus, now time.Time) (statuses []MotionStatus) {
+	for _, t := range l.tally(net) {
+		if t.judge(net, now) && !net.Enacted(t.Digest) && !slices.ContainsFunc(logged, func(d MotionStatus) bool { return d.Digest == t.Digest }) {
 			slices.Sort(t.Approvers)
 			statuses = append(statuses, t.MotionStatus)
 		}
