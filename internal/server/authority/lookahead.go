@@ -53,12 +53,24 @@ func (l *lookahead) view(ctx context.Context, read func(*council.Lookahead)) (he
 		if err != nil {
 			return 0, api.Error(protocol.NotReady) // The council is behind a pruned log, or the caller has gone.
 		}
-		l.height++
-		l.state.Apply(l.height, entries)
+		if err := l.apply(entries); err != nil {
+			l.state = nil
+			l.node.Fatal(err)
+			return 0, api.Error(protocol.NotReady)
+		}
 	}
 	l.node.LearnConfigVersion(l.state.Governance().Network())
 	read(l.state)
 	return l.height, nil
+}
+
+// apply takes the next block. It fails at a protocol version that this program does not know. As a panic, that would
+// end only the call that had asked for the view, and later views would go on as if nothing had switched.
+func (l *lookahead) apply(entries []machine.Entry) (err error) {
+	defer machine.CatchUnknown(&err)
+	l.height++
+	l.state.Apply(l.height, entries)
+	return nil
 }
 
 // await views governance after each block until done is satisfied.
