@@ -12,7 +12,13 @@ import (
 func (s *Self) ExpectSwitch(change protocol.SetVersion, expected bool) {
 	if !expected {
 		s.switching.Store(nil)
-	} else if s.switching.Swap(new(change)) == nil {
+		return
+	}
+	// The next checkpoint has the switch, though this folder may never have signed readiness.
+	if err := s.Folder.Raise(change.Version); err != nil {
+		s.Fatal(err)
+	}
+	if s.switching.Swap(new(change)) == nil {
 		s.Log.Info("the next cut switches the protocol version", "change", change.String())
 	}
 }

@@ -37,7 +37,7 @@ func (n *Node) SignReadiness(p protocol.Petition) (share protocol.SignatureShare
 		return share, errors.New("it has not caught up")
 	case change.Leaves(net.Roster(), n.ID):
 		return share, errors.New("it is to be left behind")
-	case p.Motion.Lapses <= n.Now().UnixMilli() || p.Motion.Repairs != net.Repairs:
+	case n.stale(p.Motion):
 		return share, errors.New("the motion has lapsed, or was proposed under another schedule")
 	case v.Latest < change.Version:
 		return share, fmt.Errorf("it, or one of its workers, does not know protocol version %d", change.Version)
@@ -70,11 +70,16 @@ func (n *Node) serveReadiness(from int, request []byte) ([]byte, error) {
 	return share.Append(nil), err
 }
 
+func (n *Node) stale(m protocol.Motion) bool {
+	return m.Lapses <= n.Now().UnixMilli() || m.Repairs != n.Net().Repairs
+}
+
 // approved reports whether the present operators have signed a ballot, or a switch that is still to come.
+// One that cannot count puts off the ballots behind it, so a peer must not be able to send it round again and again.
 func (n *Node) approved(e machine.Entry) bool {
 	net := n.Net()
 	if s, ok := machine.SwitchIn(e); ok {
-		return net.Carries(s.Petition) == nil
+		return n.switching.Load() == nil && !n.stale(s.Motion) && net.Carries(s.Petition) == nil
 	}
 	ballot, ok := machine.BallotIn(e)
 	return ok && net.Approves(net.MotionDigest(ballot.Motion), ballot.Approval)

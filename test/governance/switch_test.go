@@ -121,6 +121,23 @@ func TestTheVersionSwitchesOnlyOnceEveryNodeIsReadyOrLeftBehind(t *testing.T) {
 	c.audit()
 }
 
+// No cut comes in this test. The nodes' readiness is in the log, but their new folders have never signed any.
+func TestAFolderThatIsEmptiedJustBeforeASwitchIsRaisedAgain(t *testing.T) {
+	c := start(t, func(g *protocol.Genesis) { g.Version, g.CycleMS = protocol.FirstVersion, time.Hour.Milliseconds() })
+	m := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{c.Network().SwitchTo(2, 6)}}
+	c.must(c.Approve(c.ctx, c.client, m, 0, 1, 2, 3, 4))
+	c.until(func() bool {
+		log, err := os.ReadFile(filepath.Join(filepath.Dir(c.GenesisPath()), "authority-0", "node.log"))
+		c.must(err)
+		return strings.Contains(string(log), "the next cut switches")
+	})
+	for _, id := range []protocol.NodeID{1, 2} { // Only the first has workers.
+		c.restart(c.Wipe, id)
+		c.want(c.formats("19", id), 0)
+	}
+	c.want(c.report().Versions.InForce, 1)
+}
+
 // The network runs a release that knows one more version than this one, and switches to that.
 func TestAReleaseStopsAtALaterVersion(t *testing.T) {
 	c := start(t)
@@ -163,7 +180,7 @@ func TestAReleaseStopsAtALaterVersion(t *testing.T) {
 	history := filepath.Join(t.TempDir(), "history")
 	c.must(exec.CommandContext(c.ctx, harness.Korvane(t), "export", "--history", history, "--genesis", c.GenesisPath()).Run())
 	out, err := exec.CommandContext(c.ctx, harness.Korvane(t), "audit", "--history", history, "--genesis", c.GenesisPath()).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "install a later release") || strings.Contains(string(out), "panic") {
+	if err == nil || !strings.Contains(string(out), "install a later release") || strings.Contains(string(out), "panic") || strings.Contains(string(out), "not sound") {
 		t.Errorf("the audit ends with %v, and says %s", err, out)
 	}
 	t.Logf("%s", out)

@@ -39,6 +39,24 @@ func SwitchEntry(s protocol.Switch) Entry { return movedEntry(s.Append(nil)) }
 // SwitchIn undoes SwitchEntry. It checks no signature.
 func SwitchIn(e Entry) (protocol.Switch, bool) { return movedIn(e, protocol.ReadSwitch) }
 
+// SwitchesIn returns the switches in a block of the council's log that have everybody's readiness. Like [Load], it looks no further than a forged one.
+func SwitchesIn(net *protocol.Network, epoch uint32, block [][]byte) (changes []protocol.SetVersion) {
+	for _, data := range block {
+		if len(data) < 2 || data[0] != attested || protocol.Kind(data[1]) != protocol.Moved {
+			continue
+		}
+		e, err := ParseEntry(data)
+		if s, ok := SwitchIn(e); ok && err == nil {
+			if !genuineBallot(net, epoch, e) {
+				break
+			}
+			change, _ := s.Motion.SetsVersion()
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
 // genuineBallot is all that Load can check of an entry that is marked Moved. Whoever is ready for a switch knows it,
 // so only with everybody's readiness may this program treat it otherwise than an earlier release does.
 func genuineBallot(net *protocol.Network, epoch uint32, e Entry) bool {

@@ -104,6 +104,12 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 		if err != nil {
 			break // The status says whether it is pruned, or yet to come.
 		}
+		if err := heed(n.Folder, n.Net(), n.ID, block); errors.Is(err, protocol.ErrUnknownEpoch) {
+			break
+		} else if err != nil {
+			n.Fatal(err)
+			return nil, err
+		}
 		reply.blocks = append(reply.blocks, block)
 		bytes += weight(block.Entries)
 	}

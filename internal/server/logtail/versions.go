@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -71,6 +73,27 @@ func (all *Readers) hear(r *wire.Reader) (versioned bool) {
 		Ready:  int(r.Uint32()),
 	}
 	return true
+}
+
+// heed raises the council process's folder for any switch in a block that does not leave it behind. That has the readiness
+// of its seat, but the folder may have been emptied since, and a worker gets the block before the council has applied it.
+func heed(own folder, net *protocol.Network, self protocol.NodeID, block consensus.Block) error {
+	if own.Version() == protocol.Version {
+		return nil
+	}
+	roster, known := net.RosterOf(block.Epoch)
+	if !known {
+		return protocol.ErrUnknownEpoch
+	}
+	for _, change := range machine.SwitchesIn(net, block.Epoch, block.Entries) {
+		if change.Leaves(roster, self) && net.Roster().Keeps(roster, self) {
+			continue
+		}
+		if err := own.Raise(min(change.Version, protocol.Version)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // end finishes a reply. It must come after the blocks have been read, so that the folder's version is no older than they are.
