@@ -54,12 +54,17 @@ func (p Process) Run(ctx context.Context) error {
 	}
 	log := p.NewLog().With("node", c.Process().String())
 	throttleLibraries(standardlog.Default(), log)
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer func() {
+		if ctx.Err() != nil {
+			log.Info("stopping", "cause", context.Cause(ctx))
+		}
+	}()
 	if p.ExitWithStdin {
 		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin) // an error means the same as the end
-			stop()
+			_, err := io.Copy(io.Discard, os.Stdin)
+			stop(errors.Join(errors.New("standard input has closed"), err))
 		}()
 	}
 	watched := monitor.New()
