@@ -53,3 +53,28 @@ A folder with data and with neither is refused.
 ## What remains
 
 49ec826 cannot be taught to stop. If it is started on an empty folder after the switch, and the log still begins before that, it replays the switch as a forgery. It is then one faulty node.
+
+## The attempt to break it
+
+A second reader held the change against each of its promises. Each finding but the last two had a test that failed first.
+
+| finding | fix |
+| --- | --- |
+| A switch that had counted could still end without effect: an older `replace-operator` at the same cut took one of its five approvals, or a repair of the schedule made it lapse. The nodes that it had cut off were then heard again, at version 1 and with another state. | It is enacted first at the cut, and does not lapse. Keeping them cut off after a void switch was the other way, but that spends the fault budget for nothing. `TestASwitchThatHasCountedIsEnactedWhateverElseIs` |
+| A node that had been voted in, and still awaited its handover, got its seat after the switch had counted on its predecessor's readiness. It may rightly have run 49ec826. | No switch counts while a handover is due. `TestASwitchWaitsForANodeThatHasBeenVotedIn` |
+| A council process that was emptied after it had signed readiness kept format 19 until the cut. It gave the switch, and the cut, to a worker of 49ec826, and its own checkpoints had the switch. | Its folder is raised when the switch counts, and before a worker gets the block. `TestAFolderThatIsEmptiedJustBeforeASwitchIsRaisedAgain` |
+| The audit called a history "not sound" if its version or its format was a later one. | It gives no verdict, and exits with 1. `TestAHistoryOfALaterReleaseGetsNoVerdict` |
+| Two lying authorities could show a petition as open for good, once fewer than three of those asked remembered its end. | Without three who agree, the SDK goes by the motion. `TestTwoAuthoritiesCannotMisstateAPetition` |
+| By reading: the lookahead's stop at an unknown version was a panic, which the API's server swallows. Later views went on by the old rules, and could seal a wrong amendment. | It stops the node. |
+| By reading: a peer could forward a lapsed switch again and again, and each copy put off the ballots behind it in a block. | Nodes take none that has lapsed, nor any while one has counted. |
+
+What held:
+
+- Fewer than five operators cannot close any folder. Each path to `Raise` has five verified approvals behind it, or the readiness of honest nodes that saw them.
+- A hostile operator can keep 16 petitions at each authority. The worst list that a hostile authority can send, 784 ballots with the longest notes, took 70 to 110 ms of one goroutine, and only the latest list is read, every 200 ms.
+- An emptied node still saves the peers' checkpoint a moment before it raises its folder. 49ec826 cannot restore that and stops, which is better than what it does on an empty folder.
+
+What remains: the log runs ahead of the state machines, so if the cut follows the switch within a block or two, an authority that is left behind may get both, and sign an instruction by the old rules. That is one of the faults that it counts as.
+A `replace-node` that is enacted at the switch's own cut, or later, is not checked either: the newcomer must run the new release.
+
+The tests that the change had edited are as strict as before. They follow new names, and the ending of a worker's request.

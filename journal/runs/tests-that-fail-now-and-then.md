@@ -182,3 +182,15 @@ In the run that passed it took 13 to 108 ms. Both ledgers' logs crawled as well.
 
 A proposal often took 1 to 3 s to arrive, and a round several seconds. Each height begins with short waits, which need several failed rounds to grow that long. So the cause is lack of processor time.
 The logs of the timeouts also showed a real bug, which wasted some of those rounds: [log-proposer-only-seems-absent](../bugs/log-proposer-only-seems-absent.md).
+
+## A healthy node that exited with status 0
+
+`TestAReplayOutlivesAnAdmission` failed once, on a host that other work shared: authority 5 ended with status 0 nine seconds into its run, and logged nothing. It was started again and caught up in 174 ms, and no other node was touched. **The cause was not found.**
+
+A node returns without an error only when its context ends, which takes SIGTERM, SIGINT or the end of its standard input. These were ruled out by reading:
+
+- localnet signals only through `os.Process`, which does not signal a reused pid, and marks a node as told before it does. The one signal to a process group, in the test of the guide, is SIGKILL, as is the signal at a parent's death.
+- The pipe's other end belongs to the `exec.Cmd` on which the supervisor is waiting, so no finalizer can close it. Nothing that the test's process runs closes a bare descriptor.
+- `Serve` and `Node.Run` return nil only once the context has ended. A task's error goes to `Fatal`, which exits with 1, 75 or 78.
+
+That leaves a signal from outside the test, which is an inference. A node now logs which signal stopped it, or that its input closed.
