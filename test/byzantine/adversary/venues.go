@@ -53,6 +53,9 @@ func forgeForVenues(l *adversary) {
 				continue
 			}
 			for attack, forge := range bundleForgeries {
+				if attack == "other-venue" && len(l.net.Venues) < 2 {
+					continue // The batch would be a true one.
+				}
 				b := intake.Batch{
 					Header: intake.Header{Origin: l.ID.Index(), Nonce: rand.Uint64(), Cycle: l.net.Due(time.Now()) + 1},
 					Rows:   slices.Clone(genuine.Rows), Bundles: slices.Clone(genuine.Bundles),
