@@ -158,9 +158,27 @@ func amongRefs(refs []intake.Ref, partOf func(intake.Ref) intake.Ref, atOnce int
 	return found, nil
 }
 
-// followCycles is [council.StatusOf] for many obligations at once. It loads each cycle's word on those that are due once, and holds one at a time:
+// walkedCycles is through how many cycles an obligation is followed one by one. Late cycles can carry it through hundreds more.
+const walkedCycles = 8
+
+// A cycleLoader returns a settled cycle's word on some obligations.
+type cycleLoader func(cycle uint64, due []intake.Ref) (council.Outcomes, error)
+
+// among is given those obligations by their indexes in refs.
+func (load cycleLoader) among(cycle uint64, refs []intake.Ref, due []int) (council.Outcomes, error) {
+	if len(due) == 0 {
+		return nil, nil
+	}
+	dueRefs := make([]intake.Ref, len(due))
+	for j, i := range due {
+		dueRefs[j] = refs[i]
+	}
+	return load(cycle, dueRefs)
+}
+
+// followCycles is [council.StatusOf] for many obligations at once. It loads each cycle's word on all those that are due, and holds one at a time:
 // a call may ask about thousands of cycles, and two members can give each of them a million exceptions.
-func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due []intake.Ref) (council.Outcomes, error)) ([]council.Status, error) {
+func followCycles(refs []intake.Ref, settled uint64, load cycleLoader) ([]council.Status, error) {
 	statuses := make([]council.Status, len(refs))
 	byFirstCycle := map[uint64][]int{}
 	for i, ref := range refs {
@@ -168,7 +186,7 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due
 		byFirstCycle[ref.Cycle] = append(byFirstCycle[ref.Cycle], i)
 	}
 	firstCycles := slices.Sorted(maps.Keys(byFirstCycle))
-	var due []int
+	var due, lingering []int
 	for cycle := uint64(0); len(due) > 0 || len(firstCycles) > 0; cycle++ {
 		if len(due) == 0 || len(firstCycles) > 0 && firstCycles[0] == cycle {
 			cycle = firstCycles[0]
@@ -178,24 +196,64 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due
 		if cycle > settled {
 			break
 		}
-		dueRefs := make([]intake.Ref, len(due))
-		for j, i := range due {
-			dueRefs[j] = refs[i]
-		}
-		list, err := load(cycle, dueRefs)
+		list, err := load.among(cycle, refs, due)
 		if err != nil {
 			return nil, err
 		}
+		var onward []int
 		for _, i := range due {
 			status, exception := list.Find(refs[i])
 			if !exception {
 				status = council.Status{State: council.Settled, Cycle: cycle}
 			}
 			statuses[i] = status
+			switch {
+			case status.Final():
+			case cycle+1 < refs[i].Cycle+walkedCycles:
+				onward = append(onward, i)
+			default:
+				lingering = append(lingering, i)
+			}
 		}
-		due = slices.DeleteFunc(due, func(i int) bool { return statuses[i].Final() })
+		due = onward
 	}
-	return statuses, nil
+	return statuses, load.search(refs, statuses, lingering, 1, settled)
+}
+
+// search brings up to date the statuses of some carried obligations, whose last word is in a range of cycles unless
+// they have it already. Each is an exception in every cycle up to its end and in none after, so the range can be halved.
+func (load cycleLoader) search(refs []intake.Ref, statuses []council.Status, carried []int, low, high uint64) error {
+	if len(carried) == 0 || low > high {
+		return nil
+	}
+	middle := low + (high-low)/2
+	var due, earlier, later []int
+	for _, i := range carried {
+		if statuses[i].Cycle < middle {
+			due = append(due, i)
+		} else {
+			later = append(later, i)
+		}
+	}
+	list, err := load.among(middle, refs, due)
+	if err != nil {
+		return err
+	}
+	for _, i := range due {
+		status, exception := list.Find(refs[i])
+		if !exception {
+			earlier = append(earlier, i)
+			continue
+		}
+		statuses[i] = status
+		if !status.Final() {
+			later = append(later, i)
+		}
+	}
+	if err := load.search(refs, statuses, earlier, low, middle-1); err != nil {
+		return err
+	}
+	return load.search(refs, statuses, later, middle+1, high)
 }
 
 // inFetchingTurn runs a fetch when no other is under way. One that needs the archive folder gives up that turn, and waits for the other.

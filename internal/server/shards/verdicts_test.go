@@ -190,3 +190,43 @@ func TestTheCacheOfOutcomesIsNoLargerThanTheRulesNeed(t *testing.T) {
 		t.Errorf("under the rules of a large market the cache holds only %d MiB", bytes>>20)
 	}
 }
+
+// Late cycles can carry an obligation through the whole of an outage. Here its index says for how many cycles.
+func TestAStatusOfWhatWasCarriedThroughAnOutageReadsFewCycles(t *testing.T) {
+	const settled = 1000
+	word := func(ref intake.Ref, cycle uint64) (council.Status, bool) {
+		last := ref.Cycle + uint64(ref.Index)
+		if cycle < last {
+			return council.Status{State: council.Carried, Cycle: cycle}, cycle >= ref.Cycle
+		}
+		return council.Status{State: council.Settled + council.State(ref.Index%2), Cycle: cycle}, cycle == last && ref.Index > 0
+	}
+	var refs []intake.Ref
+	for _, cycle := range []uint64{500, 1, 2, 980, 991, 992, 993, 1000, 1001} {
+		for index := range uint32(settled + 2) {
+			refs = append(refs, intake.Ref{Cycle: cycle, Index: index})
+		}
+	}
+	reads := map[intake.Ref]int{}
+	statuses, err := followCycles(refs, settled, func(cycle uint64, due []intake.Ref) (list council.Outcomes, _ error) {
+		if cycle > settled {
+			t.Errorf("cycle %d is not settled", cycle)
+		}
+		for _, ref := range slices.SortedFunc(slices.Values(due), intake.Ref.Compare) {
+			reads[ref]++
+			if status, exception := word(ref, cycle); exception {
+				list = append(list, council.Outcome{Ref: ref, Status: status})
+			}
+		}
+		return list, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, ref := range refs {
+		want := council.StatusOf(ref, settled, func(cycle uint64) (council.Status, bool) { return word(ref, cycle) })
+		if statuses[i] != want || reads[ref] > 20 {
+			t.Fatalf("%+v has the status %+v after %d reads, and should have %+v", ref, statuses[i], reads[ref], want)
+		}
+	}
+}
