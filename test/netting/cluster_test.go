@@ -33,11 +33,16 @@ type cluster struct {
 }
 
 func start(t testing.TB, g protocol.Genesis, o localnet.Options) *cluster {
+	return startSince(t, g, o, 0)
+}
+
+// startSince starts a network whose first cycle has been open for a while.
+func startSince(t testing.TB, g protocol.Genesis, o localnet.Options, open time.Duration) *cluster {
 	c := &cluster{Cluster: harness.Cluster(t, g, o), t: t}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c.ctx = ctx
-	c.must(c.Start(ctx, time.Now()))
+	c.must(c.Start(ctx, time.Now().Add(-open)))
 	c.net = c.Network()
 	c.sdk = client.New(c.net)
 	t.Cleanup(c.sdk.Close)

@@ -149,12 +149,12 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 		t.Skip("it runs a cluster")
 	}
 	a := newAttack(t, hostilebook.EightCents)
-	a.genesis.CycleMS = 10_000
+	a.genesis.CycleMS = timeout.Milliseconds()
 	a.genesis.CarryCycles = 0
-	// The first cycle stays open until all is saved, however slow this host is. That can make it late, and only
-	// in version 1 does the book still end with it.
-	a.genesis.Version = protocol.FirstVersion
-	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, harness.DroppingProgram), Env: []string{"KORVANE_DROP=uncut"}})
+	// The first cycle is due in 10 s, and stays open until all is saved, however slow this host is. The second
+	// outlasts the test, so the first is never late, and the book ends with it.
+	options := localnet.Options{Binary: harness.Build(t, harness.DroppingProgram), Env: []string{"KORVANE_DROP=uncut"}}
+	c := startSince(t, a.genesis, options, timeout-10*time.Second)
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
 		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "drop"), nil, 0o600))
