@@ -185,6 +185,7 @@ func (j *judge) pairs() {
 }
 
 // nearestFirst looks for a side that was still waiting, and had nearer cash than the one that was taken, or as near and had certainly waited for longer.
+// The first protocol version goes by age alone. A match that may have come on either side of the switch must suit one of the two rules.
 func (j *judge) nearestFirst(s, taken *sideFacts, all []*sideFacts) {
 	if taken.kept == 0 || taken.kept > s.firstSent {
 		return
@@ -192,13 +193,17 @@ func (j *judge) nearestFirst(s, taken *sideFacts, all []*sideFacts) {
 	gap := func(other *sideFacts) uint64 {
 		return max(s.terms.Cash, other.terms.Cash) - min(s.terms.Cash, other.terms.Cash)
 	}
+	mayGoByAge := j.net.protocolVersion(reachedBy(j.closed, s.firstSent)+1) == 1
+	mayGoByCash := j.net.protocolVersion(j.net.open(s.matched+clockSlack+j.slew.Microseconds())) > 1
 	for _, rival := range all {
 		if rival == taken || rival.kept == 0 || rival.kept > s.firstSent || !matches(s.terms, rival.terms) {
 			continue
 		}
 		next := j.partner(rival.terms, rival.match)
 		waiting := (rival.withdrawalSent == 0 || rival.withdrawalSent > s.matched) && (next == nil || next.firstSent > s.matched)
-		better := gap(rival) < gap(taken) || gap(rival) == gap(taken) && rival.kept <= taken.firstSent
+		older := rival.kept <= taken.firstSent
+		nearer := gap(rival) < gap(taken) || gap(rival) == gap(taken) && older
+		better := (older || !mayGoByAge) && (nearer || !mayGoByCash)
 		j.hold(whoPairs, "a side without a trade id takes the nearest in cash that agrees, and then the oldest", !waiting || !better, s.terms, "took", taken.terms, "before", rival.terms)
 	}
 }
