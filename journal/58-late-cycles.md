@@ -28,3 +28,20 @@ That takes at least eight commits, each after a new cut-off. Bursts of 32 cuts a
 
 Catching up nets the spared obligations again in every cycle, and writes an exception for each. The worst book grows by `obligation_total`, and as much for venues.
 Dated obligations are untouched: their last day is a signed term.
+
+## The attempt to break it
+
+No timely cycle was found spared. A hundred random histories, with cuts at every step, halts, deadlines, holds, small totals, changes of the carry limit and the switch, were held against a client's view
+and audited, with a restore before each block (`TestRandomOutagesAreLateOnlyAsAClientSeesThem`). On 15 processes with five-minute cycles, an unfunded trade was still carried after outages of 2 and 60 hours, so their backlogs did not fill the score.
+
+One fault was found. A status followed an undated trade through every cycle that had carried it, which the carry limit used to bound. After 60 hours that was 720 reads for each, for good.
+It now walks 8 cycles and halves the rest (`TestAStatusOfWhatWasCarriedThroughAnOutageReadsFewCycles`).
+
+These remain, by design:
+
+- The first timely cycle must count, and may close seconds after the service is back. A trade on its last try then has only those seconds.
+- A member that is short only because others failed it is charged for the places all the same. The default portion is 200 among 600 members, beyond a common 120,000.
+- All venues' trades share a member's one portion.
+- Three honest clocks that run ahead of a client's by more than a commit takes to reach it can, with two liars, make a cycle late that the client finds just in time.
+
+Not tried: a corrupt ledger or lying authorities on real processes, and a repair of the schedule beyond the simulator's seeds.

@@ -311,3 +311,16 @@ These are their author's own account, and await a second reader.
 | The fakes of `TestAMandateIsAnsweredWhateverTwoAuthoritiesDo` answer a read | Yes. They panicked on one, so the test demanded "in force" from three beside two who deny it, which is [the bug](../bugs/sdk-overtaken-mandate-called-in-force.md). | Yes. The faults and every assertion are the same. |
 | `offline.txtar` and `TestWhatASpreadsheetWritesIsReadAndWrittenBack` name `desk` as ignored, and the latter puts an apostrophe before an id's space | They pinned the dropping of columns, and a stray space as part of an id. | Yes. They expect the same values. |
 | `withdrawals.txtar` expects "barred" for a withdrawal that overtakes its side | It expected "withdrawn" of a side that did not exist. | Yes. The late side must still be refused. |
+
+## With late cycles, the nearest cash and first payments
+
+By somebody who wrote none of these changes. The two repairs are this reader's own, and await another.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `korvane check` lets a late cycle go uncounted | The workload format allows that. | Yes. It takes lateness from the record alone, as the format defines it. With no late cycle it judges as before. |
+| The simulator and the independent judge add the cycles that the council calls late | The rule changed. | Yes. Each holds that word against its own sight of cuts and commits, and demands the exact cycle of a rejection. |
+| The independent judge demanded the nearest cash in every version | **The new one was.** It would have failed a right match in version 1, and passed a wrong one. | Now yes. It goes by the version, and takes either rule only where the record cannot tell. |
+| The hostile book's test was pinned to version 1 | It holds cycle 1 open past the next cut-off, so version 2 rightly carried the book on. | **No**, for today's rules had lost the test. It now runs in version 2, with the same first cut-off, book and assertions. The second cut-off is ten minutes later. |
+| The tests of retention, of many days and of governance foresee late cycles | They counted them as tries. | Yes. Each still expects one exact outcome. |
+| The test of the account limit runs in version 1 | The rule changed. | Yes. Version 2 has its own, with more steps. |
