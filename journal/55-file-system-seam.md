@@ -32,7 +32,28 @@ A test holds it to the real disk, step for step, when no fault is set.
 It is kinder than a real disk in three ways. A page that was written twice survives as its last version or its synced one, never the one between. A failed sync of a folder
 loses nothing. A mapping is a copy, so it sees no later rot, and an unreadable page in it is zeros and raises no fault.
 
+## Old bugs put back
+
+Five were chosen after the disk was built and before any was tried, but the faults were written with them in mind: `refuseFiles` aims at the spare file and at merges.
+So this shows that the simulation can reach and judge such bugs, and not that it would have thought of them. Only seeds that deal the fault were played.
+
+| bug | seeds that passed first | what failed |
+| --- | --- | --- |
+| disk-1 | 5 | A ledger never settled again |
+| disk-3 | 5 | Replicas stopped after their disks had room |
+| disk-sound-blocks-dropped | 27 | The run never came to rest |
+| disk-full-merge-called-damage | 2 | Replicas asked for a restart |
+| log-8 | 4 | The run never came to rest |
+
+**disk-1 was missed at first**, in 8 seeds and then in 28. By reading, a small block shares its page with the next, whose sync stores both, and a checkpoint soon covers a lost one. The fault now fails the sync
+of a large block first, and cuts the power within a cycle of the restart. disk-sound-blocks-dropped fell to 3 seeds of 4 with files of 1 MiB. The simulation's are now 16 KiB, which leaves few blocks behind the damage.
+
+A store alone is far cheaper to crash than a network. `simdisk.Lives` gives the block store, the blob store and the archive hundreds of lives in a few seconds, and found disk-1 at the eighth seed, disk-4 at the 27th,
+and a missing sync of a folder or a run within three. It found nothing in the code as it is.
+
 ## What went wrong
+
+The first such test copied the disk and only then marked the crash, so a sync between the two seemed to count. That failed 2 runs of 8 with a loss that was none.
 
 A nil `*os.File` fails each call with an error, and a nil interface panics. The log relied on the first after a failed open, in two places.
 
