@@ -72,6 +72,7 @@ What held:
 
 - Fewer than five operators cannot close any folder. Each path to `Raise` has five verified approvals behind it, or the readiness of honest nodes that saw them.
 - A hostile operator can keep 16 petitions at each authority. The worst list that a hostile authority can send, 784 ballots with the longest notes, took 70 to 110 ms of one goroutine, and only the latest list is read, every 200 ms.
+- In one run by hand, under load, two authorities and a replica of each ledger went back to the real 49ec826 after four approvals, and were left behind. The switch came, nobody had evidence, all four were replaced while they still ran, and the audit passed.
 - An emptied node still saves the peers' checkpoint a moment before it raises its folder. 49ec826 cannot restore that and stops, which is better than what it does on an empty folder.
 
 What remains: the log runs ahead of the state machines, so if the cut follows the switch within a block or two, an authority that is left behind may get both, and sign an instruction by the old rules. That is one of the faults that it counts as.
