@@ -324,3 +324,15 @@ By somebody who wrote none of these changes. The two repairs are this reader's o
 | The hostile book's test was pinned to version 1 | It holds cycle 1 open past the next cut-off, so version 2 rightly carried the book on. | **No**, for today's rules had lost the test. It now runs in version 2, with the same first cut-off, book and assertions. The second cut-off is ten minutes later. |
 | The tests of retention, of many days and of governance foresee late cycles | They counted them as tries. | Yes. Each still expects one exact outcome. |
 | The test of the account limit runs in version 1 | The rule changed. | Yes. Version 2 has its own, with more steps. |
+
+## With the simulation of whole nodes
+
+These are their author's own account, and await a second reader. All are in test/independent, but for the last.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The judge demands lateness only from protocol version 2, and forbids it before | Yes, for a network that switches. | Yes. Runs on real processes start at version 2. |
+| A run need not come to rest, nor a motion be enacted, after a note that the fault budget was exceeded | It is a new kind of run. | Yes. Only a simulated fault writes that note. |
+| A motion to switch the version need not be enacted by the next cut | It also waits for every node. | Yes. G7 has rules of its own, and the run waits for the switch. |
+| The last reads skip sides if none was sent, and the new venue if it was never admitted | They took every actor for granted. | Yes. A run on real processes has both. |
+| The adversary forges no "other venue" where there is only one | Yes. It reported a true batch as a breach. | Yes. Its own test has several, and demands that this attack is made. |

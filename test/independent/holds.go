@@ -55,7 +55,12 @@ func (r *run) holdTrade(dice *rand.Rand, twist int) {
 	case 1: // The release races a cut, and the old hold is replayed.
 		n := r.known()
 		sleep(r.ctx, until(n.cutoff(n.open(now())))-cycle/8+upTo(dice, cycle/4))
-		send(r.modification(o, holder, 1, false))()
+		release := r.modification(o, holder, 1, false)
+		if r.world != nil && dice.IntN(2) == 0 { // Nobody here is short, so the mark must change nothing.
+			release.Urgent = true
+			r.signSide(release)
+		}
+		send(release)()
 		send(hold)()
 	case 2: // A release races another hold for one version.
 		sleep(r.ctx, upTo(dice, cycle))
