@@ -25,6 +25,7 @@ func main() {
 	flag.DurationVar(&cycle, "cycle", cycle, "time between cut-offs; the faults last longer with it")
 	flag.IntVar(&s.days, "days", 2*fewestDays, "how many days pass with -play days")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
+	flag.BoolVar(&s.firstVersion, "switch", false, "start the market at protocol version 1, and switch to version 2 amid the faults")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
 	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that the market's day ends after so long; there is then no SDK, audit or handover")
 	cycles := flag.Int("cycles", 288, "cycles with -play scale")
@@ -48,6 +49,12 @@ func main() {
 		})
 		if s.scene != market {
 			err = errors.New("-midnight is only for the market")
+		}
+	}
+	if s.firstVersion {
+		s.agenda = append(slices.Clone(agenda), (*run).switchVersion)
+		if s.scene != market {
+			err = errors.New("-switch is only for the market")
 		}
 	}
 	flag.Visit(func(f *flag.Flag) {

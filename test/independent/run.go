@@ -157,6 +157,9 @@ func play(ctx context.Context, s settings) (err error) {
 	default:
 		return fmt.Errorf("there is nothing to play by the name %q", s.scene)
 	}
+	if s.firstVersion {
+		g.Version = protocol.FirstVersion
+	}
 	if s.deck == "liars" {
 		nodes, others = shortLog, append(others, adversary, trickling)
 	}

@@ -83,9 +83,6 @@ func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 		},
 	}
 	g.CarryCycles = 1
-	if r.firstVersion {
-		g.Version = protocol.FirstVersion
-	}
 	r.programs = map[string]string{shipped: shipped, adversary: adversary}
 	r.clocks = r.world.SetClocks
 	options.Simulator, options.Binary, options.Relays = r.world, shipped, false
