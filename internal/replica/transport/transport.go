@@ -271,14 +271,19 @@ func (m *Transport) Start() error {
 	return nil
 }
 
-// Close implements [Network].
-func (m *Transport) Close() error {
+// Stop is Close, but waits for nothing.
+func (m *Transport) Stop() {
 	m.linking.Lock()
+	defer m.linking.Unlock()
 	m.stop()
-	m.linking.Unlock()
 	if m.listener != nil {
 		m.listener.Close()
 	}
+}
+
+// Close implements [Network].
+func (m *Transport) Close() error {
+	m.Stop()
 	m.goroutines.Wait()
 	m.serving.Lock()
 	defer m.serving.Unlock()

@@ -73,7 +73,7 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Host.AtExit(func() { links.Close() })
+	c.Host.AtExit(links.Stop)
 	s := &Router{Network: links, config: c}
 	s.routes.Store(new(placement.Map))
 	for at, peer := range peers {
