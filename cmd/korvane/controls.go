@@ -22,7 +22,7 @@ var fileFlagNames = []string{"ignore-columns", "expect-rows", "expect-cash"}
 
 func (o *fileFlags) takeFile(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringSliceVar(&o.ignore, "ignore-columns", nil, "the `names` of a file's columns that are not to be read")
+	flags.StringSliceVar(&o.ignore, "ignore-columns", nil, "the `names`, or numbers, of a file's columns that are not to be read")
 	flags.IntVar(&o.expectRows, "expect-rows", 0, "do nothing unless the file has so many `rows`")
 	flags.StringVar(&o.expectCash, "expect-cash", "", "do nothing unless the file's cash adds up to this `amount` of minor units")
 	annotate(cmd, aboveZero, "expect-rows")

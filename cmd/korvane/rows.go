@@ -29,6 +29,8 @@ type rowFlags struct {
 	kind tradefile.Kind
 	// fillsTerms says that the command gives the rows of a file those of fillingFlags that they lack.
 	fillsTerms bool
+	// worksOffline says that the command does without the authorities if they are out of reach.
+	worksOffline bool
 }
 
 // fillingFlags are the terms that sign applies to a whole file.
@@ -94,7 +96,16 @@ func (r *rowFlags) giveTerms(cmd *cobra.Command) {
 func (r *rowFlags) given(cmd *cobra.Command) bool { return r.key != "" && cmd.Flags().Changed(r.key) }
 
 // read returns the one row that the flags describe, or else those of a file.
-func (r *rowFlags) read(c *caller, args []string) (f *tradefile.File, err error) {
+func (r *rowFlags) read(c *caller, args []string) (*tradefile.File, error) {
+	f, err := r.parse(c, args)
+	if err != nil {
+		return nil, err
+	}
+	return f, c.keepSavedIDs(c.cmd.Context(), f, r)
+}
+
+// parse is read without a look at what is saved.
+func (r *rowFlags) parse(c *caller, args []string) (f *tradefile.File, err error) {
 	r.AcceptByMS, err = tradefile.ParseTime(r.acceptBy)
 	if err != nil {
 		return nil, usageErrorf("--accept-by: %w", err)
@@ -113,9 +124,12 @@ func (r *rowFlags) read(c *caller, args []string) (f *tradefile.File, err error)
 
 // readToAct is read for a command that signs the rows. It refuses a file with repeats, and names a trade date that it has assumed.
 func (r *rowFlags) readToAct(c *caller, args []string) (*tradefile.File, error) {
-	f, err := r.read(c, args)
+	f, err := r.parse(c, args)
 	if err == nil {
 		err = refuseRepeats(f, everyRow)
+	}
+	if err == nil {
+		err = c.keepSavedIDs(c.cmd.Context(), f, r)
 	}
 	if err == nil && r.given(c.cmd) && !c.cmd.Flags().Changed("trade-date") {
 		err = c.assume("trade-date", r.TradeDate)
@@ -143,7 +157,9 @@ func (r *rowFlags) readFile(c *caller, args []string) (_ *tradefile.File, err er
 	if err != nil {
 		return nil, err
 	}
-	f, err := tradefile.Parse(name, data, tradefile.Options{Kind: r.kind, Date: date, Currency: c.network.Currency.Code, Ignore: r.ignore})
+	f, err := tradefile.Parse(name, data, tradefile.Options{
+		Kind: r.kind, Date: date, Currency: c.network.Currency.Code, Ignore: r.ignore, SignatureHolds: c.signatureChecker(cmd.Context()),
+	})
 	if err != nil {
 		return nil, err
 	}

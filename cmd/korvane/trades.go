@@ -33,7 +33,7 @@ const (
 
 func signCommand() *cobra.Command {
 	var c caller
-	o := rowFlags{fillsTerms: true}
+	o := rowFlags{fillsTerms: true, worksOffline: true}
 	var cancel bool
 	var parts uint8
 	cmd := &cobra.Command{
@@ -90,7 +90,7 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 			row.LastDay = cmp.Or(row.LastDay, o.LastDay)
 			row.AcceptByMS = cmp.Or(row.AcceptByMS, o.AcceptByMS)
 			row.MayHold = row.MayHold || o.MayHold
-			if cancel && !row.Cancel {
+			if cancel && (!row.Cancel || c.signedAsTrade(row.Obligation)) {
 				row.Obligation = row.Cancellation()
 			}
 		}
@@ -100,7 +100,7 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 
 func countersignCommand() *cobra.Command {
 	var c caller
-	var file rowFlags
+	file := rowFlags{worksOffline: true}
 	var cancel bool
 	cmd := &cobra.Command{
 		Use:   "countersign [FILE]",

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Fold returns what all spellings of a column's name have in common: "Settlement Date", settlementDate and settlement_date fold alike.
@@ -22,6 +24,11 @@ func isBlank(r rune) bool { return unicode.IsSpace(r) || r == '\u200b' || r == '
 
 // Trim takes the spaces off a cell.
 func Trim(cell string) string { return strings.TrimFunc(cell, isBlank) }
+
+var plainSpaces = strings.NewReplacer("\u00a0", " ", "\u2007", " ", "\u202f", " ")
+
+// Tidy returns one text for all those that look alike in a spreadsheet: trimmed, with plain spaces and composed accents.
+func Tidy(cell string) string { return norm.NFC.String(plainSpaces.Replace(Trim(cell))) }
 
 var scientific = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
 
@@ -43,9 +50,9 @@ func Expand(cell string, vouched bool) string {
 }
 
 // Inert returns a text as a cell. It puts an apostrophe before one that a spreadsheet would run, or that a reader
-// would trim or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.
+// would tidy or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.
 func Inert(text string) string {
-	if strings.IndexAny(text, "=+-@'") == 0 || Trim(text) != text || Rounded(text) {
+	if strings.IndexAny(text, "=+-@'") == 0 || Tidy(text) != text || Rounded(text) {
 		return "'" + text
 	}
 	return text

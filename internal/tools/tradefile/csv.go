@@ -55,7 +55,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 	for i, name := range header {
 		c, known := columnNamed[textfile.Fold(name)]
 		switch {
-		case name == "", f.options.ignores(name), outcomes && slices.Contains(outcomeNotes, textfile.Fold(name)):
+		case name == "", f.options.ignores(name), f.options.ignoresNumber(i + 1), outcomes && slices.Contains(outcomeNotes, textfile.Fold(name)):
 		case !known, c >= parts && !outcomes, (c == Reference || c == Tolerance) && f.options.Kind == Trades:
 			unknown = append(unknown, fmt.Sprintf("column %d (%.80q)", i+1, name))
 		case f.fields[c] > 0, c == AcceptBy && f.fields[acceptByMS] > 0, c == acceptByMS && f.fields[AcceptBy] > 0:
@@ -65,7 +65,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		}
 	}
 	required := []Column{TradeDate, TradeID, Buyer, Seller, ISIN, Quantity, Cash}
-	if f.options.Kind.sides() {
+	if f.options.Kind.OfSides() {
 		required[1] = Reference
 	}
 	var needed []string
@@ -91,39 +91,61 @@ func (f *File) checkWidth(line int, cells, header []string) error {
 		switch named := i < len(header) && header[i] != ""; {
 		case named && i >= len(cells), i >= len(header) && textfile.Trim(cells[i]) != "":
 			return fmt.Errorf("%s, line %d, column %d: the row has %d columns, and the header %d", f.Name, line, i+1, len(cells), len(header))
-		case !named && i < len(cells) && textfile.Trim(cells[i]) != "":
-			return fmt.Errorf("%s, line %d, column %d: %.80q is in a column that has no name", f.Name, line, i+1, cells[i])
+		case !named && i < len(cells) && textfile.Trim(cells[i]) != "" && !f.options.ignoresNumber(i+1):
+			return fmt.Errorf("%s, line %d, column %d: %.80q is in a column that has no name: if it does not matter, give its number in --ignore-columns", f.Name, line, i+1, cells[i])
 		}
 	}
 	return nil
 }
 
+// parseCells fills in a row. If that needs any doubt resolved, a signature that holds decides.
 func (f *File) parseCells(row *Row, cells []string) {
-	filled := func(c Column) bool { return f.fields[c] > 0 && textfile.Trim(cells[f.fields[c]-1]) != "" }
-	r := cellReader{Row: row, signed: filled(BuyerSignature) || filled(SellerSignature), currency: f.options.Currency}
+	plain := f.readCells(cellReader{Row: *row}, cells)
+	if plain.Signed() && (plain.Fault != nil || plain.tidied) && f.options.SignatureHolds != nil {
+		for _, verbatim := range []bool{false, true} {
+			r := f.readCells(cellReader{Row: *row, vouched: true, verbatim: verbatim}, cells)
+			if r.Fault == nil && f.options.SignatureHolds(&r.Obligation) {
+				*row = r.Row
+				return
+			}
+		}
+	}
+	*row = plain.Row
+	if row.Fault == nil && (plain.written.TradeID != row.TradeID || plain.written.Reference != row.Side.Reference) {
+		row.Written = &plain.written
+	}
+}
+
+func (f *File) readCells(r cellReader, cells []string) *cellReader {
+	r.currency = f.options.Currency
 	for c, field := range f.fields {
 		if field == 0 {
 			continue
 		}
-		if err := r.set(Column(c), cells[field-1]); err != nil && row.Fault == nil {
-			row.Fault = f.Errorf(row, Column(c), "%.80q %w", cells[field-1], err)
+		if err := r.set(Column(c), cells[field-1]); err != nil && r.Fault == nil {
+			r.Fault = f.Errorf(&r.Row, Column(c), "%.80q %w", cells[field-1], err)
 		}
 	}
-	row.takeWhole(r.partOf)
+	r.takeWhole(r.partOf)
+	return &r
 }
 
-// A cellReader fills in one row.
+// A cellReader is one way of reading a row.
 type cellReader struct {
-	*Row
-	signed   bool
-	currency string
-	partOf   protocol.PartOf
+	Row
+	// vouched takes the zeros of an exponent to be exact, and verbatim takes ids and names as they stand.
+	vouched, verbatim bool
+	currency          string
+
+	partOf  protocol.PartOf
+	written IDs
+	tidied  bool // some id or name is not its cell
 }
 
 // set sets one of the row's fields. Its error is to follow the cell's text.
 func (r *cellReader) set(c Column, cell string) (err error) {
 	const minorUnits = "minor units, such as cents"
-	switch text := textfile.Expand(textfile.Trim(cell), r.signed); c {
+	switch text := textfile.Expand(textfile.Trim(cell), r.vouched); c {
 	case TradeDate:
 		r.TradeDate, err = parseDate(text)
 	case SettlementDate:
@@ -135,15 +157,15 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case acceptByMS:
 		r.AcceptByMS, err = parseAmount(orZero(text), "Unix milliseconds")
 	case TradeID:
-		r.TradeID, err = r.parseName(cell)
+		r.TradeID, r.written.TradeID, err = r.parseID(cell)
 	case Reference:
-		r.Side.Reference, err = r.parseName(cell)
+		r.Side.Reference, r.written.Reference, err = r.parseID(cell)
 	case Buyer:
-		r.Buyer, err = r.parseName(cell)
+		r.Buyer, _ = r.parseName(cell, textfile.Trim)
 	case Seller:
-		r.Seller, err = r.parseName(cell)
+		r.Seller, _ = r.parseName(cell, textfile.Trim)
 	case Venue:
-		r.Venue, err = r.parseName(cell)
+		r.Venue, _ = r.parseName(cell, textfile.Trim)
 	case ISIN:
 		r.ISIN = textfile.Trim(cell)
 	case Quantity:
@@ -176,16 +198,29 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	return err
 }
 
-// parseName takes stray spaces off an id or a name, unless an apostrophe or a signature vouches for them.
-func (r *cellReader) parseName(cell string) (string, error) {
-	if text, ok := textfile.Literal(cell); ok || r.signed && textfile.Trim(cell) != "" {
-		return text, nil
+// parseName tidies an id or a name, unless it is exact because an apostrophe comes first.
+func (r *cellReader) parseName(cell string, tidy func(string) string) (text string, exact bool) {
+	if r.verbatim {
+		return cell, true
 	}
-	text, literal := textfile.Literal(textfile.Trim(cell))
-	if !literal && textfile.Rounded(text) {
-		return text, errors.New("is a number that a spreadsheet has rounded: export the column as text, or put an apostrophe first if this is meant")
+	text, exact = textfile.Literal(cell)
+	if !exact {
+		text, exact = textfile.Literal(tidy(cell))
 	}
-	return text, nil
+	r.tidied = r.tidied || text != cell
+	return text, exact
+}
+
+// parseID also returns what else the cell may mean. A list of outcomes is ours, so its apostrophes leave no doubt.
+func (r *cellReader) parseID(cell string) (id, written string, _ error) {
+	id, exact := r.parseName(cell, textfile.Tidy)
+	switch {
+	case !exact && textfile.Rounded(id):
+		return id, id, errors.New("is a number that a spreadsheet has rounded: export the column as text, or put an apostrophe first if this is meant")
+	case exact && r.Outcome:
+		return id, id, nil
+	}
+	return id, cell, nil
 }
 
 func (r *cellReader) parseYesOrNo(c Column, text string) (bool, error) {

@@ -25,7 +25,7 @@ func (f *File) parseJSON(text []byte) {
 		row := Row{Line: number}
 		if err := f.parseObject(&row, line); err != nil {
 			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
-		} else if row.OneSided() && !f.options.Kind.sides() {
+		} else if row.OneSided() && !f.options.Kind.OfSides() {
 			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
 		}
 		f.Rows = append(f.Rows, row)

@@ -79,7 +79,7 @@ func TestAStraySpaceMakesNoSecondIdentity(t *testing.T) {
 }
 
 func TestEveryIDIsWrittenAsTextAndReadBack(t *testing.T) {
-	for _, id := range []string{"-4711", "=1+1", "'", "'-1", "'a", " T", "T ", "2.02701E+15"} {
+	for _, id := range []string{"-4711", "=1+1", "'", "'-1", "'a", " T", "T ", "2.02701E+15", "e\u0301", "a\u00a0b"} {
 		written := File{CSV: true, Rows: []Row{{Obligation: protocol.Obligation{Identity: protocol.Identity{TradeID: id, Buyer: id}}}}}
 		var text bytes.Buffer
 		if err := written.Write(&text); err != nil {
@@ -91,11 +91,31 @@ func TestEveryIDIsWrittenAsTextAndReadBack(t *testing.T) {
 	}
 }
 
-func TestOnlyASignatureVouchesForTheZerosOfAnExponent(t *testing.T) {
-	for signature, want := range map[string]uint64{"": 0, strings.Repeat("B", 85) + "A==": 990000} {
-		row, err := first("buyer_signature,"+header+signature+",20270104,T,a,b,X,1,9.9E+05", Options{})
-		if row.Cash != want || (err == nil) != (want != 0) {
-			t.Errorf("with the signature %q the cash is %d: %v", signature, row.Cash, err)
+func TestOnlyASignatureThatHoldsVouchesForTheZerosOfAnExponent(t *testing.T) {
+	signature := strings.Repeat("B", 85) + "A=="
+	options := Options{SignatureHolds: func(o *protocol.Obligation) bool { return o.Cash == 990000 }}
+	for _, c := range []struct {
+		signature, cash string
+		want            uint64
+	}{{"", "9.9E+05", 0}, {signature, "9.9E+05", 990000}, {signature, "9.8E+05", 0}} {
+		row, err := first("buyer_signature,"+header+c.signature+",20270104,T,a,b,X,1,"+c.cash, options)
+		if row.Cash != c.want || (err == nil) != (c.want != 0) {
+			t.Errorf("%v: the cash is %d: %v", c, row.Cash, err)
 		}
+	}
+}
+
+func TestIDsThatLookAlikeAreOne(t *testing.T) {
+	for _, id := range []string{"e\u0301 1", "é\u00a01", " é 1"} {
+		row, err := first(header+"20270104,"+id+",a,b,X,1,1", Options{})
+		if err != nil || row.TradeID != "é 1" || row.Written == nil || row.Written.TradeID != id {
+			t.Errorf("%+q is read as %+q, written as %v: %v", id, row.TradeID, row.Written, err)
+		}
+	}
+}
+
+func TestAColumnWithoutANameIsIgnoredByItsNumber(t *testing.T) {
+	if row, err := first(","+header+"0,20270104,T,a,b,X,1,1", Options{Ignore: []string{"1"}}); err != nil || row.TradeID != "T" {
+		t.Fatal(row, err)
 	}
 }

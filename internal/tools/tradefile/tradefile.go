@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/protocol"
@@ -27,7 +28,8 @@ const (
 	SavedTrades
 )
 
-func (k Kind) sides() bool { return k == Sides || k == NewSides }
+// OfSides reports whether the rows are sides.
+func (k Kind) OfSides() bool { return k == Sides || k == NewSides }
 
 // Options say how to read a file.
 type Options struct {
@@ -36,8 +38,14 @@ type Options struct {
 	Date protocol.Date
 	// Currency is the one that a row may name.
 	Currency string
-	// Ignore names the columns that are not to be read.
+	// Ignore has the names, or the numbers from 1, of the columns that are not to be read.
 	Ignore []string
+	// SignatureHolds reports whether a party has signed just this. Without it, a signature vouches for nothing.
+	SignatureHolds func(*protocol.Obligation) bool
+}
+
+func (o *Options) ignoresNumber(column int) bool {
+	return slices.Contains(o.Ignore, strconv.Itoa(column))
 }
 
 func (o *Options) ignores(name string) bool {
@@ -65,9 +73,14 @@ type Row struct {
 	// Outcome says that the row is from a list of outcomes, which has a trade once for each cycle and part, and lacks some terms.
 	// If it is OfPart, it has the amounts of the whole trade.
 	Outcome, OfPart bool
+	// Written has the ids as they stand in the file, if they have been tidied and no signature says which was meant.
+	Written *IDs
 
 	denied uint32 // a bit for each column in which the row says false
 }
+
+// IDs are the parts of a row's name that its parties choose freely.
+type IDs struct{ TradeID, Reference string }
 
 // Signed reports whether the row bears a party's signature.
 func (r *Row) Signed() bool {

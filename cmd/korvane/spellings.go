@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/tradefile"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A CSV file's ids are tidied, while those from flags, JSON or the API are not. So a cell may mean either of two
+// identities. A signature decides which, or else what is saved does.
+
+// signatureChecker returns signatureHolds, which fetches the amendments the first time that the keys at hand do not do.
+func (c *caller) signatureChecker(ctx context.Context) func(*protocol.Obligation) bool {
+	refresh := sync.OnceFunc(func() {
+		ctx, cancel := c.asideLimit(ctx)
+		defer cancel()
+		_ = c.refresh(ctx) // Without them, the row is read as if it were unsigned.
+	})
+	return func(o *protocol.Obligation) bool {
+		if c.signatureHolds(o) {
+			return true
+		}
+		refresh()
+		return c.signatureHolds(o)
+	}
+}
+
+// signatureHolds reports whether either party has signed a row, with any key that it has had.
+func (c *caller) signatureHolds(o *protocol.Obligation) bool {
+	digest := c.network.ObligationDigest(o)
+	for _, party := range []protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
+		member, known := c.network.Member(o.Name(party))
+		if !known || *o.Signature(party) == (edsig.Signature{}) {
+			continue
+		}
+		for version := range c.network.ConfigVersion + 1 {
+			isNew := version == 0 || !c.network.SameKey(member, version-1, version)
+			if isNew && c.network.MemberKeyAt(member, version).Verify(digest, *o.Signature(party)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// signedAsTrade reports whether a cancellation bears the signatures of its trade, as when an agreed row has been marked by hand.
+func (c *caller) signedAsTrade(cancellation protocol.Obligation) bool {
+	cancellation.Cancel = false
+	return c.signatureHolds(&cancellation)
+}
+
+// keepSavedIDs gives a row its ids back as they are written, if something is saved under those. Tidied, a retry
+// would be a second trade, and a cancellation would miss.
+func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, flags *rowFlags) error {
+	var doubtful []*tradefile.Row
+	for i := range f.Rows {
+		if row := &f.Rows[i]; row.Written != nil && (c.isVenue() || row.PartyOf(c.member) != 0) {
+			doubtful = append(doubtful, row)
+		}
+	}
+	if len(doubtful) == 0 || flags.worksOffline && !c.isOnline(ctx) {
+		return nil
+	}
+	for rows := range slices.Chunk(doubtful, rowsPerStep) {
+		ids := make([]protocol.SideID, len(rows))
+		for i, row := range rows {
+			ids[i] = protocol.SideID{Identity: row.Identity, From: row.PartyOf(c.member), Reference: row.Written.Reference}
+			ids[i].TradeID = row.Written.TradeID
+			if c.isVenue() && !row.Signed() {
+				ids[i].Venue = cmp.Or(row.Venue, c.member)
+			}
+		}
+		saved, err := c.areSaved(ctx, ids, flags.kind.OfSides())
+		if err != nil {
+			return beforeWriting(err)
+		}
+		for i, row := range rows {
+			if saved[i] {
+				row.TradeID = ids[i].TradeID
+				row.Side.Reference = ids[i].Reference
+			}
+		}
+	}
+	return nil
+}
+
+func (c *caller) isOnline(ctx context.Context) bool {
+	ctx, cancel := c.asideLimit(ctx)
+	defer cancel()
+	_, err := c.connections.LastCommitted(ctx)
+	return err == nil
+}
+
+// areSaved says of each name whether a side has arrived under it, or else whether a trade is saved under its identity.
+func (c *caller) areSaved(ctx context.Context, ids []protocol.SideID, sides bool) (saved []bool, _ error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	if sides {
+		statuses, err := c.SideStatus(ctx, ids...)
+		for _, s := range statuses {
+			saved = append(saved, s.State != "" && s.State != client.Unknown && s.State != client.Forgotten)
+		}
+		return saved, err
+	}
+	identities := make([]protocol.Identity, len(ids))
+	for i := range ids {
+		identities[i] = ids[i].Identity
+	}
+	statuses, err := c.Status(ctx, identities...)
+	for _, s := range statuses {
+		saved = append(saved, s.FirstCycle > 0)
+	}
+	return saved, err
+}
