@@ -35,3 +35,8 @@ Two tests that call the page's panels directly were given the new form of their 
 ## Cost
 
 Listing a cycle's shortfalls reads the trail of each page with open dated obligations, outside the council's loop. The console asks once for each cycle.
+
+## The attempt to break it
+
+By reading, and by following each place that shows an amount lacked. The list took an account's newest amount, so a new trade that lacked 2 hid a dated one that lacked 7,
+under the heading "Short by up to". It now gives the largest that is known, with its cycle. The two changed browser tests are as strict.

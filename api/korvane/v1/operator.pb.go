@@ -1076,13 +1076,13 @@ type ShortAccount struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	// Its largest shortfall for any one obligation in lacked_cycle.
+	// Its largest known shortfall for any one obligation, which was in lacked_cycle.
 	Lacked   uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
 	Carried  uint64 `protobuf:"varint,4,opt,name=carried,proto3" json:"carried,omitempty"`
 	Rejected uint64 `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// It was short only because others did not pay or deliver to the member.
 	KnockOn bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
-	// This is an earlier cycle than was asked for if the obligations are all dated, and have failed unchanged since.
+	// This is an earlier cycle than was asked for if that obligation is dated, and has failed unchanged since.
 	LackedCycle   uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

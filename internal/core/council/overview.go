@@ -61,8 +61,8 @@ func (c *Council) Locks(ledger protocol.Group) ([]protocol.Leg, protocol.Outcome
 // A ShortAccount is an account for want of which a cycle left obligations out.
 type ShortAccount struct {
 	Account protocol.Account
-	// ShortfallAmount is the most that it lacked for any one of them in AmountCycle. That is an earlier cycle if they are
-	// all dated and have failed unchanged since, for no later amount is kept.
+	// ShortfallAmount is the most that it is known to have lacked for any one of them, which was in AmountCycle. That is
+	// an earlier cycle if that one is dated and has failed unchanged since, for no later amount is kept.
 	ShortfallAmount   int64
 	AmountCycle       uint64
 	Carried, Rejected uint64
@@ -83,7 +83,7 @@ func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAcc
 			a = &ShortAccount{Account: o.ShortfallAmount.Account}
 			accounts[a.Account] = a
 		}
-		if cmp.Or(cmp.Compare(o.Cycle, a.AmountCycle), cmp.Compare(o.ShortfallAmount.Amount, a.ShortfallAmount)) > 0 {
+		if cmp.Or(cmp.Compare(o.ShortfallAmount.Amount, a.ShortfallAmount), cmp.Compare(o.Cycle, a.AmountCycle)) > 0 {
 			a.ShortfallAmount = o.ShortfallAmount.Amount
 			a.AmountCycle = o.Cycle
 			a.KnockOn = o.KnockOn
