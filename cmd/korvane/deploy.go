@@ -143,8 +143,8 @@ func readSecurities(path string, g *protocol.Genesis) error {
 	g.FaceValues = map[string]uint64{}
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(strings.NewReplacer(",", " ", ";", " ").Replace(line))
-		if len(fields) == 0 {
+		fields := strings.Fields(strings.NewReplacer(",", " ", ";", " ", `"`, " ").Replace(line))
+		if names := textfile.Fold(strings.Join(fields, "")); len(fields) == 0 || names == "isin" || names == "isinfacevalue" {
 			continue
 		}
 		if !protocol.IsISIN(fields[0]) {

@@ -304,13 +304,21 @@ instead of 1 s, since a bare quorum now waits 2 s for the rest. With 1 s its two
 
 ## With members' files and answers
 
-These are their author's own account, and await a second reader.
+These are their author's own account. A second reader found them as strict, and also the two browser tests whose input took a new form.
 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
 | The fakes of `TestAMandateIsAnsweredWhateverTwoAuthoritiesDo` answer a read | Yes. They panicked on one, so the test demanded "in force" from three beside two who deny it, which is [the bug](../bugs/sdk-overtaken-mandate-called-in-force.md). | Yes. The faults and every assertion are the same. |
 | `offline.txtar` and `TestWhatASpreadsheetWritesIsReadAndWrittenBack` name `desk` as ignored, and the latter puts an apostrophe before an id's space | They pinned the dropping of columns, and a stray space as part of an id. | Yes. They expect the same values. |
 | `withdrawals.txtar` expects "barred" for a withdrawal that overtakes its side | It expected "withdrawn" of a side that did not exist. | Yes. The late side must still be refused. |
+
+That reader changed three more, which await a second reader.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `members.txtar` lets a retry say that its trade has ended | Yes. It failed if the cycle settled before the retry. | Yes. It wants the same answer and proof. |
+| The test of an exponent's zeros needs a signature that holds | Yes. It pinned trust in any 64 bytes. | Stricter, by one case. |
+| `TestAnAccountIsListedForAsLongAsItIsShort` expects the larger amount, with its cycle | Yes. It pinned "up to 2" for an account that lacked 7. | Yes. The figures are still exact. |
 
 ## With late cycles, the nearest cash and first payments
 
