@@ -38,6 +38,9 @@ func (all *Followers) Progress() (height, applied uint64, proposer protocol.Node
 // prune keeps the log since every state machine's oldest checkpoint, so that any checkpoint on offer
 // can be used, here or by a peer.
 func (all *Followers) prune() {
+	if all.needsItsBlocks() {
+		return
+	}
 	below := all.siblings.Floor()
 	for _, f := range all.byName {
 		if f.awaited() {

@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/heads"
+	"korvane.example/korvane/protocol"
 )
 
 // auditLookPatience is how long the guard of the heads waits for an audit record, which may have to be repaired first.
@@ -58,6 +59,12 @@ func (s *Self) Lack() (heads.Lack, bool) {
 		return heads.Lack{}, false
 	}
 	return s.heads.Lack()
+}
+
+// needsItsBlocks reports whether an authority has yet to hear from a ledger in this run. The council's audit log has
+// no batches, so only a block can then show that acknowledged trades were lost.
+func (s *Self) needsItsBlocks() bool {
+	return s.Group == protocol.Council && s.heads != nil && !s.heads.Heard()
 }
 
 // awaitHeads is the part of the signing guard that asks the other groups. A node with a mirror goes by its source.

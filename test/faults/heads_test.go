@@ -182,3 +182,47 @@ func TestOutsidersCanTellThatAllFifteenWentBack(t *testing.T) {
 		s.wantText(run("audit", "--history", before), "0 ", "1 settled")
 	})
 }
+
+// The replicas share a site, and so have heard each other long before their links to the council are made.
+func TestARestoredLedgerWaitsForADistantCouncil(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("distant council")
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog"), RTT: 400 * time.Millisecond}, 0, func(s *story) {
+		s.each(s.Local.Backup, reserve...)
+		s.mintCash("lost", 70)
+		s.awaitHeadsKept(reserve)
+		s.restoreBackups(reserve)
+		s.each(s.Local.StartNode, reserve...)
+		s.awaitStopped(reserve, false)
+		for _, id := range reserve {
+			if s.logged(id, `msg="caught up"`) > 1 {
+				s.failf("%s signed and answered before the council had answered it", id)
+			}
+		}
+	})
+}
+
+// The council's audit log has no batches, so only a block can show that this trade is lost.
+func TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("council out of reach")
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog"), Relays: true}, 0, func(s *story) {
+		s.wantAnswer(s.trade("kept", s.Network.Day(1), 10), protocol.Answer{Cycle: 1}, client.Pending)
+		s.each(s.Local.Backup, authorities...)
+		s.wantAnswer(s.trade("acknowledged", s.Network.Day(1), 10), protocol.Answer{Cycle: 1}, client.Pending)
+		s.awaitHeadsKept(authorities)
+		s.restoreBackups(authorities)
+		s.must(s.Local.Partition(authorities...))
+		s.start(authorities...)
+		for far := s.height(authorities...) + 160; s.height(authorities...) < far; {
+			s.pad(protocol.Council)
+		}
+		if bases := s.bases(authorities); slices.Max(bases) > 1 {
+			s.failf("the logs begin at %v before any ledger has answered", bases)
+		}
+		s.Local.Heal()
+		s.awaitStopped(authorities, true)
+	})
+}

@@ -45,6 +45,7 @@ type answer struct {
 	err   error
 	run   uint64
 	heads []head
+	epoch uint32 // the latest that was known before they were
 }
 
 // ask puts the question to each keeper whose answer is needed. One whose last answer is not dealt with cannot add to it.
@@ -78,6 +79,7 @@ func (g *Guard) call(ctx context.Context, k *keeper) answer {
 	r := wire.NewReader(reply)
 	a := answer{from: k, run: r.Uint()}
 	g.Hear(r.Bytes())
+	a.epoch = g.Net().Epoch()
 	for range g.group.Size() {
 		heads, _ := wire.Parse(r.Bytes(), readHeads) // A Byzantine seat may have left anything.
 		for _, h := range heads {
@@ -105,6 +107,7 @@ func (g *Guard) hear(a answer) {
 		k.askAfter = time.Now().Add(k.pause)
 		return
 	}
+	g.epoch = min(g.epoch, a.epoch)
 	binding := !k.answered && !g.quorumOf(k.id.Group(), hasAnswered)
 	for _, h := range a.heads {
 		g.wants = append(g.wants, &want{head: h, from: k.id, binding: binding})

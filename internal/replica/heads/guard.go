@@ -62,6 +62,7 @@ type Guard struct {
 	waiters chan chan struct{}
 	lack    atomic.Pointer[Lack]
 	kept    atomic.Uint64 // see Kept
+	heard   atomic.Bool   // see Heard
 
 	mu       sync.Mutex
 	deposits [protocol.Nodes][]byte // of the other groups' seats, as they came

@@ -40,6 +40,7 @@ type past struct {
 	height, pruned uint64
 	forkedAt       uint64 // the first block that differs from the true history, or 0
 	saved          []byte
+	readsFrom      time.Time // until when its audit log cannot be read
 }
 
 func (p past) mark(kind Kind, height uint64) Mark {
@@ -70,6 +71,7 @@ func (w *world) locked(do func()) {
 
 func (n *node) Handle(_ transport.Topic, h func(int, []byte))                { n.handle = h }
 func (n *node) Serve(_ transport.Topic, h func(int, []byte) ([]byte, error)) { n.serve = h }
+func (n *node) Greets(int) bool                                              { return false }
 func (n *node) Alive(to int) bool                                            { return n.reach(to) != nil }
 
 func (n *node) reach(to int) (other *node) {
@@ -124,6 +126,8 @@ func (n *node) Find(m Mark) Finding {
 		return Short
 	case m.Kind == Block && m.Height <= p.pruned:
 		return Forgotten
+	case m.Kind == AuditRecord && time.Now().Before(p.readsFrom):
+		return Pending
 	case m != p.mark(m.Kind, m.Height):
 		return Differs
 	}
@@ -262,11 +266,7 @@ func TestAGroupThatGoesBackStopsUntilItHasItsHead(t *testing.T) {
 			w.start(past{height: 10}, seats(g)...)
 			w.pass(time.Minute)
 			w.want("after the restore", Lack{Height: 20}, seats(g)...)
-			w.change(seats(g), func(n *node) {
-				if n.ready {
-					t.Errorf("%s passed its guard first", n.id)
-				}
-			})
+			w.wantNeverReady(seats(g)...)
 			w.grow(20, seats(g)...)
 			w.pass(2 * beat)
 			w.want("with the blocks", Lack{}, seats(g)...)

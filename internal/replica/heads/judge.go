@@ -11,7 +11,8 @@ import (
 
 const (
 	// A start waits for links to its keepers until linkPatience has passed, and at least linkGrace after it has heard
-	// its own group. It waits for the answers of those that are linked until answerPatience has passed.
+	// its own group. Until answerPatience has passed, it waits for those that are linked or have begun
+	// to link, and to learn whether it has their heads.
 	linkPatience   = time.Second
 	linkGrace      = 500 * time.Millisecond
 	answerPatience = 5 * time.Second
@@ -94,10 +95,16 @@ func (g *Guard) admit(done chan struct{}) {
 // asked reports whether a start has waited enough for the keepers.
 func (g *Guard) asked() bool {
 	linking := time.Since(g.began) < linkPatience || time.Since(g.awaited) < linkGrace
-	return time.Since(g.awaited) >= answerPatience || !slices.ContainsFunc(g.keepers, func(k *keeper) bool {
-		return !k.replied && !g.quorumOf(k.id.Group(), hasReplied) && (linking || k.pause == 0 && g.Links.Alive(int(k.id)))
+	unheard := slices.ContainsFunc(g.keepers, func(k *keeper) bool {
+		return !k.replied && !g.quorumOf(k.id.Group(), hasReplied) &&
+			(linking || g.Links.Greets(int(k.id)) || k.pause == 0 && g.Links.Alive(int(k.id)))
 	})
+	undecided := slices.ContainsFunc(g.wants, func(w *want) bool { return w.binding })
+	return !unheard && !undecided || time.Since(g.awaited) >= answerPatience
 }
+
+// Heard reports whether a quorum of some group of keepers has replied in this run, and their heads have been looked for.
+func (g *Guard) Heard() bool { return g.heard.Load() }
 
 // awaits reports whether some of a keeper's heads have yet to be found.
 func (g *Guard) awaits(k *keeper) bool {
@@ -109,6 +116,7 @@ func (g *Guard) review() {
 	if len(g.wants) > 0 {
 		g.lookForWants()
 	}
+	g.heard.Store(g.anyQuorum(hasReplied))
 	var lack *Lack
 	var lacked []head
 	for _, w := range g.wants {
@@ -188,7 +196,6 @@ func (g *Guard) report(lack *Lack) {
 
 // remember has what the node lacks saved, so that a restart out of the keepers' reach does not let it go on.
 func (g *Guard) remember(lacked []head) {
-
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !slices.EqualFunc(lacked, g.lacked, func(a, b head) bool { return a.Mark == b.Mark }) {

@@ -234,6 +234,7 @@ func (d *dialer) handshake(ctx context.Context, raw net.Conn, secure *overhead.T
 	if greeted != greeting {
 		return 0, errGreeting
 	}
+	d.peer.greetedAt.Store(new(time.Now()))
 	if !turn.take() {
 		return 0, errOvertaken
 	}

@@ -99,6 +99,9 @@ type Network interface {
 	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
 	// It turns false as soon as the peer's connection closes. A node is alive to itself.
 	Alive(peer int) bool
+	// Greets reports whether a node at the peer's address has begun a handshake in the last few seconds.
+	// A distant peer does so several round trips before it is alive. Nothing has been authenticated by then.
+	Greets(peer int) bool
 	// Rest says whether healthy links are to be tested only once a second, which spares an idle
 	// node's processor. Alive then turns false up to a second later.
 	Rest(resting bool)
@@ -185,6 +188,8 @@ type peer struct {
 	out       [lanes]dialer
 	budgets   *budgets
 	room      *room
+
+	greetedAt atomic.Pointer[time.Time] // When its address last greeted a dial of ours.
 
 	silence   atomic.Int32         // Ticks since anything came from it.
 	connected atomic.Bool          // Whether it has an urgent connection to us.
@@ -324,6 +329,16 @@ func (m *Transport) Alive(peer int) bool {
 		return peer == m.self()
 	}
 	return p.connected.Load() && p.silence.Load() < aliveTicks
+}
+
+// Greets implements [Network].
+func (m *Transport) Greets(peer int) bool {
+	p := m.peer(peer)
+	if p == nil {
+		return false
+	}
+	at := p.greetedAt.Load()
+	return at != nil && time.Since(*at) < handshakeTimeout
 }
 
 // Rest implements [Network].
