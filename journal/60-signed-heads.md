@@ -54,6 +54,22 @@ A network founded by 49ec826 was upgraded in nine seats, settled, and went back 
 
 No head was ever renewed in the first build: half a beat was added to the time since the zero time, which overflowed. No older test noticed, since nothing else needs heads. The metric `signed_head_height` shows that state.
 
+## The attempt to break it
+
+| found | cure |
+| --- | --- |
+| A restored ledger 400 ms from the council signed and answered before it had asked. A link takes four round trips, and the replicas share a site, so the second's wait ran out. | A start also waits for a keeper whose address has greeted a dial. A longer wait for all would have delayed every start beside a group that is down. |
+| A council that went on out of reach was never found out once it had pruned, if all that it had lost was acknowledged trades. Its audit log has no batches. | An authority prunes nothing until a ledger has replied in this run. |
+| A forked node passed its start if it could not read the audit record at that moment. | The start waits for the finding, within the same five seconds. |
+| A head of retired keys that was verified just before the handovers came was never verified again, and stopped the node until its next start. | An answer says in which epoch it was verified. |
+
+The review's scripts, on real processes: `ledger_restored.py silent` and `dvp` stop with "lost history". In `disaster.py all` and `ages` the trade is undone, as nothing inside can tell, and `export` refuses to replace the true history.
+`lost3` recovers unaided, and `ledger2` stalls as before. **`disaster.py council` still loses its trade**, for it kills all seven within milliseconds of the acknowledgement. With a pause of 1.5 s the council stops.
+To close that, each acknowledgement would have to wait for a head to be signed and saved by another group, and intake would stop with the ledgers.
+
+Read, with nothing found: every member's call passes the signing guard; two marks at one height are no evidence of equivocation; the log's height counts only synced blocks; `--extends` skims each file that it says it compared.
+
 ## Limits
 
 What was confirmed in the last second before a whole group went back can still be lost unnoticed. So can a fork that stays out of reach until its day is archived.
+A head lapses once too few of its signers hold their seats, which cannot be told from a forgery by retired keys. So to replace two replicas of a stopped ledger can let the other two go on.
