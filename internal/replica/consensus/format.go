@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -11,8 +10,11 @@ import (
 func (s *store) checkFormat() error {
 	base, last := s.span()
 	for _, height := range []uint64{base, last} {
-		_, undecoded := s.block(height)
-		if _, err := s.load(height); err == nil && errors.Is(undecoded, errDamaged) {
+		b, err := s.load(height)
+		if err != nil {
+			continue // Whoever needs the block meets that again.
+		}
+		if _, err := decodeRecord(height, b.record); err != nil {
 			return disk.UnknownFormat(fmt.Sprintf("block %d in %s", height, s.dir))
 		}
 	}

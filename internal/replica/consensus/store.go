@@ -369,8 +369,12 @@ func (s *store) block(height uint64) (Block, error) {
 	if err != nil || b.Height != 0 {
 		return b.Block, err
 	}
+	return decodeRecord(height, b.record)
+}
+
+func decodeRecord(height uint64, record []byte) (Block, error) {
 	var block cmtproto.Block
-	fields, err := split(b.record)
+	fields, err := split(record)
 	if err != nil || len(fields) != 2 || block.Unmarshal(fields[1]) != nil {
 		return Block{}, errDamaged
 	}

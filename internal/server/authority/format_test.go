@@ -14,6 +14,22 @@ import (
 	"korvane.example/korvane/internal/storage/disk"
 )
 
+// Erased flash reads as all ones. The checksum of four such bytes is four more, and the record of searches has that size from cycle 128 on.
+func TestAnErasedFileIsOnlyDamaged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "searches")
+	for size := range 16 {
+		if err := disk.WriteFile(path, bytes.Repeat([]byte{0xff}, size)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := openSearchRecord(path, slog.New(slog.DiscardHandler)); err != nil {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+		if _, sound, err := disk.DecodeNumber(path, bytes.Repeat([]byte{0xff}, size)); sound || err != nil {
+			t.Errorf("a number of %d bytes: %t, %v", size, sound, err)
+		}
+	}
+}
+
 func TestSmallFilesInAnUnknownFormatAreNotTakenForDamaged(t *testing.T) {
 	dir, body := t.TempDir(), bytes.Repeat([]byte{0xff}, 21)
 	sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))

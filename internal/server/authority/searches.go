@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,7 +38,8 @@ func openSearchRecord(path string, log *slog.Logger) (*searchRecord, error) {
 		return nil, err
 	}
 	var attempts []council.AttemptID
-	if len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+	erased := bytes.Count(data, []byte{0xff}) == len(data) // Eight such bytes have a good checksum.
+	if !erased && len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
 		attempts, err = wire.Parse(data[crc32.Size:], func(r *wire.Reader) []council.AttemptID { return wire.List(r, 2, readAttemptID) })
 	}
 	if err != nil {

@@ -43,7 +43,7 @@ func EncodeNumber(n uint64) []byte {
 func DecodeNumber(path string, file []byte) (n uint64, sound bool, _ error) {
 	size := len(file) - crc32.Size
 	switch {
-	case size <= 0 || crc32.ChecksumIEEE(file[:size]) != binary.BigEndian.Uint32(file[size:]):
+	case size < 8 || crc32.ChecksumIEEE(file[:size]) != binary.BigEndian.Uint32(file[size:]):
 		return 0, false, nil
 	case size != 8:
 		return 0, false, UnknownFormat(path)
