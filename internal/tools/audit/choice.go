@@ -17,6 +17,8 @@ import (
 // excluded to the rules, by its own arithmetic. The proposal's digest then shows that this is what the nodes chose.
 type recordedChoice struct {
 	encoded []byte // from the audit record that is being played
+	// passesOver says that the choice leaves an exchange by age unmade, with no excuse but its word that urgent obligations moved others.
+	passesOver bool
 }
 
 // Choose implements council.Chooser.
@@ -25,9 +27,11 @@ func (r *recordedChoice) Choose(book netting.Book, request netting.Request) nett
 	if err != nil {
 		panic(blocked{error: errors.New("an attempt is made, and the history does not say what it excluded")})
 	}
-	if err := checkChoice(book, request, &fit); err != nil {
+	c := newChoice(book, request.Funds, &fit)
+	if err := c.check(request.Rule); err != nil {
 		panic(blocked{error: fmt.Errorf("an attempt's exclusions break the rules: %w", err)})
 	}
+	r.passesOver = c.passesOver
 	return fit
 }
 
@@ -40,6 +44,12 @@ type choice struct {
 	excluded []netting.Tried
 	// net has what each account gains from the obligations that are kept.
 	net netSums
+	// passesOver is set if an exchange by age is owed, and only Reordered excuses that.
+	passesOver bool
+}
+
+func newChoice(book netting.Book, funds netting.Funds, fit *netting.Fit) *choice {
+	return &choice{Fit: fit, book: book, funds: funds, net: netSums{}}
 }
 
 type netSums map[protocol.Account]netting.Sum
@@ -70,10 +80,10 @@ func transfersOf(o *netting.Obligation) [2]transfer {
 	}
 }
 
-// checkChoice holds a fit to the rules, and gives it the legs and the loss that follow from its exclusions.
-func checkChoice(book netting.Book, request netting.Request, fit *netting.Fit) error {
-	c := &choice{Fit: fit, book: book, funds: request.Funds, net: netSums{}}
-	for o := range book.Tried() {
+// check holds the fit to the rules, and gives it the legs and the loss that follow from its exclusions.
+func (c *choice) check(rule netting.Rule) error {
+	fit := c.Fit
+	for o := range c.book.Tried() {
 		c.net.add(&o.Obligation, 1)
 		if next := len(c.excluded); next < len(fit.Excluded) && fit.Excluded[next].Index == o.Position {
 			c.excluded = append(c.excluded, o)
@@ -85,7 +95,7 @@ func checkChoice(book netting.Book, request netting.Request, fit *netting.Fit) e
 	if len(c.excluded) > 0 && len(c.shortAccounts()) == 0 {
 		return errors.New("obligations are excluded, though all would fit together")
 	}
-	if request.Rule == netting.ByMember {
+	if rule == netting.ByMember {
 		return cmp.Or(c.checkByMember(), c.addUp(), c.checkFigures())
 	}
 	for i := range c.excluded {

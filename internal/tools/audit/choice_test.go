@@ -99,6 +99,28 @@ func TestAnyChoiceThatKeepsTheRulesPasses(t *testing.T) {
 	}
 }
 
+// Position 3 is owed the place of position 4. What excuses that cannot be checked without the search, so the auditor must be told.
+func TestTheReportNamesEachExcuseThatItTakesOnTrust(t *testing.T) {
+	reordered := func(f *netting.Fit) { f.Reordered = true }
+	for says, search := range map[string]otherSearch{
+		"passed over an older one in 1 cycles": {[]int{1, 3}, reordered},
+		"worked around a bug":                  {[]int{1, 3}, func(f *netting.Fit) { f.Mended = true }},
+		"cyd spent their share":                {[]int{1, 3}, func(f *netting.Fit) { f.Spenders = []protocol.Member{2} }},
+		"":                                     {[]int{1, 4}, reordered},
+	} {
+		w, trades := contested(t)
+		w.Modify(trades[5], protocol.BuyerParty, protocol.Conditions{Urgent: true})
+		w.CheckBalances()
+		w.Run()
+		w.SetChooser(search)
+		w.Settle()
+		report := exportOf(t, w).audit()
+		if text := report.String(); !report.Passed || !strings.Contains(text, says) || strings.Contains(text, "Netting") != (says != "") {
+			t.Errorf("want %q: %v", says, report)
+		}
+	}
+}
+
 // The forged attempt is aborted, so nothing but its recorded choice gives it away.
 func TestAChoiceThatBreaksARuleFails(t *testing.T) {
 	fair := []int{1, 4}
@@ -116,6 +138,12 @@ func TestAChoiceThatBreaksARuleFails(t *testing.T) {
 		{finding: "does not ask its ledger", otherSearch: otherSearch{fair, func(f *netting.Fit) { f.Wanting = nil }}},
 		{finding: "more than its own bound", otherSearch: otherSearch{fair, func(f *netting.Fit) { f.LeastLost = f.Lost.Plus(1) }}},
 		{finding: "and there are none", otherSearch: otherSearch{[]int{1, 3}, func(f *netting.Fit) { f.Reordered = true }}},
+		{
+			finding: "and there are none that it keeps", otherSearch: otherSearch{[]int{1, 3}, func(f *netting.Fit) { f.Reordered = true }},
+			prepare: func(w *story.World, trades []protocol.Obligation) {
+				w.Modify(trades[1], protocol.SellerParty, protocol.Conditions{Urgent: true})
+			},
+		},
 		{finding: "a quorum signed instruction", otherSearch: otherSearch{fair, func(f *netting.Fit) { f.Legs[0].Amount++; f.Legs[1].Amount-- }}},
 		{
 			finding: "position 4 is urgent, and is owed the place of position 3", otherSearch: otherSearch{excludes: fair},

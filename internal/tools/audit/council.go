@@ -43,7 +43,7 @@ type councilAudit struct {
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
-	fellBack                                 []uint64
+	fellBack, passedOver                     []uint64
 }
 
 type due struct {
@@ -62,6 +62,8 @@ type attempt struct {
 	closed   uint64 // the last cycle that had been cut
 	legs     [len(protocol.Groups)][]protocol.Leg
 	locked   [len(protocol.Groups)]bool
+	// passesOver is that of its recorded choice.
+	passesOver bool
 }
 
 func newCouncil(r *replayedLog) *councilAudit {
@@ -201,7 +203,7 @@ func (c *councilAudit) play(b *loaded) error {
 	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
 	var verdicts [len(protocol.Groups)][]protocol.Certificate
 	open := c.Closed() + 1
-	c.recorded.encoded = b.Choice
+	c.recorded = recordedChoice{encoded: b.Choice}
 	instructions := c.Apply(b.Height, b.entries)
 	c.limits.take(b.entries, open, c.Closed()+1)
 	c.tries.block = [2]uint64{open - 1, c.Closed()}
@@ -253,7 +255,7 @@ func (c *councilAudit) checkAccumulator(item []byte) error {
 func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
 	digest := c.Network().ProposalDigest(&lock.Proposal)
 	if c.attempts[digest] == nil {
-		c.attempts[digest] = &attempt{proposal: lock.Proposal, closed: c.Closed()}
+		c.attempts[digest] = &attempt{proposal: lock.Proposal, closed: c.Closed(), passesOver: c.recorded.passesOver}
 	}
 	c.attempts[digest].legs[ledger] = lock.Part.Legs
 }
@@ -283,6 +285,9 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 	}
 	if err := c.addUp(a); err != nil {
 		return err
+	}
+	if a.passesOver {
+		c.passedOver = append(c.passedOver, c.cycle)
 	}
 	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
 	c.cycle++

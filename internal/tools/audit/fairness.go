@@ -39,7 +39,7 @@ var precedences = []precedence{
 }
 
 // checkFairness makes sure that no exchange is still owed, unless the fit names a party to the claimant as having spent its steps.
-// Those by age are not promised after exchanges for urgent obligations, or after a bug was mended, which the report lists.
+// Those by age are not promised after exchanges for urgent obligations, and none is after a bug was mended. The report lists each excuse.
 func (c *choice) checkFairness() error {
 	divided := map[protocol.Account]bool{}
 	for i := range c.excluded {
@@ -48,26 +48,31 @@ func (c *choice) checkFairness() error {
 		}
 	}
 	var kept []netting.Tried
-	rest, marked := c.excluded, false
+	rest, madeWay := c.excluded, false
 	for o := range c.book.Tried() {
-		marked = marked || o.UrgentBy != 0
-		if len(rest) > 0 && rest[0].Position == o.Position {
+		excluded := len(rest) > 0 && rest[0].Position == o.Position
+		// An urgent obligation gives way only to another, and an exchange is undone only when its member's steps run out.
+		madeWay = madeWay || o.UrgentBy != 0 && (!excluded || c.spent(o.Buyer) || c.spent(o.Seller))
+		if excluded {
 			rest = rest[1:]
 		} else if t := transfersOf(&o.Obligation); divided[t[payment].from] || divided[t[delivery].from] {
 			kept = append(kept, o)
 		}
 	}
-	if c.Reordered && !marked {
-		return errors.New("it makes way for urgent obligations, and there are none")
+	if c.Reordered && !madeWay {
+		return errors.New("it makes way for urgent obligations, and there are none that it keeps")
+	}
+	if c.Mended {
+		return nil
 	}
 	for _, p := range precedences {
-		if c.Mended || p.byAge && c.Reordered {
-			continue
-		}
-		for k := range kinships {
-			if claimant, other, owed := c.findExchange(p, k, kept); owed {
+		excused := p.byAge && c.Reordered
+		for k := kinship(0); k < kinships && (!excused || !c.passesOver); k++ {
+			claimant, other, owed := c.findExchange(p, k, kept)
+			if owed && !excused {
 				return fmt.Errorf("position %d is %s, and is owed the place of position %d", claimant, p.who, other)
 			}
+			c.passesOver = c.passesOver || owed
 		}
 	}
 	return nil

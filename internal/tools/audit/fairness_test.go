@@ -62,7 +62,7 @@ func mustPass(t *testing.T, name any, book netting.Book, request netting.Request
 	fit := book.Fit(request)
 	recorded, err := wire.Parse(council.AppendChoice(nil, &fit), council.ReadChoice)
 	if err == nil {
-		err = checkChoice(book, request, &recorded)
+		err = newChoice(book, request.Funds, &recorded).check(request.Rule)
 	}
 	if err != nil || !slices.Equal(recorded.Legs, fit.Legs) || recorded.Lost != fit.Lost || !slices.Equal(recorded.Excluded, fit.Excluded) {
 		t.Fatalf("book %v: %v\nnetting: %+v\naudit: %+v", name, err, fit, recorded)

@@ -33,6 +33,8 @@ type Figures struct {
 	BudgetBound []BoundCycle `json:"netting_budget_bound,omitempty"`
 	// FellBack lists the cycles in which netting worked around a bug of its own.
 	FellBack []uint64 `json:"netting_fell_back,omitempty"`
+	// PassedOver lists the cycles that left an exchange by age unmade, on their word that urgent obligations had moved others.
+	PassedOver []uint64 `json:"netting_passed_over,omitempty"`
 
 	// Every obligation that was saved is settled, rejected, or still open where the export ends.
 	Saved    uint64 `json:"saved"`
@@ -77,7 +79,7 @@ type BoundCycle struct {
 
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
-		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound, FellBack: c.fellBack,
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound, FellBack: c.fellBack, PassedOver: c.passedOver,
 		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().ConfigVersion, Handovers: c.Epoch(),
 	}
 	for _, r := range c.audit.replayedLogs {
@@ -119,6 +121,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
 	for _, cycle := range f.FellBack {
 		fmt.Fprintf(w, "Netting\tit worked around a bug of its own in cycle %d\n", cycle)
+	}
+	if n := len(f.PassedOver); n > 0 {
+		fmt.Fprintf(w, "Netting\tafter making way for urgent obligations, it passed over an older one in %d cycles, of which the last was %d\n", n, f.PassedOver[n-1])
 	}
 	for _, b := range f.BudgetBound {
 		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.Excluded)
