@@ -63,3 +63,16 @@ A file with a good checksum that did not parse counted as damage, and was delete
 Such a file now stops the node. Putting a version in every file was not possible, because version 1 must write the same bytes as before. Stopping at every unknown name
 was turned down, since `lost+found` or an NFS client's leftovers would stop a node. A segment has no checksum as a whole, so a later one must differ in its name.
 Only the WAL's first record is held to this: later ones are peers' messages, and one that could not be decoded must not keep a node from starting.
+
+## The attempt to break it
+
+The seam was read against the calls that it replaced, and makes the same ones. Two kinds of mere damage passed for a later format, and stopped a node with exit code 1:
+
+- Eight bytes of ones, as erased flash reads, have a good CRC. The record of searches has just that size from cycle 128 to 16,383. A file of one number could be cut to it.
+- The first and the last block were read twice. If only the first read failed, the block seemed whole and undecodable.
+
+A peer cannot bring this about: a checkpoint is parsed only once enough peers agree on its hash, a volume only after its hash is checked, and evidence is stored as it was parsed.
+`readings` and the files in `terms` have no checksum, and `timelines` is only for diagnosis, so only the folder's label guards them. A later release must rename them or raise the label.
+
+`TestOnlyDamageToAnIndexAsksForARestart` is stricter than the test of the marking that it replaced, with real merges and five more errors. One expectation was rightly dropped: a malformed volume
+with a good hash gives 1, since no restart changes it.

@@ -64,3 +64,17 @@ The check is no faster than today's search. One run on four cores, with every ac
 | 1,000,000 | 3 | 30,270 | 158 kB | 46 ms | 2.0 s |
 
 It uses maps on one core, so it adds about 2 µs an obligation to the audit's last step. That will matter at tens of millions a cycle.
+
+## The attempt to break it
+
+**Found:** one urgent mark anywhere in a book, even on an excluded obligation, excused every exchange by age, and the report said nothing. The excuse now needs an urgent obligation
+that is kept, or whose party spent its steps. The audit looks for the exchanges anyway, and lists each cycle that needed the excuse. Spenders and a mended fit were listed already.
+None of the three can be refuted without the search, so a quorum that claims them still passes, in plain sight.
+
+**No honest choice failed.** About 19,000 books of up to 7,500 obligations were tried, which mixed hostile patterns, urgent marks, carried rows and a tiny budget of waits. A ninth had spenders, and three tenths were reordered.
+So were 154 books of 255,000 to 405,000 under the real limits. An attempt with no balance check excludes nothing, so it has nothing to record. Restarts, state sync and a head that is signed between two pieces were only read.
+
+**The cost:** encoding and hashing a choice took 0.4 ms for 15,670 exclusions and 3 ms for 117,550 (best of 30, into memory). That comes after the locks have gone out, and before the job that works out the outcomes. So it delays finality only if that job outlasts the locks.
+
+**The rolling test** does all that was asked, and passed twice beside three busy cores. Both times version 2 began with cycle 14, some six cycles before the load ends. On a host so slow that the load ended first,
+it would pass with no bonds locked, and only its log would say so. The fixtures have every kind of row. By reading, nothing in them goes by the date: nodes' clocks are shifted, and files' times are compared only with the host's.
