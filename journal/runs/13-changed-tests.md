@@ -296,7 +296,7 @@ That other reader also took the changes to test/independent:
 | It sends only those that another side's acknowledgement names, and that have none of their own | This replaces the row above, and is the repair that the reader prescribed. | Yes, by the reader's reasoning. The code was not read again. The judge is unchanged. |
 
 `TestAMergeThatCannotWriteIsNotCalledDamage` tested a function that is gone. `TestOnlyDamageToAnIndexAsksForARestart` makes real merges fail with its four errors and five more, and
-`TestTheExitCodeGoesByTheCauseWhoeverMetIt` checks the codes. One case is reversed on purpose: a malformed volume now gives 1, since no restart repairs it. A second reader has yet to check this.
+`TestTheExitCodeGoesByTheCauseWhoeverMetIt` checks the codes. One case is reversed on purpose: a malformed volume now gives 1, since no restart repairs it. A second reader found that right, and the rest stricter.
 
 Founding needs a mark, so the tests that make their own folders for a new group now leave one. `TestARetiredKeyThatIsYetToBeForgottenLetsNoNodePastItsGuard` also gives the guard 3 s of its fake clock
 instead of 1 s, since a bare quorum now waits 2 s for the rest. With 1 s its two checks that the guard holds would have passed for that reason alone. A second reader found these as strict, and also
