@@ -62,6 +62,7 @@ No head was ever renewed in the first build: half a beat was added to the time s
 | A council that went on out of reach was never found out once it had pruned, if all that it had lost was acknowledged trades. Its audit log has no batches. | An authority prunes nothing until a ledger has replied in this run. |
 | A forked node passed its start if it could not read the audit record at that moment. | The start waits for the finding, within the same five seconds. |
 | A head of retired keys that was verified just before the handovers came was never verified again, and stopped the node until its next start. | An answer says in which epoch it was verified. |
+| Replicas on a fork that ended before the head were "catching up" for ever, once a true folder was back. A ledger that starts out of reach makes blocks unasked, so that is the usual case. | A node that lacks the head, and whose log has seen the other branch, says "other history". |
 
 The review's scripts, on real processes: `ledger_restored.py silent` and `dvp` stop with "lost history". In `disaster.py all` and `ages` the trade is undone, as nothing inside can tell, and `export` refuses to replace the true history.
 `lost3` recovers unaided, and `ledger2` stalls as before. **`disaster.py council` still loses its trade**, for it kills all seven within milliseconds of the acknowledgement. With a pause of 1.5 s the council stops.

@@ -40,6 +40,7 @@ func (n *Node) guardHeads(log *consensus.Log) error {
 	if err != nil {
 		return err
 	}
+	n.forkedLog = log.Forked
 	n.history = &history{log: log, followers: n.Followers, reading: make(chan struct{}, 1)}
 	n.heads = heads.New(heads.Config{
 		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history,
@@ -58,7 +59,9 @@ func (s *Self) Lack() (heads.Lack, bool) {
 	if s.heads == nil {
 		return heads.Lack{}, false
 	}
-	return s.heads.Lack()
+	lack, lacks := s.heads.Lack()
+	lack.Forked = lack.Forked || lacks && s.forkedLog() // A fork that ends before the head will never reach it.
+	return lack, lacks
 }
 
 // needsItsBlocks reports whether an authority has yet to hear from a ledger in this run. The council's audit log has

@@ -54,6 +54,7 @@ type Self struct {
 	resting       atomic.Bool                      // see Resting
 	mirror        Mirror                           // nil if it has a log of its own
 	shortLog      func() bool                      // nil unless it has one
+	forkedLog     func() bool                      // likewise
 	heads         *heads.Guard                     // likewise
 	tasks         []func(context.Context) error    // fixed before the node runs
 }

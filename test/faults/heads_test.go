@@ -226,3 +226,26 @@ func TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets(t *testing.T) {
 		s.awaitStopped(authorities, true)
 	})
 }
+
+// The fork ends before the head, so the replicas cannot compare hashes there. They can never fetch the true blocks either.
+func TestReplicasOnAShortForkAreNotSaidToBeCatchingUp(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("short fork"), harness.Korvane(t)
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog"), Relays: true}, 0, func(s *story) {
+		s.each(s.Local.Backup, reserve...)
+		for i := range 30 {
+			s.mintCash(fmt.Sprint("lost-", i), 1)
+		}
+		s.awaitHeadsKept(reserve)
+		putBack := s.restoreBackups(reserve)
+		s.must(s.Local.Partition(reserve...))
+		s.start(reserve...)
+		s.mintCash("forked", 1)
+		s.Local.Heal()
+		s.awaitStopped(reserve, false)
+		putBack(reserve[0])
+		s.start(reserve[0])
+		s.awaitStatus(program, "reserve/1 (other history)", func(code int) bool { return code == 3 })
+	})
+}

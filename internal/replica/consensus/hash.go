@@ -28,6 +28,9 @@ func (l *Log) Hash(height uint64) ([sha256.Size]byte, error) {
 	return [sha256.Size]byte(commit.BlockID.Hash), nil
 }
 
+// Forked reports whether a quorum has been seen to go on from another block than this node's last.
+func (l *Log) Forked() bool { return l.fork.get() != nil }
+
 // Abstain keeps this node from proposing and voting, or lets it again. It goes on fetching and serving blocks.
 func (l *Log) Abstain(abstains bool) {
 	l.abstains.Store(abstains)
