@@ -26,6 +26,7 @@ import (
 const (
 	DescriptionFile = "public.json"
 	GenesisFile     = "genesis.json"
+	joinedFile      = "joined" // is empty, and keeps a second join from authorising a second founding
 	nodeKeyFile     = "node.key"
 	configFile      = "node.toml"
 )

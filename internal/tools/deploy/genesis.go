@@ -117,11 +117,11 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 		path, err := j.addWorker(network, d)
 		return []string{path}, err
 	}
+	if err := j.authoriseFounding(network, d.nodeIDs()); err != nil {
+		return nil, err
+	}
 	for i, id := range d.nodeIDs() {
 		f := config.FileBeside(id, config.ListenAt(d.Nodes[i].PeerAddress), config.ListenAt(d.Nodes[i].APIAddress))
-		if err := j.authoriseFounding(network, NodeDir(j.Dir, id)); err != nil {
-			return nil, err
-		}
 		path, err := j.configure(filepath.Base(NodeDir(j.Dir, id)), f)
 		if err != nil {
 			return nil, err
@@ -131,14 +131,29 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	return configs, nil
 }
 
-// authoriseFounding marks a node of the first roster that has its keys here, and has never been configured.
-func (j Joining) authoriseFounding(network *protocol.Network, folder string) error {
-	_, errKeys := os.Lstat(filepath.Join(folder, nodeKeyFile))
-	_, errConfig := os.Lstat(filepath.Join(folder, configFile))
-	if j.Newcomer || network.Epoch() > 0 || errKeys != nil || !errors.Is(errConfig, os.ErrNotExist) {
+// authoriseFounding marks the nodes of the first roster that have their keys here, at the party's first join and at no other.
+// A node's settings also show that it has joined, since the first release kept no record.
+func (j Joining) authoriseFounding(network *protocol.Network, nodes []protocol.NodeID) error {
+	if len(nodes) == 0 {
 		return nil
 	}
-	return config.AuthoriseFounding(folder)
+	lacks := func(folder, name string) bool {
+		_, err := os.Lstat(filepath.Join(folder, name))
+		return errors.Is(err, os.ErrNotExist)
+	}
+	if !lacks(j.Dir, joinedFile) {
+		return nil
+	}
+	configured := slices.ContainsFunc(nodes, func(id protocol.NodeID) bool { return !lacks(NodeDir(j.Dir, id), configFile) })
+	for _, id := range nodes {
+		if j.Newcomer || network.Epoch() > 0 || configured || lacks(NodeDir(j.Dir, id), nodeKeyFile) {
+			continue
+		}
+		if err := config.AuthoriseFounding(NodeDir(j.Dir, id)); err != nil {
+			return err
+		}
+	}
+	return disk.WriteFile(filepath.Join(j.Dir, joinedFile), nil)
 }
 
 // keepCopy writes the genesis in a party's folder, unless that has a copy which is of another network or cannot be read.

@@ -101,12 +101,18 @@ func TestOnlyAFoundersFirstJoinAuthorisesFounding(t *testing.T) {
 				g.Authorities[3] = d.Nodes[0]
 			}
 		}).Net
-		for _, first := range []bool{true, false} {
+		// Nor does it help to remove the settings, or to have joined with a release that kept no record.
+		settings := filepath.Join(NodeDir(dir, id), "node.toml")
+		for i, removed := range []string{"", "", settings, filepath.Join(dir, "joined"), settings} {
+			first := i == 0
+			if err := os.RemoveAll(removed); err != nil {
+				t.Fatal(err)
+			}
 			if _, err := Join(network, Joining{Dir: dir, Hash: network.ID, Newcomer: newcomer}); err != nil {
 				t.Fatal(err)
 			}
 			if marked := os.Remove(filepath.Join(NodeDir(dir, id), "data", "founding")) == nil; marked != (first && !newcomer) {
-				t.Errorf("first %v, newcomer %v: marked is %v", first, newcomer, marked)
+				t.Errorf("join %d, newcomer %v: marked is %v", i+1, newcomer, marked)
 			}
 		}
 	}
