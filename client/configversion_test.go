@@ -19,6 +19,8 @@ type fakeGovernance struct {
 	rpc.UnimplementedGovernanceServiceHandler
 	knows  atomic.Pointer[pb.GetAmendmentsResponse]
 	motion atomic.Pointer[pb.Docket]
+	// petition, if set, is listed beside the motion.
+	petition atomic.Pointer[pb.Petition]
 	// keyReplaced makes it refuse to list the motions.
 	keyReplaced atomic.Bool
 }
@@ -27,7 +29,11 @@ func (f *fakeGovernance) GetMotions(context.Context, *pb.GetMotionsRequest) (*pb
 	if f.keyReplaced.Load() {
 		return nil, api.Error(protocol.BadPass)
 	}
-	return &pb.GetMotionsResponse{Dockets: []*pb.Docket{f.motion.Load()}}, nil
+	response := &pb.GetMotionsResponse{Dockets: []*pb.Docket{f.motion.Load()}}
+	if p := f.petition.Load(); p != nil {
+		response.Petitions = []*pb.Petition{p}
+	}
+	return response, nil
 }
 
 func (f *fakeGovernance) GetAmendments(_ context.Context, r *pb.GetAmendmentsRequest) (*pb.GetAmendmentsResponse, error) {

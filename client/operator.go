@@ -113,9 +113,8 @@ func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Approvals are verified here, so this client must know of any operator who has been replaced.
-	unheard := func(d MotionStatus) bool { return d.State == Enacted && !h.client.Network().Enacted(d.Digest) }
-	if petitions.any() && slices.ContainsFunc(got[0], unheard) {
+	// Approvals are verified here, so this client must know of any operator who has been replaced, however long ago.
+	if petitions.any() {
 		if err := h.client.Refresh(ctx); err != nil {
 			return nil, err
 		}

@@ -58,3 +58,28 @@ func TestTwoAuthoritiesCannotMisstateAPetition(t *testing.T) {
 		}
 	}
 }
+
+// The client has only the genesis. The authorities may long have forgotten the motion that replaced the operator.
+func TestAPetitionsApprovalsAreCheckedAgainstThePresentOperators(t *testing.T) {
+	change := protocol.ReplaceOperator{Authority: 0, Key: key("successor").Public()}
+	for name, listed := range map[string]protocol.Change{"the replacement is listed": change, "it is forgotten": nil} {
+		w := newWorld(t)
+		w.tell(1, w.amendment(9, change, 5), 0, 1, 2, 3, 4, 5, 6)
+		docket := &pb.Docket{Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.Halt{}}}.Append(nil), State: pb.Docket_STATE_LAPSED}
+		if listed != nil {
+			docket = &pb.Docket{Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{listed}}.Append(nil), State: pb.Docket_STATE_ENACTED}
+		}
+		p := protocol.Petition{Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.SetVersion{Version: protocol.Version + 1}}}}
+		signature, err := key("successor").Sign(w.Network().MotionDigest(p.Motion))
+		w.must(err)
+		p.Approvals = []protocol.SignatureShare{{Signer: 0, Signature: signature}}
+		for _, f := range w.fakes[:protocol.Authorities] {
+			f.governance.motion.Store(docket)
+			f.governance.petition.Store(&pb.Petition{Petition: p.Append(nil), State: pb.Docket_STATE_OPEN})
+		}
+		got, err := (&Operator{handle: w.alice}).Motions(w.ctx)
+		if w.must(err); len(got) != 2 || fmt.Sprint(got[1].State, got[1].Approvers) != "open[0]" {
+			t.Errorf("when %s, the operator is shown %+v", name, got)
+		}
+	}
+}
