@@ -79,7 +79,7 @@ func (n *Node) stale(m protocol.Motion) bool {
 func (n *Node) approved(e machine.Entry) bool {
 	net := n.Net()
 	if s, ok := machine.SwitchIn(e); ok {
-		return n.switching.Load() == nil && !n.stale(s.Motion) && net.Carries(s.Petition) == nil
+		return n.switching.Load() == nil && !n.stale(s.Motion) && !machine.HandoverDue(net, net.Epoch()) && net.Carries(s.Petition) == nil
 	}
 	ballot, ok := machine.BallotIn(e)
 	return ok && net.Approves(net.MotionDigest(ballot.Motion), ballot.Approval)

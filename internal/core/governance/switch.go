@@ -24,19 +24,7 @@ func (c *StateMachine) takeSwitch(height uint64, e machine.Entry, s protocol.Swi
 // handover is due, since the newcomer has signed no readiness.
 func (c *StateMachine) Takes(epoch uint32, p protocol.Petition) bool {
 	_, switching := c.Switching()
-	return !switching && c.PetitionState(p.Motion) == Open && !c.tooFarAhead(p.Motion) && c.net.Carries(p) == nil && c.lastEpoch() <= epoch
-}
-
-// lastEpoch returns the epoch that begins when every node that an amendment has voted in has its seat.
-func (c *StateMachine) lastEpoch() (epoch uint32) {
-	for _, a := range c.net.Amendments() {
-		for _, change := range a.Motion.Changes {
-			if _, ok := change.(protocol.ReplaceNode); ok {
-				epoch++
-			}
-		}
-	}
-	return epoch
+	return !switching && c.PetitionState(p.Motion) == Open && !c.tooFarAhead(p.Motion) && c.net.Carries(p) == nil && !machine.HandoverDue(c.net, epoch)
 }
 
 // switches reports whether the motion is a switch that has counted. The next cut enacts it, whatever happens before.

@@ -57,6 +57,19 @@ func SwitchesIn(net *protocol.Network, epoch uint32, block [][]byte) (changes []
 	return changes
 }
 
+// HandoverDue reports whether some node that an amendment has voted in has yet to get its seat, in an epoch.
+func HandoverDue(net *protocol.Network, epoch uint32) bool {
+	var votedIn uint32
+	for _, a := range net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			if _, ok := change.(protocol.ReplaceNode); ok {
+				votedIn++
+			}
+		}
+	}
+	return votedIn > epoch
+}
+
 // genuineBallot is all that Load can check of an entry that is marked Moved. Whoever is ready for a switch knows it,
 // so only with everybody's readiness may this program treat it otherwise than an earlier release does.
 func genuineBallot(net *protocol.Network, epoch uint32, e Entry) bool {
