@@ -79,3 +79,15 @@ What remains: the log runs ahead of the state machines, so if the cut follows th
 A `replace-node` that is enacted at the switch's own cut, or later, is not checked either: the newcomer must run the new release.
 
 The tests that the change had edited are as strict as before. They follow new names, and the ending of a worker's request.
+
+## The attempt to break those fixes
+
+A third reader gave tests to two fixes that had none. Each was incomplete, and its test failed first.
+
+| finding | fix |
+| --- | --- |
+| The SDK learnt of a replaced operator only while the authorities still listed that motion. After that, a client with the genesis alone did not show the successor's petition, nor count its approval. | It refreshes whenever there is a petition. `TestAPetitionsApprovalsAreCheckedAgainstThePresentOperators` |
+| The wait for a handover made one more kind of switch that cannot count, and peers could still forward that again and again. | Nodes take none while a handover is due. `TestASwitchThatCannotCountIsNotTakenFromAPeer` |
+
+The rest held, by reading. No ordinary ballot can open a motion that sets the version, so none passes for a counted switch. Only a repair is enacted between the count and the cut, and it changes nothing that the switch needs.
+Each `replace-node` gives exactly one handover, and the state machine takes the epoch from the block, so all copies agree on whether one is due.

@@ -66,7 +66,23 @@ These held, in one run each on 15 processes:
 
 Not cured, and found by reading:
 
-- `join` leaves a mark in any folder that has keys and no `node.toml`, until the first handover. Only the signed heads stop a quorum of those.
+- `join` left a mark in any folder that had keys and no `node.toml`. See below.
 - Once a quorum has signed two histories, a Byzantine node can replay the lost one's votes at each height that it reached, and so stall the group. Votes do not name their parent.
 - A node that has seen a fork, and is then away until its own history has been pruned, stays stopped.
 - A quorum that is wiped before the first block needs its marks again.
+
+## The attempt to break those cures
+
+By a third reader. Both held.
+
+- **Clearing a suspect.** 32 random runs of four and seven nodes: volumes came back in any order, some of them 12 blocks behind, and the nodes left on the fork restarted five times while entries were ordered. None stalled, and no entry took 10 s.
+  By reading, a Byzantine node that shows the right hash gains only what a restart gave it, and a proposal's false parent cannot make honest signers suspect, since its last commit must be for that parent.
+- **The wait for votes.** With 0.5, 1.5 and 2.45 s each way, a block took 17, 86 and 94 s under Byzantine haste, in one run each. No link is made beyond 2.5 s. Haste followed by a lone lock at the same height was not tried.
+
+`join` now [marks only once](bugs/deploy-join-founds-again.md). Three limits stay, and PROMISES.md lists them:
+
+| limit | why it stays |
+| --- | --- |
+| A party's folder from before its first join is marked again. | Offline, nothing tells it from a new one. A refusal once the folder has `genesis.json` lost, by reasoning: a party may put that there before it joins. |
+| The 90 s under haste. | The slow growth is what cures the lone lock, which needs no slow link. To have both takes a wait that learns how late honest votes come. |
+| The replay of a lost history's votes. | It takes a quorum that has signed twice, which is beyond the fault budget. A cure changes what a vote signs, or when one is counted. |

@@ -194,7 +194,7 @@ func joinCommand() *cobra.Command {
 your own keys and addresses. It then puts a copy in your folder, and writes a commented
 node.toml for each of your nodes. One that is there already is only checked.
 
-With each new node.toml it leaves the file data/founding, by which that node's first start,
+The first join also leaves each node the file data/founding, by which its first start,
 and no other, may begin the network. The node moves that file to its data folder. If it
 cannot write beside node.toml, you must move it there.
 

@@ -344,3 +344,5 @@ These are their author's own account, and await a second reader. All are in test
 | A motion to switch the version need not be enacted by the next cut | It also waits for every node. | Yes. G7 has rules of its own, and the run waits for the switch. |
 | The last reads skip sides if none was sent, and the new venue if it was never admitted | They took every actor for granted. | Yes. A run on real processes has both. |
 | The adversary forges no "other venue" where there is only one | Yes. It reported a true batch as a breach. | Yes. Its own test has several, and demands that this attack is made. |
+
+`TestOnlyAFoundersFirstJoinAuthorisesFounding` keeps its two joins and their checks, and has three more after files are removed. The SDK's fake authority can now also list a petition.
