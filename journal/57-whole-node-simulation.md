@@ -30,7 +30,8 @@ A prototype seeded maps, `select` and timers, stopped preemption, and let time p
   Three long seeds then repeated three times each, on busy cores. We did not prove that this was the cause of that one swap.
 
 On an unchanged runtime the clock stands still while anybody waits for a mutex. Two were held across a wait for a peer: a follower's during a restore, and a worker's fetch of blocks.
-Both now make others wait on a channel. There a write never blocks, a sync takes no time, and a paused process goes on reading the clock. A third such mutex would show as a seed that hangs.
+Both now make others wait on a channel. A dead node's links waited for their handlers in the same way, and are now only stopped. Eight seeds have ended on such a runtime.
+There a write never blocks, a sync takes no time, and a paused process goes on reading the clock. Another such mutex would show as a seed that hangs.
 
 ## Making a seed cheap
 
@@ -63,6 +64,8 @@ and those are now dealt like any other. So this shows that the machines and the 
 Each of those seeds passes without the bug. Files of blocks are 16 KiB in the simulation, or no log would ever be pruned.
 
 ## What fresh seeds found
+
+About 450 had been played when this was written, over several commits, where 2,000 were asked for. None had found a fault in the product.
 
 | finding | where the fault was |
 | --- | --- |
