@@ -13,4 +13,6 @@ One shard's state machine was given both sides of 38,000 trades, among three mem
 
 In the last order, a side often finds one that agrees before its own partner has come. No rule that matches on arrival can help that. Trade ids do, and so does a tolerance no wider than the true differences.
 
+Through `korvane match` on 15 processes, with the counterparties' files sent first and `side_total` raised to hold them, all 38,000 matched.
+
 intake: `TestASideWithoutATradeIDTakesTheNearestThatAgrees`, `TestADenseBookMatchesWhole`, `TestSidesThatWaitAcrossTheSwitchAreTakenByCash`.
