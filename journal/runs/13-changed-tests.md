@@ -346,3 +346,6 @@ These are their author's own account, and await a second reader. All are in test
 | The adversary forges no "other venue" where there is only one | Yes. It reported a true batch as a breach. | Yes. Its own test has several, and demands that this attack is made. |
 
 `TestOnlyAFoundersFirstJoinAuthorisesFounding` keeps its two joins and their checks, and has three more after files are removed. The SDK's fake authority can now also list a petition.
+
+`TestEntriesTooLongForTheLog` failed once on an overloaded host: "the log of titlenet has no entry that was too long for it". Its one cycle had settled all 66,000 trades, but the test looked at the log only after a backlog of 64 empty cycles,
+and by then three replicas had pruned up to block 390. It now looks for the same entries before that backlog ends, and fails if they never come. Its load, faults and later steps are unchanged.

@@ -69,12 +69,13 @@ func TestEntriesTooLongForTheLog(t *testing.T) {
 		// The victims miss the long entries, and later find their copies damaged.
 		s.kill(victims...)
 		s.setClocks(0, authorities[:3]...)
-		s.settles()
+		// The backlog of empty cycles that follows may have those blocks pruned, so they are looked for first.
 		for _, g := range []protocol.Group{protocol.Council, protocol.TitleNet} {
-			if !slices.ContainsFunc(s.entries(g), func(e machine.Entry) bool { return e.Stored != nil }) {
-				s.failf("the log of %s has no entry that was too long for it", g)
-			}
+			s.await(fmt.Sprintf("the log of %s to have an entry that was too long for it", g), func() bool {
+				return slices.ContainsFunc(s.entries(g), func(e machine.Entry) bool { return e.Stored != nil })
+			})
 		}
+		s.settles()
 		s.start(victims...)
 		s.kill(victims...)
 		for _, id := range victims[:2] {
