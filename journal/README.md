@@ -61,14 +61,14 @@ The commit is the one that brought the choice in.
 | [52 Dates](52-dates.md) | Obligations wait in lots that a checkpoint only names, and each page has a trail of changes | Waiting in the shard, or in the snapshot; a record for each ending; searching the archive |
 | [53 Matching](53-matching.md) | A side is a row with one signature, and the later side saves the obligation; unmatched sides are in memory, in bands by cash | A state machine of its own; a segment tree (both reasoned); signatures only on disk | A plain obligation costs as before. A pair of sides costs 1.7 times the processor time, and 5 times the disk |
 | [54 Holds and urgent marks](54-holds.md) | A modification is a one-sided row with a version; held obligations are struck; urgent ones are exchanged on the finished fit | Moving urgent obligations to the front of the book; rewriting lots (both reasoned) | Nothing is added to netting unless an urgent obligation is left out |
-| [Members' files](members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
-| [Founding](founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
 | [55 One way to the disk](55-file-system-seam.md) | The path chooses the file system; the faulty disk is our own; an unknown format stops a node | Passing a file system around; Pebble's `vfs` (both reasoned) | |
 | [56 Switching the protocol version](56-switching-versions.md) | Approvals are gathered outside the log, and one ballot carries them with every node's readiness | Ordinary ballots; asking the known workers; cutting off at the cut (all reasoned) | Until then a new node does just what an old one does |
 | [57 Whole nodes in a simulation](57-whole-node-simulation.md) | The independent check drives and judges real nodes in one bubble, on a runtime that is changed in an overlay | `replay` as the driver; a `Close` for nodes (both reasoned); huge pages | A seed takes 10 to 15 processor-seconds, and repeats | |
 | [58 Late cycles](58-late-cycles.md) | The order of cuts and commits proves lateness, and what is spared holds a place | Refuse intake of members that fail; spare in every late cycle | Reasoned. Before, a trade was rejected 4.3 s after an outage | |
 | [59 Fixtures and recorded choices](59-fixtures-and-recorded-choices.md) | The release writes its own fixtures; an attempt's choice ends its audit record, and is checked without the search | A log entry; a blob; one long record (all reasoned) | The check takes 62 ms for 40,000 obligations | |
 | [60 Signed heads](60-signed-heads.md) | Each node deposits its group's head with the other groups, which verify nothing; the log's hash and the audit log's | The block's commit as the head; one head for a group; either hash alone (all reasoned) | |
+| [61 Founding](61-founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
+| [62 Members' files](62-members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
 
 ## Bugs
 

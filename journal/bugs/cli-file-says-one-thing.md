@@ -5,6 +5,6 @@ Three rows with one id were each acknowledged. Our own list of outcomes wrote `-
 
 **Cause.** The reader took the columns that it knew by their exact names, dropped the rest, and looked at each row alone.
 
-**Fix.** See [the design](../members-files.md). `request-cancel` had the same fault as `sign --cancel`, and `--may-hold` overwrote `may_hold=false`.
+**Fix.** See [the design](../62-members-files.md). `request-cancel` had the same fault as `sign --cancel`, and `--may-hold` overwrote `may_hold=false`.
 
 **Tests.** `TestScripts/files`, and those of packages `tradefile` and `textfile`.

@@ -4,4 +4,4 @@
 
 The first join now leaves the file `joined` in the party's folder, after the marks and before the settings, so a join that is cut short can be repeated. No later join marks anything. A folder of 49ec826 has no such file, so the settings of any of its nodes count as one.
 
-`TestOnlyAFoundersFirstJoinAuthorisesFounding` failed without the fix. A folder with neither the file nor any settings still looks new: see [the design](../founding.md#the-attempt-to-break-those-cures).
+`TestOnlyAFoundersFirstJoinAuthorisesFounding` failed without the fix. A folder with neither the file nor any settings still looks new: see [the design](../61-founding.md#the-attempt-to-break-those-cures).
