@@ -312,7 +312,7 @@ These are their author's own account. A second reader found them as strict, and 
 | `offline.txtar` and `TestWhatASpreadsheetWritesIsReadAndWrittenBack` name `desk` as ignored, and the latter puts an apostrophe before an id's space | They pinned the dropping of columns, and a stray space as part of an id. | Yes. They expect the same values. |
 | `withdrawals.txtar` expects "barred" for a withdrawal that overtakes its side | It expected "withdrawn" of a side that did not exist. | Yes. The late side must still be refused. |
 
-That reader changed three more, which await a second reader.
+That reader changed three more. Another, who wrote none of the code, read them and found them as strict.
 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
@@ -322,7 +322,7 @@ That reader changed three more, which await a second reader.
 
 ## With late cycles, the nearest cash and first payments
 
-By somebody who wrote none of these changes. The two repairs are this reader's own, and await another.
+By somebody who wrote none of these changes. The two repairs are this reader's own. Another read them, and found them as strict.
 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
@@ -335,7 +335,7 @@ By somebody who wrote none of these changes. The two repairs are this reader's o
 
 ## With the simulation of whole nodes
 
-These are their author's own account, and await a second reader. All are in test/independent, but for the last.
+These are their author's own account. A second reader, who wrote none of the code, found each as strict. All are in test/independent, but for the last.
 
 | change | was the old one wrong? | as strict? |
 | --- | --- | --- |
@@ -349,3 +349,12 @@ These are their author's own account, and await a second reader. All are in test
 
 `TestEntriesTooLongForTheLog` failed once on an overloaded host: "the log of titlenet has no entry that was too long for it". Its one cycle had settled all 66,000 trades, but the test looked at the log only after a backlog of 64 empty cycles,
 and by then three replicas had pruned up to block 390. It now looks for the same entries before that backlog ends, and fails if they never come. Its load, faults and later steps are unchanged.
+
+That reader went through every changed line of the existing files of test/independent, and found four changes that were not listed.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 59962e3e: `TestSimulatedSeeds` plays 11 seeds, not 16 | No reason is given. | **No**, by five seeds. It hid no failure that the reader could find: seeds 12 to 16 pass at 5af82698. The test is new since the last release. |
+| 59962e3e: before a switch, a council process that has retired a worker is restarted | Yes. The runbook says that a switch waits until then. | Yes for what is promised. No run shows that wait. Runs that start at version 2 are unchanged. |
+| The clerks wait for the last tries, and then for the last cycle | The rule changed: a late cycle is no try. | Nearly. That is two waits of two minutes where there was one. The market keeps one. |
+| Exit code -2 is no crash | It is the simulation's power cut. | Yes. No real process ends with it. |

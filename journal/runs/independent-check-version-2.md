@@ -1,0 +1,35 @@
+# The independent check of version 2
+
+Somebody who wrote none of the service brought [the list of promises](../../docs/PROMISE-LIST.md) up to date, and ran [the check](../../test/independent/README.md) on real processes.
+Every seed was new, and every run is listed. The host was busy, with a load average of 100 to 390 on 32 cores, so no time here is a measurement.
+
+The list had no rows for L1 to L3, advice, untidy files, founding, going back to the last release, or what `status` does not know. It also said "no" of a dozen rows that the clerks,
+the days, the liars and the disks judge. Only the simulation could switch the protocol version, so the check gained `-switch`. That changes no rule of the judge.
+[The second reading](13-changed-tests.md#with-the-simulation-of-whole-nodes) of the check's own changes is kept with the others.
+
+## Before the last fixes
+
+Markets had 100 obligations a second, cycles of 2 s and four cores, unless the row says otherwise. "b38a0eaf, early" is that commit's change on top of 8d289ebe.
+
+| commit | run | seed | faults | obligations | cycles, amendments, handovers | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 59962e3e | market, basic faults | 4101 | 8 | 13,772 | 60, 31, 3 | No promise was broken. |
+| 59962e3e | clerks, basic faults | 4102 | 8 | not counted | | No promise was broken. |
+| b38a0eaf, early | market, basic faults, `-switch` | 4103 | 8 | 10,487 | 49, 25, 3 | No promise was broken. Cycle 29 was the first of version 2. |
+| b38a0eaf, early | 18 days | 4105 | 9 | not counted | | No promise was broken. |
+| 5af82698 | simulated seeds | 12 to 16 | | not counted | | No promise was broken. |
+| 5af82698 | market, liars, `-switch` | 4106 | 7 | 20,938 | 93, 43, 0 | No promise was broken. |
+
+**A stall that was the host's.** One `TestShortRun`, run by the simulation's author at a load average of 390, gave up waiting for "recovery at every node". Its record shows all 15 nodes
+signing and settling in step, about five cycles for every ten that were cut, from before the first fault to the end. It never caught up, and at the end had settled 97 of 232. Its final rules were not applied.
+
+## A generated day
+
+    korvane generate --workload w --cycles 288 --faults random --shape messy --seed 4104 --cycle-ms 1000 --obligations 3000 --fault-gap-ms 4000
+    korvane replay --workload w --record rec --history hist
+    korvane check --workload w --record rec
+    korvane audit --genesis hist/genesis.json --history hist
+
+At b38a0eaf, early, on four cores, 15 processes met 62 kills, 13 pauses, 19 partitions, 9 wipes and 7 rollbacks. Of 871,200 acknowledged obligations 845,951 settled and 25,249 were rejected.
+`korvane check` kept all seven promises, and the audit passed with the same counts. The audit was first called without `--history`, by a slip in the script, and ran at the second call.
+Faults came faster than the starved nodes recovered, so the worst finality was 49 s. The longest time without a verdict was 13.5 s, in which three authorities were dead for six.
