@@ -19,6 +19,13 @@ Markets had 100 obligations a second, cycles of 2 s and four cores, unless the r
 | b38a0eaf, early | 18 days | 4105 | 9 | not counted | | No promise was broken. |
 | 5af82698 | simulated seeds | 12 to 16 | | not counted | | No promise was broken. |
 | 5af82698 | market, liars, `-switch` | 4106 | 7 | 20,938 | 93, 43, 0 | No promise was broken. |
+| 5af82698 | market, all faults, `-switch`; 200 a second, cycles of 1 s, eight cores | 4107 | 23 | 56,093 | 282, 84, 3 | **Promise 14 was broken, once.** See below. |
+| 5af82698 | market, failing disks | 4108 | 6 | 10,201 | 46, 23, 0 | No promise was broken. |
+
+**A quota was renewed with neither a commit nor a halt** (seed 4107). PROTOCOL.md said that a spent quota of transfers lasts until the ledger's next commit, or in a halt its next balance check.
+With the council cut off, ReserveLedger took 64 of one member's transfers, weighing 65,984, and then stopped. After the partition it took 14 more, while cycle 63 was still in its four attempts.
+The ledger renews quotas at any second balance check without a commit, so an outage does what a halt does. The same lines are in 49ec826. The service's code was read to find this.
+Nothing was lost, and each of those transfers was truly refused for a shortfall. The judge was not changed, and the seed was not played again.
 
 **A stall that was the host's.** One `TestShortRun`, run by the simulation's author at a load average of 390, gave up waiting for "recovery at every node". Its record shows all 15 nodes
 signing and settling in step, about five cycles for every ten that were cut, from before the first fault to the end. It never caught up, and at the end had settled 97 of 232. Its final rules were not applied.
