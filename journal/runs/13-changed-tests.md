@@ -358,3 +358,6 @@ That reader went through every changed line of the existing files of test/indepe
 | 59962e3e: before a switch, a council process that has retired a worker is restarted | Yes. The runbook says that a switch waits until then. | Yes for what is promised. No run shows that wait. Runs that start at version 2 are unchanged. |
 | The clerks wait for the last tries, and then for the last cycle | The rule changed: a late cycle is no try. | Nearly. That is two waits of two minutes where there was one. The market keeps one. |
 | Exit code -2 is no crash | It is the simulation's power cut. | Yes. No real process ends with it. |
+
+`TestReadingOldCyclesFromASlowArchiveHoldsUpNoAcknowledgement` gave up waiting for history to be archived. Its set-up moved the clocks by a whole day of 48 cycles at once, nine times, so in version 2 every cycle was late,
+no failing trade was ever rejected, and the first day rightly stayed open. Each day's last three cycles now pass singly. The days, the number of cycles, the business, the readers and the limit of 5 s are unchanged.
