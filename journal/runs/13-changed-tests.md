@@ -361,3 +361,5 @@ That reader went through every changed line of the existing files of test/indepe
 
 `TestReadingOldCyclesFromASlowArchiveHoldsUpNoAcknowledgement` gave up waiting for history to be archived. Its set-up moved the clocks by a whole day of 48 cycles at once, nine times, so in version 2 every cycle was late,
 no failing trade was ever rejected, and the first day rightly stayed open. Each day's last three cycles now pass singly. The days, the number of cycles, the business, the readers and the limit of 5 s are unchanged.
+
+A second reader found that change as strict, and also the one to `TestEntriesTooLongForTheLog`. Both were judged by reading.

@@ -25,7 +25,7 @@ Markets had 100 obligations a second, cycles of 2 s and four cores, unless the r
 **A quota was renewed with neither a commit nor a halt** (seed 4107). PROTOCOL.md said that a spent quota of transfers lasts until the ledger's next commit, or in a halt its next balance check.
 With the council cut off, ReserveLedger took 64 of one member's transfers, weighing 65,984, and then stopped. After the partition it took 14 more, while cycle 63 was still in its four attempts.
 The ledger renews quotas at any second balance check without a commit, so an outage does what a halt does. The same lines are in 49ec826. The service's code was read to find this.
-Nothing was lost, and each of those transfers was truly refused for a shortfall. The judge was not changed, and the seed was not played again.
+Nothing was lost, and each of those transfers was truly refused for a shortfall. The judge was not changed, and the seed was not played again. It is [an open bug](../bugs/core-outage-renews-quota.md).
 
 **A stall that was the host's.** One `TestShortRun`, run by the simulation's author at a load average of 390, gave up waiting for "recovery at every node". Its record shows all 15 nodes
 signing and settling in step, about five cycles for every ten that were cut, from before the first fault to the end. It never caught up, and at the end had settled 97 of 232. Its final rules were not applied.
@@ -40,3 +40,20 @@ signing and settling in step, about five cycles for every ten that were cut, fro
 At b38a0eaf, early, on four cores, 15 processes met 62 kills, 13 pauses, 19 partitions, 9 wipes and 7 rollbacks. Of 871,200 acknowledged obligations 845,951 settled and 25,249 were rejected.
 `korvane check` kept all seven promises, and the audit passed with the same counts. The audit was first called without `--history`, by a slip in the script, and ran at the second call.
 Faults came faster than the starved nodes recovered, so the worst finality was 49 s. The longest time without a verdict was 13.5 s, in which three authorities were dead for six.
+
+## After the last fixes
+
+These ran side by side at b7fde309, on four cores each.
+
+| run | seed | faults | obligations | cycles, amendments, handovers | verdict |
+| --- | --- | --- | --- | --- | --- |
+| market, basic faults, `-switch` | 4205 | 8 | 10,143 | 59, 29, 3 | No promise was broken. The switch came early, at cycle 3. |
+| market, failing disks | 4207 | 6 | 14,090 | 80, 27, 0 | No promise was broken. |
+| clerks, basic faults | 4203 | 8 | not counted | | No promise was broken. |
+| 18 days | 4202 | 9 | not counted | | No promise was broken. |
+| a generated day of the shape `brief`: 288 cycles of 500 ms, with 400 obligations each | 4201 | 37 kills, 3 pauses, 7 partitions, 2 wipes, 3 rollbacks | 115,200 | | `korvane check` and the audit passed. |
+
+`TestClerks` and `TestDays`, with their own seed, passed at c2092cd3, whose service is the same.
+
+**Not exercised on this commit:** workers (21), liars (F1) and the brief's scale (K2, K3, K6), nor any row that the list marks "no". There was no time to deal all the faults again, so these runs had no flood,
+damaged files or spent quota. No run in this file had workers on real processes, but for the one that stalled.
