@@ -77,7 +77,7 @@ func buildSimulator(t *testing.T, planted ...plant.Edit) simulator {
 }
 
 // fixedSeeds is how many CI plays, from 1.
-const fixedSeeds = 11
+const fixedSeeds = 16
 
 // TestSimulatedSeeds plays the fixed seeds, and then the first again.
 func TestSimulatedSeeds(t *testing.T) {
