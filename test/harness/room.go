@@ -70,7 +70,7 @@ func AwaitRoom(t testing.TB) {
 	}
 	for {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
-		for _, place := range places {
+		for _, place := range places[:openPlaces(len(places))] {
 			lock, err := disk.Lock(place)
 			if err == nil {
 				t.Cleanup(func() { lock.Close() })
