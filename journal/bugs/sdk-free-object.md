@@ -1,6 +1,6 @@
 # sdk-free-object: a process that held the SDK died of "found pointer to free object"
 
-**This bug is open. It was seen once, and its cause is unknown.**
+**This bug is open. It was seen twice, and its cause is in Go's runtime.**
 
 ## How it showed
 
@@ -9,9 +9,30 @@ were still [copying maps](protocol-slow-listings.md) and keeping the garbage col
 
 The span held objects of 24 bytes with pointers in them. The report does not say which object it was, because this version of Go prints every slot as unmarked (golang/go#80799).
 
+It came again in the first run of CI that kept core dumps, at b7fde309, as "found bad pointer in Go heap". A starved test in test/faults had just called `t.Fatal`, and was stopping its cluster.
+
 ## Cause
 
-Unknown. It may lie in our code, a library, Go or the host. These were tried, all on the code as it was at the crash:
+The object that the collector was scanning was a dead `tls.Conn`. Apart from the collector's own notes, only two words in the dump pointed to it, both on the failed test's stack, and each was followed by 11 and 18.
+They were the slice `Genesis.Members`, whose memory had been freed and used again. One was in the argument `g` of `tellQuietlyWith`, which is passed on the stack, has its address taken, and is dead once the cluster is made.
+
+While `runtime.Goexit` or a panic runs a frame's deferred calls, the runtime keeps that frame's bounds in `_panic.sp` and `_panic.fp`, which are pointers. The second is also the address of the frame's first argument on the stack,
+and the dump had it in `Goexit`'s frame. So the collector takes the dead argument for live again, and follows pointers to what an earlier collection has freed.
+
+A program of 40 lines, with none of our code, shows it:
+
+| how the function ends, ten runs each | Go 1.26.8 | Go 1.27.3 |
+| --- | --- | --- |
+| it returns | sound | sound |
+| `runtime.Goexit` | "found pointer to free object", every time | the same |
+| a panic that is recovered | the same | the same |
+
+With the argument kept alive, five runs of five were sound. The first crash left no dump, but fits: its test had failed in the same helper, and was stopping its cluster while the collector was busy.
+So the SDK had no part in it. Only the collector follows those pointers, so the fault can end a process, but not change an answer. One search of Go's tracker found no report, and none has been filed.
+
+## What was tried before the dump
+
+All of these missed it. It needs one collection after the argument's last use, another during the unwinding, and the freed memory to be still free by then. The first were on the code as it was at the first crash:
 
 - **Looking for unsafe code.** The SDK's only `unsafe` of ours is in generated protobuf code, and our one `mmap` is in the nodes' index. Of the libraries that the SDK and the cluster's launcher link,
   protobuf, apd, x/sys and x/crypto use `unsafe`, and curve25519-voi and x/sys have assembly. Those were listed, and not read.
@@ -35,15 +56,9 @@ These were tried later, on the code as it is now:
 
 ## Fix
 
-None. The load under which it happened is gone, but that is not known to be a cure.
-
-CI now keeps core dumps, so that a second crash can be examined, and `.ci/release` makes releases with Go 1.27.3, which is newer than the mended compiler. Neither is known to be a cure.
+Only Go can cure it. The helper keeps its argument alive, so that a failed test tells of its own failure. A node unwinds and goes on in a few places, such as a read of an archived day that is away.
+Their frames have not been searched for such an argument. A node that met it would crash, and be started again.
 
 ## Tests
 
-`TestGivingUpARefreshLeavesTheHeapSound` repeats the circumstances, and reports the crash if it comes. It has never come there.
-To learn more from another crash, build with `GOEXPERIMENT=nogreenteagc`, or with the patch in golang/go#80799, so that the runtime prints the object.
-
-## Cost
-
-None.
+`TestUnwindingRevivesNoDeadArgument` is that program, and shows the crash at once. It replaces `TestGivingUpARefreshLeavesTheHeapSound`, which repeated the first crash's load and never showed it.

@@ -363,3 +363,5 @@ That reader went through every changed line of the existing files of test/indepe
 no failing trade was ever rejected, and the first day rightly stayed open. Each day's last three cycles now pass singly. The days, the number of cycles, the business, the readers and the limit of 5 s are unchanged.
 
 A second reader found that change as strict, and also the one to `TestEntriesTooLongForTheLog`. Both were judged by reading.
+
+`TestGivingUpARefreshLeavesTheHeapSound` could never fail, and never showed its bug. `TestUnwindingRevivesNoDeadArgument` replaces it, and shows the bug in every run. `TestSimulatedSeeds` plays its 16 seeds again.

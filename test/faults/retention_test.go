@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,7 @@ func tellQuietlyWith(t *testing.T, g protocol.Genesis, o localnet.Options, past 
 	clocks := clockshift.Clocks(t.TempDir())
 	const traders, padders = 3, 8
 	addOutsiders(&g, traders+padders)
+	defer runtime.KeepAlive(&g) // Or a failure could crash the collector. See journal/bugs/sdk-free-object.md.
 	o.Env = []string{"GOMAXPROCS=4", clocks.Env()}
 	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, o)
 	if err != nil {
