@@ -139,6 +139,8 @@ func TestReadsNeverGoBack(t *testing.T) {
 	_, err := w.alice.SubmitTransactions(w.ctx, cash, protocol.Transaction{Ledger: cash})
 	w.must(err)
 	read(w.alice, cash, Query{Replica: lagging}, 28) // her own write
+	// Bob is not held to her write. Which replicas he asks depends on their speed, so none has it.
+	w.setVersions(cash, 25, 25, 25, 25)
 	read(w.bob, cash, Query{Replica: lagging}, 25)
 
 	var reader Reader

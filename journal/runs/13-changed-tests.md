@@ -365,3 +365,6 @@ no failing trade was ever rejected, and the first day rightly stayed open. Each 
 A second reader found that change as strict, and also the one to `TestEntriesTooLongForTheLog`. Both were judged by reading.
 
 `TestGivingUpARefreshLeavesTheHeapSound` could never fail, and never showed its bug. `TestUnwindingRevivesNoDeadArgument` replaces it, and shows the bug in every run. `TestSimulatedSeeds` plays its 16 seeds again.
+
+`TestReadsNeverGoBack` failed once under the race detector on a starved host, after 9 s: "read version 28, not 25". Version 28 is a true and later answer. The test counted on Bob's asking only the two replicas that lag,
+but a call that takes 3 s is hedged whatever the test sets. That step shows that Bob is not held to Alice's write, so all four replicas now lag during it. If he were held to it, he would get no answer.
