@@ -16,7 +16,7 @@ Both limits are worked out for each response, from the latest configuration vers
 
 `TestTheLimitsOnAResponseGrowWithTheSecurities` fails while either limit is fixed.
 `TestAMemberCanReadItsPositionsInSecuritiesThatMotionsHaveListed` is the first case, on real processes. Its first run after the fix failed before it had read any position.
-The client's refresh passed its deadline, which was [another bug](protocol-slow-listings.md), and the process then [crashed](sdk-free-object.md), for a reason that is still unknown.
+The client's refresh passed its deadline, which was [another bug](protocol-slow-listings.md), and the process then [crashed](sdk-free-object.md), probably by a fault in Go.
 With the test's limits unchanged, it has passed in all three runs since that other bug was fixed, in 23 to 31 s.
 
 ## Cost

@@ -1,6 +1,6 @@
 # sdk-free-object: a process that held the SDK died of "found pointer to free object"
 
-**This bug is open. It was seen twice, and its cause is in Go's runtime.**
+**This bug is open. One crash is traced to Go's runtime, and the other probably had the same cause.**
 
 ## How it showed
 
@@ -28,7 +28,7 @@ A program of 40 lines, with none of our code, shows it:
 | a panic that is recovered | the same | the same |
 
 With the argument kept alive, five runs of five were sound. The first crash left no dump, but fits: its test had failed in the same helper, and was stopping its cluster while the collector was busy.
-So the SDK had no part in it. Only the collector follows those pointers, so the fault can end a process, but not change an answer. One search of Go's tracker found no report, and none has been filed.
+So the SDK probably had no part in it. By reasoning, and not by test, only the collector follows those pointers, so the fault can end a process but not change an answer. One search of Go's tracker found no report, and none has been filed.
 
 ## What was tried before the dump
 

@@ -372,3 +372,5 @@ but a call that takes 3 s is hedged whatever the test sets. That step shows that
 A second reader found no product code changed from b7fde309 to 4bb92b09, and these tests as strict: with one floor planted for all handles, `TestReadsNeverGoBack` failed at Bob's read, and the new test of unwinding, which like the old only reports, crashed five times of five, and never in five with a plain return or with its argument kept alive.
 By reading, the harness's new limit and that of `.ci/race` skip nothing and change no test's own limits, timing, workload or seed, and the first three places never close, though tests now get less chance load from each other.
 That reader did not see the core dump or repeat the runs with a panic or Go 1.27.3, and notes that the first crash's cause is inferred, so that "the SDK had no part in it" is shown only for the second.
+
+`tellQuietlyWith` also keeps its genesis alive until it returns, which changes nothing that a test sees.

@@ -4,7 +4,7 @@ The host showed 32 cores. For most of these runs its hypervisor took 25 to 60% o
 
 | commit | what ran | result |
 | --- | --- | --- |
-| about f61b8f47 | test/faults, beside other work | Two failed, both by [their own set-up](13-changed-tests.md). |
+| 8d289ebe or near it | test/faults, beside other work | Two failed, both by [their own set-up](13-changed-tests.md). |
 | b54d6090, d99619d7 | the other long suites, beside other work | Five gave up waiting while cycles still committed, but more slowly than they were cut: three in test/watch, one in test/office, one in test/byzantine. |
 | 0196c0ee | the rolling upgrade, beside other work | One cycle of 4 s took 4.9 s, at a load average of 400. |
 | b7fde309 | `.ci/run`, with eight clusters on what came to 11 cores | The release, the linters, the quick tests and the long tests outside test/ passed. It was stopped nine minutes into test/, after the failures below. |
