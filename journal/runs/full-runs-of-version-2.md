@@ -9,7 +9,8 @@ The host showed 32 cores. For most of these runs its hypervisor took 25 to 60% o
 | 0196c0ee | the rolling upgrade, beside other work | One cycle of 4 s took 4.9 s, at a load average of 400. |
 | b7fde309 | `.ci/run`, with eight clusters on what came to 11 cores | The release, the linters, the quick tests and the long tests outside test/ passed. It was stopped nine minutes into test/, after the failures below. |
 | e90a3ff1 | all of test/, with the harness's new limit | All passed, in 26 minutes. |
-| 39608b29 | the race detector | `TestReadsNeverGoBack` failed, by [a race of its own](13-changed-tests.md). |
+| 39608b29 | the race detector | `TestReadsNeverGoBack` failed, by [a race of its own](13-changed-tests.md). The other packages of that stage passed. |
+| 4bb92b09 | its last two stages | The workers' test passed. In `consensus` the detector itself died: "CHECK failed … slot_locked". |
 
 At b7fde309 the switch of version, the console's test and one case of `TestALockIsResolvedThoughTheNextCyclesBatchIsOnStoppedWorkers` failed. The first two ran out of time, and the console's page showed cycle 59 of 683.
 The third's message was lost, because its process then died of [sdk-free-object](../bugs/sdk-free-object.md), whose cause the core dump showed.
@@ -17,6 +18,9 @@ test/settlement saw no abort in a run of 263 s. Its record was not kept, so that
 
 None of those tests was changed. The harness gave each cluster four cores that the host did not have. It now opens places beyond the third only while under 15% of the time asked for is stolen.
 A fixed lower number would have served too, but would double the suites' time on a quiet host.
+
+The detector's death fits golang/go#78156. Go gives all the timers of one fake clock a single context in the detector, and two threads can use it at once. `.ci/race` now runs each of the log's 22 tests on a fake clock
+with one processor, and the package then passed. Other packages' tests on fake clocks have not met it, and still run on several.
 
 ## What the new guards cost
 
