@@ -13,6 +13,15 @@ func Leaf(item []byte) Hash {
 	return ManifestOf(item).Leaf()
 }
 
+// Leaves returns the [Leaf] of each item.
+func Leaves(items [][]byte) []Hash {
+	leaves := make([]Hash, len(items))
+	for i, item := range items {
+		leaves[i] = Leaf(item)
+	}
+	return leaves
+}
+
 func branch(left, right Hash) Hash {
 	b := [65]byte{1}
 	copy(b[1:], left[:])
@@ -41,13 +50,7 @@ func levelAbove(level []Hash) []Hash {
 }
 
 // TreeOf builds the tree over at least one item.
-func TreeOf(items [][]byte) Tree {
-	leaves := make([]Hash, len(items))
-	for i, item := range items {
-		leaves[i] = Leaf(item)
-	}
-	return NewTree(leaves)
-}
+func TreeOf(items [][]byte) Tree { return NewTree(Leaves(items)) }
 
 // Claim returns the claim that puts the tree's items in a slot.
 func (t Tree) Claim(slot Slot) Claim {
