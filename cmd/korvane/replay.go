@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/replay"
 	"korvane.example/korvane/internal/lab/workload"
 )
@@ -103,6 +104,13 @@ and fails.`,
 	flags.StringVar(&workloadDir, "workload", "", "folder to play")
 	flags.StringVar(&recordDir, "record", "", "folder to write")
 	flags.DurationVar(&o.RTT, "rtt", 0, "round trip between any two sites, such as 30ms")
+	flags.BoolVar(&o.Sites.Uneven, "uneven", false, "put the sites at uneven distances, with --rtt as the mean between authorities")
+	flags.BoolVar(&o.Sites.LedgersApart, "ledgers-apart", false, "give each replica of a ledger a site of its own")
+	flags.Func("slow", "make nodes slow: `kind=amount:nodes`, as in stutter=180ms:authority/1,reserve/0, or sync=100ms, far=800ms, loss=0.1", func(text string) error {
+		slowness, err := localnet.ParseSlowness(text)
+		o.Slow = append(o.Slow, slowness)
+		return err
+	})
 	flags.StringVar(&o.Cluster, "cluster", "", "genesis file of a running cluster to use")
 	flags.IntVar(&o.Clients, "clients", 0, "send the obligations from so many separate SDK clients, each with its own connections; by default one gathers them all")
 	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of hosts that drive the running cluster")

@@ -52,9 +52,11 @@ type Options struct {
 	WorkersAt map[protocol.NodeID]int
 	// Relays sends the traffic between nodes through this process, so that it can be cut.
 	Relays bool
-	// RTT is the round trip between sites. Each authority is a site, and so is
-	// each ledger. It implies Relays.
-	RTT time.Duration
+	// RTT is the round trip between Sites. It implies Relays.
+	RTT   time.Duration
+	Sites Sites
+	// Slow makes some nodes slow. It needs real processes.
+	Slow []Slowness
 	// OnExit, if set, is told whenever a node ends by itself. It may be called
 	// from several goroutines at once, and must not start or stop nodes.
 	OnExit func(Exit)
@@ -198,7 +200,8 @@ func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis,
 	if err := c.reseat(); err != nil {
 		return nil, err
 	}
-	if options.Relays || options.RTT > 0 {
+	c.slowDown()
+	if options.Relays || options.RTT > 0 || slices.ContainsFunc(options.Slow, Slowness.needsRelays) {
 		if err := c.startRelays(); err != nil {
 			return nil, err
 		}

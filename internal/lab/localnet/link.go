@@ -18,6 +18,8 @@ const (
 	slowChunkSize = 16 << 10
 	// slowBufferSize is what may queue in front of a capped link, for each connection.
 	slowBufferSize = 128 << 10
+	// retransmitAfter is TCP's least wait before it sends a lost packet again. It doubles with each further loss.
+	retransmitAfter = 200 * time.Millisecond
 )
 
 // A Link is the line by which one node, with its workers, reaches all the others. The zero value costs nothing.
@@ -26,6 +28,8 @@ type Link struct {
 	BitsPerSecond int
 	// RoundTrip is added to that of [Options]. Jitter is the most that is added to it at random, each way.
 	RoundTrip, Jitter time.Duration
+	// Loss is the share of its packets that are lost, each way. A relay carries streams, so it holds up the stream as TCP would.
+	Loss float64
 }
 
 // SetLink changes a node's link. It needs relays, and applies to the connections that are made from now on.
@@ -68,9 +72,17 @@ type path struct {
 
 func (p path) delay() time.Duration { return p.between + (p.from.RoundTrip+p.to.RoundTrip)/2 }
 
-func (p path) delayed() bool { return p.delay()+p.from.Jitter+p.to.Jitter > 0 }
+func (p path) delayed() bool { return p.delay()+p.from.Jitter+p.to.Jitter > 0 || p.loss() > 0 }
 
-func (p path) randomDelay() time.Duration { return p.delay() + rand.N(p.from.Jitter+p.to.Jitter+1) }
+func (p path) loss() float64 { return max(p.from.Loss, p.to.Loss) }
+
+func (p path) randomDelay() time.Duration {
+	delay := p.delay() + rand.N(p.from.Jitter+p.to.Jitter+1)
+	for wait := retransmitAfter; p.loss() > 0 && rand.Float64() < p.loss(); wait *= 2 {
+		delay += wait
+	}
+	return delay
+}
 
 // reader gives what the sender writes, as fast as both links let it through.
 func (p path) reader(ctx context.Context, sender net.Conn) io.Reader {

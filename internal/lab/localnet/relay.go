@@ -61,9 +61,7 @@ func (c *Cluster) startRelays() error {
 				r := &relay{listener: listener, target: func() string { return c.processes(to)[n.worker].address(peerPort) }}
 				r.attempts = make(chan struct{}, attemptsPerProcess*len(c.processes(from)))
 				r.links = func() (_, _ *shapedLink) { return c.link(from), c.link(to) }
-				if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
-					r.delay = c.options.RTT / 2
-				}
+				r.delay = c.options.Sites.roundTrip(c.options.RTT, from, to) / 2
 				c.relays[from][to] = append(c.relays[from][to], r)
 				c.goroutines.Go(func() { r.run(c.ctx) })
 			}

@@ -46,6 +46,8 @@ func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err err
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
 	options := localnet.Options{
 		RTT:     r.RTT,
+		Sites:   r.Sites,
+		Slow:    r.Slow,
 		Workers: r.Workers,
 		Relays:  slices.ContainsFunc(r.w.Faults, func(f workload.Fault) bool { return f.Action == workload.Partition }),
 		OnExit: func(e localnet.Exit) {
@@ -149,6 +151,9 @@ func (r *replay) setOrigin() error {
 	// A guess that is too short costs a cycle, so long cycles get a wider margin.
 	lead := signing + signing/2 + 1500*time.Millisecond + 8*time.Second/time.Duration(runtime.GOMAXPROCS(0)) + 20*r.RTT +
 		time.Duration(len(r.w.Balances))*10*time.Microsecond + time.Duration(len(r.w.Members)*len(r.venueKeys))*500*time.Microsecond + min(cycle/10, 10*time.Second)
+	for _, s := range r.Slow {
+		lead += 5*time.Second + 20*(s.Stutter+s.Sync) + 5*s.Far
+	}
 	if err := r.Local.SetOrigin(time.Now().Add(lead)); err != nil {
 		return err
 	}

@@ -55,7 +55,10 @@ type Options struct {
 	// Data is a folder in which to make the local cluster and leave it. Otherwise it is temporary.
 	Data string
 	// RTT is the round trip between a local cluster's sites.
-	RTT time.Duration
+	RTT   time.Duration
+	Sites localnet.Sites
+	// Slow makes some of its nodes slow.
+	Slow []localnet.Slowness
 	// Shards is how many intake shards a local cluster has, if not the default.
 	Shards int
 	// Workers is how many worker processes each of its authorities has. By default each gets one shard.
@@ -263,6 +266,10 @@ func (o *Options) check(w *workload.Workload) error {
 		return errors.New("the share of one-sided rows must be from 0 to 1")
 	case o.RTT < 0:
 		return errors.New("the round trip must not be negative")
+	case o.RTT == 0 && o.Sites != localnet.Sites{}:
+		return errors.New("sites can be uneven or apart only with a round trip")
+	case o.Cluster != "" && len(o.Slow) > 0:
+		return errors.New("nodes can be made slow only in a fresh local cluster")
 	case o.Cluster != "" && len(w.Faults) > 0:
 		return errors.New("the workload has faults, and those can be played only on a fresh local cluster")
 	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Workers != 0 || o.Effort != "" || o.Data != ""):

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SyncData makes f's contents and length durable, but not its timestamps.
-func SyncData(f File) error {
+// syncData makes f's contents and length durable, but not its timestamps.
+func syncData(f File) error {
 	if file, ok := f.(*os.File); ok {
 		return retry("fdatasync", file, unix.Fdatasync)
 	}
