@@ -15,5 +15,8 @@ func (n *Network) MatchesNearestCash() bool { return n.ProtocolVersion() >= 2 }
 // WeighsFirstPayments reports whether a transfer's weight and room go by whom its payer has paid before, and not by what the payees hold.
 func (n *Network) WeighsFirstPayments() bool { return n.ProtocolVersion() >= 2 }
 
+// KeepsQuotasSpentInOutages reports whether a balance check renews a ledger's quotas only while settlement is halted.
+func (n *Network) KeepsQuotasSpentInOutages() bool { return n.ProtocolVersion() >= 2 }
+
 // RecordsChoices reports whether the council's audit log has what each attempt excluded, so that an audit need not repeat the search.
 func (n *Network) RecordsChoices() bool { return n.ProtocolVersion() >= 2 }

@@ -168,7 +168,7 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			asked.Inquiry = step
 			continue
 		case protocol.BalanceCheck:
-			if l.balanceChecked {
+			if l.balanceChecked && (l.net.Halted || !l.net.KeepsQuotasSpentInOutages()) {
 				l.renewQuotas() // No commit has renewed the quotas since the last balance check.
 			}
 			l.balanceChecked = true
