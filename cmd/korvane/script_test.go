@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:   "testdata",
 		Setup: makeCluster,
-		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember, "unprinted": unprinted},
+		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember, "tries": tries, "unprinted": unprinted},
 	})
 }
 
@@ -82,6 +83,28 @@ func remember(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("the output does not match %q", args[1])
 	}
 	ts.Setenv(args[0], found[len(found)-1])
+}
+
+// tries does "tries COUNT PATTERN". Each match in the last output names, in its last group, a cycle that carried an obligation.
+// Just so many of those must have used up a try, which a late cycle does not. It sets OUTCOMES to the matches and one more, for the end.
+func tries(ts *testscript.TestScript, _ bool, args []string) {
+	carried := regexp.MustCompile(args[1]).FindAllStringSubmatch(ts.ReadFile("stdout"), -1)
+	used, seen := 0, map[string]bool{}
+	for _, match := range carried {
+		cycle := match[len(match)-1]
+		if seen[cycle] {
+			ts.Fatalf("cycle %s is listed twice", cycle)
+		}
+		seen[cycle] = true
+		ts.Check(ts.Exec("korvane", "cycle", "--timeout=2m", "--member=M0001", "--json", cycle))
+		if !strings.Contains(ts.ReadFile("stdout"), `"late":true`) {
+			used++
+		}
+	}
+	if strconv.Itoa(used) != args[0] {
+		ts.Fatalf("%d of the %d cycles that carried it were on time, want %s", used, len(carried), args[0])
+	}
+	ts.Setenv("OUTCOMES", strconv.Itoa(len(carried)+1))
 }
 
 // exits does "exits CODE korvane ARG...".

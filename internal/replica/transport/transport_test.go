@@ -15,7 +15,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"korvane.example/korvane/internal/base/host"
 )
 
 const (
@@ -27,18 +30,19 @@ const (
 // carries for good, and without a word, as a firewall that forgets them would.
 type proxy struct {
 	net.Listener
+	host    host.Host
 	target  atomic.Value
 	era     atomic.Int32 // Odd while cut.
 	carried atomic.Int64
 }
 
-func newProxy(t testing.TB) *proxy {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+func newProxy(t testing.TB, on host.Host) *proxy {
+	l, err := on.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	p := &proxy{Listener: l}
+	p := &proxy{Listener: l, host: on}
 	p.target.Store("")
 	go func() {
 		for {
@@ -55,7 +59,7 @@ func newProxy(t testing.TB) *proxy {
 func (p *proxy) carry(near net.Conn) {
 	defer near.Close()
 	era := p.era.Load()
-	far, err := net.Dial("tcp", p.target.Load().(string))
+	far, err := p.host.Dialer(new(net.Dialer))(context.Background(), "tcp", p.target.Load().(string))
 	if err != nil {
 		return
 	}
@@ -110,17 +114,22 @@ func (n *node) logged(s string) bool {
 // A pair is room for nodes 0 and 1.
 type pair struct {
 	testing.TB
+	host    host.Host
 	proxies [2]*proxy
 }
 
-func newPair(t testing.TB) *pair { return &pair{t, [2]*proxy{newProxy(t), newProxy(t)}} }
+func newPair(t testing.TB) *pair { return newPairOn(t, host.Host{}) }
+
+func newPairOn(t testing.TB, on host.Host) *pair {
+	return &pair{TB: t, host: on, proxies: [2]*proxy{newProxy(t, on), newProxy(t, on)}}
+}
 
 func keyOf(i int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, 32))
 }
 
 func (p *pair) config(self int) Config {
-	c := Config{Self: self, Key: keyOf(self), Listen: "127.0.0.1:0"}
+	c := Config{Self: self, Key: keyOf(self), Listen: "127.0.0.1:0", Host: p.host}
 	for i, proxy := range p.proxies {
 		c.Peers = append(c.Peers, Peer{Key: [32]byte(keyOf(i)[32:]), Address: proxy.Addr().String()})
 	}
@@ -321,26 +330,28 @@ func TestRestartedPeerIsFound(t *testing.T) {
 
 func TestSlowHandlerKeepsItsConnectionAndTheQueueIsBounded(t *testing.T) {
 	t.Parallel()
-	setUp, _, release := blocking()
-	defer release()
-	a, b := newPair(t).linked(setUp)
-	before := a.peer(1).out[Bulk].current.Load()
-	msg := make([]byte, 1<<20)
-	for range 1000 {
-		a.Send(1, Bulk, topicTest, msg)
-	}
-	before.mu.Lock()
-	if limit := queueBytes[Bulk] + len(msg) + frameCost; before.backlog > limit {
-		t.Errorf("backlog is %d, over %d", before.backlog, limit)
-	}
-	before.mu.Unlock()
-	getsThrough(t, a, b, Urgent, "overtaking")
-	time.Sleep(2 * callTicks * tick)
-	release()
-	getsThrough(t, a, b, Bulk, "afterwards")
-	if a.peer(1).out[Bulk].current.Load() != before {
-		t.Error("the connection was replaced")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		setUp, _, release := blocking()
+		defer release()
+		a, b := newPairInMemory(t).linked(setUp)
+		before := a.peer(1).out[Bulk].current.Load()
+		msg := make([]byte, 1<<20)
+		for range 1000 {
+			a.Send(1, Bulk, topicTest, msg)
+		}
+		before.mu.Lock()
+		if limit := queueBytes[Bulk] + len(msg) + frameCost; before.backlog > limit {
+			t.Errorf("backlog is %d, over %d", before.backlog, limit)
+		}
+		before.mu.Unlock()
+		getsThrough(t, a, b, Urgent, "overtaking")
+		time.Sleep(2 * callTicks * tick)
+		release()
+		getsThrough(t, a, b, Bulk, "afterwards")
+		if a.peer(1).out[Bulk].current.Load() != before {
+			t.Error("the connection was replaced")
+		}
+	})
 }
 
 func TestWrongPartiesAreRefused(t *testing.T) {

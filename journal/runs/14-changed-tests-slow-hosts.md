@@ -1,0 +1,10 @@
+# Tests that took a quick host for granted
+
+CI failed on 90878896, on a host that took 478 s over the quick tests, where a quiet one takes 101. Each test below was wrong about the product on such a host, and was replaced.
+
+| test | what it assumed | what it does now |
+| --- | --- | --- |
+| `TestScripts/members` and `shaping` | A short trade is carried just three times. From version 2 a late cycle uses up no try, and two of the 500 ms cycles were late. | It asks `korvane cycle` about each cycle that carried the trade, and wants just three that were on time. |
+| `TestSlowHandlerKeepsItsConnectionAndTheQueueIsBounded` | A link is replaced only because of its handler. A host that holds up an echo for 0.4 s has it replaced too, by design. | The same steps, on a fake clock and connections in memory. |
+
+Before that, on 471b8b50 and with 65% of the host's time stolen, `TestScripts/sides` ran out of time and test/settlement saw no abort.
