@@ -31,6 +31,9 @@ type amended struct {
 	formerKeys versionedMap[Member, []formerKey] // oldest first
 
 	listedFaceValues versionedMap[string, uint64] // by ISIN, of the securities that amendments have added
+
+	weights     versionedMap[Member, int64]
+	extraWeight int64 // the sum of all weights, less one for each member
 }
 
 // A versionedMap is shared with later configuration versions until one of them changes it. That one takes a copy,
@@ -103,6 +106,9 @@ func (n *Network) Allows(m Motion) error {
 func (n *Network) amend(a Amendment) (*Network, error) {
 	if err := a.Motion.Check(); err != nil {
 		return nil, err
+	}
+	if !n.Reads(a.Motion) {
+		return nil, errors.New("one of its changes needs a later protocol version: switch to that first")
 	}
 	if _, ok := a.Motion.Repair(); ok && a.Motion.Repairs != n.Repairs {
 		return nil, errors.New("the schedule has been repaired since this repair was proposed")

@@ -76,6 +76,10 @@ type Genesis struct {
 	DatedTotal      int64 `json:"dated_total"`
 	// SideTotal is the most unmatched sides that all members together can have.
 	SideTotal int64 `json:"side_total"`
+	// BookTotal is the most obligations that one cycle tries, or zero for the default. Read it with [Network.BookLimit].
+	BookTotal int64 `json:"book_total,omitempty"`
+	// Weights has the members' first weights, by name, where those are not 1. Read them with [Network.Weight].
+	Weights map[string]int64 `json:"weights,omitempty"`
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
 	// Currency is what the cash is. It never changes.
@@ -181,7 +185,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 // NewNetwork checks and indexes a genesis.
 func NewNetwork(g Genesis) (*Network, error) {
 	n := &Network{Genesis: g, Since: 1, verified: new(memo), verifiedRows: new(memo)}
-	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys, n.indexVenues} {
+	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys, n.indexVenues, n.indexWeights} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
@@ -317,7 +321,7 @@ func (g *Genesis) hash() Hash {
 	if len(g.Venues) > 0 {
 		b = wire.AppendList(b, g.Venues, VenueInfo.append)
 	}
-	return sha256.Sum256(b)
+	return sha256.Sum256(g.appendLaterRules(b))
 }
 
 // Member looks up a member by name.

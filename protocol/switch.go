@@ -13,6 +13,7 @@ import (
 const (
 	firstFramedTag = 64
 	tagSetVersion  = 64
+	tagSetWeight   = 65
 	maxFramedBytes = 1 << 10
 )
 
@@ -22,10 +23,17 @@ func appendFramed(b []byte, tag byte, body []byte) []byte {
 
 func readFramedChange(tag byte, r *wire.Reader) Change {
 	body := r.Text()
-	if tag != tagSetVersion {
-		return UnknownChange{Tag: tag, Body: body}
+	switch tag {
+	case tagSetVersion:
+		return parseFramed(r, body, readSetVersion)
+	case tagSetWeight:
+		return parseFramed(r, body, readSetWeight)
 	}
-	c, err := wire.Parse([]byte(body), readSetVersion)
+	return UnknownChange{Tag: tag, Body: body}
+}
+
+func parseFramed[C Change](r *wire.Reader, body string, read func(*wire.Reader) C) C {
+	c, err := wire.Parse([]byte(body), read)
 	r.Require(err == nil)
 	return c
 }
@@ -45,7 +53,7 @@ func (c UnknownChange) String() string {
 }
 
 func (c UnknownChange) check() error {
-	if c.Tag <= tagSetVersion || len(c.Body) > maxFramedBytes {
+	if c.Tag <= tagSetWeight || len(c.Body) > maxFramedBytes {
 		return ErrMalformed
 	}
 	return nil

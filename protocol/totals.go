@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -24,14 +25,33 @@ func Divide(total int64, holders, shards int) Division {
 func (d Division) Room(all, own int64) int64 { return max(d.Common-all, d.Portion-own) }
 
 // ChangeTotal returns how many obligations one cycle can cancel, apart from its own, and how many it can modify.
-func (g *Genesis) ChangeTotal() int64 { return g.ObligationTotal + g.DatedTotal }
+func (n *Network) ChangeTotal() int64 { return n.changes(n.ObligationTotal, n.DatedTotal) }
 
 // CancellationLimit returns how many of those cancellations a member can be a party to.
-func (g *Genesis) CancellationLimit() int64 { return g.ObligationLimit + g.DatedLimit }
+func (n *Network) CancellationLimit() int64 { return n.changes(n.ObligationLimit, n.DatedLimit) }
 
-// SideLimit returns how many unmatched sides each shard keeps for one sender. It takes eight senders to use up the common half.
-func (g *Genesis) SideLimit() int64 {
-	return min(MaxUnmatchedSides, max(1, g.SideTotal/16/int64(g.Shards)))
+// changes does not grow with all that can wait on disk, because a cycle's changes are held in memory.
+func (n *Network) changes(inCycle, dated int64) int64 {
+	if n.HoldsTheMarket() {
+		dated = min(dated, inCycle)
+	}
+	return inCycle + dated
+}
+
+// defaultBookTotal has room for a whole day of the market that falls due at once.
+const defaultBookTotal = 13_000_000
+
+// BookLimit returns how many obligations one cycle tries, before an excess takes turns.
+func (g *Genesis) BookLimit() int64 {
+	return cmp.Or(g.BookTotal, max(defaultBookTotal, 2*g.CatchUpTotal()))
+}
+
+// CatchUpTotal returns how many new obligations the cycles that an outage has missed can hand on, to members and venues together.
+func (g *Genesis) CatchUpTotal() int64 { return 10 * g.ObligationTotal }
+
+// SideLimit returns how many unmatched sides each shard keeps for one sender.
+func (n *Network) SideLimit() int64 {
+	return min(MaxUnmatchedSides, max(1, n.SideTotal/16/int64(n.Shards)))
 }
 
 // RaiseLimits lets a member be a party to so many new obligations in a cycle, and raises the other limits and
@@ -55,6 +75,7 @@ const (
 	ObligationTotal Total = iota + 1
 	DatedTotal
 	SideTotal
+	BookTotal
 )
 
 // String returns the total's name in the genesis file.
@@ -66,6 +87,8 @@ func (t Total) String() string {
 		return "dated_total"
 	case SideTotal:
 		return "side_total"
+	case BookTotal:
+		return "book_total"
 	}
 	return fmt.Sprintf("total %d", uint8(t))
 }
@@ -90,12 +113,14 @@ func (c SetTotal) String() string {
 		return fmt.Sprintf("Let all members together save at most %d new obligations in each cycle, and all venues as many.", c.Count)
 	case DatedTotal:
 		return fmt.Sprintf("Let all members together have at most %d open obligations with a settlement date or a last day, and all venues as many.", c.Count)
+	case BookTotal:
+		return fmt.Sprintf("Let one cycle try %d obligations, before an excess takes turns.", c.Count)
 	}
 	return fmt.Sprintf("Let all members together have at most %d unmatched sides.", c.Count)
 }
 
 func (c SetTotal) check() error {
-	if c.Total < ObligationTotal || c.Total > SideTotal {
+	if c.Total < ObligationTotal || c.Total > BookTotal {
 		return fmt.Errorf("there is no %v", c.Total)
 	}
 	if c.Count < 1 || c.Count > MaxObligationLimit {
@@ -112,6 +137,8 @@ func (c SetTotal) apply(n *Network) error {
 		n.DatedTotal = c.Count
 	case SideTotal:
 		n.SideTotal = c.Count
+	case BookTotal:
+		n.BookTotal = c.Count
 	}
 	return nil
 }
@@ -119,6 +146,7 @@ func (c SetTotal) apply(n *Network) error {
 func (g *Genesis) checkTotals() error {
 	for _, c := range []SetTotal{
 		{Total: ObligationTotal, Count: g.ObligationTotal}, {Total: DatedTotal, Count: g.DatedTotal}, {Total: SideTotal, Count: g.SideTotal},
+		{Total: BookTotal, Count: cmp.Or(g.BookTotal, 1)},
 	} {
 		if err := c.check(); err != nil {
 			return err

@@ -93,6 +93,11 @@ var changeForms = []changeForm{
 	{usage: "obligation-total COUNT", help: "change how many new obligations all members can have in a cycle", parse: parseTotal(protocol.ObligationTotal)},
 	{usage: "dated-total COUNT", help: "change how many obligations with dates all members can have open", parse: parseTotal(protocol.DatedTotal)},
 	{usage: "side-total COUNT", help: "change how many unmatched sides all members can have", parse: parseTotal(protocol.SideTotal)},
+	{usage: "book-total COUNT", help: "change how many obligations a cycle tries before an excess takes turns", parse: parseTotal(protocol.BookTotal)},
+	{usage: "weight MEMBER WEIGHT", help: "change a member's part of what stays open; all begin with 1", parse: func(args []string) (protocol.Change, error) {
+		weight, err := strconv.ParseInt(args[1], 10, 64)
+		return protocol.SetWeight{Member: args[0], Weight: weight}, err
+	}},
 	{usage: "release-all MEMBER", help: "give a member back all that it has reserved for others", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0]}, nil
 	}},

@@ -154,6 +154,11 @@ func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendmen
 		c.takeSwitch(height, e, s)
 		return nil
 	}
+	if !c.net.Reads(ballot.Motion) { // To an earlier release it is a forgery, like a switch that does not count.
+		c.ballotsEnded = height + 1
+		e.Ignore()
+		return nil
+	}
 	switch reason, counted := c.Judge(ballot); {
 	case reason == protocol.BadSignature:
 		c.spoilt = height + 1
@@ -190,6 +195,8 @@ func (c *StateMachine) everApproved(b protocol.Ballot) bool {
 func (c *StateMachine) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool) {
 	digest := c.net.MotionDigest(b.Motion)
 	switch d := c.find(digest); {
+	case !c.net.Reads(b.Motion):
+		return protocol.Malformed, false
 	case d != nil && d.approvedBy(b.Approval.Signer) && (d.State == Open || d.State == Enacted):
 		return protocol.OK, true
 	case d != nil && d.State != Open || d == nil && c.over(b.Motion):

@@ -58,6 +58,8 @@ func matter(change protocol.Change) any {
 		return protocol.SetVenueLimit{Venue: c.Venue}
 	case protocol.SetTotal:
 		return protocol.SetTotal{Total: c.Total}
+	case protocol.SetWeight:
+		return protocol.SetWeight{Member: c.Member}
 	case protocol.ReplaceOperator:
 		return protocol.ReplaceOperator{Authority: c.Authority}
 	case protocol.ReplaceNode:
