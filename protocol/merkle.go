@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/sha256"
 	"slices"
+
+	"korvane.example/korvane/protocol/hashes"
 )
 
 // Leaf returns the hash that stands for an item in a Tree.
@@ -16,8 +18,16 @@ func Leaf(item []byte) Hash {
 // Leaves returns the [Leaf] of each item.
 func Leaves(items [][]byte) []Hash {
 	leaves := make([]Hash, len(items))
+	hashes.Sum(leaves, []byte{0}, func(i int) []byte {
+		if len(items[i]) > ChunkSize {
+			return nil
+		}
+		return items[i]
+	})
 	for i, item := range items {
-		leaves[i] = Leaf(item)
+		if len(item) > ChunkSize {
+			leaves[i] = Leaf(item)
+		}
 	}
 	return leaves
 }
@@ -42,11 +52,15 @@ func NewTree(leaves []Hash) Tree {
 }
 
 func levelAbove(level []Hash) []Hash {
-	above := make([]Hash, 0, (len(level)+1)/2)
-	for ; len(level) > 1; level = level[2:] {
-		above = append(above, branch(level[0], level[1]))
-	}
-	return append(above, level...)
+	above := make([]Hash, (len(level)+1)/2)
+	var pair [64]byte
+	hashes.Sum(above[:len(level)/2], []byte{1}, func(i int) []byte {
+		*(*Hash)(pair[:]) = level[2*i]
+		*(*Hash)(pair[32:]) = level[2*i+1]
+		return pair[:]
+	})
+	copy(above[len(level)/2:], level[len(level)&^1:]) // The odd one out moves up as it is.
+	return above
 }
 
 // TreeOf builds the tree over at least one item.

@@ -6,17 +6,20 @@
 // encoding of a curve point, and the equation is multiplied by the cofactor.
 // Keys are held to more than that rule asks: see [ParsePublicKey]. Whatever a
 // standard RFC 8032 signer produces is accepted.
+//
+// The arithmetic is package lanes' on processors with AVX2 or AVX-512 IFMA, and a
+// library's on the others. All give the same answers.
 package edsig
 
 import (
-	"crypto/sha512"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"korvane.example/korvane/internal/base/lanes"
 )
 
 // A Signature is the point R followed by the scalar S, as in RFC 8032.
@@ -50,9 +53,9 @@ func (k *PrivateKey) Sign(digest [32]byte) (Signature, error) {
 type PublicKey struct {
 	encoded [32]byte
 	point   curve.EdwardsPoint
-	// negated holds multiples of -point. It takes 1.5 KB and only single checks
-	// use it, so it is built on first use.
-	negated atomic.Pointer[curve.ExpandedEdwardsPoint]
+	// Each path works out what else it needs when it first needs it, so a key that never signs costs little.
+	negated atomic.Pointer[curve.ExpandedEdwardsPoint] // Multiples of -point.
+	inLanes [lanes.IFMA + 1]atomic.Pointer[lanes.Key]
 }
 
 // ParsePublicKey decodes a key. It refuses points of small order, for which
@@ -80,50 +83,5 @@ func (k *PublicKey) Bytes() [32]byte { return k.encoded }
 
 // Verify reports whether sig is the key's signature of the digest.
 func (k *PublicKey) Verify(digest [32]byte, sig Signature) bool {
-	var e equation
-	return e.decode(k, &digest, &sig) && e.holds()
-}
-
-// An equation is a decoded signature. It is valid if [8]([s]B - [h]key - r) is
-// the identity. Single and batch checks share it, so they cannot decode differently.
-type equation struct {
-	key  *PublicKey
-	r    curve.EdwardsPoint
-	s, h scalar.Scalar
-}
-
-// decode fills in e, and reports whether the signature is well formed.
-func (e *equation) decode(k *PublicKey, digest *[32]byte, sig *Signature) bool {
-	if !scalar.ScMinimalVartime(sig[32:]) {
-		return false
-	}
-	if _, err := e.r.SetCompressedY((*curve.CompressedEdwardsY)(sig[:32])); err != nil {
-		return false
-	}
-	var signed [96]byte
-	copy(signed[:], sig[:32])
-	copy(signed[32:], k.encoded[:])
-	copy(signed[64:], digest[:])
-	hash := sha512.Sum512(signed[:])
-	must(e.s.SetBits(sig[32:]))
-	must(e.h.SetBytesModOrderWide(hash[:]))
-	e.key = k
-	return true
-}
-
-func (e *equation) holds() bool {
-	negated := e.key.negated.Load()
-	if negated == nil {
-		negated = curve.NewExpandedEdwardsPoint(new(curve.EdwardsPoint).Neg(&e.key.point))
-		e.key.negated.Store(negated)
-	}
-	var rest curve.EdwardsPoint
-	return rest.ExpandedTripleScalarMulBasepointVartime(&e.h, negated, &e.s, &e.r).IsSmallOrder()
-}
-
-// must stands where a scalar is set from bytes, which fails only on a wrong length.
-func must(_ *scalar.Scalar, err error) {
-	if err != nil {
-		panic(err)
-	}
+	return VerifyAll([]SignedDigest{{Key: k, Digest: digest, Signature: sig}})[0]
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"korvane.example/korvane/internal/base/lanes"
 )
 
 // zip215 is the library's own implementation of the rule, used as the oracle.
@@ -23,7 +25,15 @@ func zip215(c SignedDigest) bool {
 
 func checkAgreement(t *testing.T, signedDigests []SignedDigest) (valid int) {
 	t.Helper()
-	for i, got := range VerifyAll(signedDigests) {
+	verdicts := VerifyAll(signedDigests)
+	for path := range lanes.Best() + 1 {
+		for i, got := range verifyOn(path, signedDigests) {
+			if single := verifyOn(path, signedDigests[i:i+1])[0]; got != verdicts[i] || single != got {
+				t.Fatalf("claim %d of %d is %v, but on the path %v a batch says %v, and a single check %v", i, len(verdicts), verdicts[i], path, got, single)
+			}
+		}
+	}
+	for i, got := range verdicts {
 		c := signedDigests[i]
 		if single, want := c.Key.Verify(c.Digest, c.Signature), zip215(c); got != want || single != want {
 			t.Fatalf("claim %d of %d: batch says %v, single %v, ZIP-215 %v", i, len(signedDigests), got, single, want)
@@ -201,7 +211,7 @@ func FuzzAgreement(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, c := range [][2]int{{2, 0}, {4, 0}, {8, 0}, {32, 0}, {128, 0}, {512, 0}, {2048, 0}, {8192, 0},
+	for _, c := range [][2]int{{1, 0}, {2, 0}, {4, 0}, {5, 0}, {8, 0}, {32, 0}, {48, 0}, {64, 0}, {128, 0}, {512, 0}, {2048, 0}, {8192, 0},
 		{32, 1}, {32, 32}, {2048, 1}, {2048, 4}, {2048, 20}, {2048, 200}, {2048, 2048}} {
 		b.Run(fmt.Sprintf("rows=%d/bad=%d", c[0], c[1]), func(b *testing.B) {
 			signedDigests := spoil(market(b, c[0]), c[1])

@@ -18,7 +18,7 @@ const module = "korvane.example/korvane/"
 
 // pure lists the state machines and all that they are made of. Each may import only those before it.
 var pure = strings.Fields(`
-	internal/base/wire internal/base/parallel protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
+	internal/base/wire internal/base/parallel internal/base/lanes protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
 	internal/core/ledger internal/core/netting/search internal/core/netting internal/core/governance internal/core/intake internal/core/council`)
 
 // harmless lists packages that know nothing of the world outside the process.
@@ -98,6 +98,8 @@ func TestTheStateMachinesHaveNoEngineClockDiskOrSocket(t *testing.T) {
 			case slices.Contains(harmless, imported), slices.Contains(pure[:rank], imported):
 			case s.pkg == "protocol/edsig" && within(imported, "crypto/rand", "github.com/oasisprotocol/curve25519-voi"):
 				// Checking signatures in a batch takes random weights, which do not change the answer.
+			case s.pkg == "internal/base/lanes" && within(imported, "crypto/rand", "math/rand/v2", "unsafe", "golang.org/x/sys/cpu"):
+				// Nor does the kind of processor, or where in memory a vector lies.
 			case partly[imported] != nil:
 				for _, used := range s.uses(imported) {
 					if !slices.Contains(partly[imported], used) {

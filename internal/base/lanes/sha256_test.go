@@ -1,0 +1,63 @@
+package lanes
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func checkSums(t *testing.T, prefix []byte, messages [][]byte) {
+	t.Helper()
+	for path := range Best() + 1 {
+		sums := make([][32]byte, len(messages))
+		path.Sum256(sums, prefix, func(i int) []byte { return messages[i] })
+		for i, message := range messages {
+			if sums[i] != sha256.Sum256(slices.Concat(prefix, message)) {
+				t.Fatalf("%v: message %d of %d, with %d+%d bytes, has the wrong hash", path, i, len(messages), len(prefix), len(message))
+			}
+		}
+	}
+}
+
+func TestHashesOfEveryLengthInAnyCompany(t *testing.T) {
+	source, data := rand.NewChaCha8([32]byte{}), make([]byte, 2000)
+	source.Read(data)
+	random := rand.New(source)
+	for size := range 600 {
+		alike, mixed := make([][]byte, 16+size%35), make([][]byte, size%51)
+		for i := range alike {
+			alike[i] = data[i:][:size]
+		}
+		for i := range mixed {
+			mixed[i] = data[size+i:][:random.IntN(size+1)]
+		}
+		for _, prefix := range [][]byte{nil, {1}, data[:size%100]} {
+			checkSums(t, prefix, alike)
+			checkSums(t, prefix, mixed)
+		}
+	}
+}
+
+func FuzzHashes(f *testing.F) {
+	f.Add([]byte{0}, bytes.Repeat([]byte("a row,"), 20))
+	f.Fuzz(func(t *testing.T, prefix, messages []byte) { checkSums(t, prefix, bytes.Split(messages, []byte(","))) })
+}
+
+func BenchmarkSum256(b *testing.B) {
+	data := make([]byte, 1<<20)
+	for _, c := range [][2]int{{1024, 40}, {1024, 64}, {1024, 200}, {1024, 500}, {2, 64}, {4, 64}, {9, 64}} {
+		for path := range Best() + 1 {
+			b.Run(fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, path), func(b *testing.B) {
+				sums := make([][32]byte, c[0])
+				b.ReportAllocs()
+				for b.Loop() {
+					path.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(sums)), "ns/hash")
+			})
+		}
+	}
+}
