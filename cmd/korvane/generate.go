@@ -33,6 +33,12 @@ and a burst before each cut-off. At the default size a cycle nets to about 12,00
              cut-off, followed by draws and releases
   messy      as brief, with retries, conflicts, bad rows, bad signatures, huge amounts,
              rings and every kind of event
+  auction    a third of the obligations come in a closing auction, whose rings close last
+  issue      half resell a new bond along chains, whose first seller is a fifth short
+  squeeze    round lots; a shortage of cash builds for half of the cycles, and then eases
+  fails      round lots; a quarter of the securities accounts have 90% of their need
+  ninety     round lots, funded like tight
+  cash10     round lots; members have 10% of the cash that they need
 
 With --late, that share of any shape's obligations can settle only because of a deposit,
 of bonds or of cash, that is sent in the last --late-ms before the cut-off.
@@ -112,7 +118,7 @@ that exists, however large it is.`,
 	flags.Int64Var(&o.CycleMs, "cycle-ms", o.CycleMs, "time between cut-offs")
 	flags.IntVar(&o.CarryCycles, "carry", o.CarryCycles, "further cycles in which an obligation is tried before it is rejected")
 	flags.StringVar(&o.Exclusion, "exclusion", o.Exclusion, "what a shortfall leaves out: obligation or member")
-	flags.Float64Var(&o.Short, "short", o.Short, "share of obligations short; unless given, 0 for cascade, dealer, tight and gridlock")
+	flags.Float64Var(&o.Short, "short", o.Short, "share of obligations short; unless given, 0 except for brief, margin, messy and auction")
 	flags.Float64Var(&o.Late, "late", o.Late, "share of obligations that a deposit funds just before the cut-off")
 	flags.Int64Var(&o.LateMs, "late-ms", o.LateMs, "how long before the cut-off those deposits begin")
 	flags.Float64Var(&o.Skew, "skew", o.Skew, "Zipf exponent of members and securities; lower gives more legs")

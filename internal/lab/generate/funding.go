@@ -10,7 +10,7 @@ import (
 )
 
 // usage follows one account through the workload.
-type usage struct{ spent, need int64 }
+type usage struct{ spent, need, given int64 }
 
 type usages map[account]*usage
 
@@ -59,7 +59,7 @@ func (m *market) fundForAnyCut() {
 		mu.Lock()
 		defer mu.Unlock()
 		for a, u := range used {
-			if u.need > 0 && m.role(a) == ordinary {
+			if u.need > 0 && m.role(a) == ordinary && m.ration(a) == ample {
 				m.opening[a] += u.need
 			}
 		}
@@ -69,7 +69,40 @@ func (m *market) fundForAnyCut() {
 	}
 }
 
-// fundTightly keeps each ordinary account at 90% of its largest net debit so far. Opening balances cover the
+// ample is the ration of an account that is funded for any cut.
+const ample = 0
+
+// rationed reports whether some ordinary accounts get only a part of their need.
+func (o Options) rationed() bool {
+	return slices.Contains([]Shape{Tight, Squeeze, Fails, Ninety, Cash10}, o.Shape)
+}
+
+// outlook returns the prospect of an ordinary trade. Where only some accounts are rationed, the others rely on no inflow.
+func (o Options) outlook() prospect {
+	if o.Shape == Fails || o.Shape == Squeeze {
+		return doubtful
+	}
+	return certain
+}
+
+// ration returns the percentage of its need that an ordinary account has in the present cycle.
+func (m *market) ration(a account) int64 {
+	cash := a.asset == workload.Cash
+	switch {
+	case m.Shape == Tight, m.Shape == Ninety, m.Shape == Fails && !cash && (int(a.member)+int(a.asset)/4)%4 == 1:
+		return 90
+	case m.Shape == Cash10 && cash:
+		return 10
+	case m.Shape == Cash10:
+		return 100
+	case m.Shape == Squeeze && cash:
+		course := []int64{100, 85, 70, 55, 45, 40, 55, 70, 85, 100, 150, 200}
+		return course[m.cycle*len(course)/m.Cycles]
+	}
+	return ample
+}
+
+// fundTightly keeps each ordinary account at its ration of its largest net debit so far. Opening balances cover the
 // first cycle and deposits the rest, since funding the whole run at once would leave early cycles at ease.
 func (m *market) fundTightly() {
 	used, next := usages{}, 0
@@ -81,17 +114,17 @@ func (m *market) fundTightly() {
 			used.spend(bonds, t.Quantity)
 			used.spend(cash, t.Cash)
 			debited = append(debited, bonds, cash)
-			if m.prospects[next] == certain {
+			if m.prospects[next] == certain || m.rationed() && m.outlook() == doubtful {
 				used.receive(t)
 			}
 		}
 		for _, a := range debited {
 			u := used[a]
-			more := u.spent*9/10 - u.need*9/10
+			more := u.spent*m.ration(a)/100 - u.given
 			if more <= 0 || m.role(a) != ordinary {
 				continue
 			}
-			u.need = u.spent
+			u.given += more
 			if m.cycle == 0 {
 				m.opening[a] += more
 			} else {

@@ -31,10 +31,16 @@ const (
 	Gridlock Shape = "gridlock" // Rings that settle whole or not at all.
 	Margin   Shape = "margin"   // Reservations and withdrawals race each cut-off.
 	Messy    Shape = "messy"    // Retries, conflicts, bad rows and huge amounts, with some rings and events.
+	Auction  Shape = "auction"  // A third of the rows come last, in other securities, and rings close with the very last.
+	Issue    Shape = "issue"    // Half the rows resell a new bond along chains, whose first seller is a fifth short.
+	Squeeze  Shape = "squeeze"  // Round lots. A shortage of cash builds for half of the cycles, and then eases.
+	Fails    Shape = "fails"    // Round lots. Cash is ample, and a quarter of the securities accounts have 90% of their need.
+	Ninety   Shape = "ninety"   // Round lots, funded as in Tight.
+	Cash10   Shape = "cash10"   // Round lots. Members have just the securities that they need, and 10% of the cash.
 )
 
 // Shapes lists every shape.
-var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy}
+var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy, Auction, Issue, Squeeze, Fails, Ninety, Cash10}
 
 // Faults is a kind of fault schedule.
 type Faults string
@@ -76,7 +82,7 @@ func Defaults(shape Shape) Options {
 		Shape: shape, Members: 600, Securities: 3000, Obligations: 40000, Cycles: 12, CycleMs: 5000,
 		CarryCycles: 3, Exclusion: workload.ExcludeObligation, LateMs: 100, Skew: 1.37, Seed: 1, Faults: NoFaults,
 	}
-	if shape == Brief || shape == Margin || shape == Messy {
+	if shape == Brief || shape == Margin || shape == Messy || shape == Auction {
 		o.Short = 0.03
 	}
 	return o
@@ -140,10 +146,9 @@ func Workload(o Options) (*workload.Workload, error) {
 		cycles.Add(1)
 	}
 	m.drafts = nil
-	if o.Shape == Tight {
+	m.fundForAnyCut()
+	if o.rationed() {
 		m.fundTightly()
-	} else {
-		m.fundForAnyCut()
 	}
 	m.listBalances()
 	slices.SortStableFunc(w.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtMs, b.AtMs) })
@@ -162,6 +167,10 @@ func (m *market) tradeCycle() {
 		m.stageCascade()
 	case Gridlock:
 		m.stageRings(m.Obligations / 10)
+	case Auction:
+		m.stageAuction(m.Obligations / 3)
+	case Issue:
+		m.stageIssue(m.Obligations / 2)
 	case Margin:
 		m.stormMargin(m.Obligations / 8)
 	case Messy:
@@ -170,7 +179,7 @@ func (m *market) tradeCycle() {
 	}
 	ordinary := len(m.drafts)
 	for len(m.drafts) < full {
-		m.add(m.ordinaryTrade(), certain)
+		m.add(m.ordinaryTrade(), m.outlook())
 	}
 	if m.Shape == Messy {
 		m.makeMess(ordinary)

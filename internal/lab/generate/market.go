@@ -182,6 +182,9 @@ func (m *market) anyTime() float64 {
 func (m *market) early() float64 { return m.between(0.2, 0.7) }
 
 func (m *market) lot() int64 {
+	if m.rationed() && m.Shape != Tight {
+		return min(smallestLot*int64(1+math.Exp(2+1.3*m.random.NormFloat64())), largestLot)
+	}
 	return int64(min(smallestLot*math.Pow(1-m.random.Float64(), -1/lotTail), largestLot))
 }
 

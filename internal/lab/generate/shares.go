@@ -2,6 +2,7 @@ package generate
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"korvane.example/korvane/internal/lab/workload"
@@ -19,8 +20,8 @@ import (
 func (o Options) checkDivision() error {
 	switch {
 	case !o.Share.Divided():
-	case o.Shape == Tight:
-		return errors.New("a tight workload cannot be divided, since 90% of each share's need is more than 90% of the whole need")
+	case o.rationed():
+		return fmt.Errorf("a %s workload cannot be divided, since the shares' needs add up to more than the whole need", o.Shape)
 	case o.Faults != NoFaults:
 		return errors.New("a divided workload cannot have faults, since it is played on a cluster that is already running")
 	case o.Obligations < o.Share.Count || o.Securities-liquidSecurities(o) < o.Share.Count:

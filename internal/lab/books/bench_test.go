@@ -1,0 +1,94 @@
+package books
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/generate"
+)
+
+var (
+	seed      = flag.Uint64("seed", 1, "the seed of BenchmarkSteadyState's markets")
+	eachCycle = flag.Bool("cycles", false, "have BenchmarkSteadyState print every cycle")
+)
+
+func version1(book netting.Book, funds netting.Funds) netting.Fit {
+	return book.Fit(netting.Request{Funds: funds})
+}
+
+var clearers = map[string]Clearer{"v1": version1, "greedy": Greedy}
+
+type size struct {
+	name                              string
+	rows, members, securities, cycles int
+}
+
+// markets returns a maker of each market of one size, by name.
+func (s size) markets(seed uint64) map[string]func() (Market, error) {
+	markets := map[string]func() (Market, error){"short": func() (Market, error) {
+		stream, fund := Short(s.rows, s.members, s.securities)
+		return Refunded(stream, fund, seed), nil
+	}}
+	for name, f := range Fundings {
+		markets[name] = func() (Market, error) { return Refunded(Uneven(s.rows, s.members, s.securities), f.Funds, seed), nil }
+	}
+	for _, shape := range []generate.Shape{
+		generate.Brief, generate.Cascade, generate.Gridlock, generate.Auction, generate.Dealer, generate.Tight, generate.Issue, generate.Squeeze,
+	} {
+		o := generate.Defaults(shape)
+		o.Members, o.Securities, o.Obligations, o.Cycles, o.Seed = s.members, s.securities, s.rows, s.cycles, seed
+		if s.rows <= 3e6 { // A workload is held in memory.
+			markets[string(shape)] = func() (Market, error) { return Generated(o) }
+		}
+	}
+	return markets
+}
+
+// BenchmarkSteadyState plays each market with its failures carried. Choose SIZE/MARKET/CLEARER with -bench, and give it -benchtime 1x.
+// The largest size needs 10 GB.
+func BenchmarkSteadyState(b *testing.B) {
+	for _, s := range []size{
+		{name: "40k", rows: 40_000, members: 600, securities: 3000, cycles: 12},
+		{name: "100k", rows: 100_000, members: 600, securities: 3000, cycles: 12},
+		{name: "3M", rows: 3e6, members: 6000, securities: 100_000, cycles: 4},
+		{name: "30M", rows: 30e6, members: 6000, securities: 100_000, cycles: 4},
+	} {
+		markets := s.markets(*seed)
+		for _, name := range slices.Sorted(maps.Keys(markets)) {
+			b.Run(s.name+"/"+name, func(b *testing.B) { compare(b, sync.OnceValues(markets[name]), s.cycles) })
+		}
+	}
+}
+
+func compare(b *testing.B, open func() (Market, error), cycles int) {
+	for _, name := range slices.Sorted(maps.Keys(clearers)) {
+		b.Run(name, func(b *testing.B) {
+			market, err := open()
+			if err != nil {
+				b.Fatal(err)
+			}
+			var season Season
+			for b.Loop() {
+				season = Play(market, cycles, clearers[name])
+			}
+			for i := 0; *eachCycle && i < len(season); i++ {
+				c := season[i]
+				fmt.Printf("cycle %d: %v, %d carried, %d excluded, %d rejected, %d spenders; of the new value %.2f%% is late, and %.2f%% lost of at least %.2f%%\n",
+					i+1, c.Took, c.Carried, c.Excluded, c.Rejected, c.Spenders, 100*c.NewLost/c.NewValue, 100*c.Lost/c.NewValue, 100*c.LeastLost/c.NewValue)
+			}
+			sum := season.Summary()
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(season[0].Took.Seconds()*1000, "ms-first")
+			b.ReportMetric(sum.Worst.Seconds()*1000, "ms-worst")
+			b.ReportMetric(100-sum.First, "%late")
+			b.ReportMetric(100-sum.End, "%lost")
+			b.ReportMetric(float64(sum.Rejected), "rejected")
+			b.ReportMetric(float64(sum.Spenders), "spenders")
+		})
+	}
+}

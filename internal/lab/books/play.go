@@ -1,0 +1,110 @@
+package books
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// carryCycles is how many more tries an obligation gets, as in a network with the default rules.
+const carryCycles = 3
+
+// A Clearer chooses what a cycle leaves out.
+type Clearer func(netting.Book, netting.Funds) netting.Fit
+
+// A Cycle says how one cycle went. Values are in cents.
+type Cycle struct {
+	// Took is the time from the cut-off, when the tally is opened, to the fit.
+	Took                           time.Duration
+	Carried, Excluded              int
+	Rejected, Spenders             int
+	NewValue, NewLost              float64
+	Lost, LeastLost, RejectedValue float64
+}
+
+// A Season is the cycles that a market was played for.
+type Season []Cycle
+
+// Play nets some cycles of a market, and carries what each leaves out into the next.
+func Play(market Market, cycles int, clearer Clearer) (season Season) {
+	var carried []netting.Obligation
+	var tries []int
+	left := func() []protocol.Leg { return nil }
+	for cycle := range cycles {
+		stream, funds := market(cycle, left)
+		tally := netting.NewTally(netting.DefaultLimits(), carried)
+		stream.addTo(tally)
+		runtime.GC() // The market's garbage is not the clearer's to collect.
+		began := time.Now()
+		book := tally.Open(nil)
+		fit := clearer(book, funds)
+		c := Cycle{
+			Took: time.Since(began), Carried: len(carried), Excluded: len(fit.Excluded), Spenders: len(fit.Spenders),
+			NewValue: float64(book.Value().Capped()), LeastLost: float64(fit.LeastLost.Capped()),
+		}
+		for _, o := range carried {
+			c.NewValue -= float64(o.Cash)
+		}
+		carried, tries = c.carry(tally, fit.Excluded, tries)
+		legs := fit.Legs
+		left = func() []protocol.Leg { return append(slices.Concat(funds...), legs...) }
+		season = append(season, c)
+	}
+	return season
+}
+
+// carry counts what a cycle has left out, and returns that which has tries left, with how many each has had.
+func (c *Cycle) carry(tally *netting.Tally, excluded []netting.Shortfall, before []int) (carried []netting.Obligation, tries []int) {
+	for _, short := range excluded {
+		o, tried := tally.Terms(short.Index), 1
+		c.Lost += float64(o.Cash)
+		if short.Index < len(before) {
+			tried += before[short.Index]
+		} else {
+			c.NewLost += float64(o.Cash)
+		}
+		if tried > carryCycles {
+			c.Rejected++
+			c.RejectedValue += float64(o.Cash)
+			continue
+		}
+		carried = append(carried, o)
+		tries = append(tries, tried)
+	}
+	return carried, tries
+}
+
+// A Summary sums up a season.
+type Summary struct {
+	// Worst is the longest that a cycle took, from the first that can have a full backlog.
+	Worst time.Duration
+	// First and End are the percentages of the value that settled in its first cycle, and by the end of the last.
+	First, End float64
+	// Rejected is for all the cycles together, and Spenders the most that one named.
+	Rejected, Spenders int
+}
+
+// Summary sums up the season.
+func (s Season) Summary() (sum Summary) {
+	var value, late, lost float64
+	for i, c := range s {
+		if i >= min(carryCycles, len(s)-1) {
+			sum.Worst = max(sum.Worst, c.Took)
+		}
+		sum.Rejected += c.Rejected
+		sum.Spenders = max(sum.Spenders, c.Spenders)
+		value += c.NewValue
+		late += c.NewLost
+		if i == len(s)-1 {
+			lost += c.Lost
+		} else {
+			lost += c.RejectedValue
+		}
+	}
+	sum.First = 100 - 100*late/value
+	sum.End = 100 - 100*lost/value
+	return sum
+}
