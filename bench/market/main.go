@@ -6,6 +6,7 @@
 //	market steps [flags] DIR RATE:SECONDS...
 //	market saved WORKLOAD RECORD FROM-TO...
 //	market reads [flags] GENESIS
+//	market capacity [flags] KORVANE signed|sides|venues [FLAG OF REPLAY...]
 package main
 
 import (
@@ -25,7 +26,8 @@ import (
 func main() {
 	debug.SetGCPercent(20)
 	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
-		"market reads [flags] GENESIS | market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...]")
+		"market reads [flags] GENESIS | market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
+		capacityUsage)
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {
@@ -37,6 +39,8 @@ func main() {
 		err = makeSteps(args[1:])
 	} else if len(args) > 2 && args[0] == "saved" {
 		err = printSaved(args[1], args[2], args[3:])
+	} else if len(args) > 1 && args[0] == "capacity" {
+		err = findCapacity(args[1:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -21,32 +21,53 @@ func makeSteps(args []string) error {
 	flags.Float64Var(&o.Skew, "skew", o.Skew, "Zipf exponent of members and securities")
 	_ = flags.Parse(args) // It exits on an error.
 
-	var dueMs []float64
-	var startMs float64
-	for _, step := range flags.Args()[1:] {
-		var rate, seconds float64
-		if _, err := fmt.Sscanf(step, "%f:%f", &rate, &seconds); err != nil || rate <= 0 || seconds <= 0 {
-			return fmt.Errorf("write rows a second and seconds such as 50000:60, not %q", step)
+	var steps []step
+	for _, text := range flags.Args()[1:] {
+		var s step
+		if _, err := fmt.Sscanf(text, "%f:%f", &s.rate, &s.seconds); err != nil || s.rate <= 0 || s.seconds <= 0 {
+			return fmt.Errorf("write rows a second and seconds such as 50000:60, not %q", text)
 		}
-		for i := range int(rate * seconds) {
-			dueMs = append(dueMs, math.Floor(startMs+1000*float64(i)/rate))
-		}
-		startMs += 1000 * seconds
+		steps = append(steps, s)
 	}
-	o.Cycles = int(math.Ceil(startMs / float64(o.CycleMs)))
-	o.Obligations = len(dueMs)/max(o.Cycles, 1) + 1
-	w, err := generate.Workload(o)
+	w, err := stepped(o, steps)
 	if err != nil {
 		return err
 	}
-	w.Trades = w.Trades[:min(len(dueMs), len(w.Trades))]
-	for i := range w.Trades {
-		w.Trades[i].AtMs = dueMs[i]
+	fmt.Printf("%d rows\n", len(w.Trades))
+	return w.Save(flags.Arg(0))
+}
+
+// A step is a stretch of time in which rows fall due at a steady rate.
+type step struct{ rate, seconds float64 }
+
+func (s step) rows() int { return int(s.rate * s.seconds) }
+
+// stepped generates a workload that goes through the steps in turn.
+func stepped(o generate.Options, steps []step) (*workload.Workload, error) {
+	var rows int
+	var seconds float64
+	for _, s := range steps {
+		rows += s.rows()
+		seconds += s.seconds
+	}
+	o.Cycles = int(math.Ceil(1000 * seconds / float64(o.CycleMs)))
+	o.Obligations = rows/max(o.Cycles, 1) + 1
+	w, err := generate.Workload(o)
+	if err != nil {
+		return nil, err
+	}
+	w.Trades = w.Trades[:rows]
+	left, startMs := w.Trades, 0.0
+	for _, s := range steps {
+		for i := range s.rows() {
+			left[i].AtMs = math.Floor(startMs + 1000*float64(i)/s.rate)
+		}
+		left = left[s.rows():]
+		startMs += 1000 * s.seconds
 	}
 	w.Events = nil
 	fund(w)
-	fmt.Printf("%d rows in %.0f s\n", len(w.Trades), startMs/1000)
-	return w.Save(flags.Arg(0))
+	return w, nil
 }
 
 // fund gives each account its whole outflow, since the generator's balances were for its own pace.
