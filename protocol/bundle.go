@@ -55,12 +55,16 @@ func ReadOmissions(r *wire.Reader) []Omission {
 
 // Leaf returns the hash that stands for a trade in the bundle.
 func (b *Bundle) Leaf(o *Obligation) Hash {
-	var buffer [384]byte
-	item := append(buffer[:1], b.Seed[:]...) // The first byte is zero, as in every leaf.
+	return sha256.Sum256(b.appendLeaf(make([]byte, 0, 384), o))
+}
+
+// appendLeaf appends the bytes of which Leaf is the hash.
+func (b *Bundle) appendLeaf(item []byte, o *Obligation) []byte {
+	item = append(append(item, 0), b.Seed[:]...) // The first byte is zero, as in every leaf.
 	if o.Cancel {
 		item = append(item, cancelMark)
 	}
-	return sha256.Sum256(o.appendSigned(item))
+	return o.appendSigned(item)
 }
 
 func readSalt(r *wire.Reader) (salt Salt) {
@@ -73,9 +77,8 @@ func SaltOf(leaf Hash) Salt { return Salt(leaf[:len(Salt{})]) }
 
 // Salt gives each of the bundle's trades its salt, and returns their leaves.
 func (b *Bundle) Salt(trades []Obligation) (leaves []Hash) {
-	leaves = make([]Hash, len(trades))
+	leaves = b.Leaves(len(trades), func(i int) *Obligation { return &trades[i] })
 	for i := range trades {
-		leaves[i] = b.Leaf(&trades[i])
 		trades[i].Salt = SaltOf(leaves[i])
 	}
 	return leaves
@@ -113,6 +116,10 @@ func (w *bundleWalk) subtree(first, count uint32) (hash Hash, omitted, kept bool
 		hash = w.omitted[0].Hash
 		omitted = true
 		w.omitted = w.omitted[1:]
+	case count > 1 && w.pruned == nil && (len(w.omitted) == 0 || w.omitted[0].First >= first+count) && w.passed+int(count) <= len(w.leaves):
+		// No omission lies in it, so it can be hashed a level at a time.
+		hash = NewTree(w.leaves[w.passed:][:count]).Head().Root
+		w.passed += int(count)
 	case count > 1:
 		half := uint32(1) << (bits.Len32(count-1) - 1)
 		left, leftOmitted, leftKept := w.subtree(first, half)

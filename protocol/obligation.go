@@ -22,8 +22,11 @@ func DateOf(t time.Time) Date {
 
 // Valid reports whether there is such a day.
 func (d Date) Valid() bool {
-	return d >= 1970_01_01 && d <= 9999_12_31 &&
-		d == DateOf(time.Date(int(d/10000), time.Month(d/100%100), int(d%100), 0, 0, 0, 0, time.UTC))
+	month, day := d/100%100, d%100
+	if d < 1970_01_01 || d > 9999_12_31 || month < 1 || month > 12 || day < 1 {
+		return false
+	}
+	return day <= 28 || d == DateOf(time.Date(int(d/10000), time.Month(month), int(day), 0, 0, 0, 0, time.UTC))
 }
 
 // An Identity names a trade. At most one is saved under each: one obligation, or the parts of one shaped trade.
@@ -182,6 +185,11 @@ func ReadObligation(r *wire.Reader) Obligation {
 
 // ObligationDigest returns what the buyer and the seller each sign, or what the sender of a one-sided row does.
 func (n *Network) ObligationDigest(o *Obligation) Hash {
+	return sha256.Sum256(n.appendDigested(make([]byte, 0, 384), o))
+}
+
+// appendDigested appends the bytes of which ObligationDigest is the hash.
+func (n *Network) appendDigested(b []byte, o *Obligation) []byte {
 	label := labelObligation
 	switch {
 	case o.Cancel && o.OneSided():
@@ -195,7 +203,7 @@ func (n *Network) ObligationDigest(o *Obligation) Hash {
 	case o.OneSided():
 		label = labelSide
 	}
-	return sha256.Sum256(o.appendSigned(n.preamble(make([]byte, 0, 384), label)))
+	return o.appendSigned(n.preamble(b, label))
 }
 
 // Cancellation returns the cancellation of this obligation, not yet signed.
@@ -211,6 +219,7 @@ func (n *Network) CheckObligations(obligations []Obligation) []Reason {
 
 // CheckObligationsAt is CheckObligations with the keys that members had in this or an earlier configuration version.
 func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligation) []Reason {
+	digests := n.ObligationDigests(len(obligations), func(i int) *Obligation { return &obligations[i] })
 	return checkSigned(len(obligations), 2, edsig.VerifyAll, func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason) {
 		o := &obligations[i]
 		if reason := n.checkTerms(o); reason != OK {
@@ -219,7 +228,7 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 		if o.FromVenue() {
 			return signedDigests, MissingSignature // It comes without its bundle.
 		}
-		digest := n.ObligationDigest(o)
+		digest := digests[i]
 		if o.OneSided() {
 			sender, _ := n.Member(o.Name(o.Side.From))
 			return append(signedDigests, edsig.SignedDigest{Key: n.MemberKeyAt(sender, configVersion), Digest: digest, Signature: *o.Signature(o.Side.From)}), OK

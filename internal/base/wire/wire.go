@@ -7,6 +7,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed reports bytes that are short, too long, or not canonical.
@@ -53,10 +54,14 @@ func AppendChunks(b []byte, chunks [][]byte) []byte {
 type Reader struct {
 	rest   []byte
 	failed bool
+	text   string // a copy of the whole input, if texts are to be cut from that
 }
 
 // NewReader reads from b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// NewTextReader reads from b, and allocates once for all its texts. Whoever keeps one for long must copy it.
+func NewTextReader(b []byte) *Reader { return &Reader{rest: b, text: string(b)} }
 
 // Parse runs read over the whole of b.
 func Parse[T any](b []byte, read func(*Reader) T) (T, error) {
@@ -134,23 +139,16 @@ func (r *Reader) Signature() (s [64]byte) {
 }
 
 // Uint takes an unsigned number in its shortest form.
-func (r *Reader) Uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	r.Require(n == 1 || n > 1 && r.rest[n-1] != 0)
-	if r.failed {
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
+func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo takes an unsigned number that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
-	v := r.Uint()
-	r.Require(v <= limit)
-	if r.failed {
+	v, n := binary.Uvarint(r.rest)
+	if v > limit || n < 1 || n > 1 && r.rest[n-1] == 0 {
+		r.Require(false)
 		return 0
 	}
+	r.rest = r.rest[n:]
 	return v
 }
 
@@ -171,7 +169,14 @@ func (r *Reader) Count(minSize int) int { return int(r.UpTo(uint64(len(r.rest) /
 func (r *Reader) Bytes() []byte { return r.Take(r.Count(1)) }
 
 // Text takes a string that follows its length.
-func (r *Reader) Text() string { return string(r.Bytes()) }
+func (r *Reader) Text() string {
+	b := r.Bytes()
+	if r.text == "" || len(b) == 0 {
+		return string(b)
+	}
+	end := len(r.text) - len(r.rest)
+	return r.text[end-len(b) : end]
+}
 
 // Chunks takes a list of byte strings.
 func (r *Reader) Chunks() [][]byte { return List(r, 1, (*Reader).Bytes) }

@@ -12,12 +12,13 @@ import (
 
 // answering is the state of a shard while it answers one batch. Its buffers serve the next batch too.
 type answering struct {
-	batch            Batch
+	source func(batch protocol.Hash) *Prepared // or nil
+
+	batch            *Prepared
 	earliest, latest protocol.Date
 	saved            savedBatch
 	filing           Filing
 
-	keys    []byte   // each row's short key, end to end
 	indexes []uint32 // for each row so far, how many obligations the cycle had before it
 	// taken has the short keys that this batch has put in the index.
 	taken   map[shortKey]struct{}
@@ -31,23 +32,23 @@ func (a *answering) trade(records machine.Records, row int) savedTrade {
 	return trade
 }
 
-func (a *answering) key(row int) []byte { return a.keys[row*shortKeySize:][:shortKeySize] }
+func (a *answering) key(row int) []byte { return a.batch.keys[row*shortKeySize:][:shortKeySize] }
 
-// begin parses a batch whose rows and signatures five authorities have checked, and hashes its identities. The honest
+func (a *answering) prepare(net *protocol.Network, hash protocol.Hash, data []byte) (*Prepared, error) {
+	if a.source != nil {
+		if batch := a.source(hash); batch != nil {
+			return batch, nil
+		}
+	}
+	return Prepare(net, data)
+}
+
+// begin takes up a batch whose rows and signatures five authorities have checked. The honest
 // ones had reached no later configuration version than this shard has, and no name is ever withdrawn, so it knows them all.
 func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering {
 	a := &s.answering
-	batch, err := ParseOrdered(s.net, data)
-	foreign := err != nil || batch.Shard != s.index
-	a.keys = a.keys[:0]
-	for i := range batch.Rows {
-		id := batch.Rows[i].Identity(s.net)
-		identity := id.Hash()
-		foreign = foreign || s.net.ShardOf(identity) != s.index && s.net.Shard(&id) != s.index // A pair's id does not pick its shard.
-		key := shortKeyOf(id.TradeDate, identity)
-		a.keys = append(a.keys, key[:]...)
-	}
-	if foreign {
+	batch, err := a.prepare(s.net, hash, data)
+	if err != nil || batch.Shard != s.index {
 		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
 	}
 	a.batch = batch
@@ -69,7 +70,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	s.dropExpired(count)
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
-	maybeSaved := s.records.MayHave(a.keys, shortKeySize)
+	maybeSaved := s.records.MayHave(a.batch.keys, shortKeySize)
 	for i := range count {
 		if a.batch.Rows[i].OneSided() {
 			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i)
@@ -80,15 +81,10 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 		result.Saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
 	}
 
-	leaves := make([]protocol.Hash, count)
-	for i, o := range a.batch.All(s.net) {
-		a.scratch = protocol.AppendAnswer(a.scratch[:0], o, result.Answers[i])
-		leaves[i] = protocol.Leaf(a.scratch)
-	}
-	result.Tree = protocol.NewTree(leaves)
+	result.Tree = a.batch.treeOf(result.Answers)
 	s.noOps.charge(a.batch.Origin, result.Saved, a.filing.Shaped)
 	s.file(a, data, &result)
-	a.batch = Batch{}
+	a.batch = nil
 	return result
 }
 
@@ -150,7 +146,7 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	result.End = PartRef(a.filing.First, len(a.saved.terms))
 	s.open.last++
 	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
-	l := a.layout(data)
+	l := a.layout()
 	s.records.KeepReadable(l.blob, data[:l.pages[len(l.pages)-1].offset])
 	a.scratch = l.append(a.scratch[:0])
 	s.records.Put(numberKey(keyLayout, s.open.last), a.scratch)
@@ -160,12 +156,12 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	s.tail = s.tail.with(a.saved)
 }
 
-func (a *answering) layout(data []byte) *layout {
+func (a *answering) layout() *layout {
 	offsets := a.batch.pageOffsets
 	l := &layout{blob: a.filing.Batch, cycle: a.filing.First.Cycle, height: a.saved.height, mandates: a.saved.mandates, usualDate: a.batch.Rows[0].TradeDate}
 	l.pages = slices.Grow(l.pages, len(offsets))
 	for i := range len(offsets) - 1 {
-		l.pages = append(l.pages, page{offset: offsets[i], first: a.indexes[i*pageRows], sum: sumOf(data[offsets[i]:offsets[i+1]])})
+		l.pages = append(l.pages, page{offset: offsets[i], first: a.indexes[i*pageRows], sum: pageSum(a.batch.pageSums[i][:])})
 	}
 	l.pages = append(l.pages, page{offset: offsets[len(offsets)-1], first: uint32(a.saved.end())})
 	for _, row := range a.filing.Passed {

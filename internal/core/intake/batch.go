@@ -92,13 +92,11 @@ var ErrUnknownName = errors.New("the batch names a member, a security or a venue
 // ParseBatch undoes Encode. It refuses a batch with a row of another shard:
 // two shards would each take that row as new, and it would settle twice. The batch shares memory with data.
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
-	b, err := ParseOrdered(net, data)
-	for i := range b.Rows {
-		if id := b.Rows[i].Identity(net); net.Shard(&id) != b.Shard {
-			return Batch{}, wire.ErrMalformed
-		}
+	p, err := Prepare(net, data)
+	if err != nil {
+		return Batch{}, err
 	}
-	return b, err
+	return p.Batch, nil
 }
 
 // ParseOrdered is ParseBatch for a batch that a shard has answered. It does not hash each identity to find its shard.
@@ -113,6 +111,7 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 		b.pageOffsets = make([]uint32, 0, count/pageRows+2)
 		b.Bundles = wire.List(r, minBundleSize, readBundle)
 		b.Rows = make([]Row, count)
+		var halves []Signatures // for one-sided rows, which have only one in the batch
 		for i := range b.Rows {
 			if i%pageRows == 0 {
 				b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
@@ -124,7 +123,12 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 				continue
 			}
 			if row.OneSided() {
-				row.Signatures = signedBy(row.Side.From, r.Take(len(Signatures{})/2))
+				if halves == nil {
+					halves = make([]Signatures, len(b.Rows)-i)
+				}
+				row.Signatures = &halves[0]
+				halves = halves[1:]
+				copy(row.Signatures.of(row.Side.From), r.Take(len(Signatures{})/2))
 			} else if signatures := r.Take(len(Signatures{})); signatures != nil {
 				row.Signatures = (*Signatures)(signatures)
 			}

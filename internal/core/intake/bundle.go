@@ -83,15 +83,24 @@ func (b *Batch) bundlesFit() bool {
 
 // CheckBundles says what is wrong with the signature on each of some of the batch's bundles. It verifies them together.
 func (b *Batch) CheckBundles(net *protocol.Network, bundles []Bundle) []protocol.Reason {
+	return b.checkBundles(net, bundles, b.leavesOf(net, bundles))
+}
+
+func (b *Batch) checkBundles(net *protocol.Network, bundles []Bundle, leaves [][]protocol.Hash) []protocol.Reason {
 	signed := make([]protocol.Bundle, len(bundles))
-	leaves := make([][]protocol.Hash, len(bundles))
 	for i, bundle := range bundles {
 		signed[i] = protocol.Bundle{Venue: net.VenueName(b.Rows[bundle.First].Venue), Seed: bundle.Seed, Omitted: bundle.Omitted, Signature: bundle.Signature}
-		leaves[i] = make([]protocol.Hash, bundle.Count)
-		for j := range leaves[i] {
-			o := b.Rows[bundle.First+j].Obligation(net)
-			leaves[i][j] = signed[i].Leaf(&o)
-		}
 	}
 	return net.CheckBundlesAt(b.ConfigVersion, signed, leaves)
+}
+
+// leavesOf returns the leaves of each of some of the batch's bundles.
+func (b *Batch) leavesOf(net *protocol.Network, bundles []Bundle) [][]protocol.Hash {
+	var o protocol.Obligation
+	leaves := make([][]protocol.Hash, len(bundles))
+	for i, bundle := range bundles {
+		seeded := protocol.Bundle{Seed: bundle.Seed}
+		leaves[i] = seeded.Leaves(bundle.Count, func(j int) *protocol.Obligation { return b.Rows[bundle.First+j].spell(net, &o) })
+	}
+	return leaves
 }

@@ -468,6 +468,7 @@ func (s *Shard) keep(row *Row, key sideKey, number rowNumber, signedIn uint32) {
 	s.take(key, row)
 	u := &unmatchedSide{Row: *row, key: key, number: number, signedIn: signedIn, expiresMS: s.expiryOf(row)}
 	u.TradeID = strings.Clone(row.TradeID) // It shares memory with its whole batch.
+	u.Side.Reference = strings.Clone(row.Side.Reference)
 	if expired := s.matching.unmatched.bySlot[slotOf(row, row.Side.From)]; expired != nil {
 		s.matching.unmatched.remove(expired)
 	}

@@ -141,13 +141,27 @@ func (r *Row) amounts() protocol.Terms {
 }
 
 // Obligation undoes RowOf, and adds the row's signatures if it has any. It allocates nothing.
-func (r *Row) Obligation(net *protocol.Network) protocol.Obligation {
-	o := protocol.Obligation{Identity: r.Identity(net), Terms: r.Terms(net), Cancel: r.Cancel, Side: r.Side}
+func (r *Row) Obligation(net *protocol.Network) (o protocol.Obligation) {
+	r.spellSigned(net, &o)
+	return o
+}
+
+// spell makes o the row's obligation, but leaves its signatures and its salt as they were. It returns o.
+func (r *Row) spell(net *protocol.Network, o *protocol.Obligation) *protocol.Obligation {
+	o.Identity = r.Identity(net)
+	o.Terms = r.Terms(net)
+	o.Cancel = r.Cancel
+	o.Side = r.Side
+	return o
+}
+
+// spellSigned is spell, with the row's signatures if it has any.
+func (r *Row) spellSigned(net *protocol.Network, o *protocol.Obligation) {
+	r.spell(net, o)
 	if r.Signatures != nil {
 		o.BuyerSignature = r.Signatures.buyer()
 		o.SellerSignature = r.Signatures.seller()
 	}
-	return o
 }
 
 // Whole returns what netting needs to know of the trade, were it not divided.
@@ -167,35 +181,21 @@ func (r *Row) bundledBy() protocol.Venue {
 // rows are signed. It verifies all the parties' signatures together. A bundle's is for [Batch.CheckBundles].
 func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Reason {
 	reasons := make([]protocol.Reason, len(rows))
-	var signedDigests []edsig.SignedDigest
-	var owners []int32
+	var o protocol.Obligation
+	var signed []int32
 	for i := range rows {
-		row := &rows[i]
-		if row.OneSided() {
-			reasons[i] = net.CheckOneSided(new(row.Obligation(net)))
-		} else {
-			reasons[i] = protocol.CheckNumbered(row.TradeDate, row.TradeID, row.Buyer, row.Seller, row.Security, row.amounts())
+		reasons[i] = rows[i].check(net, &o)
+		if reasons[i] == protocol.OK && rows[i].Signatures != nil {
+			signed = append(slices.Grow(signed, len(rows)-i), int32(i))
 		}
-		if reasons[i] != protocol.OK || row.Signatures == nil {
-			continue
-		}
-		o := row.Obligation(net)
-		signers := []protocol.Party{protocol.BuyerParty, protocol.SellerParty}
-		if row.OneSided() {
-			signers = []protocol.Party{row.Side.From}
-		}
-		if slices.ContainsFunc(signers, func(party protocol.Party) bool { return *o.Signature(party) == edsig.Signature{} }) {
-			reasons[i] = protocol.MissingSignature
-			continue
-		}
-		if signedDigests == nil {
-			signedDigests = make([]edsig.SignedDigest, 0, 2*(len(rows)-i))
-			owners = make([]int32, 0, 2*(len(rows)-i))
-		}
-		digest := net.ObligationDigest(&o)
-		for _, party := range signers {
-			signedDigests = append(signedDigests, edsig.SignedDigest{Key: net.MemberKeyAt(row.member(party), signedIn), Digest: digest, Signature: *o.Signature(party)})
-			owners = append(owners, int32(i))
+	}
+	signedDigests, owners := make([]edsig.SignedDigest, 0, 2*len(signed)), make([]int32, 0, 2*len(signed))
+	for j, digest := range net.ObligationDigests(len(signed), func(j int) *protocol.Obligation { return rows[signed[j]].spell(net, &o) }) {
+		row := &rows[signed[j]]
+		for _, party := range row.signers() {
+			key := net.MemberKeyAt(row.member(party), signedIn)
+			signedDigests = append(signedDigests, edsig.SignedDigest{Key: key, Digest: digest, Signature: edsig.Signature(row.Signatures.of(party))})
+			owners = append(owners, signed[j])
 		}
 	}
 	for j, good := range edsig.VerifyAll(signedDigests) {
@@ -204,6 +204,38 @@ func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Re
 		}
 	}
 	return reasons
+}
+
+// check says what is wrong with the row, short of verifying its signatures. It may write to scratch.
+func (r *Row) check(net *protocol.Network, scratch *protocol.Obligation) (reason protocol.Reason) {
+	if r.OneSided() {
+		r.spellSigned(net, scratch)
+		reason = net.CheckOneSided(scratch)
+	} else {
+		reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
+	}
+	if reason != protocol.OK || r.Signatures == nil {
+		return reason
+	}
+	for _, party := range r.signers() {
+		if edsig.Signature(r.Signatures.of(party)) == (edsig.Signature{}) {
+			return protocol.MissingSignature
+		}
+	}
+	return protocol.OK
+}
+
+var buyerAndSeller = []protocol.Party{protocol.BuyerParty, protocol.SellerParty}
+
+// signers returns the parties who sign a row that is in no bundle.
+func (r *Row) signers() []protocol.Party {
+	switch {
+	case !r.OneSided():
+		return buyerAndSeller
+	case r.Side.From == protocol.BuyerParty:
+		return buyerAndSeller[:1]
+	}
+	return buyerAndSeller[1:]
 }
 
 // A row begins with these flags, as one number. Each optional field follows in the order of its flag, so
@@ -271,19 +303,19 @@ func (r *Row) append(b []byte, usualDate protocol.Date) []byte {
 	return wire.AppendBytes(b, r.TradeID)
 }
 
-// A rowReader reads rows that follow each other. Their trade ids all share one copy of the bytes.
+// A rowReader reads rows that follow each other. Their trade ids and references all share one copy of the bytes.
 type rowReader struct {
 	*wire.Reader
-	text      string
+	size      int
 	usualDate protocol.Date
 }
 
 func newRowReader(data []byte, usualDate protocol.Date) rowReader {
-	return rowReader{Reader: wire.NewReader(data), text: string(data), usualDate: usualDate}
+	return rowReader{Reader: wire.NewTextReader(data), size: len(data), usualDate: usualDate}
 }
 
 // offset returns how many bytes have been read.
-func (r rowReader) offset() int { return len(r.text) - r.Len() }
+func (r rowReader) offset() int { return r.size - r.Len() }
 
 // unread stands for a row's signatures, which are elsewhere in its batch, until they are read.
 var unread = new(Signatures)
@@ -317,8 +349,7 @@ func (r rowReader) read(row *Row) {
 	row.Security = protocol.Asset(r.Uint32())
 	row.Quantity = r.Uint()
 	row.Cash = r.Uint()
-	length := len(r.Bytes())
-	row.TradeID = r.text[r.offset()-length : r.offset()]
+	row.TradeID = r.Text()
 }
 
 // named reports whether the network has a name for each of the row's numbers.

@@ -62,6 +62,7 @@ type batcher struct {
 	portions       portions
 	drawnUnderWay  atomic.Int64 // rows from those portions that the budget may not show yet
 	lastPlaces     lastPlaces
+	shelf          shelf
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each configuration version is added to
@@ -93,9 +94,11 @@ type batch struct {
 func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, err error) {
 	d = &batcher{node: n, index: index, vouched: vouched, trickle: newTrickleMeter(), wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
-		Name:  fmt.Sprintf("shard-%d", index),
-		Build: func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
-		Emit:  d.emit,
+		Name: fmt.Sprintf("shard-%d", index),
+		Build: func(records machine.Records) *intake.Shard {
+			return intake.NewShard(n.Net(), index, records).TakePreparedFrom(d.shelf.take)
+		},
+		Emit: d.emit,
 		Context: func(ctx context.Context) context.Context {
 			return replica.WithNearby(shardrouter.About(ctx, index), d.askHolder)
 		},
@@ -268,10 +271,14 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	if err := d.vouched.raise(b.cycle - 1); err != nil {
 		return err
 	}
-	if _, err := n.Fetcher.Blobs.Put(data); err != nil {
+	if err := n.Fetcher.Blobs.PutHashed(hash, data); err != nil {
 		return err
 	}
 	n.Attester.Say(claim, n.ID)
+	if prepared, err := intake.Prepare(n.Net(), data); err == nil { // The peers are checking it meanwhile.
+		d.shelf.put(hash, prepared, len(data), n.Net().Shards)
+		prepared.Foresee(d.closed.Load() + 1)
+	}
 	stored, err := n.Attester.AwaitQuorum(ctx, claim, resendAfter, send)
 	<-d.storing
 	if err != nil {

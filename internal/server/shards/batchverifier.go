@@ -136,7 +136,7 @@ func (w *batchVerifier) forget(batch protocol.Hash) {
 }
 
 // sound reports whether every row and every signature of a batch is good, apart from those whose turn came when skip reported true.
-func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch, skip func() bool) bool {
+func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Prepared, skip func() bool) bool {
 	checkRows := func(rows []intake.Row) []protocol.Reason {
 		if skip() {
 			return nil
@@ -154,12 +154,11 @@ func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch, skip f
 }
 
 // store returns once a batch is synced. Nothing is ever deleted from the blobs, so a wasteful origin's batches are kept apart until they are ordered.
-func (w *batchVerifier) store(h intake.Header, data []byte) error {
+func (w *batchVerifier) store(h intake.Header, hash protocol.Hash, data []byte) error {
 	if w.storageQuota.wasteful() {
 		return w.node.Fetcher.Unordered.Put(h.Shard, h.Cycle, data)
 	}
-	_, err := w.node.Fetcher.Blobs.Put(data)
-	return err
+	return w.node.Fetcher.Blobs.PutHashed(hash, data)
 }
 
 // vouch tells the origin that every row of a batch is good, and on this disk.
@@ -175,7 +174,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.forget(a.hash)
 		return nil
 	}
-	batch, err := intake.ParseBatch(net, a.data)
+	batch, err := intake.Prepare(net, a.data)
 	if errors.Is(err, intake.ErrUnknownName) {
 		w.forget(a.hash) // This node may be behind the amendment that gives the name.
 		return nil
@@ -202,7 +201,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
-	store := func() { err = w.store(batch.Header, a.data) }
+	store := func() { err = w.store(batch.Header, a.hash, a.data) }
 	checkFirst := w.sentBadRow.Load()
 	if !checkFirst {
 		storing.Go(store)
@@ -211,8 +210,11 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	// would fall ever further behind if it did so too. A batch that is sent after that is checked, since
 	// its origin then needs a share to replace one by a retired key.
 	late := w.ordered(batch.Shard, a.hash)
+	if !late && !checkFirst {
+		d.shelf.put(a.hash, batch, len(a.data), net.Shards)
+	}
 	var overtaken atomic.Bool
-	bad := !w.sound(net, &batch, func() bool {
+	bad := !w.sound(net, batch, func() bool {
 		if !late && w.ordered(batch.Shard, a.hash) {
 			overtaken.Store(true)
 		}
@@ -242,6 +244,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	}
 	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
 	n.Attester.Say(claim, w.origin)
+	batch.Foresee(d.closed.Load() + 1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if said, remembered := w.seen.Peek(a.hash); remembered {

@@ -53,11 +53,9 @@ type split struct {
 
 func (set *Set) split(rows int, identity func(row int) *protocol.Identity) (split, error) {
 	net := set.node.Net()
-	s := split{shard: make([]int, rows), here: make([]int, 0, rows)}
+	s := split{shard: net.ShardsOf(rows, identity), here: make([]int, 0, rows)}
 	looked, workers := make([]bool, len(set.batchers)), make([]*connect.Client, len(set.batchers))
-	for row := range rows {
-		shard := net.Shard(identity(row))
-		s.shard[row] = shard
+	for row, shard := range s.shard {
 		if !looked[shard] {
 			_, err := set.batcher(shard)
 			looked[shard] = true

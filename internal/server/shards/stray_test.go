@@ -39,7 +39,7 @@ func TestBatchesThatAreNeverOrderedDoNotPileUp(t *testing.T) {
 			now = now.Add(5 * time.Minute)
 			data := fmt.Appendf(nil, "%4d", cycle)
 			if hash := sha256.Sum256(data); w.storageQuota.take(0, hash, len(data), now) {
-				story.Want(t, "the error of storing", w.store(intake.Header{Cycle: cycle}, data), nil)
+				story.Want(t, "the error of storing", w.store(intake.Header{Cycle: cycle}, sha256.Sum256(data), data), nil)
 				stored = append(stored, hash)
 			}
 			w.storageQuota.review(now)
@@ -107,7 +107,7 @@ func TestABatchThatIsStoredLateIsStillCopiedToTheCouncilProcess(t *testing.T) {
 	story.Want(t, "whether it may be stored", w.storageQuota.take(0, sha256.Sum256(data), len(data), taken), true)
 	w.copyTakenBefore(t.Context(), taken.Add(time.Second))
 
-	story.Want(t, "the error of storing", w.store(intake.Header{Cycle: 1}, data), nil)
+	story.Want(t, "the error of storing", w.store(intake.Header{Cycle: 1}, sha256.Sum256(data), data), nil)
 	for range 2 {
 		w.copyTakenBefore(t.Context(), taken.Add(time.Second))
 	}

@@ -122,21 +122,35 @@ func (s *Store) Err() error { return s.failure.err() }
 func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
 	hashes := make([][32]byte, len(data))
 	for i, d := range data {
-		if len(d) > MaxSize {
-			return nil, fmt.Errorf("blob of %d bytes is longer than %d", len(d), MaxSize)
-		}
 		hashes[i] = sha256.Sum256(d)
+	}
+	if err := s.put(hashes, data); err != nil {
+		return nil, err
+	}
+	return hashes, nil
+}
+
+// PutHashed is Put for one blob that the caller has hashed itself.
+func (s *Store) PutHashed(hash [32]byte, data []byte) error {
+	return s.put([][32]byte{hash}, [][]byte{data})
+}
+
+func (s *Store) put(hashes [][32]byte, data [][]byte) error {
+	for _, d := range data {
+		if len(d) > MaxSize {
+			return fmt.Errorf("blob of %d bytes is longer than %d", len(d), MaxSize)
+		}
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.closed {
-		return nil, fs.ErrClosed
+		return fs.ErrClosed
 	}
 	if s.readOnly {
-		return nil, fs.ErrPermission
+		return fs.ErrPermission
 	}
 	if err := s.failure.err(); err != nil {
-		return nil, err
+		return err
 	}
 
 	var fresh []entry
@@ -148,19 +162,19 @@ func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
 		seen[hash] = true
 		if len(data[i]) > smallSize {
 			if err := s.large.put(hash, data[i]); err != nil {
-				return nil, err
+				return err
 			}
 		} else if stored, ok := s.segments.read(hash); !ok || !bytes.Equal(stored, data[i]) {
 			fresh = append(fresh, entry{hash: hash, data: data[i]})
 		}
 	}
 	if err := s.segments.append(fresh); err != nil {
-		return nil, err
+		return err
 	}
 	for _, e := range fresh {
 		s.recent.add(e)
 	}
-	return hashes, nil
+	return nil
 }
 
 // Get returns a blob that has been synced, or ErrMissing. The caller must not

@@ -1,0 +1,71 @@
+package shards
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// shelvedBytes bounds the memory of all an authority's shelves. It is a quarter of a second of a million rows a second.
+	shelvedBytes = 96 << 20
+	// A prepared batch takes about so much beyond its encoding, for each row and for itself.
+	preparedRowBytes, preparedBatchBytes = 320, 64 << 10
+	// shelvedFor is how long a batch is kept for a log that does not order it.
+	shelvedFor = 3 * time.Second
+)
+
+// A shelf keeps a shard's batches, parsed and hashed, from when they are checked until they are ordered. It only saves work.
+// When it is full it takes no more, because a shard that is behind needs the oldest first.
+type shelf struct {
+	mu      sync.Mutex
+	batches []shelved // oldest first
+	bytes   int
+}
+
+type shelved struct {
+	hash  protocol.Hash
+	batch *intake.Prepared
+	bytes int
+	since time.Time
+}
+
+// put shelves a batch whose encoding has this size, if there is room on one of so many shelves.
+func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropStale()
+	size += preparedBatchBytes + len(batch.Rows)*preparedRowBytes
+	if s.bytes+size <= shelvedBytes/shelves {
+		s.batches = append(s.batches, shelved{hash: hash, batch: batch, bytes: size, since: time.Now()})
+		s.bytes += size
+	}
+}
+
+// take removes a batch and returns it, or nil if it is not there.
+func (s *shelf) take(hash protocol.Hash) *intake.Prepared {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.dropStale()
+	i := slices.IndexFunc(s.batches, func(b shelved) bool { return b.hash == hash })
+	if i < 0 {
+		return nil
+	}
+	batch := s.batches[i].batch
+	s.remove(i)
+	return batch
+}
+
+func (s *shelf) dropStale() {
+	for len(s.batches) > 0 && time.Since(s.batches[0].since) >= shelvedFor {
+		s.remove(0)
+	}
+}
+
+func (s *shelf) remove(i int) {
+	s.bytes -= s.batches[i].bytes
+	s.batches = slices.Delete(s.batches, i, i+1)
+}
