@@ -9,6 +9,9 @@ package protocol
 // SparesLateCycles reports whether a late cycle leaves an undated obligation that fails in it all the tries that it had.
 func (n *Network) SparesLateCycles() bool { return n.ProtocolVersion() >= 2 }
 
+// TakesTurns reports whether the council admits every dated obligation that the shards have saved, and lets an excess wait on disk for its turn.
+func (n *Network) TakesTurns() bool { return n.ProtocolVersion() >= 2 }
+
 // MatchesNearestCash reports whether a side without a trade id takes the partner with the nearest cash, before the oldest.
 func (n *Network) MatchesNearestCash() bool { return n.ProtocolVersion() >= 2 }
 

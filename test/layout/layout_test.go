@@ -19,7 +19,7 @@ const module = "korvane.example/korvane/"
 // pure lists the state machines and all that they are made of. Each may import only those before it.
 var pure = strings.Fields(`
 	internal/base/wire internal/base/parallel internal/base/lanes protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
-	internal/core/ledger internal/core/netting/search internal/core/netting internal/core/governance internal/core/intake internal/core/council`)
+	internal/core/ledger internal/core/netting/search internal/core/netting internal/core/governance internal/core/intake internal/core/lots internal/core/council`)
 
 // harmless lists packages that know nothing of the world outside the process.
 var harmless = strings.Fields(`
@@ -127,7 +127,7 @@ func (s source) uses(pkg string) (names []string) {
 
 func TestImportsGoOneWay(t *testing.T) {
 	var (
-		council  = []string{"internal/server/authority", "internal/server/worker", "internal/server/shards", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
+		council  = []string{"internal/server/authority", "internal/server/worker", "internal/server/shards", "internal/core/governance", "internal/core/council", "internal/core/lots", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
 		sharding = []string{"internal/server/placement", "internal/server/shardrouter", "internal/server/logtail"}
 		ledger   = []string{"internal/core/ledger", "internal/server/ledgernode"}
 	)

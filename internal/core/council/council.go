@@ -24,7 +24,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The first byte of each kind of record.
+// The first byte of each kind of record. Package lots has one more.
 const (
 	keyAccumulator = 'a' // a committed cycle: its hashes in the accumulator of commits
 	keyCycle       = 'c' // a committed cycle: its attempts and counts
@@ -34,7 +34,6 @@ const (
 	keyContents    = 'n' // a committed cycle and a shard: its pages of outcomes
 	keyOutcome     = 'o' // a committed cycle and a page: what it did with those that are exceptions
 	keyRequest     = 'q' // a signer and an id: the request, and its answer
-	keyLot         = 'w' // a committed cycle, a page and a date: obligations that wait for that date
 	keyLate        = 'z' // a committed cycle: it was late
 	keyTree        = 't' // a committed cycle and a number: a part of its Merkle trees
 )

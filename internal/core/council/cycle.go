@@ -360,7 +360,7 @@ func (c *Council) reviseCauses() {
 func (c *Council) decideOutcomesBy(failed failures, roots []bool) {
 	s, d := c.settling, c.due()
 	end := d.decideOutcomes(failed, roots, s.outcomeLeaves, s.carry)
-	end.summary.assertAccountsFor(d.rows.Len() + len(d.withdrawn))
+	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn)
 	s.cycleOutcomes = &end
 }
 

@@ -1,7 +1,6 @@
 package council
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -13,7 +12,7 @@ import (
 )
 
 // An obligation with a settlement date or a last day is dated, and may stay open for two months. Until its date comes it
-// waits in a lot (waiting.go), where a cycle does not look at it. Then it is carried like any other, but up to its last
+// waits on disk (waiting.go), where a cycle does not look at it. Then it is carried like any other, but up to its last
 // day. A cycle makes it an exception only if its state, its holders or its short account change, and adds that to a trail (trail.go).
 
 // A note is what the council keeps of an open obligation, besides its terms and its venue.
@@ -68,7 +67,7 @@ type dateTally struct {
 	dateCounts
 	// day is when the cycle is due to close.
 	day protocol.Date
-	// waiting leaves out the lots that have fallen due, once the tally has begun.
+	// waiting leaves out what the cycle tries, once the tally has begun.
 	waiting waiting
 	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
 	early, overLimit []uint32
@@ -132,30 +131,25 @@ func (c *Council) nextDay() protocol.Date {
 	return protocol.DateOf(c.rules.Cutoff(c.settled + 1).Add(length))
 }
 
-// beginDates carries the obligations that have fallen due, and counts all that are open.
+// beginDates counts the dated obligations that are open.
 func (t *Tally) beginDates() {
 	d := &t.dates
-	var fallen []lot
-	d.waiting, fallen = d.waiting.split(d.day)
-	if len(fallen) > 0 {
-		t.carried = t.carried.with(fallen)
-		d.waiting.loads = d.waiting.loads.clone()
-	}
 	for position := range t.carried.notes {
-		n := &t.carried.notes[position]
-		o, venue := &t.carried.terms[position], t.carried.venues[position]
-		if n.told == Waiting {
-			d.waiting.unload(&t.venues.exposures, venue, o)
-		}
-		if n.due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
+		if t.carried.notes[position].due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
 			d.early = append(d.early, uint32(position))
 		}
 	}
 	d.begin(t.carried, &d.waiting)
 }
 
+// limited reports whether the council holds dated obligations to limits. Otherwise the shards have done so, before they saved them.
+func (d *dateCounts) limited() bool { return d.rules != nil }
+
 // begin counts what was open when the cycle opened.
 func (d *dateCounts) begin(c carried, w *waiting) {
+	if !d.limited() {
+		return
+	}
 	for position := range c.notes {
 		if c.notes[position].dated() {
 			*d.open.at(c.venues[position], c.terms[position].Buyer)++
@@ -191,15 +185,18 @@ func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, 
 	if s.last == 0 || r.Cancelled {
 		return
 	}
+	limited := d.limited()
 	for i := range terms {
 		o, at := &terms[i], uint32(position+i)
 		switch {
 		case len(refused) > 0 && refused[0] == at:
 			refused = refused[1:]
-		case !d.judge(cycle, r.Venue, o):
+		case limited && !d.judge(cycle, r.Venue, o):
 			d.overLimit = append(d.overLimit, at)
 		default:
-			d.count(r.Venue, o)
+			if limited {
+				d.count(r.Venue, o)
+			}
 			if s.due > d.day {
 				d.early = append(d.early, at)
 			}
@@ -262,53 +259,4 @@ func (t *Tally) noteAt(position int) note {
 	}
 	s := t.dates.timingAt(position)
 	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}
-}
-
-// withdraw finds the waiting obligations that the cycle rejects: those that are
-// cancelled or barred. It reads only the lots that a cancellation names, unless there is a bar.
-func (d *due) withdraw(cancelled []intake.Ref) {
-	slices.SortFunc(cancelled, intake.Ref.Compare)
-	if len(cancelled) == 0 && d.bars.members == nil {
-		return
-	}
-	for i, l := range d.dates.waiting.lots {
-		for len(cancelled) > 0 && cancelled[0].Compare(l.page) < 0 {
-			cancelled = cancelled[1:]
-		}
-		if d.bars.members == nil && (len(cancelled) == 0 || cancelled[0].Page() != l.page) {
-			continue
-		}
-		for e := range l.entries() {
-			reason := d.bars.reasonFrom(e.ref.Cycle, e.terms, e.venue)
-			if _, found := slices.BinarySearchFunc(cancelled, e.ref, intake.Ref.Compare); found {
-				reason = protocol.Cancelled
-			}
-			if reason != protocol.OK {
-				d.withdrawn = append(d.withdrawn, withdrawal{entry: e, lot: i, reason: reason})
-			}
-		}
-	}
-	slices.SortFunc(d.withdrawn, func(a, b withdrawal) int { return a.ref.Compare(b.ref) })
-
-	// Each needs a strand, though it has no position.
-	known := len(d.strands)
-	for rest := d.withdrawn; len(rest) > 0; {
-		s := strand{cycle: rest[0].ref.Cycle, shard: rest[0].ref.Shard}
-		count := sort.Search(len(rest), func(i int) bool { return s.compare(rest[i].ref) < 0 })
-		at, found := slices.BinarySearchFunc(d.strands[:known], rest[0].ref, func(s strand, ref intake.Ref) int { return s.compare(ref) })
-		if !found {
-			at = len(d.strands)
-			d.strands = append(d.strands, s)
-		}
-		d.strands[at].withdrawn = rest[:count]
-		rest = rest[count:]
-	}
-	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
-}
-
-// A withdrawal is the rejection of an obligation that is still waiting for its date.
-type withdrawal struct {
-	entry
-	lot    int // its index among those that wait
-	reason protocol.Reason
 }

@@ -6,7 +6,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -26,6 +26,10 @@ func newCarried(count int) carried {
 		return carried{}
 	}
 	return carried{refs: make([]intake.Ref, count), terms: make([]netting.Obligation, count), venues: make([]protocol.Venue, count), notes: make([]note, count)}
+}
+
+func (c *carried) at(position int) entry {
+	return entry{ref: c.refs[position], terms: c.terms[position], venue: c.venues[position], note: c.notes[position]}
 }
 
 func (c *carried) set(position int, e *entry) {
@@ -56,10 +60,10 @@ type due struct {
 	bars          lastBars
 	intake        protocol.Tree // over the contributions
 	book          netting.Book
-	withdrawn     []withdrawal // in the order of their Refs
 	nextDay       protocol.Date
-	// history is read by the job that decides the outcomes.
-	history machine.Records
+	// waiting is the tally's, without the obligations that the cycle rejects there, and withdrawn is how many those are.
+	waiting   waiting
+	withdrawn int
 }
 
 // due opens the book the first time, which is always in a job.
@@ -80,7 +84,6 @@ func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
 	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], t.cycle)
 	d := newDue(t, bars)
 	d.nextDay = c.nextDay()
-	d.history = c.records
 	return d
 }
 
@@ -202,11 +205,14 @@ func after(ref intake.Ref, n int) intake.Ref {
 // notShort stands in for the index of a shortfall, in an exception that has none.
 const notShort = -1
 
+// inLot stands in for the position of an obligation that is not in the book. Every such obligation is dated.
+const inLot = -1
+
 // A ruling is what a commit would do with an obligation that does not simply settle in its first cycle.
 type ruling struct {
 	Outcome
 	note note // as the commit would leave it
-	// position is not set if the obligation is withdrawn while it waits. shortfall is an index, or notShort.
+	// position is inLot, and there is no note, if the obligation is withdrawn while it waits. shortfall is an index, or notShort.
 	position, shortfall int
 	// hold is its index among the held obligations, if HeldBy is set.
 	hold int
@@ -255,9 +261,9 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 	var o ruling
 	withdrawn := s.withdrawn
 	withdrawBefore := func(index uint32) {
-		for ; len(withdrawn) > 0 && withdrawn[0].ref.Index < index; withdrawn = withdrawn[1:] {
-			w := &withdrawn[0]
-			o = ruling{Outcome: Outcome{Ref: w.ref, Status: Status{State: Rejected, Cycle: d.cycle, Reason: w.reason}}, note: w.note, shortfall: notShort}
+		for ; len(withdrawn) > 0 && withdrawn[0].Index < index; withdrawn = withdrawn[1:] {
+			ref := intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: withdrawn[0].Index}
+			o = ruling{Outcome: Outcome{Ref: ref, Status: Status{State: Rejected, Cycle: d.cycle, Reason: endings[withdrawn[0].Cause]}}, position: inLot, shortfall: notShort}
 			visit(&o)
 		}
 	}
@@ -389,9 +395,7 @@ type strandOutcomes struct {
 	summary Cycle
 	pages   pager
 	trails  trailWriter
-	lots    []lot
-	// modified has the conditions of the obligations in those lots.
-	modified []intake.Modification
+	lots    lots.Writer
 	// open has the pages on which dated obligations are carried on.
 	open []intake.Ref
 }
@@ -404,9 +408,6 @@ func (s *strandOutcomes) add(r *ruling) {
 		s.summary.Rejected++
 	case Waiting:
 		s.summary.Waiting++
-		if c := r.note.conditions; c != (conditions{}) {
-			s.modified = append(s.modified, intake.Modification{Ref: r.Ref, HeldBy: c.heldBy, UrgentBy: c.urgentBy, SettlementDate: r.note.due})
-		}
 	}
 	if page := r.Ref.Page(); r.State == Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
 		s.open = append(s.open, page)
@@ -415,7 +416,7 @@ func (s *strandOutcomes) add(r *ruling) {
 		return
 	}
 	s.pages.add(&r.Outcome)
-	if r.note.dated() {
+	if r.note.dated() || r.position == inLot {
 		s.trails.add(&r.Outcome)
 	}
 }
@@ -428,7 +429,7 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 	c := cycleOutcomes{carried: newCarried(count)}
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
-		s := strandOutcomes{pages: pager{cycle: d.cycle}, trails: trailWriter{history: d.history, cycle: d.cycle}}
+		s := strandOutcomes{pages: pager{cycle: d.cycle, terse: d.takesTurns}, trails: trailWriter{history: d.history, cycle: d.cycle}, lots: lots.Writer{Cycle: d.cycle}}
 		d.rulings(&d.strands[n], shortfalls, carry, func(r *ruling) {
 			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {
 				terms := &failed.terms[r.shortfall]
@@ -442,7 +443,8 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 			case r.State == Carried:
 				c.carried.set(int(slots[r.shortfall]), &entry{ref: r.Ref, terms: failed.terms[r.shortfall], venue: d.venueAt(r.position), note: r.note})
 			case r.State == Waiting:
-				s.lots = addToLots(s.lots, &entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note}, d.cycle)
+				e := entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note}
+				s.lots.Add(new(e.row()))
 			}
 		})
 		s.pages.turn()
@@ -451,9 +453,8 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 	})
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
 	pagers := make([]pager, len(strands))
-	var lots []lot
+	writers := make([]lots.Writer, len(strands))
 	var open []intake.Ref
-	var modified []intake.Modification
 	for n := range strands {
 		s := &strands[n]
 		c.summary.Carried += s.summary.Carried
@@ -461,16 +462,14 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 		c.summary.Waiting += s.summary.Waiting
 		c.records = append(c.records, s.trails.records...)
 		pagers[n] = s.pages
-		lots = append(lots, s.lots...)
+		writers[n] = s.lots
 		open = append(open, s.open...)
-		modified = append(modified, s.modified...)
 	}
 	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	var lotRecords []record
-	c.waiting, lotRecords = d.stillWaiting(lots)
-	c.waiting.modified = d.modifiedWhileWaiting(modified)
-	c.records = slices.Concat(c.records, lotRecords, openRecords(d.cycle, open, c.waiting.lots), pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves))
+	c.waiting, lotRecords = d.stillWaiting(writers)
+	c.records = slices.Concat(c.records, lotRecords, openRecords(d.cycle, append(open, c.waiting.lots.LastPages()...)), pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves))
 	c.released = d.venues.exposures.released(c.carried, &c.waiting)
 	return c
 }

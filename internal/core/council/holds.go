@@ -3,7 +3,6 @@ package council
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
@@ -12,7 +11,7 @@ import (
 
 // A cycle heeds the modifications that the shards saved before its cut, and no others. A held obligation is struck from the book,
 // and is then carried or rejected as one that fails. Of all an obligation's modifications the council keeps only the conditions
-// that the last one left, and only while the obligation is open: in its note, or in waiting.modified until its date comes.
+// that the last one left, and only while the obligation is open: in its note, or beside its lot while it waits.
 
 // conditions say which parties hold an obligation, and which have marked it urgent.
 type conditions struct{ heldBy, urgentBy protocol.Party }
@@ -29,20 +28,8 @@ type placedConditions struct {
 
 func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b.Ref) }
 
-// beginConditions gives their conditions to the obligations that have fallen due, and lists all the carried ones that have any.
-// Those that have fallen due are in a copy of the carried obligations, which is the tally's own.
-func (t *Tally) beginConditions(anyFallen bool) {
-	if w := &t.dates.waiting; anyFallen {
-		var rest []intake.Modification
-		for _, m := range w.modified {
-			if position, due := positionOf(t.carriedStrands, m.Ref); due {
-				t.carried.notes[position].conditions = conditionsOf(&m)
-			} else {
-				rest = append(rest, m)
-			}
-		}
-		w.modified = rest
-	}
+// beginConditions lists the carried obligations that have any conditions.
+func (t *Tally) beginConditions() {
 	for position := range t.carried.notes {
 		if c := t.carried.notes[position].conditions; c != (conditions{}) {
 			t.carriedConditions = append(t.carriedConditions, placedConditions{position: uint32(position), conditions: c})
@@ -82,7 +69,7 @@ func (d *due) heedModifications() (urgent []netting.Urgency) {
 		for _, m := range d.shards[shard].modified {
 			if position, found := positionOf(d.strands, m.Ref); found {
 				changed = append(changed, placedConditions{position: position, conditions: conditionsOf(&m)})
-			} else if m.SettlementDate > d.dates.day {
+			} else if m.SettlementDate > d.dates.day || d.waiting.deferred > 0 {
 				d.modifiedEarly = append(d.modifiedEarly, m)
 			}
 		}
@@ -113,41 +100,4 @@ func (d *due) noteAt(position int) note {
 		n.conditions = d.conditions[i].conditions
 	}
 	return n
-}
-
-// modifiedWhileWaiting returns the conditions of the obligations that wait after a commit of the cycle, given
-// those of the ones that begin to wait. It reads only the lots of obligations that had no conditions before.
-func (d *due) modifiedWhileWaiting(added []intake.Modification) []intake.Modification {
-	before := d.dates.waiting.modified
-	if len(added)+len(d.modifiedEarly) == 0 && (len(before) == 0 || len(d.withdrawn) == 0) {
-		return before
-	}
-	var page intake.Ref
-	var waits [protocol.PagePositions]bool
-	for _, m := range lastOfEach(slices.Clone(d.modifiedEarly), compareModifications) {
-		_, known := slices.BinarySearchFunc(before, m, compareModifications)
-		if !known && m.Ref.Page() != page {
-			page = m.Ref.Page()
-			waits = d.dates.waiting.onPage(page)
-		}
-		if known || waits[m.Ref.Index-page.Index] {
-			added = append(added, m)
-		}
-	}
-	slices.SortFunc(added, compareModifications)
-	return slices.DeleteFunc(slices.Clone(overlay(before, added, compareModifications)), func(m intake.Modification) bool {
-		_, gone := slices.BinarySearchFunc(d.withdrawn, m.Ref, func(w withdrawal, ref intake.Ref) int { return w.ref.Compare(ref) })
-		return gone || conditionsOf(&m) == conditions{}
-	})
-}
-
-// onPage says which of a page's obligations wait.
-func (w *waiting) onPage(page intake.Ref) (waits [protocol.PagePositions]bool) {
-	first := sort.Search(len(w.lots), func(i int) bool { return w.lots[i].page.Compare(page) >= 0 })
-	for i := first; i < len(w.lots) && w.lots[i].page == page; i++ {
-		for e := range w.lots[i].entries() {
-			waits[e.ref.Index-page.Index] = true
-		}
-	}
-	return waits
 }

@@ -233,14 +233,39 @@ func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func
 	if len(data) == 0 {
 		return
 	}
-	r := wire.NewReader(data[2:])
-	for range binary.BigEndian.Uint16(data) {
-		if !visit(Outcome{
-			Ref:    after(page, int(r.UpTo(protocol.PagePositions))),
-			Status: readStatus(r, cycle),
-		}) {
+	r, head := wire.NewReader(data[2:]), binary.BigEndian.Uint16(data)
+	o := Outcome{Ref: page}
+	for range head &^ tersePage {
+		if head&tersePage == 0 {
+			o.Ref = after(page, int(r.UpTo(protocol.PagePositions)))
+			o.Status = readStatus(r, cycle)
+		} else {
+			o.readAfter(r, cycle)
+		}
+		if !visit(o) {
 			return
 		}
+	}
+}
+
+// tersePage is added to the count that begins a page whose outcomes are written by appendAfter. Version 1 has no such pages.
+const tersePage = 1 << 15
+
+// appendAfter appends an outcome to the record that a cycle makes of a page. If it has the same status as the one before, it takes a byte.
+func (o *Outcome) appendAfter(b []byte, before *Outcome, cycle uint64) []byte {
+	gap := uint64(o.Ref.Index-before.Ref.Index) << 1
+	if o.Status == before.Status {
+		return wire.AppendUint(b, gap)
+	}
+	return o.appendStatus(wire.AppendUint(wire.AppendUint(b, gap|1), cycle-o.Cycle))
+}
+
+// readAfter undoes appendAfter, and so turns an outcome into the next.
+func (o *Outcome) readAfter(r *wire.Reader, cycle uint64) {
+	gap := r.Uint()
+	o.Ref.Index += uint32(gap >> 1)
+	if gap&1 != 0 {
+		o.Status = readStatus(r, cycle-r.Uint())
 	}
 }
 
@@ -254,6 +279,8 @@ type pager struct {
 	page    intake.Ref
 	count   uint16
 	body    []byte
+	terse   bool
+	last    Outcome
 }
 
 func (p *pager) add(o *Outcome) {
@@ -261,13 +288,24 @@ func (p *pager) add(o *Outcome) {
 		p.turn()
 		p.page = page
 	}
+	if p.count == 0 {
+		p.last = Outcome{Ref: p.page}
+	}
 	p.count++
-	p.body = o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
+	if p.terse {
+		p.body = o.appendAfter(p.body, &p.last, p.cycle)
+		p.last = *o
+	} else {
+		p.body = o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
+	}
 }
 
 func (p *pager) turn() {
 	if p.count == 0 {
 		return
+	}
+	if p.terse {
+		p.count |= tersePage
 	}
 	value := append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(p.body)), p.count), p.body...)
 	p.records = append(p.records, record{key: pageKey(p.cycle, p.page), value: value})

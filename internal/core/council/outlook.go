@@ -84,7 +84,7 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 		if r.venue != 0 {
 			over = x.judge(cycle, intake.Run{Height: r.height, Venue: r.venue, Mandates: r.mandates}, r.terms, 0, over)
 		}
-		if r.dated {
+		if r.dated && o.dates.limited() {
 			o.judgeDated(cycle, r, over)
 		}
 	}

@@ -20,6 +20,8 @@ type Overview struct {
 	Ledgers [len(protocol.Groups)]Exchange
 
 	Carried, Waiting, Reservations, OpenRequests int
+	// Deferred is how many of those that wait are due, and had no turn in cycle Settled.
+	Deferred int
 }
 
 // An Exchange is how far the council has come with one ledger, by the numbers of instructions.
@@ -36,6 +38,7 @@ type Exchange struct {
 // Overview says where settlement stands.
 func (c *Council) Overview() Overview {
 	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Waiting: c.waiting.size, Reservations: len(c.held.all), OpenRequests: len(c.open)}
+	o.Deferred = c.waiting.deferred
 	if attempt := c.settling.undecided(); attempt != nil {
 		o.Attempt = attempt.Proposal.Attempt
 	}

@@ -1,6 +1,9 @@
 package council
 
-import "korvane.example/korvane/protocol"
+import (
+	"korvane.example/korvane/internal/core/lots"
+	"korvane.example/korvane/protocol"
+)
 
 // RetentionCutoff returns the oldest trade date that the log has not let the shards forget, and the date to
 // which that may now be moved. Shards cannot work it out, for they never see an outcome.
@@ -9,7 +12,9 @@ func (c *Council) RetentionCutoff() (ordered, due protocol.Date) {
 }
 
 // Serials implements machine.Dated.
-func (c *Council) Serials() []byte { return []byte{keyContents, keyOutcome, keyTree, keyOpen, keyLot} }
+func (c *Council) Serials() []byte {
+	return []byte{keyContents, keyOutcome, keyTree, keyOpen, lots.Key}
+}
 
 // Days implements machine.Dated.
 func (c *Council) Days() (today, retentionCutoff protocol.Date) {

@@ -30,7 +30,7 @@ func (c *Council) Snapshot() []byte {
 		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
 		b = c.carried.notes[i].append(wire.AppendUint(b, c.carried.venues[i]))
 	}
-	b = c.waiting.append(b)
+	b = c.waiting.append(b, c.net)
 	b = c.mandates.append(b)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
 	b = wire.AppendBool(b, c.booked)
@@ -72,7 +72,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.carried.notes = append(s.carried.notes, readNote(r))
 	}
 	s.carried.findOldestPlain()
-	s.waiting = readWaiting(r, c.records, len(s.net.Members))
+	s.waiting = readWaiting(r, c.records, s.net)
 	s.mandates = readMandateHistory(r)
 	funds := protocol.ReadLegs(r)
 	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -20,6 +23,11 @@ import (
 type Tally struct {
 	cycle   uint64
 	limits  netting.Limits
+	history machine.Records
+	backlog Backlog
+	// takesTurns is the rule of that name, for the cycle.
+	takesTurns bool
+	// carried is the backlog's, and once the tally has begun, all that the cycle tries of the backlog.
 	carried carried
 	shards  []inflow
 	// rows is made by Begin, since many carried obligations take a while to add.
@@ -62,7 +70,9 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
-		dates: dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
+		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
+		history: c.records, takesTurns: c.rules.TakesTurns(),
+		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}
 }
 
@@ -77,23 +87,29 @@ func (t *Tally) Complete() bool {
 	return !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended || in.queued > 0 })
 }
 
-// Begin tallies what earlier cycles left open and is due, unless that has been done. On a day's first cycle there
-// may be millions, so a caller that has time before the cut should not leave it to the first chunk.
-func (t *Tally) Begin() {
-	if t.rows != nil {
-		return
+// Backlog returns what earlier cycles left open. It may be called at any time, from any goroutine.
+func (t *Tally) Backlog() *Backlog { return &t.backlog }
+
+// Begin tallies the opening of the tally's backlog. It comes before any chunk, and the first chunk does it if nobody has.
+// On a day's first cycle there may be millions, so a caller that has time before the cut should not leave it so long.
+func (t *Tally) Begin(o Opening) {
+	t.carried = o.carried
+	t.dates.waiting = o.waiting
+	passes := []func(){
+		func() { t.rows = netting.NewTally(t.limits, t.carried.terms) },
+		func() { t.carriedStrands = t.carried.strands(len(t.shards)) },
+		func() { t.venues.exposures.begin(t.carried, &t.dates.waiting) },
+		t.beginDates,
+		t.beginConditions,
 	}
-	carriedBefore := len(t.carried.refs)
-	t.beginDates()
-	t.rows = netting.NewTally(t.limits, t.carried.terms)
-	t.carriedStrands = t.carried.strands(len(t.shards))
-	t.beginConditions(len(t.carried.refs) > carriedBefore)
-	t.venues.exposures.begin(t.carried, &t.dates.waiting)
+	parallel.Each(len(passes), func(i int) { passes[i]() })
 }
 
 // Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
 func (t *Tally) Add(shard int, p intake.Chunk) {
-	t.Begin()
+	if t.rows == nil {
+		t.Begin(t.backlog.Open(t.history))
+	}
 	in := &t.shards[shard]
 	if in.ended {
 		panic("the tally was given a chunk after a shard's last")
@@ -190,8 +206,8 @@ type strand struct {
 	cycle uint64
 	shard uint16
 	runs  []run
-	// withdrawn has those that are rejected while they wait for their dates.
-	withdrawn []withdrawal
+	// withdrawn has those that are rejected while they wait.
+	withdrawn []lots.Ending
 }
 
 func (s *strand) compare(ref intake.Ref) int {

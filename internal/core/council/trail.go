@@ -22,18 +22,13 @@ func stepKey(page intake.Ref, step int) []byte {
 	return wire.AppendUint(page.Append(append(make([]byte, 0, 24), keyTrail)), step)
 }
 
-// encodeStep takes sorted outcomes. One with the same status as the one before takes a byte.
+// encodeStep takes sorted outcomes.
 func encodeStep(cycle uint64, outcomes Outcomes) []byte {
 	b := wire.AppendUint(make([]byte, 0, 32+len(outcomes)), cycle)
-	before := Outcome{Ref: outcomes[0].Ref.Page()}
-	for _, o := range outcomes {
-		gap := uint64(o.Ref.Index-before.Ref.Index) << 1
-		if o.Status == before.Status {
-			b = wire.AppendUint(b, gap)
-		} else {
-			b = o.appendStatus(wire.AppendUint(wire.AppendUint(b, gap|1), cycle-o.Cycle))
-		}
-		before = o
+	before := &Outcome{Ref: outcomes[0].Ref.Page()}
+	for i := range outcomes {
+		b = outcomes[i].appendAfter(b, before, cycle)
+		before = &outcomes[i]
 	}
 	return b
 }
@@ -42,16 +37,10 @@ func encodeStep(cycle uint64, outcomes Outcomes) []byte {
 func readStep(data []byte, statuses *[protocol.PagePositions]Status) {
 	r := wire.NewReader(data)
 	cycle := r.Uint()
-	var offset uint64
-	var status Status
-	for r.Len() > 0 {
-		gap := r.Uint()
-		offset += gap >> 1
-		if gap&1 != 0 {
-			status = readStatus(r, cycle-r.Uint())
-		}
-		if statuses[offset].State == 0 {
-			statuses[offset] = status
+	for o := new(Outcome); r.Len() > 0; {
+		o.readAfter(r, cycle)
+		if statuses[o.Ref.Index].State == 0 {
+			statuses[o.Ref.Index] = o.Status
 		}
 	}
 }
@@ -125,13 +114,8 @@ func (t *trailWriter) turn() {
 func openKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyOpen}, cycle) }
 
 // openRecords returns the record that says where a cycle left dated obligations open, if it left any. For each
-// such stretch it has the last page with one. It takes some of those pages, in any order, and adds the lots'.
-func openRecords(cycle uint64, pages []intake.Ref, lots []lot) []record {
-	for i := range lots {
-		if i+1 == len(lots) || StretchOf(lots[i+1].page) != StretchOf(lots[i].page) {
-			pages = append(pages, lots[i].page)
-		}
-	}
+// such stretch it has the last page with one. It takes some of those pages, in any order.
+func openRecords(cycle uint64, pages []intake.Ref) []record {
 	if len(pages) == 0 {
 		return nil
 	}

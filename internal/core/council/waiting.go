@@ -2,14 +2,11 @@ package council
 
 import (
 	"cmp"
-	"encoding/binary"
-	"iter"
 	"slices"
-	"sort"
 
-	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -17,30 +14,20 @@ import (
 
 const dayMS = 24 * 60 * 60 * 1000
 
-// waiting is the obligations whose settlement dates have not come. A commit replaces it, and
-// changes nothing in it, so a tally can share it. Its cost in a cycle goes by lots, not obligations.
+// waiting is the obligations that wait on disk, for their settlement dates or for their turns.
+// A commit replaces it, and changes nothing in it, so a tally can share it.
 type waiting struct {
-	lots  []lot // by page, then date, then when they were written
+	lots  lots.Set
 	loads byVenue[load]
 	size  int // how many obligations the lots had at the last commit
-	// modified has the conditions of those that have any, in the order of their Refs. So no lot is written anew for a modification.
-	modified []intake.Modification
+	// deferred is how many of them are due, and were not tried.
+	deferred int
 }
 
 // A load is what one member has waiting. The exposure is kept only for a venue.
 type load struct {
 	count int64
 	exposure
-}
-
-// A lot is obligations of one page that wait for one date, in about 20 bytes each. It is
-// a record as well, so a snapshot only names it. To lose an obligation, a lot is written anew.
-type lot struct {
-	page    intake.Ref
-	due     protocol.Date
-	count   uint16
-	written uint64 // the cycle whose commit put its record
-	data    []byte
 }
 
 // An entry is one open obligation.
@@ -51,76 +38,22 @@ type entry struct {
 	note
 }
 
-func (l *lot) key() []byte {
-	return wire.AppendUint(l.page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), keyLot), l.written)), l.due)
-}
-
-func compareLots(a, b lot) int {
-	return cmp.Or(a.page.Compare(b.page), cmp.Compare(a.due, b.due), cmp.Compare(a.written, b.written))
-}
-
-func (l *lot) add(e *entry) {
-	b := wire.AppendUint(wire.AppendUint(l.data, e.ref.Index-l.page.Index), e.age)
-	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, e.venue), e.last-l.due), e.mayHold)
-	l.data = intake.AppendTerms(e.terms, b)
-	l.count++
-}
-
-func (l *lot) entries() iter.Seq[entry] {
-	return func(yield func(entry) bool) {
-		r := wire.NewReader(l.data)
-		for range l.count {
-			e := entry{ref: l.page, note: note{due: l.due, told: Waiting}}
-			e.ref.Index += r.Uint32()
-			e.age = r.Uint32()
-			e.venue = readVenue(r)
-			e.last = l.due + protocol.Date(r.Uint32())
-			e.mayHold = r.Bool()
-			e.terms = intake.ReadTerms(r)
-			if !yield(e) {
-				return
-			}
-		}
+func (e *entry) row() lots.Row {
+	return lots.Row{
+		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy,
+		Told: lots.Told{Failed: e.told == Carried, HeldBy: e.toldHeldBy, AnyShort: e.anyShort, Short: e.short},
 	}
 }
 
-// addToLots adds an obligation to the lots that a cycle writes. It must be on the last page so far, or a later one.
-func addToLots(lots []lot, e *entry, cycle uint64) []lot {
-	page := e.ref.Page()
-	for i := len(lots) - 1; i >= 0 && lots[i].page == page; i-- {
-		if lots[i].due == e.due {
-			lots[i].add(e)
-			return lots
-		}
+func entryOf(r *lots.Row) entry {
+	n := note{
+		age: r.Age, due: r.Due, last: r.Last, mayHold: r.MayHold, conditions: conditions{heldBy: r.HeldBy, urgentBy: r.UrgentBy},
+		told: Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short,
 	}
-	l := lot{page: page, due: e.due, written: cycle}
-	l.add(e)
-	return append(lots, l)
-}
-
-// count returns how many obligations wait.
-func (w *waiting) count() (count int) {
-	for i := range w.lots {
-		count += int(w.lots[i].count)
+	if r.Told.Failed {
+		n.told = Carried
 	}
-	return count
-}
-
-// split takes out the lots that are due on a day, and leaves the loads as they are.
-func (w waiting) split(day protocol.Date) (rest waiting, fallen []lot) {
-	if !slices.ContainsFunc(w.lots, func(l lot) bool { return l.due <= day }) {
-		return w, nil
-	}
-	rest.loads = w.loads
-	rest.modified = w.modified
-	for _, l := range w.lots {
-		if l.due <= day {
-			fallen = append(fallen, l)
-		} else {
-			rest.lots = append(rest.lots, l)
-		}
-	}
-	return rest, fallen
+	return entry{ref: r.Ref, terms: r.Terms, venue: r.Venue, note: n}
 }
 
 func (w *waiting) load(x *Exposures, venue protocol.Venue, o *netting.Obligation) {
@@ -141,118 +74,141 @@ func (w *waiting) shift(x *Exposures, venue protocol.Venue, o *netting.Obligatio
 	}
 }
 
-// with returns the carried obligations together with those of some sorted lots, in order of age.
-func (c carried) with(lots []lot) carried {
-	// A group is all of one first cycle that has lots, with the carried obligations since the group before.
-	type group struct {
-		lots     []lot
-		from, to int // among the carried
-		position int // in the result
-	}
-	var groups []group
-	taken, size := 0, 0
-	for len(lots) > 0 {
-		cycle := lots[0].page.Cycle
-		g := group{lots: lots[:sort.Search(len(lots), func(i int) bool { return lots[i].page.Cycle > cycle })], from: taken, position: size}
-		g.to = sort.Search(len(c.refs), func(i int) bool { return c.refs[i].Cycle > cycle })
-		size += g.to - g.from + (&waiting{lots: g.lots}).count()
-		taken = g.to
-		lots = lots[len(g.lots):]
-		groups = append(groups, g)
-	}
-	groups = append(groups, group{from: taken, to: len(c.refs), position: size})
-
-	all := newCarried(size + len(c.refs) - taken)
-	parallel.Each(len(groups), func(n int) {
-		g := &groups[n]
-		entries := make([]entry, 0, g.to-g.from+(&waiting{lots: g.lots}).count())
-		for i := g.from; i < g.to; i++ {
-			entries = append(entries, entry{ref: c.refs[i], terms: c.terms[i], venue: c.venues[i], note: c.notes[i]})
-		}
-		for i := range g.lots {
-			entries = slices.AppendSeq(entries, g.lots[i].entries())
-		}
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.ref.Cycle, b.ref.Cycle), cmp.Compare(a.age, b.age)) })
-		for i := range entries {
-			all.set(g.position+i, &entries[i])
-		}
-	})
-	return all
+// An Opening is what a cycle tries of all that earlier cycles left open, and what goes on waiting.
+type Opening struct {
+	carried carried
+	waiting waiting
 }
 
-// stillWaiting returns what waits after a commit of the cycle, and the records of its new lots. It takes the lots of the cycle's early obligations.
-func (d *due) stillWaiting(added []lot) (w waiting, records []record) {
-	before, x := &d.dates.waiting, d.venues.exposures.clone()
-	w.loads = before.loads.clone()
-	for i := range added {
-		for e := range added[i].entries() {
-			w.load(x, e.venue, &e.terms)
-		}
-	}
-	rewritten := map[int]bool{}
-	for i := range d.withdrawn {
-		gone := &d.withdrawn[i]
-		w.unload(x, gone.venue, &gone.terms)
-		rewritten[gone.lot] = true
-	}
+// A Backlog is all that the committed cycles have left open. It does not change, so it may be handed to another goroutine.
+type Backlog struct {
+	Opening
+	cycle      uint64
+	net, rules *protocol.Network
+}
 
-	// A lot is written anew before its record can be archived, so that no restart has to read cold storage.
+// Open finds what the next cycle tries. On a day's first cycle it may read millions of obligations from the council's records.
+func (b *Backlog) Open(records machine.Records) Opening {
+	if len(b.carried.refs)+b.waiting.size == 0 {
+		return Opening{}
+	}
+	o, book := b.Opening, drawing{before: b.carried, day: b.rules.Day(b.cycle)}
+	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules), &book)
+	if book.after == nil {
+		return o
+	}
+	o.carried = *book.after
+	o.waiting.loads = o.waiting.loads.clone()
+	x := &Exposures{net: b.net}
+	for i, venue := range b.carried.venues {
+		o.waiting.load(x, venue, &b.carried.terms[i])
+	}
+	for i, venue := range o.carried.venues {
+		o.waiting.unload(x, venue, &o.carried.terms[i])
+	}
+	return o
+}
+
+// A drawing is the [lots.Book] of a cycle.
+type drawing struct {
+	before carried
+	after  *carried
+	day    protocol.Date
+}
+
+func (d *drawing) Carried() []intake.Ref { return d.before.refs }
+
+// MayWait leaves out the undated obligations, of which every cycle must give an account.
+func (d *drawing) MayWait(position int) bool {
+	n := &d.before.notes[position]
+	return n.dated() && n.due <= d.day
+}
+
+func (d *drawing) RowAt(position int) lots.Row {
+	e := d.before.at(position)
+	return e.row()
+}
+
+func (d *drawing) Grow(places int)             { d.after = new(newCarried(places)) }
+func (d *drawing) Keep(place, position int)    { d.after.set(place, new(d.before.at(position))) }
+func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(r))) }
+
+// endings has, by [lots.Cause], the reasons for which an obligation is rejected while it waits.
+var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended}
+
+// withdraw finds the waiting obligations that the cycle rejects: those that are
+// cancelled or barred. It reads only the lots that a cancellation names, unless there is a bar.
+func (d *due) withdraw(cancelled []intake.Ref) {
+	slices.SortFunc(cancelled, intake.Ref.Compare)
+	d.waiting = d.dates.waiting
+	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && d.bars.members == nil {
+		return
+	}
+	d.waiting.loads = d.waiting.loads.clone()
+	x := &Exposures{net: d.backlog.net}
+	w := lots.Withdrawal{Named: cancelled, Everywhere: d.bars.members != nil}
+	w.Judge = func(r *lots.Row, cancelled bool) lots.Cause {
+		reason := protocol.Cancelled
+		if !cancelled {
+			reason = d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
+		}
+		return lots.Cause(slices.Index(endings[:], reason))
+	}
+	w.Ended = func(rows []lots.Row) {
+		for i := range rows {
+			d.waiting.unload(x, rows[i].Venue, &rows[i].Terms)
+		}
+		d.withdrawn += len(rows)
+	}
+	if !d.takesTurns {
+		w.RewriteIn = d.cycle
+	}
+	var ended []lots.Endings
+	d.waiting.lots, ended = d.waiting.lots.Withdraw(d.history, w)
+
+	// Each needs a strand, though it has no position.
+	known := len(d.strands)
+	for _, e := range ended {
+		at, found := slices.BinarySearchFunc(d.strands[:known], intake.Ref{Cycle: e.Cycle, Shard: e.Shard}, func(s strand, ref intake.Ref) int { return s.compare(ref) })
+		if !found {
+			at = len(d.strands)
+			d.strands = append(d.strands, strand{cycle: e.Cycle, shard: e.Shard})
+		}
+		d.strands[at].withdrawn = e.List
+	}
+	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
+}
+
+// stillWaiting returns what waits after a commit of the cycle, and the records of its new lots. It takes the writers of the cycle's early obligations.
+func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []record) {
+	w = d.waiting
+	w.loads = w.loads.clone()
+	x := &Exposures{net: d.backlog.net}
+	for i := range added {
+		for r := range added[i].Rows() {
+			w.load(x, r.Venue, &r.Terms)
+		}
+	}
+	w.lots = w.lots.Modify(d.history, lastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
+
 	rules := d.dates.rules
-	stale := func(l *lot) bool {
-		return rules.Elapsed(d.cycle)-rules.Elapsed(l.written) > int64(rules.TradeDays)*dayMS
-	}
-	w.lots = make([]lot, 0, len(before.lots)+len(added))
-	for i, l := range before.lots {
-		if rewritten[i] {
-			l = d.withoutWithdrawn(l)
-		} else if stale(&l) {
-			l.written = d.cycle
-		}
-		if l.count > 0 {
-			w.lots = append(w.lots, l)
-		}
-	}
-	w.lots = joinLots(append(w.lots, added...))
-	w.size = w.count()
-	for i := range w.lots {
-		if l := &w.lots[i]; l.written == d.cycle {
-			l.data = slices.Clone(l.data) // It has room to spare, and may be kept for a month.
-			records = append(records, record{key: l.key(), value: l.data})
-		}
+	var written []lots.Record
+	w.lots, written = w.lots.Commit(d.history, d.cycle, added, func(written uint64) bool {
+		return rules.Elapsed(d.cycle)-rules.Elapsed(written) > int64(rules.TradeDays)*dayMS
+	})
+	w.size = w.lots.Len()
+	for _, r := range written {
+		records = append(records, record{key: r.Key, value: r.Value})
 	}
 	return w, records
 }
 
-// joinLots sorts lots, and joins any that would have the same key.
-func joinLots(lots []lot) []lot {
-	slices.SortStableFunc(lots, compareLots)
-	joined := lots[:0]
-	for _, l := range lots {
-		if last := len(joined) - 1; last >= 0 && compareLots(joined[last], l) == 0 {
-			joined[last].data = slices.Concat(joined[last].data, l.data)
-			joined[last].count += l.count
-		} else {
-			joined = append(joined, l)
-		}
+func (w *waiting) append(b []byte, net *protocol.Network) []byte {
+	if net.TakesTurns() {
+		b = wire.AppendUint(w.lots.Append(b), w.deferred)
+	} else {
+		b = w.lots.AppendFirstVersion(b)
 	}
-	return joined
-}
-
-func (d *due) withoutWithdrawn(l lot) lot {
-	rest := lot{page: l.page, due: l.due, written: d.cycle}
-	for e := range l.entries() {
-		if _, gone := slices.BinarySearchFunc(d.withdrawn, e.ref, func(w withdrawal, ref intake.Ref) int { return w.ref.Compare(ref) }); !gone {
-			rest.add(&e)
-		}
-	}
-	return rest
-}
-
-func (w *waiting) append(b []byte) []byte {
-	b = wire.AppendList(b, w.lots, func(l lot, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(wire.AppendUint(l.page.Append(b), l.due), l.count), l.written)
-	})
-	b = wire.AppendList(b, w.modified, intake.Modification.Append)
 	for venue, members := range w.loads {
 		for member, l := range members {
 			if l.count > 0 {
@@ -263,23 +219,16 @@ func (w *waiting) append(b []byte) []byte {
 	return append(b, 0)
 }
 
-// readWaiting undoes append, and reads the lots' records.
-func readWaiting(r *wire.Reader, records machine.Records, members int) (w waiting) {
-	w.lots = wire.List(r, 6, func(r *wire.Reader) lot {
-		l := lot{
-			page:    protocol.ReadPosition(r),
-			due:     protocol.Date(r.Uint32()),
-			count:   uint16(r.UpTo(protocol.PagePositions)),
-			written: r.Uint(),
-		}
-		data, found := records.Get(l.key())
-		r.Require(found)
-		l.data = slices.Clone(data)
-		return l
-	})
-	w.size = w.count()
-	w.modified = intake.ReadModifications(r)
-	last := -1
+// readWaiting undoes append.
+func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network) (w waiting) {
+	if net.TakesTurns() {
+		w.lots = lots.Read(r)
+		w.deferred = int(r.UpTo(uint64(w.lots.Len())))
+	} else {
+		w.lots = lots.ReadFirstVersion(r, records)
+	}
+	w.size = w.lots.Len()
+	last, members := -1, len(net.Members)
 	for count := r.Uint32(); count > 0; count = r.Uint32() {
 		venue := readVenue(r)
 		member := protocol.Member(r.UpTo(uint64(members)))

@@ -102,6 +102,7 @@ func (a *authority) convene() (err error) {
 	if err != nil {
 		return err
 	}
+	a.gatherer.history = a.council.History()
 	a.clock = newClock(n, a.shards.PauseChecks)
 	a.lookahead = newLookahead(n, a.council, a.clock)
 	a.canvasser, err = openCanvasser(n, a.lookahead)

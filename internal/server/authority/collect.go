@@ -91,7 +91,7 @@ func (c *collector) collect(ctx context.Context, g *gathering) error {
 			q.Count = minChunk
 			continue
 		}
-		g.add(c.shard, p)
+		g.add(ctx, c.shard, p)
 		if p.Last {
 			break
 		}

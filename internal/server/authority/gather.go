@@ -8,6 +8,7 @@ import (
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -20,6 +21,8 @@ const beginAfter = 500 * time.Millisecond
 type gatherer struct {
 	collectors []*collector
 	current    atomic.Pointer[gathering]
+	// history is the council's records. A tally may read them while the council restores a checkpoint.
+	history machine.Records
 }
 
 // A gathering is one cycle's tally, while the collectors add to it.
@@ -27,6 +30,9 @@ type gathering struct {
 	cycle    uint64
 	day      protocol.Date
 	complete chan struct{}
+	// begin has the tally take in what earlier cycles left open, in the background, and begun is closed when it has.
+	begin func()
+	begun chan struct{}
 	// replaced is closed when the council has gone on to another cycle.
 	replaced chan struct{}
 	// awaited is since when the council has waited for the tally.
@@ -80,10 +86,11 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 	}
 	next := &gathering{
 		cycle: c.Settled() + 1, day: c.Day(), tally: c.NewTally(), mandates: c.MandateLog().Taken(),
-		complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
+		begun: make(chan struct{}), complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
 	}
+	next.begin = sync.OnceFunc(func() { go next.open(g.history) })
 	g.current.Store(next)
-	time.AfterFunc(beginAfter, func() { next.change((*council.Tally).Begin) })
+	time.AfterFunc(beginAfter, next.begin)
 	if previous != nil {
 		close(previous.replaced)
 	}
@@ -147,8 +154,22 @@ func (g *gathering) awaitRoom(ctx context.Context, shard int) (wanted bool) {
 	}
 }
 
-func (g *gathering) add(shard int, p intake.Chunk) {
-	g.change(func(t *council.Tally) { t.Add(shard, p) })
+// open reads the disk with no mutex held, and on no collector's goroutine. If the council skips to a later
+// checkpoint, these records may be in an archive folder that is away, and the next tally must not wait for them.
+func (g *gathering) open(history machine.Records) {
+	opening := g.tally.Backlog().Open(history)
+	g.change(func(t *council.Tally) { t.Begin(opening) })
+	close(g.begun)
+}
+
+func (g *gathering) add(ctx context.Context, shard int, p intake.Chunk) {
+	g.begin()
+	select {
+	case <-g.begun:
+		g.change(func(t *council.Tally) { t.Add(shard, p) })
+	case <-g.replaced:
+	case <-ctx.Done():
+	}
 }
 
 // change gives the tally something, unless it is complete and so belongs to the council's job.

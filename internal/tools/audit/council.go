@@ -54,6 +54,8 @@ type due struct {
 	told    council.Status
 	heldBy  protocol.Party
 	tries   tries
+	// deferred says that it was due, and had no turn in the last cycle in which it was.
+	deferred bool
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -310,6 +312,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	holders := c.holders[c.cycle]
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	c.dates.begin(c.Network(), c.cycle)
+	c.dates.dealTurns(c.carried)
 	if err := c.tries.begin(c.dates.rules, c.cycle, a.closed, c.Cycle(c.cycle).Late); err != nil {
 		return err
 	}
@@ -323,7 +326,14 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
-		if err := cmp.Or(c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status)); err != nil {
+		if d.deferred && !changed && !cancelled[d.ref] {
+			if d.venue != 0 {
+				c.limits.try(c.Network(), d.trade, false)
+			}
+			carried = append(carried, d)
+			return nil
+		}
+		if err := cmp.Or(checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		if changed || d.ref.Cycle < c.cycle && status.Final() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/protocol"
 )
 
@@ -14,6 +15,8 @@ type dateBook struct {
 	rules        *protocol.Network // the cycle's
 	cycle        uint64
 	day, nextDay protocol.Date
+	// turn is the first obligation of the excess that was last tried, or zero.
+	turn intake.Ref
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
 	open  map[datedParty]int64
 	grown map[datedParty]bool
@@ -61,7 +64,7 @@ type datedParty struct {
 func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	rules := net.ForCycle(cycle, b.rules)
 	next := rules.Cutoff(cycle).Add(time.Duration(net.ForCycle(cycle+1, rules).CycleMS) * time.Millisecond)
-	*b = dateBook{rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}}
+	*b = dateBook{rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turn: b.turn}
 }
 
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.

@@ -1,0 +1,192 @@
+package lots
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// Room says how many of the dated obligations that earlier cycles left open one cycle tries.
+//
+// If more are due, they are gone through in the order of their Refs. Each takes a place in the portion of whichever party
+// has more places left. Those that find a place are tried. The others are the excess, which takes turns at the rest of the total.
+type Room struct {
+	Total int64
+	// Each member has a portion for what it signs, and another for each venue. Together they are less than Total.
+	Signed, FromVenue []int64
+}
+
+// places is what is left of a Room.
+type places struct {
+	Room
+	left [protocol.MaxVenues + 1][]int64
+}
+
+// A claim says whose portions an obligation may use.
+type claim struct {
+	buyer, seller protocol.Member
+	venue         protocol.Venue
+}
+
+// take reports whether a claim finds a place in a portion, and takes it if so.
+func (p *places) take(c claim) bool {
+	if p.left[c.venue] == nil {
+		p.left[c.venue] = slices.Clone(p.FromVenue)
+	}
+	left, party := p.left[c.venue], c.buyer
+	if left[c.seller] > left[party] {
+		party = c.seller
+	}
+	if left[party] == 0 {
+		return false
+	}
+	left[party]--
+	p.Total--
+	return true
+}
+
+// takeTurns returns the obligations that the cycle does not try, and the first of the excess that it does, given the last cycle's.
+//
+// The first turn goes to the oldest. Each later one goes to those just before the last turn, and from the oldest round to
+// the newest. Turns that moved towards the newest might never come round, if the excess grew as fast as they moved.
+func (d *draw) takeTurns(whole Room, lastTurn intake.Ref) (deferred pageSets, turn intake.Ref) {
+	room := places{Room: whole}
+	room.left[0] = slices.Clone(whole.Signed)
+	var excess, beforeLastTurn int64
+	for i := range d.cohorts {
+		for ref, c := range d.claims(&d.cohorts[i]) {
+			if room.take(c) {
+				continue
+			}
+			deferred.add(ref)
+			excess++
+			if ref.Compare(lastTurn) < 0 {
+				beforeLastTurn++
+			}
+		}
+	}
+	if excess <= room.Total {
+		return nil, turn
+	}
+	var first int64
+	if lastTurn != (intake.Ref{}) {
+		first = (beforeLastTurn + excess - room.Total) % excess
+	}
+	sinceFirst := (excess - first) % excess
+	for i := range deferred {
+		p := &deferred[i]
+		for offset := range p.all() {
+			if sinceFirst == 0 {
+				turn = p.page
+				turn.Index += offset
+			}
+			if sinceFirst < room.Total {
+				p.remove(offset)
+			}
+			sinceFirst++
+			if sinceFirst == excess {
+				sinceFirst = 0
+			}
+		}
+	}
+	return deferred, turn
+}
+
+// claims yields those of a cohort's obligations that count against the room, in the order of their Refs.
+func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
+	return func(yield func(intake.Ref, claim) bool) {
+		var claims [protocol.PagePositions]claim
+		refs, carried := d.book.Carried(), d.carriedByRef(c)
+		lots := c.group.unpack()
+		for len(carried)+len(lots) > 0 {
+			var page intake.Ref
+			if len(lots) == 0 || len(carried) > 0 && refs[carried[0]].Compare(lots[0].page) < 0 {
+				page = refs[carried[0]].Page()
+			} else {
+				page = lots[0].page
+			}
+			var present pageSet
+			note := func(r *Row) {
+				present.add(offsetOf(r.Ref))
+				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue}
+			}
+			for ; len(carried) > 0 && refs[carried[0]].Page() == page; carried = carried[1:] {
+				if i := int(carried[0]); d.book.MayWait(i) {
+					note(new(d.book.RowAt(i)))
+				}
+			}
+			for ; len(lots) > 0 && lots[0].page == page; lots = lots[1:] {
+				if l := &lots[0]; l.due <= d.day {
+					for r := range l.rows(l.read(d.records)) {
+						note(r)
+					}
+				}
+			}
+			for offset := range present.all() {
+				if !yield(intake.Ref{Cycle: page.Cycle, Shard: page.Shard, Index: page.Index + offset}, claims[offset]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A pageSet is a set of offsets in a page.
+type pageSet [protocol.PagePositions / 64]uint64
+
+func (s *pageSet) has(offset uint32) bool { return s[offset/64]>>(offset%64)&1 != 0 }
+func (s *pageSet) add(offset uint32)      { s[offset/64] |= 1 << (offset % 64) }
+func (s *pageSet) remove(offset uint32)   { s[offset/64] &^= 1 << (offset % 64) }
+
+// all yields the offsets in order. The one that it has just yielded may be removed.
+func (s *pageSet) all() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pageSets is a set of obligations, sorted by page.
+type pageSets []placedPageSet
+
+type placedPageSet struct {
+	page intake.Ref
+	pageSet
+}
+
+// add takes an obligation that comes after all the others.
+func (s *pageSets) add(ref intake.Ref) {
+	if len(*s) == 0 || (*s)[len(*s)-1].page != ref.Page() {
+		*s = append(*s, placedPageSet{page: ref.Page()})
+	}
+	(*s)[len(*s)-1].add(offsetOf(ref))
+}
+
+func (s pageSets) on(page intake.Ref) (set pageSet) {
+	if i, found := slices.BinarySearchFunc(s, page, func(p placedPageSet, page intake.Ref) int { return p.page.Compare(page) }); found {
+		set = s[i].pageSet
+	}
+	return set
+}
+
+func (s pageSets) has(ref intake.Ref) bool {
+	set := s.on(ref.Page())
+	return set.has(offsetOf(ref))
+}
+
+func (s pageSets) len() (count int) {
+	for i := range s {
+		for _, word := range s[i].pageSet {
+			count += bits.OnesCount64(word)
+		}
+	}
+	return count
+}

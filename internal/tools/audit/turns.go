@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// dealTurns works out, by the audit's own books, which of the obligations that earlier cycles
+// left open have no turn in this one, and notes that in them. They are in the order of their Refs.
+func (b *dateBook) dealTurns(open []due) {
+	room, last := council.RoomOf(b.rules), b.turn
+	b.turn = intake.Ref{}
+	used := map[datedParty]int64{}
+	left := func(party datedParty) int64 {
+		if party.venue == 0 {
+			return room.Signed[party.member] - used[party]
+		}
+		return room.FromVenue[party.member] - used[party]
+	}
+	places := room.Total
+	var excess []*due
+	for i := range open {
+		d := &open[i]
+		if !d.timing.Dated() || d.timing.SettlementDate > b.day {
+			continue
+		}
+		d.deferred = false
+		if int64(len(open)) <= room.Total {
+			continue
+		}
+		party := datedParty{member: d.buyer, venue: d.venue}
+		if seller := (datedParty{member: d.seller, venue: d.venue}); left(seller) > left(party) {
+			party = seller
+		}
+		if left(party) > 0 {
+			used[party]++
+			places--
+		} else {
+			excess = append(excess, d)
+		}
+	}
+	if int64(len(excess)) <= places {
+		return
+	}
+	// The turns end where the last cycle's began, and the first begin with the oldest.
+	end := int(places)
+	if last != (intake.Ref{}) {
+		end, _ = slices.BinarySearchFunc(excess, last, func(d *due, ref intake.Ref) int { return d.ref.Compare(ref) })
+	}
+	without := len(excess) - int(places)
+	for i := range without {
+		excess[(end+i)%len(excess)].deferred = true
+	}
+	b.turn = excess[(end+without)%len(excess)].ref
+}
+
+// checkTurn holds a cycle to leaving alone what has no turn in it, but for a cancellation or a bar.
+// An error completes a sentence about the obligation.
+func checkTurn(d *due, status council.Status, changed bool) error {
+	if !d.deferred || !changed {
+		return nil
+	}
+	switch status.Reason {
+	case protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended:
+		return nil
+	}
+	return errors.New("is tried or ended, though it has no turn in this cycle")
+}
