@@ -50,13 +50,9 @@ func BenchmarkSum256(b *testing.B) {
 	data := make([]byte, 1<<20)
 	for _, c := range [][2]int{{1024, 40}, {1024, 64}, {1024, 200}, {1024, 500}, {2, 64}, {4, 64}, {9, 64}} {
 		for path := range Best() + 1 {
-			b.Run(fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, path), func(b *testing.B) {
-				sums := make([][32]byte, c[0])
-				b.ReportAllocs()
-				for b.Loop() {
-					path.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(sums)), "ns/hash")
+			sums := make([][32]byte, c[0])
+			least(b, fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, path), len(sums), func() {
+				path.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
 			})
 		}
 	}
