@@ -1,7 +1,6 @@
 package lanes
 
 import (
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"testing"
@@ -30,32 +29,19 @@ func minus(a, b *big.Int) *big.Int { return modular(new(big.Int).Sub(a, b)) }
 func times(a, b *big.Int) *big.Int { return modular(new(big.Int).Mul(a, b)) }
 
 // The bounds that gen assumes of what a kernel reads, and proves of what it writes.
-var (
-	tight = map[Path]uint64{IFMA: 1<<51 + 1<<18, AVX2: (1<<25+1<<18)<<32 | (1<<26 + 1<<12)}
-	loose = map[Path]uint64{IFMA: 267 << 52, AVX2: tight[AVX2]}
-)
+const tight, loose = 1<<51 + 1<<18, 267 << 52
 
-func (path Path) number(e *element, lane int) *big.Int {
+func number(e *element, lane int) *big.Int {
 	n := new(big.Int)
 	for i := 4; i >= 0; i-- {
-		word := e[i][lane]
-		if path == AVX2 {
-			word = word>>32<<26 + word&math.MaxUint32
-		}
-		n.Lsh(n, 51).Add(n, new(big.Int).SetUint64(word))
+		n.Lsh(n, 51).Add(n, new(big.Int).SetUint64(e[i][lane]))
 	}
 	return modular(n)
 }
 
 // extreme returns elements with words at their bound and about p's, which no real signature is likely to reach.
-func (path Path) extreme(random *rand.Rand, bound uint64) (e element) {
-	edges := []uint64{0, 1, 1<<26 - 1, 1 << 26, 1<<51 - 20, 1<<51 - 19, 1<<51 - 18, 1<<51 - 1, 1 << 51, random.Uint64N(1 << 51)}
-	for i, n := range edges {
-		if path == AVX2 {
-			edges[i] = n>>26<<32 | n&(1<<26-1)
-		}
-	}
-	edges = append(edges, bound, bound, bound-1)
+func extreme(random *rand.Rand, bound uint64) (e element) {
+	edges := []uint64{0, 1, 1 << 25, 1 << 50, 3 << 49, 1<<51 - 20, 1<<51 - 19, 1<<51 - 18, 1<<51 - 1, 1 << 51, random.Uint64N(bound), bound - 1, bound, bound}
 	for lane := range 8 {
 		usual := edges[random.IntN(len(edges))]
 		for i := range e {
@@ -68,18 +54,18 @@ func (path Path) extreme(random *rand.Rand, bound uint64) (e element) {
 	return e
 }
 
-func (path Path) extremePoints(random *rand.Rand) points {
-	e := func() element { return path.extreme(random, loose[path]) }
+func extremePoints(random *rand.Rand) points {
+	e := func() element { return extreme(random, loose) }
 	return points{e(), e(), e(), e()}
 }
 
-func (path Path) expect(t *testing.T, what string, e *element, lane int, bound uint64, want *big.Int) {
+func expect(t *testing.T, what string, e *element, lane int, bound uint64, want *big.Int) {
 	t.Helper()
-	if got := path.number(e, lane); got.Cmp(want) != 0 {
+	if got := number(e, lane); got.Cmp(want) != 0 {
 		t.Fatalf("%s is %x in lane %d, want %x", what, got, lane, want)
 	}
 	for _, words := range e {
-		if word := words[lane]; word > bound || path == AVX2 && uint32(word) > uint32(bound) {
+		if word := words[lane]; word > bound {
 			t.Fatalf("%s has the word %x, which is over its bound", what, word)
 		}
 	}
@@ -87,9 +73,9 @@ func (path Path) expect(t *testing.T, what string, e *element, lane int, bound u
 
 func TestFieldKernelsAtTheirBounds(t *testing.T) {
 	onEachPath(t, func(t *testing.T, v *Verifier, random *rand.Rand) {
-		bound, zeros := tight[v.Path], 0
+		bound, zeros := uint64(tight), 0
 		for range 1000 {
-			a, wide := [2]element{v.extreme(random, bound), v.extreme(random, bound)}, v.extreme(random, loose[v.Path])
+			a, wide := [2]element{extreme(random, bound), extreme(random, bound)}, extreme(random, loose)
 			var squares [2]element
 			var product, carried element
 			var trace vector
@@ -98,11 +84,11 @@ func TestFieldKernelsAtTheirBounds(t *testing.T) {
 			v.carry(&carried, &wide)
 			v.trace(&trace, &wide)
 			for lane := range 8 {
-				x, y, w := v.number(&a[0], lane), v.number(&a[1], lane), v.number(&wide, lane)
-				v.expect(t, "a product", &product, lane, bound, times(x, y))
-				v.expect(t, "a square", &squares[0], lane, bound, times(x, x))
-				v.expect(t, "a square", &squares[1], lane, bound, times(y, y))
-				v.expect(t, "a carry", &carried, lane, bound, w)
+				x, y, w := number(&a[0], lane), number(&a[1], lane), number(&wide, lane)
+				expect(t, "a product", &product, lane, bound, times(x, y))
+				expect(t, "a square", &squares[0], lane, bound, times(x, x))
+				expect(t, "a square", &squares[1], lane, bound, times(y, y))
+				expect(t, "a carry", &carried, lane, bound, w)
 				if (trace[lane] == 0) != (w.Sign() == 0) {
 					t.Fatalf("%x leaves the trace %x", w, trace[lane])
 				}
@@ -121,8 +107,8 @@ func TestFieldKernelsAtTheirBounds(t *testing.T) {
 func TestPointKernelsAtTheirBounds(t *testing.T) {
 	onEachPath(t, func(t *testing.T, v *Verifier, random *rand.Rand) {
 		for range 300 {
-			p, q := v.extremePoints(random), v.extremePoints(random)
-			r := addends{v.extreme(random, tight[v.Path]), v.extreme(random, tight[v.Path]), v.extreme(random, tight[v.Path])}
+			p, q := extremePoints(random), extremePoints(random)
+			r := addends{extreme(random, tight), extreme(random, tight), extreme(random, tight)}
 			var chosen [2]picks
 			var choices [2]choice
 			var b buckets
@@ -146,12 +132,12 @@ func TestPointKernelsAtTheirBounds(t *testing.T) {
 			v.readBuckets(&fromAddends, &other)
 
 			for lane := range 8 {
-				n := func(e element) *big.Int { return v.number(&e, lane) }
+				n := func(e element) *big.Int { return number(&e, lane) }
 				finish := func(what string, got *points, e, f, g, h *big.Int) {
-					v.expect(t, what+"'s x", &got.x, lane, loose[v.Path], times(e, f))
-					v.expect(t, what+"'s y", &got.y, lane, loose[v.Path], times(g, h))
-					v.expect(t, what+"'s z", &got.z, lane, loose[v.Path], times(f, g))
-					v.expect(t, what+"'s t", &got.t, lane, loose[v.Path], times(e, h))
+					expect(t, what+"'s x", &got.x, lane, loose, times(e, f))
+					expect(t, what+"'s y", &got.y, lane, loose, times(g, h))
+					expect(t, what+"'s z", &got.z, lane, loose, times(f, g))
+					expect(t, what+"'s t", &got.t, lane, loose, times(e, h))
 				}
 				x, y, zz := n(p.x), n(p.y), plus(n(p.z), n(p.z))
 				added := func(what string, got *points, difference, sum, t2d, z *big.Int) {
@@ -159,7 +145,7 @@ func TestPointKernelsAtTheirBounds(t *testing.T) {
 					finish(what, got, minus(b, a), minus(d, c), plus(d, c), plus(b, a))
 				}
 				signed := func(what string, got *points, from int) {
-					difference, sum, t2d := v.number(&r[0], from), v.number(&r[1], from), v.number(&r[2], from)
+					difference, sum, t2d := number(&r[0], from), number(&r[1], from), number(&r[2], from)
 					if chosen[0].signs[lane] < 0 {
 						difference, sum, t2d = sum, difference, minus(prime, t2d)
 					}
@@ -171,8 +157,8 @@ func TestPointKernelsAtTheirBounds(t *testing.T) {
 				signed("a key's bucket", &fromAddends, 3)
 				g, h := minus(times(x, x), times(y, y)), plus(times(x, x), times(y, y))
 				finish("a double", &twice, times(big.NewInt(-2), times(x, y)), plus(g, times(zz, n(p.z))), g, h)
-				v.expect(t, "a negative's x", &negated.x, lane, loose[v.Path], minus(prime, x))
-				v.expect(t, "a negative's t", &negated.t, lane, loose[v.Path], minus(prime, n(p.t)))
+				expect(t, "a negative's x", &negated.x, lane, loose, minus(prime, x))
+				expect(t, "a negative's t", &negated.t, lane, loose, minus(prime, n(p.t)))
 			}
 		}
 	})

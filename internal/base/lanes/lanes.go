@@ -18,8 +18,8 @@ type Path uint8
 
 const (
 	Portable Path = iota // No kernels: the caller uses a library.
-	AVX2
-	IFMA // AVX-512 with the 52-bit multiplier.
+	AVX2                 // With FMA.
+	IFMA                 // AVX-512 with the 52-bit multiplier.
 )
 
 func (path Path) String() string { return [...]string{"portable", "avx2", "ifma"}[path] }
@@ -28,7 +28,7 @@ func (path Path) String() string { return [...]string{"portable", "avx2", "ifma"
 // makes that AVX2 at most, and GODEBUG=cpu.avx2=off makes it Portable.
 func Best() Path {
 	switch has := &cpu.X86; {
-	case unsafe.Sizeof(uintptr(0)) < 8 || !has.HasAVX || !has.HasAVX2:
+	case unsafe.Sizeof(uintptr(0)) < 8 || !has.HasAVX || !has.HasAVX2 || !has.HasFMA:
 		return Portable
 	case has.HasAVX512F && has.HasAVX512IFMA && has.HasAVX512DQ && has.HasAVX512BW && has.HasAVX512VL:
 		return IFMA

@@ -5,8 +5,8 @@ package lanes
 
 type (
 	vector [8]uint64
-	// An element is a number modulo 2^255-19 in each lane. Word i weighs 2^(51i). Each path spells a word its own
-	// way, but 0 and 1 alike. Words are within gen's loose bound in points and buckets, and its tight bound elsewhere.
+	// An element is a number modulo 2^255-19 in each lane, as five limbs of radix 2^51.
+	// They are within gen's loose bound in points and buckets, and within its tight bound elsewhere.
 	element [5]vector
 
 	points  struct{ x, y, z, t element } // Eight points in extended coordinates.

@@ -74,8 +74,8 @@ func (v *Verifier) addAll(all []specimen) {
 // isMultiple reports whether a lane has [k]B, and a point of small order.
 func (v *Verifier) isMultiple(p points, lane int, k *big.Int) bool {
 	v.double(&p, 3)
-	inverse := new(big.Int).ModInverse(v.number(&p.z, lane), prime)
-	x, y := times(v.number(&p.x, lane), inverse), times(v.number(&p.y, lane), inverse)
+	inverse := new(big.Int).ModInverse(number(&p.z, lane), prime)
+	x, y := times(number(&p.x, lane), inverse), times(number(&p.y, lane), inverse)
 	want := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, libraryScalar(new(big.Int).Lsh(k, 3)))
 	return littleEndian(y.SetBit(y, 255, x.Bit(0))) == encode(want)
 }
@@ -132,8 +132,8 @@ func TestPointsDecodeAsInTheLibrary(t *testing.T) {
 				continue
 			}
 			v.spread(&key.halves[0])
-			inverse := new(big.Int).ModInverse(v.number(&v.total.z, 0), prime)
-			x, y := times(v.number(&v.total.x, 0), inverse), times(v.number(&v.total.y, 0), inverse)
+			inverse := new(big.Int).ModInverse(number(&v.total.z, 0), prime)
+			x, y := times(number(&v.total.x, 0), inverse), times(number(&v.total.y, 0), inverse)
 			if littleEndian(y.SetBit(y, 255, x.Bit(0))) != encode(want) {
 				t.Fatalf("%x is the wrong point", encoded)
 			}

@@ -16,15 +16,9 @@ func allocate(program []instruction) (lines []string, frame int) {
 	}
 	a := allocator{registers: make([]*value, on.registers)}
 	for _, in := range program {
-		switch {
-		case in.text != "":
+		if in.text != "" {
 			a.plain(in.text)
-		case in.op == "park":
-			if r := a.find(in.tied); r >= 0 {
-				a.evict(r)
-			}
-			a.release(in.tied)
-		default:
+		} else {
 			a.place(in)
 		}
 	}
@@ -145,7 +139,7 @@ func (in instruction) readsMemory() bool {
 }
 
 func (a *allocator) place(in instruction) {
-	commutes := slices.Contains([]string{"VPMULUDQ", "VPADDQ", "VPADDD"}, in.op)
+	commutes := slices.Contains([]string{"VFMADD231PD", "VPADDQ", "VPADDD"}, in.op)
 	if commutes && a.find(in.sources[0]) >= 0 && a.find(in.sources[1]) < 0 {
 		in.sources = []*value{in.sources[1], in.sources[0]}
 	}

@@ -10,9 +10,9 @@ const (
 func bucketKernels() {
 	kernel("readBuckets", "r *points, b *buckets", "DI SI", func() {
 		eight(steps{"DI": 8, "SI": bucketSize}, func() {
-			read := records("SI", bucketSize).reader(on.loose())
+			read := records("SI", bucketSize).reader(loose)
 			for i := range 4 {
-				save("DI", i, on.loose(), read(i))
+				save("DI", i, loose, read(i))
 			}
 		})
 	})
@@ -41,10 +41,10 @@ func fill(name string, stride int) {
 			}
 			text("MOVQ (SI), R14")
 			addend := func(index int) element {
-				return each(func(i int) *value { return bounded(broadcast(at("R14", stride*(5*index+i))), on.tight()) })
+				return each(func(i int) *value { return bounded(broadcast(at("R14", stride*(5*index+i))), tight) })
 			}
-			write := addresses(pointed).writer(on.loose())
-			addAddend(addresses(pointed).reader(on.loose()), addend, whereNegative(memory("64(DX)")), func(i int, e element) {
+			write := addresses(pointed).writer(loose)
+			addAddend(addresses(pointed).reader(loose), addend, whereNegative(memory("64(DX)")), func(i int, e element) {
 				if i == 0 { // The addend has been read, so R14 is free.
 					prefetchNextTerm()
 				}

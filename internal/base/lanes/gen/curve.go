@@ -12,12 +12,12 @@ var (
 func fieldKernels() {
 	kernel("mulAll", "r *element, a *element, b *element, n int", "DI SI DX CX", func() {
 		eights(steps{"DI": 8, "SI": 8, "DX": 8}, steps{"DI": elementSize, "SI": elementSize, "DX": elementSize}, func() {
-			save("DI", 0, on.tight(), mul(load("SI", 0, on.tight()), load("DX", 0, on.tight())))
+			save("DI", 0, tight, mul(load("SI", 0, tight), load("DX", 0, tight)))
 		})
 	})
 	kernel("squareAll", "r *element, a *element, n int, times int", "R8 SI R9 DX", func() {
 		squareOne := func(i int) func() {
-			return func() { save("DI", i, on.tight(), square(load("SI", i, on.tight()))) }
+			return func() { save("DI", i, tight, square(load("SI", i, tight))) }
 		}
 		repeat("DX", func() {
 			text("MOVQ R8, DI")
@@ -33,19 +33,19 @@ func fieldKernels() {
 		})
 	})
 	kernel("carry", "r *element, a *element", "DI SI", func() {
-		eight(steps{"DI": 8, "SI": 8}, func() { save("DI", 0, on.tight(), load("SI", 0, on.loose())) })
+		eight(steps{"DI": 8, "SI": 8}, func() { save("DI", 0, tight, load("SI", 0, loose)) })
 	})
 	kernel("trace", "r *vector, a *element", "DI SI", func() {
-		eight(steps{"DI": 8, "SI": 8}, func() { store("(DI)", trace(load("SI", 0, on.loose()))) })
+		eight(steps{"DI": 8, "SI": 8}, func() { store("(DI)", trace(load("SI", 0, loose))) })
 	})
 }
 
 const messageSize = 96
 
 func saveAddend(base string, x, y element) {
-	save(base, 0, on.tight(), sub(y, x))
-	save(base, 1, on.tight(), add(y, x))
-	save(base, 2, on.tight(), mul(mul(number(twoD), y), x))
+	save(base, 0, tight, sub(y, x))
+	save(base, 1, tight, add(y, x))
+	save(base, 2, tight, mul(mul(number(twoD), y), x))
 }
 
 // A point's x² is u/v, with u = y²-1 and v = dy²+1. If x = u(uv)^((p-5)/8), then vx² is u times
@@ -58,29 +58,28 @@ func decompressKernels() {
 			y[i] = low(51, op("VPORQ", down(64-13*i, w[i-1]), opImm("VPSLLQ", 13*i, w[i])))
 		}
 		y[4] = low(51, down(12, w[3]))
-		y = spell(y)
-		yy := on.factor(square(y))
-		return y, on.factor(sub(yy, number(one))), on.factor(add(mul(number(curveD), yy), number(one))), w[3]
+		yy := factor(square(y))
+		return y, factor(sub(yy, number(one))), factor(add(mul(number(curveD), yy), number(one))), w[3]
 	}
 	kernel("beginRoots", "uv *element, in *message, n int", "DI SI CX", func() {
 		eights(steps{"DI": 8, "SI": messageSize}, steps{"DI": elementSize, "SI": 8 * messageSize}, func() {
 			_, u, v, _ := parse()
-			save("DI", 0, on.tight(), mul(u, v))
+			save("DI", 0, tight, mul(u, v))
 		})
 	})
 	kernel("endRoots", "r *addends, offCurve *vector, in *message, power *element, n int", "DI BX SI DX CX", func() {
 		next := steps{"DI": 3 * elementSize, "BX": 64, "SI": 8 * messageSize, "DX": elementSize}
 		eights(steps{"DI": 8, "BX": 8, "SI": messageSize, "DX": 8}, next, func() {
 			y, u, v, sign := parse()
-			x := carried(on.tight(), mul(load("DX", 0, on.tight()), u))
-			other := carried(on.tight(), mul(number(rootM1), x))
+			x := factor(mul(load("DX", 0, tight), u))
+			other := factor(mul(number(rootM1), x))
 			vxx := mul(square(x), v)
 			miss, otherMiss := trace(sub(vxx, u)), trace(add(vxx, u))
 			missed := whereNegative(op("VPSUBQ", miss, constant(0)))
 			store("(BX)", missed.choose(otherMiss, miss))
 			x = canonical(choose(missed, other, x))
 			// As ZIP-215 asks, y may exceed p, and x = 0 may have either sign.
-			saveAddend("DI", negateWhere(whereNegative(xor(sign, opImm("VPSLLQ", 63, x[0]))), spell(x)), y)
+			saveAddend("DI", negateWhere(whereNegative(xor(sign, opImm("VPSLLQ", 63, x[0]))), x), y)
 		})
 	})
 }
@@ -90,17 +89,17 @@ func decompressKernels() {
 type point struct{ x, y, z, t element }
 
 func loadPoint(base string) point {
-	return point{x: load(base, 0, on.loose()), y: load(base, 1, on.loose()), z: load(base, 2, on.loose()), t: load(base, 3, on.loose())}
+	return point{x: load(base, 0, loose), y: load(base, 1, loose), z: load(base, 2, loose), t: load(base, 3, loose)}
 }
 
 func savePoint(base string) func(int, element) {
-	return func(i int, e element) { save(base, i, on.loose(), e) }
+	return func(i int, e element) { save(base, i, loose, e) }
 }
 
 // finish is the second half of an addition or a doubling.
 func finish(e, f, g, h element, put func(int, element)) {
-	for _, factor := range []*element{&e, &f, &g, &h} {
-		*factor = on.factor(*factor)
+	for _, shared := range []*element{&e, &f, &g, &h} {
+		*shared = factor(*shared)
 	}
 	put(0, mul(e, f))
 	put(1, mul(g, h))
@@ -115,12 +114,12 @@ func finishSum(a, b, c, d element, put func(int, element)) {
 // addAddend adds an addend to a point, or subtracts it in the marked lanes. It asks for the coordinates of each in turn.
 func addAddend(p, q func(int) element, negative mask, put func(int, element)) {
 	x, y := p(0), p(1)
-	difference, sum := on.factor(sub(y, x)), on.factor(add(y, x))
+	difference, sum := factor(sub(y, x)), factor(add(y, x))
 	qDifference, qSum := q(0), q(1)
 	a := mul(difference, choose(negative, qSum, qDifference))
 	b := mul(sum, choose(negative, qDifference, qSum))
 	z := p(2)
-	c := mul(p(3), negateWhere(negative, q(2)))
+	c := negateWhere(negative, mul(p(3), q(2)))
 	finishSum(a, b, c, add(z, z), put)
 }
 
@@ -163,7 +162,7 @@ func pointKernels() {
 	kernel("toAddends", "r *addends, p *points, power *element", "DI SI DX", func() {
 		eight(three, func() { // The power is Z^((p-5)/8), so 1/Z = Z^(p-2) = power^8·Z^3.
 			p := loadPoint("SI")
-			inverse := square(load("DX", 0, on.tight()))
+			inverse := square(load("DX", 0, tight))
 			for range 2 {
 				inverse = mul(square(inverse), p.z)
 			}
@@ -173,8 +172,8 @@ func pointKernels() {
 	kernel("negate", "p *points", "DI", func() {
 		eight(steps{"DI": 8}, func() {
 			p, zero := loadPoint("DI"), number(new(big.Int))
-			save("DI", 0, on.loose(), sub(zero, p.x))
-			save("DI", 3, on.loose(), sub(zero, p.t))
+			save("DI", 0, loose, sub(zero, p.x))
+			save("DI", 3, loose, sub(zero, p.t))
 		})
 	})
 	kernel("double", "p *points, times int", "DI CX", func() {
@@ -194,8 +193,8 @@ func pointKernels() {
 				text("PREFETCHT0 64(%s)", r)
 				text("MOVQ %d(SI), %s", 8*lane, r)
 			}
-			p := func(i int) element { return load("DI", i, on.loose()) }
-			addAddend(p, addresses(pointed).reader(on.tight()), whereNegative(memory("64(SI)")), savePoint("DI"))
+			p := func(i int) element { return load("DI", i, loose) }
+			addAddend(p, addresses(pointed).reader(tight), whereNegative(memory("64(SI)")), savePoint("DI"))
 		})
 	})
 }

@@ -3,32 +3,21 @@ package main
 import (
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
-// An element is a number modulo p = 2^255-19 in each lane, as five words that weigh 2^0, 2^51 ... 2^204.
-// A word is one limb or two, as the target's field has it, and so is its bound. Every operation works out the
-// most that its result can be, and the generator stops if any input within the bounds could overflow or underflow.
+// An element is a number modulo p = 2^255-19 in each lane, as five limbs that weigh 2^0, 2^51 ... 2^204.
+// Every operation works out the most that its result can be, and the generator stops if
+// any input within the bounds could overflow or underflow.
 type element [5]*value
 
-// A field is a way to hold and multiply elements.
-type field interface {
-	// limbs cuts a word into its limbs.
-	limbs(word uint64) []uint64
-	// word spells a number below 2^51.
-	word(n uint64) uint64
-	// spell does that to a vector, and plain undoes it for any word.
-	spell(n *value) *value
-	plain(word *value) *value
-	// tight bounds a word after a carry, and loose a word of a product.
-	tight() uint64
-	loose() uint64
-	carry(a element) element
-	// factor does the work on an operand that several products can share.
-	factor(a element) element
-	mul(a, b element) element
-}
+const (
+	mask51 = 1<<51 - 1
+	tight  = 1<<51 + 1<<18 // Bounds a limb after a carry.
+	loose  = 267 << 52     // Bounds a limb of a product, which is left uncarried.
+)
 
-const mask51 = 1<<51 - 1
+func primeLimb(i int) uint64 { return [...]uint64{mask51 - 18, mask51, mask51, mask51, mask51}[i] }
 
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
@@ -52,38 +41,18 @@ func productOf(a, b uint64) uint64 {
 func plus(a, b *value) *value     { return bounded(op("VPADDQ", a, b), sumOf(a.max, b.max)) }
 func low(n int, a *value) *value  { return bounded(op("VPANDQ", constant(1<<n-1), a), 1<<n-1) }
 func down(n int, a *value) *value { return bounded(opImm("VPSRLQ", n, a), a.max>>n) }
-func up(n int, a *value) *value   { return bounded(opImm("VPSLLQ", n, a), productOf(a.max, 1<<n)) }
 
-func times19(a *value) *value {
-	if a.max < 1<<32 {
-		return bounded(op("VPMULUDQ", constant(19), a), 19*a.max)
+// plus19Times adds 19 times a carry.
+func plus19Times(sum, carry *value) *value {
+	if on.avx512 {
+		return madd(sum, constant(19), carry, 0)
 	}
-	return plus(plus(plus(a, a), a), up(4, a))
-}
-
-// covers reports whether no limb of b exceeds a's.
-func covers(a, b uint64) bool {
-	for i, limb := range on.limbs(b) {
-		if limb > on.limbs(a)[i] {
-			return false
-		}
-	}
-	return true
+	require(carry.max < 1<<32, "a carry could exceed 32 bits")
+	return plus(sum, bounded(op("VPMULUDQ", constant(19), carry), 19*carry.max))
 }
 
 func (a element) within(bound uint64) bool {
-	for _, word := range a {
-		if !covers(bound, word.max) {
-			return false
-		}
-	}
-	return true
-}
-
-// wordSum adds limb by limb. A limb that overflowed into the next would come out smaller.
-func wordSum(a, b uint64) uint64 {
-	require(covers(sumOf(a, b), a), "a limb could overflow")
-	return a + b
+	return !slices.ContainsFunc(a[:], func(limb *value) bool { return limb.max > bound })
 }
 
 func each(f func(i int) *value) (r element) {
@@ -97,25 +66,31 @@ func number(n *big.Int) element {
 	n = new(big.Int).Mod(n, prime)
 	return each(func(i int) *value {
 		word := new(big.Int).Rsh(n, uint(51*i))
-		return constant(on.word(word.And(word, big.NewInt(mask51)).Uint64()))
+		return constant(word.And(word, big.NewInt(mask51)).Uint64())
 	})
 }
 
-func mul(a, b element) element { return on.mul(a, b) }
-func square(a element) element { return on.mul(a, a) }
-
-func add(a, b element) element {
-	return each(func(i int) *value { return bounded(op("VPADDQ", a[i], b[i]), wordSum(a[i].max, b[i].max)) })
+func mul(a, b element) element {
+	if a == b {
+		return square(a)
+	}
+	return on.mul(factor(a), factor(b))
 }
+
+func square(a element) element {
+	a = factor(a)
+	return on.mul(a, a)
+}
+
+func add(a, b element) element { return each(func(i int) *value { return plus(a[i], b[i]) }) }
 
 // above returns a multiple of p that has no limb below b's.
 func above(b element) element {
-	first, rest := on.word(mask51-18), on.word(mask51)
-	for !b.within(first) {
-		first = wordSum(first, first)
-		rest = wordSum(rest, rest)
+	times := uint64(1)
+	for !b.within(productOf(times, primeLimb(0))) {
+		times *= 2
 	}
-	return element{constant(first), constant(rest), constant(rest), constant(rest), constant(rest)}
+	return each(func(i int) *value { return constant(productOf(times, primeLimb(i))) })
 }
 
 func sub(a, b element) element {
@@ -129,36 +104,40 @@ func negateWhere(m mask, a element) element {
 }
 
 func choose(m mask, marked, other element) element {
-	require(marked.within(on.tight()) && other.within(on.tight()), "a choice is not between carried elements")
-	return each(func(i int) *value { return bounded(m.choose(marked[i], other[i]), on.tight()) })
+	return each(func(i int) *value { return bounded(m.choose(marked[i], other[i]), max(marked[i].max, other[i].max)) })
 }
 
 // carried returns the element within a bound.
 func carried(bound uint64, a element) element {
-	if !a.within(bound) {
-		a = on.carry(a)
+	if a.within(bound) {
+		return a
 	}
-	require(a.within(bound), "one carry is not enough")
-	return a
+	r := each(func(i int) *value {
+		if i == 0 {
+			return plus19Times(low(51, a[0]), down(51, a[4]))
+		}
+		return plus(down(51, a[i-1]), low(51, a[i]))
+	})
+	require(r.within(bound), "one carry is not enough")
+	return r
 }
 
-// canonical returns the least residue, as five plain numbers of 51 bits.
-func canonical(words element) element {
-	a := wholeWords{}.carry(each(func(i int) *value { return on.plain(words[i]) }))
-	// Now a < 2p, and a >= p just if a+19 reaches 2^255.
+// factor makes an element fit to multiply. Calling it early lets several products share the work.
+func factor(a element) element { return carried(tight, a) }
+
+// canonical returns the least residue. After a carry a < 2p, and a >= p just if a+19 reaches 2^255.
+func canonical(a element) element {
+	a = carried(tight, a)
 	q := constant(19)
 	for i := range a {
-		require(a[i].max <= wholeWords{}.tight(), "a number could reach 2p")
 		q = down(51, plus(a[i], q))
 	}
-	a[0] = plus(a[0], times19(q))
+	a[0] = plus19Times(a[0], q)
 	for i := range 4 {
 		a[i+1] = plus(a[i+1], down(51, a[i]))
 	}
 	return each(func(i int) *value { return low(51, a[i]) })
 }
-
-func spell(plain element) element { return each(func(i int) *value { return on.spell(plain[i]) }) }
 
 // trace returns 0 in the lanes where a is 0, and a positive number in the others.
 func trace(a element) *value {

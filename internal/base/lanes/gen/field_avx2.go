@@ -1,142 +1,82 @@
 package main
 
-// halfWords has two limbs in each word, for a multiplier that reads 32 bits. The low half
-// stands for 26 bits, and the high half for the 25 above those. A product comes out carried.
-type halfWords struct{}
-
-const (
-	mask26 = 1<<26 - 1
-	mask32 = 1<<32 - 1
-	// foldable bounds a word whose low limb can be multiplied by 19, and whose high limb by 38.
-	foldable = mask32/38<<32 | mask32/19
+import (
+	"math"
+	"math/bits"
 )
 
-func (halfWords) limbs(word uint64) []uint64 { return []uint64{word & mask32, word >> 32} }
-func (halfWords) word(n uint64) uint64       { return n>>26<<32 | n&mask26 }
-func (halfWords) tight() uint64              { return (1<<25+1<<18)<<32 | (1<<26 + 1<<12) }
-func (f halfWords) loose() uint64            { return f.tight() }
-func (halfWords) factor(a element) element   { return a }
-func (halfWords) spell(n *value) *value      { return pair(low(26, n), down(26, n)) }
-func (halfWords) plain(word *value) *value   { return plus(low(32, word), up(26, down(32, word))) }
+// AVX2's integer multiplier reads only 32 bits, but its fused multiply-add of doubles has the whole product before it
+// rounds. So for whole numbers a and b with ab < 2^103, three instructions give H and L, with ab = 2^51·H + L:
+//
+//	high = round(ab + 2^103)          = 2^103 + 2^51·H    Doubles from 2^103 to 2^104 are 2^51 apart.
+//	rest = (2^103 + 3·2^51) - high    = (3 - H)·2^51      This is exact,
+//	low  = ab + rest                  = 3·2^51 + L        and so is this. Doubles from 2^52 to 2^53 are 1 apart.
+//
+// As integers, the bits of high are a constant plus H, and those of low a constant plus L.
+// However the first step rounds, |L| < 2^51, so nothing depends on the processor's rounding mode.
+const highBase, lowBase = 1 << 103, 3 << 51
 
-func pair(even, odd *value) *value {
-	require(even.max <= mask32, "a limb could exceed its half")
-	return plus(even, up(32, odd))
-}
+func float(x float64) *value { return constant(math.Float64bits(x)) }
 
-func (f halfWords) carry(a element) element {
-	over := each(func(i int) *value { return down(32+25, a[i]) })
-	over[4] = times19(over[4])
-	return add(
-		each(func(i int) *value { return f.trim(a[i]) }),
-		each(func(i int) *value { return pair(over[(i+4)%5], down(26, low(32, a[i]))) }))
-}
+// doubles has the limbs that this kernel has converted.
+var doubles = map[*value]*value{}
 
-// trim drops what each limb has beyond its 26 or 25 bits.
-func (f halfWords) trim(word *value) *value {
-	return bounded(op("VPANDQ", constant(f.word(mask51)), word), f.word(mask51))
-}
-
-// An operand hands out small multiples of its ten limbs, and works each out once. Only the low half of
-// such a value counts, and its bound is that half's. So a word serves as its own low limb.
-type operand struct {
-	words element
-	known map[[2]int]*value
-}
-
-func (o operand) limb(i, times int) *value {
-	v := o.known[[2]int{i, times}]
-	switch {
-	case v != nil:
-	case times == 2:
-		once := o.limb(i, 1)
-		v = bounded(op("VPADDD", once, once), 2*(once.max&mask32))
-	case times > 2:
-		v = product(constant(uint64(times)), o.limb(i, 1))
-	case i%2 == 1:
-		v = down(32, o.words[i/2])
-	default:
-		return o.words[i/2]
+func asDouble(limb *value) *value {
+	require(limb.max < 1<<52, "a limb could exceed a double's fraction")
+	if doubles[limb] == nil {
+		doubles[limb] = op("VSUBPD", float(1<<52), op("VPORQ", float(1<<52), limb))
 	}
-	require(v.max <= mask32, "a factor could exceed 32 bits")
-	o.known[[2]int{i, times}] = v
-	return v
+	return doubles[limb]
 }
 
-func product(a, b *value) *value { return bounded(op("VPMULUDQ", a, b), (a.max&mask32)*(b.max&mask32)) }
-
-// A term is limb i of one factor times limb j of the other, each times a small number.
-type term struct{ i, j, iTimes, jTimes int }
-
-// column lists the terms of limb k of a product. Limb i weighs 2^⌈25.5i⌉, so two odd limbs count twice, and 2^255 = 19.
-func column(k int, squaring bool) (terms []term) {
-	for i := range 10 {
-		t := term{i: i, j: (k + 10 - i) % 10, iTimes: 1, jTimes: 1}
-		if squaring && t.i > t.j {
-			continue
-		}
-		if squaring && t.i < t.j {
-			t.iTimes = 2
-		}
-		if t.i%2 == 1 && t.j%2 == 1 {
-			t.jTimes = 2
-		}
-		if t.i+t.j >= 10 {
-			if t.j%2 == 1 && t.jTimes == 1 { // A square then needs only one large multiple of each limb.
-				t.iTimes, t.jTimes = t.jTimes, t.iTimes
-			}
-			t.jTimes *= 19
-		}
-		terms = append(terms, t)
-	}
-	return terms
+// A tally is a number from -below to above. Its bits are that plus an offset, modulo 2^64.
+type tally struct {
+	bits                 *value
+	offset, below, above uint64
 }
 
-// mul keeps a's limbs in registers and b's multiples in memory, and carries each column into the next as it goes.
-func (f halfWords) mul(a, b element) (r element) {
-	squaring := a == b
-	if !b.within(foldable) {
-		a, b = b, a
+func (t tally) plus(u tally) tally {
+	if t.bits == nil {
+		return u
 	}
-	right := operand{words: carried(foldable, b), known: map[[2]int]*value{}}
-	left := right
-	if !squaring {
-		left = operand{words: a, known: map[[2]int]*value{}}
-		right.parkMultiples()
+	if u.bits == nil {
+		return t
 	}
-	var z [10]*value
-	var over *value
-	for k := range z {
-		var sums []*value // Two at a time, so that an addition seldom waits for the one before.
-		for n, t := range column(k, squaring) {
-			if p := product(right.limb(t.j, t.jTimes), left.limb(t.i, t.iTimes)); n < 2 {
-				sums = append(sums, p)
-			} else {
-				sums[n%2] = plus(sums[n%2], p)
+	return tally{bits: op("VPADDQ", t.bits, u.bits), offset: t.offset + u.offset, below: sumOf(t.below, u.below), above: sumOf(t.above, u.above)}
+}
+
+func (t tally) times19() tally {
+	sixteen := tally{bits: opImm("VPSLLQ", 4, t.bits), offset: 16 * t.offset, below: productOf(16, t.below), above: productOf(16, t.above)}
+	return t.plus(t).plus(t.plus(sixteen))
+}
+
+// addProduct adds L to one tally, and H to another.
+func addProduct(l, h *tally, a, b *value) {
+	top, bottom := bits.Mul64(a.max, b.max)
+	require(top < highBase>>64, "a product could reach 2^103")
+	factors := []*value{asDouble(a), asDouble(b)}
+	high := emit(instruction{op: "VFMADD231PD", sources: factors, tied: float(highBase)})
+	rest := op("VSUBPD", high, float(highBase+lowBase))
+	*h = h.plus(tally{bits: high, offset: math.Float64bits(highBase), above: (top<<13 | bottom>>51) + 1})
+	low := emit(instruction{op: "VFMADD231PD", sources: factors, tied: rest})
+	*l = l.plus(tally{bits: low, offset: math.Float64bits(lowBase), below: 1 << 51, above: 1 << 51})
+}
+
+func mulAVX2(a, b element) element {
+	var z, unlike [10]tally
+	for k := range 9 {
+		for i := max(0, k-4); i <= min(k, 4); i++ {
+			if j := k - i; a != b || i == j {
+				addProduct(&z[k], &z[k+1], a[i], b[j])
+			} else if i < j { // A square takes each product of unlike limbs once, and doubles it.
+				addProduct(&unlike[k], &unlike[k+1], a[i], a[j])
 			}
 		}
-		z[k] = plus(sums[0], sums[1])
-		if k > 0 {
-			z[k] = plus(z[k], over)
-		}
-		over = down(26-k%2, z[k])
-		if k%2 == 1 && k > 1 {
-			r[k/2] = f.trim(splice(z[k-1], opImm("VPSLLQ", 32, z[k])))
-		}
+		z[k] = z[k].plus(unlike[k].plus(unlike[k]))
 	}
-	first := plus(low(26, z[0]), times19(over))
-	r[0] = pair(low(26, first), plus(low(25, z[1]), down(26, first)))
-	return r
-}
-
-// parkMultiples puts in memory all that the second factor of a product is needed as.
-func (o operand) parkMultiples() {
-	for j := range 10 {
-		for k := range 10 {
-			if t := column(k, false)[(k+10-j)%10]; t.jTimes > 1 {
-				park(o.limb(j, t.jTimes))
-			}
-		}
-		park(o.limb(j, 1))
-	}
+	return each(func(k int) *value { // 2^255 = 19, and adding 128p leaves no limb negative.
+		sum, lift := z[k].plus(z[k+5].times19()), 128*primeLimb(k)
+		require(sum.below <= lift, "a limb could be negative")
+		return bounded(op("VPADDQ", constant(lift-sum.offset), sum.bits), sumOf(sum.above, lift))
+	})
 }

@@ -2,30 +2,6 @@ package main
 
 import "math/bits"
 
-// wholeWords has one limb in each word, for a multiplier that reads 52 bits. A product is left uncarried.
-type wholeWords struct{}
-
-func (wholeWords) limbs(word uint64) []uint64 { return []uint64{word} }
-func (wholeWords) word(n uint64) uint64       { return n }
-func (wholeWords) spell(n *value) *value      { return n }
-func (wholeWords) plain(word *value) *value   { return word }
-func (wholeWords) tight() uint64              { return 1<<51 + 1<<18 }
-func (wholeWords) loose() uint64              { return 267 << 52 }
-func (wholeWords) factor(a element) element   { return carried(1<<52-1, a) }
-
-func (wholeWords) carry(a element) element {
-	return each(func(i int) *value {
-		rest, over := low(51, a[i]), down(51, a[(i+4)%5])
-		switch {
-		case i > 0:
-			return plus(rest, over)
-		case on.avx512:
-			return madd(rest, constant(19), over, 0)
-		}
-		return plus(rest, times19(over))
-	})
-}
-
 // madd adds the low (0) or the high (1) 52 bits of a product to sum, which may be nil.
 func madd(sum, a, b *value, half int) *value {
 	require(a.max < 1<<52 && b.max < 1<<52, "a factor could exceed 52 bits")
@@ -66,11 +42,10 @@ func (z *columns) double() {
 	}
 }
 
-func (f wholeWords) mul(a, b element) element {
+func mulIFMA(a, b element) element {
 	var z columns
 	if a == b { // Each product of unlike limbs is taken once, and doubled.
 		unlike, like := func(i, j int) bool { return j < i }, func(i, j int) bool { return j == i }
-		a = f.factor(a)
 		z.add(a, a, 1, unlike)
 		z.double()
 		z.add(a, a, 0, unlike)
@@ -79,8 +54,6 @@ func (f wholeWords) mul(a, b element) element {
 		z.add(a, a, 0, like)
 	} else {
 		all := func(int, int) bool { return true }
-		a = f.factor(a)
-		b = f.factor(b)
 		z.add(a, b, 1, all)
 		z.double()
 		z.add(a, b, 0, all)

@@ -60,9 +60,6 @@ func store(to string, v *value) {
 	program = append(program, instruction{op: "VMOVDQU64", sources: []*value{v}, to: to})
 }
 
-// park moves a value out of its register, for instructions that will read it from memory.
-func park(v *value) { program = append(program, instruction{op: "park", tied: v}) }
-
 // table returns a vector that repeats the words.
 func table(words ...uint64) *value {
 	name := fmt.Sprint(words)
@@ -94,6 +91,7 @@ func kernel(name, parameters, registers string, body func()) {
 	kernels = append(kernels, d)
 	program = nil
 	labels = 0
+	clear(doubles)
 	for i, register := range strings.Fields(registers) {
 		text("MOVQ %s+%d(FP), %s", d.names()[i], 8*i, register)
 	}
