@@ -54,13 +54,13 @@ func (v *verifier) verify(signedDigests []SignedDigest, valid []bool) {
 		v.inLanes = lanes.NewVerifier(v.path)
 	}
 	for i := range signedDigests {
-		if k := signedDigests[i].Key; k != nil && k.inLanes[v.path].Load() == nil {
-			k.inLanes[v.path].CompareAndSwap(nil, v.inLanes.NewKey(k.encoded))
+		if k := signedDigests[i].Key; k != nil && k.inLanes.Load() == nil {
+			k.inLanes.CompareAndSwap(nil, v.inLanes.NewKey(k.encoded))
 		}
 	}
 	for i := range signedDigests {
 		if c := &signedDigests[i]; c.Key != nil {
-			v.inLanes.Add(c.Key.inLanes[v.path].Load(), &c.Digest, &c.Signature, &valid[i])
+			v.inLanes.Add(c.Key.inLanes.Load(), &c.Digest, &c.Signature, &valid[i])
 		}
 	}
 	v.inLanes.Check()

@@ -55,7 +55,7 @@ type PublicKey struct {
 	point   curve.EdwardsPoint
 	// Each path works out what else it needs when it first needs it, so a key that never signs costs little.
 	negated atomic.Pointer[curve.ExpandedEdwardsPoint] // Multiples of -point.
-	inLanes [lanes.IFMA + 1]atomic.Pointer[lanes.Key]
+	inLanes atomic.Pointer[lanes.Key]
 }
 
 // ParsePublicKey decodes a key. It refuses points of small order, for which

@@ -17,5 +17,5 @@ func SumAll(sums [][32]byte, messages [][]byte) {
 // Sum sets sums[i] to the hash of the prefix followed by message(i). It asks for each
 // message once and in order, and is done with it before the next, so all may use one buffer.
 func Sum(sums [][32]byte, prefix []byte, message func(i int) []byte) {
-	lanes.Best().Sum256(sums, prefix, message)
+	lanes.BestHashing().Sum256(sums, prefix, message)
 }

@@ -2,240 +2,110 @@
 
 package lanes
 
-func (path Path) mulAll(r *element, a *element, b *element, n int) {
-	if path == IFMA {
-		mulAllIFMA(r, a, b, n)
-	} else {
-		mulAllAVX2(r, a, b, n)
-	}
-}
-
 //go:noescape
 func mulAllIFMA(r *element, a *element, b *element, n int)
-
-//go:noescape
-func mulAllAVX2(r *element, a *element, b *element, n int)
-
-func (path Path) squareAll(r *element, a *element, n int, times int) {
-	if path == IFMA {
-		squareAllIFMA(r, a, n, times)
-	} else {
-		squareAllAVX2(r, a, n, times)
-	}
-}
 
 //go:noescape
 func squareAllIFMA(r *element, a *element, n int, times int)
 
 //go:noescape
-func squareAllAVX2(r *element, a *element, n int, times int)
-
-func (path Path) carry(r *element, a *element) {
-	if path == IFMA {
-		carryIFMA(r, a)
-	} else {
-		carryAVX2(r, a)
-	}
-}
-
-//go:noescape
 func carryIFMA(r *element, a *element)
-
-//go:noescape
-func carryAVX2(r *element, a *element)
-
-func (path Path) trace(r *vector, a *element) {
-	if path == IFMA {
-		traceIFMA(r, a)
-	} else {
-		traceAVX2(r, a)
-	}
-}
 
 //go:noescape
 func traceIFMA(r *vector, a *element)
 
 //go:noescape
-func traceAVX2(r *vector, a *element)
-
-func (path Path) beginRoots(uv *element, in *message, n int) {
-	if path == IFMA {
-		beginRootsIFMA(uv, in, n)
-	} else {
-		beginRootsAVX2(uv, in, n)
-	}
-}
-
-//go:noescape
 func beginRootsIFMA(uv *element, in *message, n int)
-
-//go:noescape
-func beginRootsAVX2(uv *element, in *message, n int)
-
-func (path Path) endRoots(r *addends, offCurve *vector, in *message, power *element, n int) {
-	if path == IFMA {
-		endRootsIFMA(r, offCurve, in, power, n)
-	} else {
-		endRootsAVX2(r, offCurve, in, power, n)
-	}
-}
 
 //go:noescape
 func endRootsIFMA(r *addends, offCurve *vector, in *message, power *element, n int)
 
 //go:noescape
-func endRootsAVX2(r *addends, offCurve *vector, in *message, power *element, n int)
-
-func (path Path) addPoints(r *points, p *points, q *points) {
-	if path == IFMA {
-		addPointsIFMA(r, p, q)
-	} else {
-		addPointsAVX2(r, p, q)
-	}
-}
-
-//go:noescape
 func addPointsIFMA(r *points, p *points, q *points)
-
-//go:noescape
-func addPointsAVX2(r *points, p *points, q *points)
-
-func (path Path) toAddends(r *addends, p *points, power *element) {
-	if path == IFMA {
-		toAddendsIFMA(r, p, power)
-	} else {
-		toAddendsAVX2(r, p, power)
-	}
-}
 
 //go:noescape
 func toAddendsIFMA(r *addends, p *points, power *element)
 
 //go:noescape
-func toAddendsAVX2(r *addends, p *points, power *element)
-
-func (path Path) negate(p *points) {
-	if path == IFMA {
-		negateIFMA(p)
-	} else {
-		negateAVX2(p)
-	}
-}
-
-//go:noescape
 func negateIFMA(p *points)
-
-//go:noescape
-func negateAVX2(p *points)
-
-func (path Path) double(p *points, times int) {
-	if path == IFMA {
-		doubleIFMA(p, times)
-	} else {
-		doubleAVX2(p, times)
-	}
-}
 
 //go:noescape
 func doubleIFMA(p *points, times int)
 
 //go:noescape
-func doubleAVX2(p *points, times int)
-
-func (path Path) addPicks(p *points, q *picks, n int) {
-	if path == IFMA {
-		addPicksIFMA(p, q, n)
-	} else {
-		addPicksAVX2(p, q, n)
-	}
-}
-
-//go:noescape
 func addPicksIFMA(p *points, q *picks, n int)
-
-//go:noescape
-func addPicksAVX2(p *points, q *picks, n int)
-
-func (path Path) readBuckets(r *points, b *buckets) {
-	if path == IFMA {
-		readBucketsIFMA(r, b)
-	} else {
-		readBucketsAVX2(r, b)
-	}
-}
 
 //go:noescape
 func readBucketsIFMA(r *points, b *buckets)
 
 //go:noescape
-func readBucketsAVX2(r *points, b *buckets)
-
-func (path Path) chooseBuckets(r *choice, terms *term, w *window, n int) {
-	if path == IFMA {
-		chooseBucketsIFMA(r, terms, w, n)
-	} else {
-		chooseBucketsAVX2(r, terms, w, n)
-	}
-}
-
-//go:noescape
 func chooseBucketsIFMA(r *choice, terms *term, w *window, n int)
-
-//go:noescape
-func chooseBucketsAVX2(r *choice, terms *term, w *window, n int)
-
-func (path Path) fillFromLanes(b *buckets, terms *term, choices *choice, n int) {
-	if path == IFMA {
-		fillFromLanesIFMA(b, terms, choices, n)
-	} else {
-		fillFromLanesAVX2(b, terms, choices, n)
-	}
-}
 
 //go:noescape
 func fillFromLanesIFMA(b *buckets, terms *term, choices *choice, n int)
 
 //go:noescape
-func fillFromLanesAVX2(b *buckets, terms *term, choices *choice, n int)
-
-func (path Path) fillFromAddends(b *buckets, terms *term, choices *choice, n int) {
-	if path == IFMA {
-		fillFromAddendsIFMA(b, terms, choices, n)
-	} else {
-		fillFromAddendsAVX2(b, terms, choices, n)
-	}
-}
-
-//go:noescape
 func fillFromAddendsIFMA(b *buckets, terms *term, choices *choice, n int)
-
-//go:noescape
-func fillFromAddendsAVX2(b *buckets, terms *term, choices *choice, n int)
-
-func (path Path) sum512(sums *[8]uint64, in *message, n int) {
-	if path == IFMA {
-		sum512IFMA(sums, in, n)
-	} else {
-		sum512AVX2(sums, in, n)
-	}
-}
 
 //go:noescape
 func sum512IFMA(sums *[8]uint64, in *message, n int)
 
 //go:noescape
-func sum512AVX2(sums *[8]uint64, in *message, n int)
-
-func (path Path) sum256(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int) {
-	if path == IFMA {
-		sum256IFMA(sums, state, in, counts, blocks)
-	} else {
-		sum256AVX2(sums, state, in, counts, blocks)
-	}
-}
-
-//go:noescape
 func sum256IFMA(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int)
 
 //go:noescape
+func mulAllAVX2(r *element, a *element, b *element, n int)
+
+//go:noescape
+func squareAllAVX2(r *element, a *element, n int, times int)
+
+//go:noescape
+func carryAVX2(r *element, a *element)
+
+//go:noescape
+func traceAVX2(r *vector, a *element)
+
+//go:noescape
+func beginRootsAVX2(uv *element, in *message, n int)
+
+//go:noescape
+func endRootsAVX2(r *addends, offCurve *vector, in *message, power *element, n int)
+
+//go:noescape
+func addPointsAVX2(r *points, p *points, q *points)
+
+//go:noescape
+func toAddendsAVX2(r *addends, p *points, power *element)
+
+//go:noescape
+func negateAVX2(p *points)
+
+//go:noescape
+func doubleAVX2(p *points, times int)
+
+//go:noescape
+func addPicksAVX2(p *points, q *picks, n int)
+
+//go:noescape
+func readBucketsAVX2(r *points, b *buckets)
+
+//go:noescape
+func chooseBucketsAVX2(r *choice, terms *term, w *window, n int)
+
+//go:noescape
+func fillFromLanesAVX2(b *buckets, terms *term, choices *choice, n int)
+
+//go:noescape
+func fillFromAddendsAVX2(b *buckets, terms *term, choices *choice, n int)
+
+//go:noescape
+func sum512AVX2(sums *[8]uint64, in *message, n int)
+
+//go:noescape
 func sum256AVX2(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int)
+
+//go:noescape
+func detectSHA(ebx *uint32)
+
+//go:noescape
+func sum256PairsSHA(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, pairs int)

@@ -4,70 +4,146 @@
 
 package lanes
 
-func (Path) mulAll(r *element, a *element, b *element, n int) {
+func mulAllIFMA(r *element, a *element, b *element, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) squareAll(r *element, a *element, n int, times int) {
+func squareAllIFMA(r *element, a *element, n int, times int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) carry(r *element, a *element) {
+func carryIFMA(r *element, a *element) {
 	panic("this processor has no kernels")
 }
 
-func (Path) trace(r *vector, a *element) {
+func traceIFMA(r *vector, a *element) {
 	panic("this processor has no kernels")
 }
 
-func (Path) beginRoots(uv *element, in *message, n int) {
+func beginRootsIFMA(uv *element, in *message, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) endRoots(r *addends, offCurve *vector, in *message, power *element, n int) {
+func endRootsIFMA(r *addends, offCurve *vector, in *message, power *element, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) addPoints(r *points, p *points, q *points) {
+func addPointsIFMA(r *points, p *points, q *points) {
 	panic("this processor has no kernels")
 }
 
-func (Path) toAddends(r *addends, p *points, power *element) {
+func toAddendsIFMA(r *addends, p *points, power *element) {
 	panic("this processor has no kernels")
 }
 
-func (Path) negate(p *points) {
+func negateIFMA(p *points) {
 	panic("this processor has no kernels")
 }
 
-func (Path) double(p *points, times int) {
+func doubleIFMA(p *points, times int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) addPicks(p *points, q *picks, n int) {
+func addPicksIFMA(p *points, q *picks, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) readBuckets(r *points, b *buckets) {
+func readBucketsIFMA(r *points, b *buckets) {
 	panic("this processor has no kernels")
 }
 
-func (Path) chooseBuckets(r *choice, terms *term, w *window, n int) {
+func chooseBucketsIFMA(r *choice, terms *term, w *window, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) fillFromLanes(b *buckets, terms *term, choices *choice, n int) {
+func fillFromLanesIFMA(b *buckets, terms *term, choices *choice, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) fillFromAddends(b *buckets, terms *term, choices *choice, n int) {
+func fillFromAddendsIFMA(b *buckets, terms *term, choices *choice, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) sum512(sums *[8]uint64, in *message, n int) {
+func sum512IFMA(sums *[8]uint64, in *message, n int) {
 	panic("this processor has no kernels")
 }
 
-func (Path) sum256(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int) {
+func sum256IFMA(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int) {
+	panic("this processor has no kernels")
+}
+
+func mulAllAVX2(r *element, a *element, b *element, n int) {
+	panic("this processor has no kernels")
+}
+
+func squareAllAVX2(r *element, a *element, n int, times int) {
+	panic("this processor has no kernels")
+}
+
+func carryAVX2(r *element, a *element) {
+	panic("this processor has no kernels")
+}
+
+func traceAVX2(r *vector, a *element) {
+	panic("this processor has no kernels")
+}
+
+func beginRootsAVX2(uv *element, in *message, n int) {
+	panic("this processor has no kernels")
+}
+
+func endRootsAVX2(r *addends, offCurve *vector, in *message, power *element, n int) {
+	panic("this processor has no kernels")
+}
+
+func addPointsAVX2(r *points, p *points, q *points) {
+	panic("this processor has no kernels")
+}
+
+func toAddendsAVX2(r *addends, p *points, power *element) {
+	panic("this processor has no kernels")
+}
+
+func negateAVX2(p *points) {
+	panic("this processor has no kernels")
+}
+
+func doubleAVX2(p *points, times int) {
+	panic("this processor has no kernels")
+}
+
+func addPicksAVX2(p *points, q *picks, n int) {
+	panic("this processor has no kernels")
+}
+
+func readBucketsAVX2(r *points, b *buckets) {
+	panic("this processor has no kernels")
+}
+
+func chooseBucketsAVX2(r *choice, terms *term, w *window, n int) {
+	panic("this processor has no kernels")
+}
+
+func fillFromLanesAVX2(b *buckets, terms *term, choices *choice, n int) {
+	panic("this processor has no kernels")
+}
+
+func fillFromAddendsAVX2(b *buckets, terms *term, choices *choice, n int) {
+	panic("this processor has no kernels")
+}
+
+func sum512AVX2(sums *[8]uint64, in *message, n int) {
+	panic("this processor has no kernels")
+}
+
+func sum256AVX2(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, blocks int) {
+	panic("this processor has no kernels")
+}
+
+func detectSHA(ebx *uint32) {
+	panic("this processor has no kernels")
+}
+
+func sum256PairsSHA(sums *[16][32]byte, state *[8][16]uint32, in *[16]padded, counts *[16]int32, pairs int) {
 	panic("this processor has no kernels")
 }

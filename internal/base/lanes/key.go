@@ -7,12 +7,11 @@ import (
 	"sync/atomic"
 )
 
-// A Key is a public key A, as one path needs it. It is safe for concurrent use.
+// A Key is a public key A. It is safe for concurrent use.
 type Key struct {
 	halves  [2]addend // A and [2^128]A, for sums.
 	encoded [32]byte
 	tag     uint32 // Places the key in a hash table. It is random, so nobody can choose keys that collide.
-	path    Path
 	// table takes 8 KB, and only single checks use it, so it is built on first use.
 	table atomic.Pointer[[8]multiple]
 }
@@ -23,7 +22,7 @@ const parts = 8
 // A multiple has [m·2^(32i)]P for each part i. In a table, m counts from 1.
 type multiple [parts]addend
 
-// NewKey prepares a key for verifiers of this path. It returns nil if the bytes are not a point.
+// NewKey prepares a key for verifiers of any path. It returns nil if the bytes are not a point.
 // It may not be called between Add and Check.
 func (v *Verifier) NewKey(encoded [32]byte) *Key {
 	var a [1]addends
@@ -32,7 +31,7 @@ func (v *Verifier) NewKey(encoded [32]byte) *Key {
 	if v.offCurve[0][0] != 0 {
 		return nil
 	}
-	k := &Key{halves: [2]addend{a[0].lane(0)}, encoded: encoded, tag: rand.Uint32(), path: v.Path}
+	k := &Key{halves: [2]addend{a[0].lane(0)}, encoded: encoded, tag: rand.Uint32()}
 	v.spread(&k.halves[0])
 	v.double(&v.total, 128)
 	v.affine(a[:], []points{v.total})
@@ -75,13 +74,14 @@ func (w *workspace) tableOf(k *Key) *[8]multiple {
 	return table
 }
 
-// A basePoint is B as one path needs it, with a table for digits of eight bits.
+// A basePoint is B, with a table for digits of eight bits.
 type basePoint struct {
 	once  sync.Once
 	key   *Key
 	table *[128]multiple
 }
 
+// Each path works out its own, so that tests of one path rest on no other.
 var basePoints [IFMA + 1]basePoint
 
 func (v *Verifier) prepareBasePoint() *basePoint {

@@ -9,8 +9,23 @@ import (
 // longestMessage is the most that fits a lane, with its padding.
 const longestMessage = len(padded{}) - 9
 
-// fewestMessages says for each path how many messages it takes for sixteen lanes to beat the standard library.
-var fewestMessages = [...]int{AVX2: 9, IFMA: 4}
+// fewestInLanes is how many messages it takes for sixteen lanes to beat one message after another.
+const fewestInLanes = 12
+
+// A Hashing is a way to hash: on a path, and with or without the processor's SHA extensions.
+type Hashing struct {
+	path       Path
+	extensions bool
+}
+
+// BestHashing returns the quickest way that this processor has.
+var BestHashing = sync.OnceValue(func() Hashing {
+	var features uint32
+	if Best() != Portable { // Package cpu does not know of the extensions.
+		detectSHA(&features)
+	}
+	return Hashing{path: Best(), extensions: features>>29&1 == 1}
+})
 
 // A hasher has sixteen lanes, and no pointers.
 type hasher struct {
@@ -25,8 +40,8 @@ type hasher struct {
 var hashers = sync.Pool{New: func() any { return &aligned[hasher](1)[0] }}
 
 // Sum256 sets each of sums to the SHA-256 of the prefix and the message of its number.
-func (path Path) Sum256(sums [][32]byte, prefix []byte, message func(i int) []byte) {
-	if path == Portable || len(sums) < fewestMessages[path] {
+func (way Hashing) Sum256(sums [][32]byte, prefix []byte, message func(i int) []byte) {
+	if way.path == Portable || len(sums) < 2 {
 		for i := range sums {
 			sums[i] = sumOne(prefix, message(i))
 		}
@@ -44,12 +59,12 @@ func (path Path) Sum256(sums [][32]byte, prefix []byte, message func(i int) []by
 		h.places[n] = i
 		n++
 		if n == len(h.messages) {
-			h.flush(path, sums, n, blocks)
+			h.flush(way, sums, n, blocks)
 			n = 0
 			blocks = 0
 		}
 	}
-	h.flush(path, sums, n, blocks)
+	h.flush(way, sums, n, blocks)
 	hashers.Put(h)
 }
 
@@ -79,14 +94,18 @@ func (h *hasher) pad(lane int, prefix, message []byte) int {
 }
 
 // flush hashes the first n lanes, of which the longest has so many blocks.
-func (h *hasher) flush(path Path, sums [][32]byte, n, blocks int) {
-	if n < fewestMessages[path] {
-		for lane, place := range h.places[:n] {
-			sums[place] = sha256.Sum256(h.messages[lane][:h.sizes[lane]])
+func (h *hasher) flush(way Hashing, sums [][32]byte, n, blocks int) {
+	clear(h.counts[n:])
+	switch {
+	case n >= fewestInLanes && (way.path == IFMA || !way.extensions):
+		way.path.sum256(&h.sums, &h.state, &h.messages, &h.counts, blocks)
+	case n > 0 && way.extensions:
+		sum256PairsSHA(&h.sums, &h.state, &h.messages, &h.counts, (n+1)/2)
+	default:
+		for lane := range n {
+			h.sums[lane] = sha256.Sum256(h.messages[lane][:h.sizes[lane]])
 		}
-		return
 	}
-	path.sum256(&h.sums, &h.state, &h.messages, &h.counts, blocks)
 	for lane, place := range h.places[:n] {
 		sums[place] = h.sums[lane]
 	}

@@ -9,14 +9,25 @@ import (
 	"testing"
 )
 
+// ways lists all that this processor can run.
+func ways() (all []Hashing) {
+	for path := range Best() + 1 {
+		all = append(all, Hashing{path, false})
+		if path != Portable && BestHashing().extensions {
+			all = append(all, Hashing{path, true})
+		}
+	}
+	return all
+}
+
 func checkSums(t *testing.T, prefix []byte, messages [][]byte) {
 	t.Helper()
-	for path := range Best() + 1 {
+	for _, way := range ways() {
 		sums := make([][32]byte, len(messages))
-		path.Sum256(sums, prefix, func(i int) []byte { return messages[i] })
+		way.Sum256(sums, prefix, func(i int) []byte { return messages[i] })
 		for i, message := range messages {
 			if sums[i] != sha256.Sum256(slices.Concat(prefix, message)) {
-				t.Fatalf("%v: message %d of %d, with %d+%d bytes, has the wrong hash", path, i, len(messages), len(prefix), len(message))
+				t.Fatalf("%v: message %d of %d, with %d+%d bytes, has the wrong hash", way, i, len(messages), len(prefix), len(message))
 			}
 		}
 	}
@@ -48,11 +59,11 @@ func FuzzHashes(f *testing.F) {
 
 func BenchmarkSum256(b *testing.B) {
 	data := make([]byte, 1<<20)
-	for _, c := range [][2]int{{1024, 40}, {1024, 64}, {1024, 200}, {1024, 500}, {2, 64}, {4, 64}, {9, 64}} {
-		for path := range Best() + 1 {
+	for _, c := range [][2]int{{1024, 40}, {1024, 64}, {1024, 200}, {1024, 500}, {2, 64}, {fewestInLanes, 64}} {
+		for _, way := range ways() {
 			sums := make([][32]byte, c[0])
-			least(b, fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, path), len(sums), func() {
-				path.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
+			least(b, fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, way), len(sums), func() {
+				way.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
 			})
 		}
 	}

@@ -44,8 +44,8 @@ func NewVerifier(path Path) *Verifier {
 // Add adds a signature to the batch. Check will say in valid whether it is good.
 func (v *Verifier) Add(key *Key, digest *[32]byte, signature *[64]byte, valid *bool) {
 	place := len(v.rows)
-	if key.path != v.Path || place == MaxBatch {
-		panic("a key of another path, or too large a batch")
+	if place == MaxBatch {
+		panic("the batch is full")
 	}
 	*valid = false
 	v.rows = slices.Grow(v.rows, 1)[:place+1]

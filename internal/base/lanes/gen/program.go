@@ -80,7 +80,7 @@ func writeConstants() {
 	for i, word := range constants {
 		fmt.Fprintf(&assembly, "DATA constants<>+%d(SB)/8, $%#x\n", 8*i, word)
 	}
-	fmt.Fprintf(&assembly, "\n#include \"textflag.h\"\nGLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 8*len(constants))
+	fmt.Fprintf(&assembly, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 8*len(constants))
 	constants = nil
 	clear(known)
 }
@@ -96,7 +96,7 @@ func kernel(name, parameters, registers string, body func()) {
 		text("MOVQ %s+%d(FP), %s", d.names()[i], 8*i, register)
 	}
 	body()
-	lines, frame := allocate(program)
+	lines, frame := allocate(schedule(program))
 	fmt.Fprintf(&assembly, "TEXT ·%s%s(SB), 0, $%d-%d\n\t%s\n\tVZEROUPPER\n\tRET\n\n", name, on.name, frame, 8*len(d.names()), strings.Join(lines, "\n\t"))
 }
 

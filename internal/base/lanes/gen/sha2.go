@@ -48,10 +48,12 @@ func rounds(size string, k []uint64, turns [4][3]int, s, w []*value) []*value {
 	return s
 }
 
+func byteSwap() *value { return table(0x0001020304050607, 0x08090a0b0c0d0e0f) }
+
 // swapBytes reverses each word of 64 bits.
 func swapBytes(words []*value) (r []*value) {
 	for _, word := range words {
-		r = append(r, op("VPSHUFB", table(0x0001020304050607, 0x08090a0b0c0d0e0f), word))
+		r = append(r, op("VPSHUFB", byteSwap(), word))
 	}
 	return r
 }
