@@ -96,7 +96,7 @@ func kernel(name, parameters, registers string, body func()) {
 		text("MOVQ %s+%d(FP), %s", d.names()[i], 8*i, register)
 	}
 	body()
-	lines, frame := allocate(schedule(program))
+	lines, frame := allocate(program)
 	fmt.Fprintf(&assembly, "TEXT ·%s%s(SB), 0, $%d-%d\n\t%s\n\tVZEROUPPER\n\tRET\n\n", name, on.name, frame, 8*len(d.names()), strings.Join(lines, "\n\t"))
 }
 
