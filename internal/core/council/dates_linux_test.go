@@ -1,8 +1,10 @@
 package council
 
 import (
+	"flag"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -11,15 +13,20 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/protocol"
 )
+
+var marketDivisor = flag.Int("divisor", 1, "by `what` to divide the sizes of BenchmarkDates and BenchmarkFullestBook")
 
 // A calendar plays whole cycles of one shard through a council, without ledgers.
 type calendar struct {
 	*Council
-	history machine.Memory
+	history *spilledRecords
 	market  stagedMarket
 	batches int
+	// afterOutage is how many more obligations than usual one cycle may then have.
+	afterOutage int
 }
 
 // cycleCosts are the council's times for one cycle. Only the last three lie between the cut-off and finality.
@@ -32,8 +39,36 @@ func (c cycleCosts) final() time.Duration { return c.lock + c.outcomes + c.commi
 
 const cycleRows, cyclesPerDay = 40_000, 288
 
-func newCalendar() *calendar {
-	c := &calendar{history: machine.Memory{}, market: stagedMarket{members: 600, securities: 3000, security: zipf(3000, 1.3)}}
+// spilledRecords go to disk between cycles, as a node's do.
+type spilledRecords struct {
+	machine.Memory
+	disk *archive.Archive
+}
+
+func (r *spilledRecords) Get(key []byte) ([]byte, bool) { return r.disk.Get(key) }
+func (r *spilledRecords) Put(key, value []byte)         { r.disk.Put(key, value) }
+
+func newSpilledRecords(b *testing.B) *spilledRecords {
+	disk, err := archive.Open(b.TempDir(), func(err error) { panic(err) })
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = disk.Close() })
+	return &spilledRecords{disk: disk}
+}
+
+// spill returns the size of the new records.
+func (r *spilledRecords) spill() (bytes int) {
+	bytes = r.disk.OpenSize()
+	if err := r.disk.Spill(r.disk.Seal()); err != nil {
+		panic(err)
+	}
+	return bytes
+}
+
+// newCalendar has the default rules.
+func newCalendar(b *testing.B) *calendar {
+	c := &calendar{history: newSpilledRecords(b), market: stagedMarket{members: 600, securities: 3000, security: zipf(3000, 1.3)}}
 	c.market.member = zipf(c.market.traders(), 1.3)
 	net := cast.New(func(g *protocol.Genesis) {
 		g.Origin = cast.Today.Midnight().UnixMilli() - 1
@@ -41,7 +76,9 @@ func newCalendar() *calendar {
 			name := fmt.Sprint(len(g.Members))
 			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: cast.Key(name)})
 		}
-		g.RaiseLimits(protocol.MaxObligationLimit)
+		cast.DefaultLimits(g)
+		c.afterOutage = int(g.CatchUpTotal())
+		g.BookTotal = g.BookLimit() / int64(*marketDivisor)
 	}).Net
 	c.Council = New(net, c.history)
 	return c
@@ -62,16 +99,9 @@ func (c *calendar) fundsFor(count int) funds {
 	return c.market.funds(streamedBook{rows: count, shards: 1, batch: func(number int) []netting.Obligation { return c.market.batch(first + number) }})
 }
 
-func (c *calendar) size() (bytes int) {
-	for key, value := range c.history {
-		bytes += len(key) + len(value)
-	}
-	return bytes
-}
-
-// settle plays a cycle that saves some obligations with a timing, and then some without.
-func (c *calendar) settle(held funds, timing protocol.Timing, dated, plain []netting.Obligation) (costs cycleCosts) {
-	cycle, before := c.settled+1, c.size()
+// settle plays a cycle that saves some obligations that take turns at some timings, and then some without.
+func (c *calendar) settle(held funds, timings []protocol.Timing, dated, plain []netting.Obligation) (costs cycleCosts) {
+	cycle := c.settled + 1
 	c.funds = held
 	c.lastLegs = nil
 	c.balanceChecked = cycle
@@ -80,9 +110,13 @@ func (c *calendar) settle(held funds, timing protocol.Timing, dated, plain []net
 		work()
 		*took = time.Since(began)
 	}
+	var runs []intake.Run
+	for some := range slices.Chunk(dated, 10) {
+		runs = append(runs, intake.Run{Height: cycle, Timing: timings[len(runs)%len(timings)], Count: len(some)})
+	}
 	tally := c.NewTally()
 	lap(&costs.tally, func() {
-		tally.Add(0, intake.Chunk{Terms: dated, Runs: []intake.Run{{Height: cycle, Timing: timing, Count: len(dated)}}})
+		tally.Add(0, intake.Chunk{Terms: dated, Runs: runs})
 		tally.Add(0, intake.Chunk{Terms: plain, Runs: []intake.Run{{Height: cycle, Count: len(plain)}}})
 	})
 	run := func(tally *Tally) {
@@ -97,7 +131,10 @@ func (c *calendar) settle(held funds, timing protocol.Timing, dated, plain []net
 	})
 	lap(&costs.outcomes, func() { run(nil) })
 	lap(&costs.commit, c.commit)
-	costs.recorded = c.size() - before
+	for _, ledger := range protocol.Ledgers {
+		c.streams[ledger] = stream{issued: c.Issued(ledger), received: c.Issued(ledger)}
+	}
+	costs.recorded = c.history.spill()
 	return costs
 }
 
@@ -109,30 +146,40 @@ func report(b *testing.B, name string, cycles ...cycleCosts) {
 		name, round(c.final()), round(c.lock), round(c.outcomes), round(c.commit), round(cycles[len(cycles)-1].final()), round(c.tally), c.recorded>>10)
 }
 
-// ordinary plays cycles in which 3% of the obligations cannot settle, each beside so many new ones for tomorrow.
-func (c *calendar) ordinary(cycles, forTomorrow int) (costs []cycleCosts) {
+var nextThreeDays = []protocol.Timing{{SettlementDate: cast.Today + 1}, {SettlementDate: cast.Today + 2}, {SettlementDate: cast.Today + 3}}
+
+// ordinary plays cycles in which 3% of the obligations cannot settle, each beside so many new ones for later.
+func (c *calendar) ordinary(cycles, forLater int) (costs []cycleCosts) {
 	for range cycles {
 		held := c.fundsFor(cycleRows)
 		plain := c.rows(cycleRows)
 		runtime.GC()
-		costs = append(costs, c.settle(held, protocol.Timing{SettlementDate: cast.Today + 1}, c.rows(forTomorrow), plain))
+		costs = append(costs, c.settle(held, nextThreeDays, c.rows(forLater), plain))
 	}
 	return costs
 }
 
-// BenchmarkDates is the council's part of finality beside dated obligations. Give it -benchtime 1x and -v. It needs 6 GB.
+func liveMegabytes() uint64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return m.HeapAlloc / 1e6
+}
+
+// BenchmarkDates is the council's part of finality beside dated obligations: three days of them wait, and
+// then one day's fall due. Give it -benchtime 1x and -v. It needs 4 GB of memory, and 2 GB of disk.
 func BenchmarkDates(b *testing.B) {
 	const measured = 15
-	b.Run("none", func(b *testing.B) { report(b, "an ordinary cycle", newCalendar().ordinary(measured, 0)...) })
+	b.Run("none", func(b *testing.B) { report(b, "an ordinary cycle", newCalendar(b).ordinary(measured, 0)...) })
 	b.Run("waiting", func(b *testing.B) {
-		c := newCalendar()
-		held := c.fundsFor((cyclesPerDay + 2*measured) * cycleRows)
-		for range cyclesPerDay - 2*measured {
-			c.settle(nil, protocol.Timing{SettlementDate: cast.Today + 1}, c.rows(cycleRows), nil)
+		const filling = cyclesPerDay - 2*measured
+		c, each := newCalendar(b), 134_000 / *marketDivisor
+		held := c.fundsFor(filling*each + 2*measured*cycleRows)
+		for range filling {
+			c.settle(nil, nextThreeDays, c.rows(each), nil)
 		}
-		report(b, "an ordinary cycle with as many again for tomorrow", c.ordinary(measured, cycleRows)...)
-		report(b, "an ordinary cycle beside those that wait", c.ordinary(measured-1, 0)...)
-		c.settle(nil, protocol.Timing{SettlementDate: cast.Today + 1}, c.rows(measured*cycleRows), nil)
+		report(b, "an ordinary cycle with as many again for later", c.ordinary(measured, cycleRows)...)
+		report(b, "an ordinary cycle beside those that wait", c.ordinary(measured, 0)...)
 
 		began := time.Now()
 		snapshot := c.Snapshot()
@@ -140,20 +187,50 @@ func BenchmarkDates(b *testing.B) {
 		if err := c.Restore(snapshot); err != nil {
 			b.Fatal(err)
 		}
-		b.Logf("%d wait; a snapshot has %d KB and takes %v, and a restore %v", c.waiting.size, len(snapshot)>>10, took, time.Since(began)-took)
+		b.Logf("a snapshot has %d KB and takes %v, and a restore %v", len(snapshot)>>10, took, time.Since(began)-took)
+		b.Logf("%d wait, and the heap has %d MB", c.waiting.size, liveMegabytes())
 		resetPeak(b)
-		report(b, "all fall due", c.settle(held, protocol.Timing{}, nil, nil))
-		b.Logf("%d settled and %d failed, in %.1f GB", c.Cycle(c.settled).Settled, len(c.carried.refs), peakGigabytes(b))
+		report(b, "one day's fall due", c.settle(held, nil, nil, nil))
+		b.Logf("%d settled, %d failed and %d had no turn, in %.1f GB", c.Cycle(c.settled).Settled, len(c.carried.refs), c.waiting.deferred, peakGigabytes(b))
 		report(b, "an ordinary cycle beside those that failed", c.ordinary(measured, 0)...)
 	})
 	b.Run("failing", func(b *testing.B) {
-		c := newCalendar()
-		for len(c.carried.refs) < 300_000 {
+		c := newCalendar(b)
+		for len(c.carried.refs) < 370_000 {
 			held := c.fundsFor(10 * cycleRows)
-			c.settle(held, protocol.Timing{LastDay: cast.Today + 1}, c.rows(10*cycleRows), nil)
+			c.settle(held, []protocol.Timing{{LastDay: cast.Today + 1}}, c.rows(10*cycleRows), nil)
 		}
-		report(b, "an ordinary cycle", c.ordinary(measured, 0)...)
+		report(b, "an ordinary cycle", c.ordinary(2*measured, 0)...)
 		changed := slices.DeleteFunc(c.Outcomes(c.settled, 0), func(o Outcome) bool { return o.Ref.Cycle+measured > c.settled })
 		b.Logf("%d are carried, and the last cycle changed %d of the dated ones", len(c.carried.refs), len(changed))
 	})
+}
+
+// BenchmarkFullestBook is the council's memory when every total of the default rules is used up, and everything fails. More dated obligations
+// are due than a book holds, members and venues fill each cycle, and one has the intake of an outage too. Give it -benchtime 1x and -v.
+func BenchmarkFullestBook(b *testing.B) {
+	c := newCalendar(b)
+	cycle := func(what string, timings []protocol.Timing, dated, plain int) {
+		resetPeak(b)
+		costs := c.settle(nil, timings, c.rows(dated / *marketDivisor), c.rows(plain / *marketDivisor))
+		peak := peakGigabytes(b)
+		resetPeak(b)
+		snapshot := len(c.Snapshot())
+		b.Logf("%s: %d are carried and %d had no turn, in %.2f GB, %v before the cut and %v after; a snapshot has %d MB, in %.2f GB", what,
+			len(c.carried.refs), c.waiting.deferred, peak, costs.tally.Round(time.Millisecond), costs.final().Round(time.Millisecond), snapshot/1e6, peakGigabytes(b))
+	}
+	for range 10 {
+		c.settle(nil, nextThreeDays[:1], c.rows(2_000_000 / *marketDivisor), nil)
+	}
+	for c.settled < cyclesPerDay-uint64(c.net.CarryCycles) {
+		c.settle(nil, nil, nil, nil)
+	}
+	// A node that nears the memory of its host lets as little garbage gather.
+	defer debug.SetGCPercent(debug.SetGCPercent(10))
+	whole := 2 * int(c.net.ObligationTotal)
+	for range c.net.CarryCycles {
+		c.settle(nil, nil, nil, c.rows(whole / *marketDivisor))
+	}
+	cycle("they fall due", nil, 0, whole+c.afterOutage)
+	cycle("the next turn", nil, 0, whole)
 }

@@ -20,7 +20,7 @@ type Overview struct {
 	Ledgers [len(protocol.Groups)]Exchange
 
 	Carried, Waiting, Reservations, OpenRequests int
-	// Deferred is how many of those that wait are due, and had no turn in cycle Settled.
+	// Deferred is how many obligations were due in cycle Settled, and had no turn.
 	Deferred int
 }
 

@@ -2,6 +2,7 @@ package council
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -20,7 +21,7 @@ type waiting struct {
 	lots  lots.Set
 	loads byVenue[load]
 	size  int // how many obligations the lots had at the last commit
-	// deferred is how many of them are due, and were not tried.
+	// deferred is how many were due and had no turn, in the last cycle to begin.
 	deferred int
 }
 
@@ -223,7 +224,7 @@ func (w *waiting) append(b []byte, net *protocol.Network) []byte {
 func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network) (w waiting) {
 	if net.TakesTurns() {
 		w.lots = lots.Read(r)
-		w.deferred = int(r.UpTo(uint64(w.lots.Len())))
+		w.deferred = int(r.UpTo(math.MaxInt))
 	} else {
 		w.lots = lots.ReadFirstVersion(r, records)
 	}
