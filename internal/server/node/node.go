@@ -14,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"korvane.example/korvane/internal/base/lanes"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
@@ -85,6 +86,7 @@ func (p Process) Run(ctx context.Context) error {
 		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
 	}
 
+	log.Info("signatures and hashes", "path", lanes.Best().String())
 	if c.Worker == 0 {
 		go warmHeap(c.Network, c.ID.Group())
 	}
