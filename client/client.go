@@ -59,6 +59,8 @@ type Client struct {
 	news        configVersionNews
 	probes      probes
 
+	proofsOnDemand bool
+
 	turns [len(protocol.Groups)]atomic.Uint32
 	// spread says that, by the last answer to Submit, too many rows are coming for all clients to use one authority.
 	spread atomic.Bool

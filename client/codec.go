@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
 
@@ -26,16 +27,24 @@ type boundedCodec struct {
 
 // UnmarshalRead implements connect.Codec.
 func (c boundedCodec) UnmarshalRead(_ context.Context, src io.Reader, message any) error {
-	var data bytes.Buffer
-	if _, err := io.Copy(&data, src); err != nil {
-		return err
+	buffer, buffered := src.(*bytes.Buffer)
+	if !buffered {
+		buffer = new(bytes.Buffer)
+		if _, err := buffer.ReadFrom(src); err != nil {
+			return err
+		}
 	}
-	decoded := message.(proto.Message)
+	data, decoded := buffer.Next(buffer.Len()), message.(proto.Message)
+	proto.Reset(decoded)
 	left := allowance{fields: c.maxFields(), parts: maxPartsInResponse, items: maxItemsInResponse}
-	if !left.covers(data.Bytes(), decoded.ProtoReflect().Descriptor(), 0) {
+	if response, ok := message.(*pb.SubmitResponse); ok {
+		response.Answers, data = takeAnswers(data)
+		left.fields -= len(response.Answers)
+	}
+	if left.fields < 0 || !left.covers(data, decoded.ProtoReflect().Descriptor(), 0) {
 		return falsify("it is malformed, or has too many fields, parts of trades or items in lists")
 	}
-	return proto.Unmarshal(data.Bytes(), decoded)
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(data, decoded)
 }
 
 const (

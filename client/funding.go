@@ -543,9 +543,9 @@ func (a *acknowledged) note(answers []Answer) {
 		a.batches = map[uint32]uint64{}
 	}
 	var last protocol.Slot
-	for _, answer := range answers {
-		if answer.Proof != nil && answer.Proof.Claim.Slot != last {
-			last = answer.Proof.Claim.Slot
+	for i := range answers {
+		if slot, proved := slotOf(&answers[i]); proved && slot != last {
+			last = slot
 			a.batches[uint32(last.Stream)] = max(a.batches[uint32(last.Stream)], last.Number)
 		}
 	}

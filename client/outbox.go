@@ -233,12 +233,12 @@ type berth struct {
 }
 
 // deliver needs the outbox's lock.
-func (b berth) deliver(answer Answer) {
+func (b berth) deliver(answer *Answer) {
 	s := b.submission
 	if s.ended || !answer.Answered || s.answers[b.row].Answered {
 		return
 	}
-	s.answers[b.row] = answer
+	s.answers[b.row] = *answer
 	s.unanswered--
 	if s.unanswered == 0 {
 		s.end()
@@ -252,10 +252,10 @@ func (b berth) deliver(answer Answer) {
 func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 	defer f.cancel()
 	o := &h.outbox
-	obligations, berths := make([]protocol.Obligation, 0, f.rows), make([]berth, 0, f.rows)
+	obligations, berths := make([]*protocol.Obligation, 0, f.rows), make([]berth, 0, f.rows)
 	for _, part := range f.segments {
 		for _, row := range part.rows {
-			obligations = append(obligations, part.submission.obligations[row])
+			obligations = append(obligations, &part.submission.obligations[row])
 			berths = append(berths, berth{submission: part.submission, row: row})
 		}
 	}
@@ -267,7 +267,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
 			// As many as may be faulty may be slow. Beyond that the whole group is, and the rows must wait somewhere.
 			t := try{onlyIfPrompt: int(tries.Add(1)) <= protocol.Council.Faults()}
-			ballots, err := h.submitTo(ctx, n, obligations, rows, &t)
+			ballots, err := h.submitTo(ctx, n, &cargo{shard: l.shard, rows: pick(obligations, rows)}, &t)
 			o.heed(n.id, err)
 			o.adapt(l, len(rows), t.queued, err)
 			return ballots, err
@@ -276,7 +276,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			for _, row := range rows {
-				berths[row].deliver(answers[row])
+				berths[row].deliver(&answers[row])
 			}
 			h.leaveWindow(l, f)
 		},
@@ -286,7 +286,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for row, b := range berths {
-		b.deliver(answers[row])
+		b.deliver(&answers[row])
 	}
 	for _, b := range berths {
 		if s := b.submission; !s.ended && !s.answers[b.row].Answered {

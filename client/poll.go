@@ -301,12 +301,7 @@ func (p *poll[V]) record(r reply[V]) error {
 		} else {
 			p.pace.observe(r.took)
 		}
-		if v.ballots == nil {
-			v.ballots = make([]ballot[V], p.rows)
-		}
-		for i, row := range r.rows {
-			v.ballots[row] = r.ballots[i]
-		}
+		v.take(r.rows, r.ballots, p.rows)
 		if i := slices.IndexFunc(r.ballots, func(b ballot[V]) bool { return b.putOff != protocol.OK }); i >= 0 {
 			p.last = fmt.Errorf("%s: %w", v.id, &RefusedError{Reason: r.ballots[i].putOff})
 		}
@@ -443,6 +438,20 @@ func (p *poll[V]) reached(row int) (count int) {
 		}
 	}
 	return count
+}
+
+// take notes the node's ballots on some of so many rows. It may keep the slice.
+func (v *voter[V]) take(rows []int, ballots []ballot[V], all int) {
+	if len(rows) == all {
+		v.ballots = ballots
+		return
+	}
+	if v.ballots == nil {
+		v.ballots = make([]ballot[V], all)
+	}
+	for i, row := range rows {
+		v.ballots[row] = ballots[i]
+	}
 }
 
 func (v *voter[V]) on(row int) *ballot[V] {

@@ -19,10 +19,14 @@ type Answer struct {
 	// Answered is false only beside an error, for a row whose fate is not known.
 	Answered bool
 	// Proof is the verified proof, which is worth keeping. It is nil for a row that
-	// is wrong in itself.
+	// is wrong in itself, and under [ProofsOnDemand].
 	Proof *protocol.Proof
 	// Salt is the one with which a venue's trade was sent. Put it in the obligation to verify the proof again.
 	Salt protocol.Salt
+
+	// These say where the answer stands in a verified tree, if its proof has not been built.
+	among *provedRange
+	index uint32
 }
 
 // Saved reports whether the obligation is acknowledged. If not, see Refused, Kept and Forgotten.
@@ -61,9 +65,8 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	s := newSubmission(slices.Clone(obligations))
 	network := h.client.Network()
 	byShard := make([][]int, network.Shards)
-	for i := range s.obligations {
+	for i, shard := range network.ShardsOf(len(obligations), func(i int) *protocol.Identity { return &s.obligations[i].Identity }) {
 		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.ISIN, o.Venue, o.Side.Reference) && carriableID(o.TradeID) {
-			shard := network.Shard(&o.Identity)
 			byShard[shard] = append(byShard[shard], i)
 		} else {
 			reason := network.CheckObligations(s.obligations[i : i+1])[0]
@@ -84,34 +87,30 @@ type try struct {
 }
 
 // submitTo makes one call.
-func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int, t *try) ([]ballot[Answer], error) {
-	obligations = pick(obligations, rows) // Each call salts a copy of its own.
-	bundle, err := h.bundle(obligations)
-	if err != nil {
+func (h *Handle) submitTo(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[Answer], error) {
+	if err := h.bundle(c); err != nil {
 		return nil, err
 	}
-	return h.submitSigned(ctx, n, obligations, bundle, t)
+	return h.submitSigned(ctx, n, c, t)
 }
 
 // submitSigned is submitTo for rows that have all the signatures that they will get.
-func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obligation, bundle *pb.Bundle, t *try) ([]ballot[Answer], error) {
+func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[Answer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows)), Bundle: bundle, RangePaths: true}
-	for i := range rows {
-		request.Obligations[i] = api.FromObligation(&rows[i])
-	}
-	request.OnlyIfPrompt = t.onlyIfPrompt
+	request := &pb.SubmitRequest{Pass: authToken, RangePaths: true, OnlyIfPrompt: t.onlyIfPrompt}
 	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
+	unload := c.load(request)
 	response, err := n.clearing.Submit(ctx, request)
+	unload()
 	if err != nil {
 		return nil, err
 	}
 	h.client.spread.Store(!response.Trickle)
 	t.queued = time.Duration(response.QueuedMs) * time.Millisecond
-	if len(response.Answers) != len(rows) {
+	if len(response.Answers) != len(c.rows) {
 		return nil, falsify("it has the wrong number of rows")
 	}
 	attestations := make([]protocol.Attestation, len(response.Attestations))
@@ -123,15 +122,14 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 	}
 	var ranges []provedRange
 	if len(response.RangePaths) > 0 { // Otherwise each answer must have a path of its own.
-		ranges, err = h.client.proveRanges(rows, response, attestations)
+		ranges, err = h.client.proveRanges(c, response, attestations)
 		if err != nil {
 			return nil, falsify(err)
 		}
 	}
-	ballots := make([]ballot[Answer], len(rows))
+	ballots := make([]ballot[Answer], len(c.rows))
 	for i, m := range response.Answers {
-		ballots[i], err = h.client.checkAnswer(&rows[i], m, attestations, ranges)
-		if err != nil {
+		if err := h.client.checkAnswer(&ballots[i], c, i, m, attestations, ranges); err != nil {
 			return nil, falsify(err)
 		}
 	}
@@ -153,48 +151,61 @@ func answerIn(m *pb.Answer) protocol.Answer {
 	return a
 }
 
-// checkAnswer verifies one answer. If the response's ranges have been proved, that has been done already.
-func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation, ranges []provedRange) (ballot[Answer], error) {
-	a := Answer{Answer: protocol.Answer{Reason: answerIn(m).Reason}, Answered: true}
+// checkAnswer verifies the answer to one row, and fills in its empty ballot. If the response's ranges have been proved, the answer has been.
+func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answer, attestations []protocol.Attestation, ranges []provedRange) error {
+	stated := answerIn(m)
+	if passing(stated.Reason) {
+		b.putOff = stated.Reason
+		return nil
+	}
+	a := &b.value
+	a.Reason = stated.Reason
+	a.Answered = true
 	switch {
-	case passing(a.Reason):
-		return ballot[Answer]{putOff: a.Reason}, nil
 	case m.Attestation == nil && a.Refused():
 		// An honest authority proves the refusals that a shard gives, so a ballot without the proof cannot be the winner.
-		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated(), partial: dependsOnLog(a.Reason)}, nil
+		*b = ballot[Answer]{value: *a, need: believed(protocol.Council), dated: a.Reason.Dated(), partial: dependsOnLog(a.Reason)}
+		return nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
-		return ballot[Answer]{}, errors.New("an answer lacks its proof")
+		return errors.New("an answer lacks its proof")
 	}
 	path, err := api.ToPath(m.Path)
 	if err != nil {
-		return ballot[Answer]{}, err
+		return err
 	}
-	a.Answer = answerIn(m)
-	a.Salt = o.Salt
-	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
+	a.Answer = stated
+	a.Salt = sent.salt(row)
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
-	network, named := c.Network(), a.Proof.Epoch
-	a.Proof.Epoch = max(named, network.Epoch())
+	named := attestations[*m.Attestation].Epoch
+	var epoch uint32
 	if ranges == nil {
-		err = network.VerifyAnswer(o, a.Answer, a.Proof)
+		network := c.Network()
+		epoch = max(named, network.Epoch())
+		a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
+		a.Proof.Epoch = epoch
+		err = network.VerifyAnswer(sent.salted(row, new(protocol.Obligation)), a.Answer, a.Proof)
 	} else {
 		r := &ranges[*m.Attestation]
-		a.Proof.Path = r.Path(int(m.Index))
-		a.Proof.Epoch = r.epoch
+		epoch = r.attestation.Epoch
+		c.attachProof(a, r, m.Index)
 		err = r.verdict
 	}
-	if err == protocol.ErrBadShare && named < a.Proof.Epoch {
-		return ballot[Answer]{}, nil
-	}
-	if a.Kept() {
-		return ballot[Answer]{value: a, need: 1, fleeting: true}, err
-	}
-	if !a.Reason.Lasting() {
+	switch {
+	case err == protocol.ErrBadShare && named < epoch:
+		*b = ballot[Answer]{}
+		return nil
+	case stated.Reason.Kept():
+		b.need = 1
+		b.fleeting = true
+	case !stated.Reason.Lasting():
 		// The proof may be a replay from before the obligation was saved. An honest authority
 		// puts each call's rows in the log afresh, so three who agree show that it is true now.
-		return ballot[Answer]{value: a, need: believed(protocol.Council), fleeting: true}, err
+		b.need = believed(protocol.Council)
+		b.fleeting = true
+	default:
+		b.need = 1
 	}
-	return ballot[Answer]{value: a, need: 1}, err
+	return err
 }
 
 // dependsOnLog reports whether only a shard can give a refusal, because the row is good in itself.

@@ -174,7 +174,7 @@ func (r *replay) startCluster(ctx context.Context) error {
 }
 
 func (r *replay) connect() {
-	r.client = client.New(r.Network)
+	r.client = client.New(r.Network, client.ProofsOnDemand())
 	for i, name := range r.w.Members {
 		r.members = append(r.members, r.client.As(name, r.memberKeys[i]))
 	}

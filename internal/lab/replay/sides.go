@@ -53,9 +53,9 @@ func (r *replay) signSides(row *signed, o *protocol.Obligation) (err error) {
 
 // takeApart separates the rows that go as two sides from the rest.
 func takeApart(rows []signed) (apart, rest []signed) {
-	for _, row := range rows {
+	for i, row := range rows {
 		if row.apart {
-			apart = append(apart, row)
+			apart = append(slices.Grow(apart, len(rows)-i), row)
 		}
 	}
 	return apart, slices.DeleteFunc(rows, func(row signed) bool { return row.apart })
@@ -87,7 +87,9 @@ func (r *replay) sendSides(ctx context.Context, rows []signed, call int, answere
 	for i, from := range parties {
 		for _, c := range r.consign(rows, call+i, from) {
 			calls.Go(func() error {
-				sides := make([]protocol.Obligation, len(c.rows))
+				draft := newDraft(len(c.rows))
+				defer drafts.Put(draft)
+				sides := *draft
 				for j := range c.rows {
 					o, _ := r.obligation(&c.rows[j])
 					sides[j] = sideOf(&o, from)

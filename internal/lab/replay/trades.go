@@ -2,7 +2,9 @@ package replay
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -91,9 +93,21 @@ func (r *replay) submitter(call int) *client.Handle {
 	return r.members[(r.Drivers.Number*submitters+call%submitters)%len(r.members)]
 }
 
+// drafts holds the slices in which rows are spelt out for the SDK, which copies them.
+var drafts = sync.Pool{New: func() any { return new([]protocol.Obligation) }}
+
+// newDraft takes one with so many rows, which may hold anything.
+func newDraft(rows int) *[]protocol.Obligation {
+	draft := drafts.Get().(*[]protocol.Obligation)
+	*draft = slices.Grow((*draft)[:0], rows)[:rows]
+	return draft
+}
+
 // submit makes a call that the pace has put at dueMs.
 func (r *replay) submit(ctx context.Context, submitter submitter, rows []signed, dueMs float64, answered *step) error {
-	obligations, sent := make([]protocol.Obligation, 0, len(rows)), make([]int32, 0, len(rows))
+	draft := newDraft(len(rows))
+	defer drafts.Put(draft)
+	obligations, sent := (*draft)[:0], make([]int32, 0, len(rows))
 	for i := range rows {
 		if o, carriable := r.obligation(&rows[i]); carriable {
 			obligations = append(obligations, o)

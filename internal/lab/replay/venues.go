@@ -76,7 +76,7 @@ func (r *replay) readVenueKeys(read keyReader) error {
 // connectVenues gives each venue an SDK client of its own.
 func (r *replay) connectVenues() {
 	for i, key := range r.venueKeys {
-		c := client.New(r.Network)
+		c := client.New(r.Network, client.ProofsOnDemand())
 		r.venues = append(r.venues, sender{client: c, member: c.As(r.Network.Venues[i].Name, key)})
 	}
 }
@@ -133,6 +133,9 @@ func (r *replay) consignToVenues(rows []signed) (consignments []consignment, res
 		case t.BadSignature:
 			consignments = append(consignments, consignment{submitter: damagingVenue{venue: r.venues[venue].member}, rows: []signed{row}})
 		default:
+			if byVenue[venue] == nil {
+				byVenue[venue] = make([]signed, 0, len(rows)/len(r.venues)*9/8)
+			}
 			byVenue[venue] = append(byVenue[venue], row)
 		}
 	}

@@ -29,13 +29,12 @@ func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, 
 	err := s.set.checkers.Do(ctx, request.Pass.Member, func() {
 		c.bundle, malformed = api.ToBundle(request.Bundle)
 		c.rows = make([]int, 0, len(obligations))
-		c.leaves = make([]protocol.Hash, 0, len(obligations))
 		for i := range obligations {
-			if o := &obligations[i]; o.FromVenue() {
+			if obligations[i].FromVenue() {
 				c.rows = append(c.rows, i)
-				c.leaves = append(c.leaves, c.bundle.Leaf(o))
 			}
 		}
+		c.leaves = c.bundle.Leaves(len(c.rows), func(i int) *protocol.Obligation { return &obligations[c.rows[i]] })
 		c.found = c.net.ExamineBundle(&c.bundle, c.leaves)
 	})
 	if malformed != nil {

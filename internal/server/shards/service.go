@@ -86,6 +86,14 @@ func parcelFor(parcels *[]parcel, configVersion uint32, bundled bool) *parcel {
 	return &(*parcels)[i]
 }
 
+// subset is pick for rising rows. It makes no copy if those are all, as in the SDK's calls.
+func subset(obligations []protocol.Obligation, rows []int) []protocol.Obligation {
+	if len(rows) == len(obligations) {
+		return obligations
+	}
+	return pick(obligations, rows)
+}
+
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	turn, err := s.Submissions.Enter(ctx, request)
@@ -117,23 +125,20 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	})
 	answered := s.set.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
 	net, parcels := s.set.node.Net(), make([][]parcel, len(s.set.batchers))
-	for j, found := range s.examine(request.Pass.Member, pick(obligations, rows.here), bundle) {
+	for j, found := range s.examine(request.Pass.Member, subset(obligations, rows.here), bundle) {
 		i := rows.here[j]
 		if found.Reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
 			continue
 		}
 		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion, obligations[i].FromVenue())
-		if j == 0 && slices.Min(rows.shard) == slices.Max(rows.shard) { // The SDK's calls are of one shard.
-			p.obligations = make([]protocol.Obligation, 0, len(rows.here))
-		}
 		p.rows = append(p.rows, i)
-		p.obligations = append(p.obligations, obligations[i])
 	}
 	var sent []parcel
 	allowance := s.allowances.left(request.Pass.Member, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
+			p.obligations = subset(obligations, p.rows)
 			allowance = s.set.batchers[shard].screen(&p, request.Pass.Member, allowance, func(row int, reason protocol.Reason) {
 				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			})
@@ -233,21 +238,28 @@ func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
 		response.RangePaths = append(response.RangePaths, api.FromPath(p.batch.answered.Tree.RangePath(p.first, len(p.rows))))
 	}
 	messages := make([]pb.Answer, len(p.rows))
+	var refusal *pb.Refusal // Answers with the same reason share it, as half of all sides do.
+	var refused protocol.Answer
 	for i, row := range p.rows {
 		index := p.first + i
-		a, particulars := p.batch.answered.Answers[index], ""
-		if a.Differs != 0 {
-			particulars = fmt.Sprintf("It differs in: %s.", a.Differs)
+		a, m := &p.batch.answered.Answers[index], &messages[i]
+		if a.Reason != protocol.OK {
+			if a.Reason != refused.Reason || a.Differs != refused.Differs {
+				refused = *a
+				refusal = refusalOf(a)
+			}
+			m.Refusal = refusal
 		}
-		messages[i] = pb.Answer{
-			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs), Attestation: &attestation, Index: uint32(index),
-			Match: api.FromMatch(a.Match),
-		}
+		m.Cycle = a.Cycle
+		m.Differs = uint32(a.Differs)
+		m.Attestation = &attestation
+		m.Index = uint32(index)
+		m.Match = api.FromMatch(a.Match)
 		if !rangePaths {
-			messages[i].Path = api.FromPath(p.batch.answered.Tree.Path(index))
+			m.Path = api.FromPath(p.batch.answered.Tree.Path(index))
 		}
-		response.Answers[row] = &messages[i]
-		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
+		response.Answers[row] = m
+		if a.Reason == protocol.Forgotten {
 			m.Refusal = nil
 			m.Forgotten = a.Reason.Advice()
 		} else if a.Reason.Kept() {
@@ -255,6 +267,13 @@ func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
 			m.Refusal = nil
 		}
 	}
+}
+
+func refusalOf(a *protocol.Answer) *pb.Refusal {
+	if a.Differs == 0 {
+		return api.Refusal(a.Reason, "")
+	}
+	return api.Refusal(a.Reason, fmt.Sprintf("It differs in: %s.", a.Differs))
 }
 
 // GetStatus says what has become of obligations.

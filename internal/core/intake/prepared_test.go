@@ -1,0 +1,56 @@
+package intake_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
+)
+
+func TestNoAnswerDependsOnWhatWasForeseen(t *testing.T) {
+	net := cast.New(cast.WithVenues).Net
+	var fresh []protocol.Obligation
+	for i := range 70 {
+		fresh = append(fresh, bargain(fmt.Sprint("T", i), 100))
+	}
+	var saved, conflicting, mixed intake.Batch
+	saved.Add(net, nil, fresh...)
+	conflicting.Add(net, nil, append(fresh, bargain("T1", 101))...)
+	for i, o := range fresh[:5] {
+		mixed.Add(net, nil, fresh[10:10+i%2]...)
+		o.Venue = net.Venues[0].Name
+		mixed.Add(net, &protocol.Bundle{Seed: [32]byte{byte(i)}}, o, o, o)
+	}
+	for name, batch := range map[string]*intake.Batch{"saved": &saved, "conflicting": &conflicting, "mixed": &mixed} {
+		data := batch.Encode()
+		apply := func(prepared *intake.Prepared) (intake.Answered, machine.Memory) {
+			records := machine.Memory{}
+			shard := intake.NewShard(net, 0, records).TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return prepared })
+			entry := machine.Entry{Attestation: protocol.Attestation{Claim: intake.StoredClaim(0, 1, sha256.Sum256(data))}, Items: [][]byte{data}}
+			return shard.Apply(1, []machine.Entry{entry})[0], records
+		}
+		want, wantRecords := apply(nil)
+		var items [][]byte
+		for i, o := range batch.All(net) {
+			items = append(items, protocol.AppendAnswer(nil, o, want.Answers[i]))
+		}
+		if !reflect.DeepEqual(want.Tree, protocol.TreeOf(items)) {
+			t.Errorf("the %s batch has not the tree of its answers", name)
+		}
+		for cycle := range uint64(3) {
+			prepared, err := intake.Prepare(net, data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			prepared.Foresee(cycle)
+			if got, records := apply(prepared); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(records, wantRecords) {
+				t.Errorf("the %s batch is answered otherwise once cycle %d was foreseen", name, cycle)
+			}
+		}
+	}
+}

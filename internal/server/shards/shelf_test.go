@@ -1,0 +1,28 @@
+package shards
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func TestAFullShelfKeepsItsOldestBatchesUntilTheyAreStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s shelf
+		put := func(name byte) { s.put(protocol.Hash{name}, new(intake.Prepared), shelvedBytes/5, 2) }
+		has := func(name byte) bool { return s.take(protocol.Hash{name}) != nil }
+		for name := range byte(3) {
+			put(name)
+		}
+		story.Want(t, "what a shelf with room for two gives", []bool{has(2), has(1), has(1)}, []bool{false, true, false})
+		time.Sleep(shelvedFor)
+		put(3)
+		put(4)
+		story.Want(t, "what it gives later", []bool{has(0), has(3), has(4)}, []bool{false, true, true})
+		story.Want(t, "the bytes on an empty shelf", s.bytes, 0)
+	})
+}
