@@ -87,6 +87,9 @@ func TestAHistoryWithTurnsPasses(t *testing.T) {
 			for range 30 {
 				h.act()
 			}
+			for range 2 {
+				h.Submit(h.Reshape(h.NewDatedTrade(protocol.Timing{LastDay: h.Today().AddDays(2)}, "dee", "eve", "OAT", 1<<16, 1<<16), 12))
+			}
 			h.Enact(protocol.SetVersion{Version: 2})
 			h.Enact(protocol.SetTotal{Total: protocol.BookTotal, Count: []int64{12, 20, 1}[seed%3]})
 			deferred := 0
