@@ -27,3 +27,6 @@ func (n *Network) RecordsChoices() bool { return n.ProtocolVersion() >= 2 }
 // HoldsTheMarket reports whether shards count dated obligations before they acknowledge them, share a cycle's intake among those
 // who want it, and hand on what missed cycles could not take. Members then have weights, and the book has a total.
 func (n *Network) HoldsTheMarket() bool { return n.ProtocolVersion() >= 2 }
+
+// LeavesSidesInBatches reports whether a shard keeps no copy of a side in its records or its snapshot, and frees the room of expired sides a few thousand at a time.
+func (n *Network) LeavesSidesInBatches() bool { return n.ProtocolVersion() >= 2 }

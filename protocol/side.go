@@ -14,7 +14,7 @@ const (
 	// MaxTolerance is the largest difference in cash that a buyer's side may allow, in minor units.
 	// A seller can take all of it by asking for more, so it must be small.
 	MaxTolerance = 2500
-	// MaxUnmatchedSides bounds [Genesis.SideLimit].
+	// MaxUnmatchedSides bounds [Network.SideLimit] in version 1, and how many sides with each party a short list can ask for.
 	MaxUnmatchedSides = 1 << 15
 )
 

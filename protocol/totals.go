@@ -49,9 +49,29 @@ func (g *Genesis) BookLimit() int64 {
 // CatchUpTotal returns how many new obligations the cycles that an outage has missed can hand on, to members and venues together.
 func (g *Genesis) CatchUpTotal() int64 { return 10 * g.ObligationTotal }
 
+// furtherSides returns how much of the total of sides is beyond what sixteen senders' [MaxUnmatchedSides] come to, in version 2.
+// The largest member may be a party to half of all sides, so one sender may have half of these, and only a quarter is kept in portions.
+func (n *Network) furtherSides() int64 {
+	if !n.LeavesSidesInBatches() {
+		return 0
+	}
+	return max(0, n.SideTotal-16*MaxUnmatchedSides)
+}
+
 // SideLimit returns how many unmatched sides each shard keeps for one sender.
 func (n *Network) SideLimit() int64 {
-	return min(MaxUnmatchedSides, max(1, n.SideTotal/16/int64(n.Shards)))
+	shards := int64(n.Shards)
+	return max(1, min(MaxUnmatchedSides, n.SideTotal/16/shards), n.furtherSides()/2/shards)
+}
+
+// SideDivision returns each shard's part of the total of sides, with one sender's portion.
+func (n *Network) SideDivision(sender Member) Division {
+	if !n.LeavesSidesInBatches() {
+		return Divide(n.SideTotal, len(n.Members), n.Shards)
+	}
+	onlyCommon := n.furtherSides() / 2
+	p := n.Portions(n.SideTotal-onlyCommon, n.Shards)
+	return Division{Common: p.Common + onlyCommon/int64(n.Shards), Portion: p.Of(sender)}
 }
 
 // RaiseLimits lets a member be a party to so many new obligations in a cycle, and raises the other limits and

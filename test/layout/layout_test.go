@@ -24,7 +24,7 @@ var pure = strings.Fields(`
 // harmless lists packages that know nothing of the world outside the process.
 var harmless = strings.Fields(`
 	bytes cmp container/heap container/list crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
-	errors fmt io iter maps math math/big math/bits slices sort strconv strings sync sync/atomic unicode unicode/utf8`)
+	errors fmt hash/crc32 internal/base/scatter io iter maps math math/big math/bits slices sort strconv strings sync sync/atomic unicode unicode/utf8`)
 
 // partly lists all that pure code may use of some other packages.
 var partly = map[string][]string{

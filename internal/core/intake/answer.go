@@ -28,7 +28,7 @@ type answering struct {
 // trade returns what an earlier row of the batch has saved.
 func (a *answering) trade(records machine.Records, row int) savedTrade {
 	trade := savedTrade{Row: a.batch.Rows[row], cycle: a.filing.First.Cycle, index: a.indexes[row]}
-	trade.completeSaved(records, Ref{Cycle: trade.cycle, Index: trade.index})
+	trade.pair = trade.completeSaved(records, Ref{Cycle: trade.cycle, Index: trade.index})
 	return trade
 }
 
@@ -71,9 +71,10 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	maybeSaved := s.records.MayHave(a.batch.keys, shortKeySize)
+	s.screenSides(a.batch.Rows)
 	for i := range count {
 		if a.batch.Rows[i].OneSided() {
-			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i)
+			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i, maybeSaved[i])
 			continue
 		}
 		had, hadCancelled := s.saved, len(s.cancelled)
@@ -147,10 +148,10 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	s.open.last++
 	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	l := a.layout()
-	s.records.KeepReadable(l.blob, data[:l.pages[len(l.pages)-1].offset])
+	s.records.KeepReadable(l.blob, s.fileSides(a.batch.Rows, data, l))
 	a.scratch = l.append(a.scratch[:0])
 	s.records.Put(numberKey(keyLayout, s.open.last), a.scratch)
-	a.scratch = a.filing.append(a.scratch[:0])
+	a.scratch = a.filing.append(a.scratch[:0], s.net.LeavesSidesInBatches())
 	s.records.Put(numberKey(keyFiling, s.open.last), a.scratch)
 	machine.Publish(s.records, result.Claim)
 	s.tail = s.tail.with(a.saved)

@@ -35,12 +35,28 @@ func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
 	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed, Shaped: f.Shaped}
 }
 
-func (f *Filing) append(b []byte) []byte {
+// justUnmatched is all that a brief filing has of the commonest answer to a row that is passed. No reason is so long, so no other answer begins with it.
+const justUnmatched = 0x7f
+
+func readPassedAnswer(r *wire.Reader) protocol.Answer {
+	if ahead := *r; ahead.Byte() == justUnmatched {
+		*r = ahead
+		return protocol.Answer{Reason: protocol.Unmatched}
+	}
+	return readAnswer(r)
+}
+
+func (f *Filing) append(b []byte, brief bool) []byte {
 	b = wire.AppendList(wire.AppendUint(f.First.Append(append(b, f.Batch[:]...)), f.Count), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
 	b = wire.AppendList(b, f.Shaped, protocol.ShapedRow.Append)
 	b = wire.AppendList(b, f.Cancelled, Ref.Append)
 	b = wire.AppendList(b, f.Modified, Modification.Append)
-	b = wire.AppendList(b, f.passedAnswers, appendAnswer)
+	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
+		if brief && a == (protocol.Answer{Reason: protocol.Unmatched}) {
+			return append(b, justUnmatched)
+		}
+		return appendAnswer(a, b)
+	})
 	return protocol.AppendHashes(b, f.hashes)
 }
 
@@ -72,7 +88,7 @@ func readFiling(r *wire.Reader) Filing {
 		Shaped:        wire.List(r, 2, protocol.ReadShapedRow),
 		Cancelled:     wire.List(r, 3, protocol.ReadPosition),
 		Modified:      ReadModifications(r),
-		passedAnswers: wire.List(r, 4, readAnswer),
+		passedAnswers: wire.List(r, 1, readPassedAnswer),
 		hashes:        protocol.ReadHashes(r),
 	}
 }

@@ -57,12 +57,12 @@ func (s *Shard) answerFormerKey(row *Row, signedIn uint32) protocol.Answer {
 
 // retryOfSide answers a side or a withdrawal that its key had saved. A side's state cannot change after its key is replaced.
 func (s *Shard) retryOfSide(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
-	key := sideKeyOf(s.net, row)
-	history, _ := s.historyOf(row, key)
+	trail := trailOf(row)
+	history, _ := s.historyOf(row, trail)
 	if row.Side.Withdraw {
 		return protocol.Answer{}, history.answer.Reason == protocol.SideWithdrawn && s.signerIn(history.endedIn, row, signedIn)
 	}
-	answer := s.answerOldSide(row, key, &history)
+	answer := s.answerOldSide(row, trail, &history)
 	return answer, history.taken() && answer.Reason != protocol.SideChanged && s.signerIn(history.takenIn, row, signedIn)
 }
 

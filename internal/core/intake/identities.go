@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"korvane.example/korvane/internal/base/wire"
-	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -53,6 +52,9 @@ type savedTrade struct {
 	Row
 	cycle uint64
 	index uint32
+	// These are zero if the trade date is forgotten, and the pair is unless the trade was matched.
+	number rowNumber
+	pair   pair
 }
 
 // A search is what the index knows of an identity. The zero value says that it knows nothing.
@@ -76,16 +78,18 @@ func (s *Shard) search(row *Row, key []byte) (result search) {
 	return result
 }
 
-func (s *Shard) tradeUnder(key []byte) (savedTrade, bool) {
-	value, ok := machine.Lookup(s.records, key, (*wire.Reader).Uint)
-	switch number := rowNumber(value); {
-	case !ok:
-		return savedTrade{}, false
+func (s *Shard) tradeUnder(key []byte) (trade savedTrade, found bool) {
+	number := s.numberUnder(key)
+	switch {
+	case number == 0:
+		return trade, false
 	case number.batch() > s.open.last:
-		return s.answering.trade(s.records, number.row()), true
+		trade = s.answering.trade(s.records, number.row())
 	default:
-		return s.layouts.get(s.records, s.index, number.batch()).trade(s.records, number.row()), true
+		trade = s.layouts.get(s.records, s.index, number.batch()).trade(s.records, number.row())
 	}
+	trade.number = number
+	return trade, true
 }
 
 func (s *Shard) searchFor(row *Row) search {

@@ -14,13 +14,19 @@ func lastingKey(row *Row) []byte {
 	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(key, row.Buyer), row.Seller), row.Venue), row.TradeID...)
 }
 
-// keepIfLasting copies a trade that is being saved, if it may be tried later than one without dates can be saved.
-func (s *Shard) keepIfLasting(row *Row) (lasting bool) {
+// lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved.
+func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool) {
 	if !row.Timing.Dated() {
-		return false
+		return 0, false
 	}
-	lastDay := s.net.LastDayOf(row.Timing, s.net.Day(s.Open()))
-	if lastDay <= row.TradeDate.AddDays(s.net.TradeDays) {
+	lastDay = s.net.LastDayOf(row.Timing, s.net.Day(s.Open()))
+	return lastDay, lastDay > row.TradeDate.AddDays(s.net.TradeDays)
+}
+
+// keepIfLasting copies such a trade as it is saved.
+func (s *Shard) keepIfLasting(row *Row) (lasting bool) {
+	lastDay, lasting := s.lastDayIfLasting(row)
+	if !lasting {
 		return false
 	}
 	terms := *row

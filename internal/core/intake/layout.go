@@ -24,6 +24,8 @@ type layout struct {
 	usualDate     protocol.Date
 	// pages has one more than the batch has, which says only where the last ends.
 	pages []page
+	// signatures is like pages. It is empty unless the batch is the only copy of some side.
+	signatures []signaturePage
 }
 
 // A page is pageRows neighbouring rows of a batch, or fewer at its end.
@@ -48,16 +50,20 @@ func (l *layout) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(append(b, l.blob[:]...), l.cycle), l.height), l.mandates)
 	b = wire.AppendUint(b, l.usualDate)
 	var before page
-	return wire.AppendList(b, l.pages, func(p page, b []byte) []byte {
+	b = wire.AppendList(b, l.pages, func(p page, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, p.offset-before.offset), p.first-before.first), p.passed)
 		before = p
 		return append(b, p.sum[:]...)
 	})
+	if l.signatures == nil {
+		return b
+	}
+	return wire.AppendList(b, l.signatures, signaturePage.append)
 }
 
 func readLayout(r *wire.Reader) *layout {
 	var p page
-	return &layout{
+	l := &layout{
 		blob:      r.Hash(),
 		cycle:     r.Uint(),
 		height:    r.Uint(),
@@ -71,6 +77,10 @@ func readLayout(r *wire.Reader) *layout {
 			return p
 		}),
 	}
+	if r.Len() > 0 {
+		l.signatures = wire.List(r, 1, readSignaturePage)
+	}
+	return l
 }
 
 func loadLayout(records machine.Records, shard int, number uint64) (*layout, error) {
@@ -111,7 +121,7 @@ func (l *layout) trade(records machine.Records, number int) savedTrade {
 		}
 	}
 	rows.read(&trade.Row)
-	trade.completeSaved(records, Ref{Cycle: l.cycle, Index: trade.index})
+	trade.pair = trade.completeSaved(records, Ref{Cycle: l.cycle, Index: trade.index})
 	return trade
 }
 

@@ -174,11 +174,6 @@ func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 	return s.obligationQuota().headroom(&s.usage.signed, terms.Buyer, terms.Seller)
 }
 
-// sideRoom returns how many more sides like this one its sender may surely have unmatched.
-func (s *Shard) sideRoom(row *Row) int64 {
-	return s.matching.unmatched.room(row, quota{limit: s.net.SideLimit(), total: protocol.Divide(s.net.SideTotal, len(s.net.Members), s.net.Shards)})
-}
-
 func (s *Shard) sideHeadroom(o *protocol.Obligation) int64 {
 	row, known := RowOf(s.net, o)
 	if !known {
@@ -202,7 +197,7 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
 	if row.OneSided() {
-		ruling := s.judgeOneSided(&row, signedIn, earliest, latest)
+		ruling := s.judgeOneSided(&row, trailOf(&row), signedIn, earliest, latest)
 		return ruling.answer.Reason, ruling.effect != noEffect
 	}
 	earlier := s.searchFor(&row)

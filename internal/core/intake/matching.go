@@ -1,12 +1,10 @@
 package intake
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
+	"bytes"
 	"maps"
+	"math"
 	"slices"
-	"strings"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -14,25 +12,34 @@ import (
 )
 
 // Matching happens inside one shard, since both sides of a trade have the same identity. The row that completes a pair saves its
-// obligation, at that row's place in the batch. Whoever reads such a row gets the rest from the record of the earlier side.
-//
-// A side has two records, each written once: one when it is taken, and one with the answer that it has for good, once it is matched or
-// withdrawn. A side that has the first alone is unmatched if it is in memory, and has expired if it is not.
+// obligation, at that row's place in the batch. Whoever reads such a row gets the rest from the record of the pair.
 
 // matching is a shard's state for one-sided rows.
 type matching struct {
-	unmatched unmatchedSides
+	unmatched *unmatchedSides
+	// whole is nil after version 1, and copiedUntil is then the latest trade date that a side of version 1 may have.
+	whole       *wholeSides
+	copiedUntil protocol.Date
 	// clockMS is the open cycle's cut-off, or zero in the first cycle.
 	clockMS int64
-	// sweptIn is the configuration version by whose keys the unmatched sides were last looked over.
-	sweptIn uint32
+	// sweptIn is the configuration version by whose keys the unmatched sides were last looked over. Unless sweepFrom is 0, that has yet to go on from there.
+	sweptIn   uint32
+	sweepFrom rowNumber
 	// written counts, for each sender, its rows of the open cycle that left a record and saved no obligation.
 	written     map[protocol.Member]int64
 	mostWritten int64
+
+	recent   sideCache
+	screened screenedSides
 }
 
-func newMatching() matching {
-	return matching{unmatched: newUnmatchedSides(), written: map[protocol.Member]int64{}}
+func newMatching(net *protocol.Network) matching {
+	m := matching{unmatched: newUnmatchedSides(), written: map[protocol.Member]int64{}, recent: make(sideCache, recentSides/slabSides/net.Shards)}
+	m.screened.indexed = map[shortKey]struct{}{}
+	if !net.LeavesSidesInBatches() {
+		m.whole = &wholeSides{signed: map[rowNumber][]byte{}, numbers: map[sideKey]rowNumber{}}
+	}
+	return m
 }
 
 func (m *matching) noteWritten(sender protocol.Member, rows int64) {
@@ -47,25 +54,19 @@ func (m *matching) open(cutoffMS int64) {
 	m.mostWritten = 0
 }
 
-// turnBack follows a repair of the schedule, which has given the open cycle an earlier cut-off. The sides that have
-// expired leave memory first, so they stay expired: their senders may have been told so.
-func (m *matching) turnBack(cutoffMS int64) {
-	for len(m.unmatched.expiry) > 0 && m.unmatched.expiry[0].expiresMS < m.clockMS {
-		m.unmatched.remove(m.unmatched.expiry[0])
-	}
-	m.clockMS = cutoffMS
-}
-
 func (m *matching) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendInt(b, m.clockMS), m.sweptIn)
 	b = wire.AppendList(b, slices.Sorted(maps.Keys(m.written)), func(sender protocol.Member, b []byte) []byte {
 		return wire.AppendInt(wire.AppendUint(b, sender), m.written[sender])
 	})
-	return m.unmatched.append(b)
+	if m.whole != nil {
+		return m.whole.append(b, m.unmatched)
+	}
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, m.copiedUntil), m.sweepFrom), m.unmatched.pages.append(nil))
 }
 
-func readMatching(r *wire.Reader, net *protocol.Network) matching {
-	m := newMatching()
+func readMatching(r *wire.Reader, net *protocol.Network, records machine.Records) matching {
+	m := newMatching(net)
 	m.clockMS = r.Int()
 	m.sweptIn = r.Uint32()
 	var last protocol.Member
@@ -75,23 +76,19 @@ func readMatching(r *wire.Reader, net *protocol.Network) matching {
 		m.noteWritten(sender, r.Int())
 		last = sender
 	}
-	m.unmatched = readUnmatchedSides(r, net)
-	m.unmatched.expireBefore(m.clockMS, 0)
+	if m.whole != nil {
+		m.whole.read(r, net, m.unmatched)
+		m.unmatched.release(m.clockMS, math.MaxInt)
+		return m
+	}
+	m.copiedUntil = protocol.Date(r.Uint32())
+	m.sweepFrom = rowNumber(r.Uint())
+	encoded := r.Bytes()
+	pages := wire.NewReader(encoded)
+	m.unmatched.pages.read(pages, records, len(net.Members))
+	r.Require(pages.Done() == nil && bytes.Equal(m.unmatched.pages.append(nil), encoded))
 	return m
 }
-
-// A sideKey is a side's trade date, and 160 bits of the hash of its id.
-type sideKey [4 + 20]byte
-
-func sideKeyOf(net *protocol.Network, row *Row) (key sideKey) {
-	id := protocol.SideID{Identity: row.Identity(net), From: row.Side.From, Reference: row.Side.Reference}
-	hash := sha256.Sum256(id.Append(make([]byte, 0, 320)))
-	binary.BigEndian.PutUint32(key[:], uint32(row.TradeDate))
-	copy(key[4:], hash[:])
-	return key
-}
-
-func (k sideKey) record(kind byte) []byte { return append([]byte{kind}, k[:]...) }
 
 // appendSigned appends a one-sided row that stands alone, with its signature.
 func (r *Row) appendSigned(b []byte) []byte { return r.append(append(b, r.signatureBytes()...), 0) }
@@ -111,127 +108,39 @@ func readSigned(r *wire.Reader) Row {
 	return row
 }
 
-// A sideHistory is what the records have of a side.
-type sideHistory struct {
-	first  Row             // the side as it was taken
-	answer protocol.Answer // which it has for good
-	// These are the cycles in which it was taken and ended, or 0 if it was not.
-	takenIn, endedIn uint64
+// A waitingSide is an unmatched side with its row. Its handle is 0 if there is none.
+type waitingSide struct {
+	Row
+	handle handle
 }
 
-func (h *sideHistory) taken() bool { return h.takenIn != 0 }
-func (h *sideHistory) ended() bool { return h.endedIn != 0 }
-
-// historyOf returns the history of the side that a row names, unless it is forgotten.
-func (s *Shard) historyOf(row *Row, key sideKey) (h sideHistory, remembered bool) {
-	if s.Forgotten(row.TradeDate) {
-		return s.lastingSide(key)
+// inSlot returns a party's live side under a row's trade id.
+func (s *Shard) inSlot(row *Row, slot place, from protocol.Party) (w waitingSide) {
+	if row.TradeID == "" {
+		return w
 	}
-	h.first, _ = machine.Lookup(s.records, key.record(keySide), func(r *wire.Reader) Row {
-		h.takenIn = r.Uint()
-		return readAlone(r)
-	})
-	h.answer, _ = machine.Lookup(s.records, key.record(keySideEnd), func(r *wire.Reader) protocol.Answer {
-		h.endedIn = r.Uint()
-		return readAnswer(r)
-	})
-	return h, true
-}
-
-// take records a side without its signature, which only a proof of its trade needs.
-func (s *Shard) take(key sideKey, row *Row) {
-	s.records.Put(key.record(keySide), row.append(wire.AppendUint(nil, s.Open()), 0))
-}
-
-// end gives a side the answer that it has for good. If that is an acknowledgement, its trade must have been saved.
-func (s *Shard) end(key sideKey, side *Row, answer protocol.Answer) {
-	s.records.Put(key.record(keySideEnd), appendAnswer(answer, wire.AppendUint(nil, s.Open())))
-	s.keepSideIfLasting(key, side, answer)
-	if u := s.matching.unmatched.byKey[key]; u != nil {
-		s.matching.unmatched.remove(u)
-	}
-}
-
-func pairKey(first Ref) []byte {
-	return binary.BigEndian.AppendUint32(numberKey(keyPair, first.Cycle), first.Index)
-}
-
-// EarlierSide returns the side that was waiting when another completed the trade that is saved at a position.
-func EarlierSide(records machine.Records, first Ref) Row {
-	side, ok := machine.Lookup(records, pairKey(first), readSigned)
-	if !ok {
-		panic(fmt.Sprintf("the matched trade at %v has no record of its earlier side", first))
-	}
-	return side
-}
-
-// Complete turns a side into the trade that it makes with an earlier one. It keeps its own Side.
-func (r *Row) Complete(earlier *Row) {
-	r.TradeID = r.Side.SettledID(r.TradeID, earlier.Side.Reference)
-	if earlier.Side.From == protocol.SellerParty {
-		r.Cash = earlier.Cash
-	}
-}
-
-// completeSaved is Complete for any row that has saved a trade at a position.
-func (r *Row) completeSaved(records machine.Records, first Ref) {
-	if r.OneSided() {
-		r.Complete(new(EarlierSide(records, first)))
-	}
-}
-
-// expiryOf returns the latest cut-off of a cycle for which a side can be saved, by its trade date and its timing.
-func (s *Shard) expiryOf(row *Row) int64 {
-	lastDay := row.TradeDate.AddDays(s.net.TradeDays)
-	if row.Timing.LastDay != 0 {
-		lastDay = min(lastDay, row.Timing.LastDay)
-	}
-	ms := lastDay.AddDays(1).Midnight().UnixMilli() - 1
-	if row.Timing.AcceptByMS != 0 {
-		ms = min(ms, int64(row.Timing.AcceptByMS))
-	}
-	return ms
-}
-
-// live reports whether there is such a side, and it has not expired. It expires at once if its sender's key
-// is replaced, or else a thief's sides would outlast the theft.
-func (s *Shard) live(u *unmatchedSide) bool {
-	return u != nil && u.expiresMS >= s.matching.clockMS && !s.Forgotten(u.TradeDate) && !s.keyReplaced(&u.Row, u.signedIn)
-}
-
-// droppedPerBatch is how many expired sides any batch may take out of memory.
-const droppedPerBatch = 64
-
-// dropExpired takes some sides that are no longer live out of memory, before a batch of so many rows. Sides expire at a cut,
-// and a batch may be in the same block. So it does not take them all, or a sender could delay every cycle with a flood that expires.
-//
-// A side that has outlived its time can match nothing meanwhile: any side with the same date and timing is too late as well.
-func (s *Shard) dropExpired(rows int) {
-	m := &s.matching
-	if m.sweptIn != s.net.ConfigVersion {
-		s.sweepSides()
-	}
-	for left := droppedPerBatch + rows; left > 0 && len(m.unmatched.expiry) > 0 && !s.live(m.unmatched.expiry[0]); left-- {
-		m.unmatched.remove(m.unmatched.expiry[0])
-	}
-}
-
-// sweepSides drops the sides that an amendment or a new retention cut-off has ended. It looks at them all.
-func (s *Shard) sweepSides() {
-	for _, u := range slices.Clone(s.matching.unmatched.expiry) {
-		if s.Forgotten(u.TradeDate) || s.keyReplaced(&u.Row, u.signedIn) {
-			s.matching.unmatched.remove(u)
+	if h := s.matching.unmatched.inSlot(spotOf(row, from, slot)); s.waits(h) {
+		w.Row = s.rowOf(h)
+		if w.sameIdentity(row) {
+			w.handle = h
 		}
 	}
-	s.matching.sweptIn = s.net.ConfigVersion
+	return w
 }
 
-// inSlot returns a party's live side under a row's trade id, or nil.
-func (s *Shard) inSlot(row *Row, from protocol.Party) *unmatchedSide {
-	if u := s.matching.unmatched.bySlot[slotOf(row, from)]; s.live(u) {
-		return u
+// inBands returns the side that a side without a trade id takes.
+func (s *Shard) inBands(row *Row) (w waitingSide) {
+	h, cash := s.matching.unmatched.opposite(s.net, row)
+	if h == 0 {
+		return w
 	}
-	return nil
+	w.Row = s.rowOf(h)
+	wanted := row.amounts()
+	wanted.Cash = cash
+	if w.sameIdentity(row) && w.Security == row.Security && w.amounts() == wanted {
+		w.handle = h
+	}
+	return w
 }
 
 func (s *Shard) mismatch(a, b *Row) protocol.TermSet {
@@ -239,9 +148,9 @@ func (s *Shard) mismatch(a, b *Row) protocol.TermSet {
 }
 
 // unmatchedAnswer tells a side in which terms it differs from the opposite side with its trade id, if there is one.
-func (s *Shard) unmatchedAnswer(row *Row) protocol.Answer {
+func (s *Shard) unmatchedAnswer(row *Row, slot place) protocol.Answer {
 	answer := protocol.Answer{Reason: protocol.Unmatched}
-	if opposite := s.inSlot(row, row.Side.From.Other()); opposite != nil {
+	if opposite := s.inSlot(row, slot, row.Side.From.Other()); opposite.handle != 0 {
 		answer.Differs = s.mismatch(row, &opposite.Row)
 	}
 	return answer
@@ -257,12 +166,13 @@ func (s *Shard) answerBySaved(side, trade *Row, cycle uint64) protocol.Answer {
 
 // endOvertakenSides answers the sides that were waiting under the identity of a trade that both parties have signed.
 func (s *Shard) endOvertakenSides(trade *Row) {
-	if len(s.matching.unmatched.bySlot) == 0 || trade.Venue != 0 {
+	if s.matching.unmatched.len() == 0 || trade.Venue != 0 {
 		return
 	}
+	slot := slotOf(trade)
 	for _, from := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
-		if u := s.inSlot(trade, from); u != nil {
-			s.end(u.key, &u.Row, s.answerBySaved(&u.Row, trade, s.Open()))
+		if w := s.inSlot(trade, slot, from); w.handle != 0 {
+			s.end(w.handle, &w.Row, s.answerBySaved(&w.Row, trade, s.Open()))
 		}
 	}
 }
@@ -285,9 +195,8 @@ const (
 type sideRuling struct {
 	answer protocol.Answer
 	effect sideEffect
-	key    sideKey
 	// opposite is the side that it matches, and earlier is what the index knows of its identity.
-	opposite *unmatchedSide
+	opposite waitingSide
 	earlier  search
 }
 
@@ -296,7 +205,7 @@ func refuseSide(reason protocol.Reason) sideRuling {
 }
 
 // judgeOneSided is judge for a row that one party has signed. It changes nothing.
-func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protocol.Date) sideRuling {
+func (s *Shard) judgeOneSided(row *Row, trail *sideTrail, signedIn uint32, earliest, latest protocol.Date) sideRuling {
 	if s.keyReplaced(row, signedIn) {
 		return sideRuling{answer: s.answerFormerKey(row, signedIn)}
 	}
@@ -306,62 +215,64 @@ func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protoc
 	if row.Side.Modify {
 		return s.judgeModification(row)
 	}
-	key := sideKeyOf(s.net, row)
-	history, remembered := s.historyOf(row, key)
+	history, remembered := s.historyOf(row, trail)
 	switch {
 	case !remembered:
 		return refuseSide(protocol.Forgotten)
 	case row.Side.Withdraw:
-		return s.judgeWithdrawal(row, key, &history, earliest, latest)
+		return s.judgeWithdrawal(row, trail, &history, earliest, latest)
 	case history.taken() || history.ended():
-		return sideRuling{answer: s.answerOldSide(row, key, &history)}
+		return sideRuling{answer: s.answerOldSide(row, trail, &history)}
 	}
-	ruling := s.judgeNewSide(row, signedIn, earliest, latest)
-	ruling.key = key
-	return ruling
+	return s.judgeNewSide(row, trail, signedIn, earliest, latest)
 }
 
 // answerOldSide answers a side whose id has been taken or withdrawn before.
-func (s *Shard) answerOldSide(row *Row, key sideKey, history *sideHistory) protocol.Answer {
+func (s *Shard) answerOldSide(row *Row, trail *sideTrail, history *sideHistory) protocol.Answer {
 	switch first := &history.first; {
 	case history.taken() && (first.Terms(s.net) != row.Terms(s.net) || first.Side != row.Side):
 		return protocol.Answer{Reason: protocol.SideChanged}
 	case history.ended():
 		return history.answer
-	case s.live(s.matching.unmatched.byKey[key]):
-		return s.unmatchedAnswer(row)
+	case s.waits(trail.waiting):
+		return s.unmatchedAnswer(row, trail.slot)
 	}
 	return protocol.Answer{Reason: protocol.SideExpired}
 }
 
-func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protocol.Date) (ruling sideRuling) {
-	if row.TradeID == "" {
-		ruling.opposite = s.matching.unmatched.opposite(row, s.net.MatchesNearestCash())
-	} else {
+func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earliest, latest protocol.Date) (ruling sideRuling) {
+	if row.TradeID != "" && !trail.unsaved {
 		ruling.earlier = s.searchFor(row)
-		if u := s.inSlot(row, row.Side.From.Other()); u != nil && s.mismatch(row, &u.Row) == 0 {
-			ruling.opposite = u
-		}
 	}
 	if trade := &ruling.earlier.trade; ruling.earlier.found {
 		return s.judgeLateSide(row, trade)
 	}
+	var differs protocol.TermSet
+	if row.TradeID == "" {
+		ruling.opposite = s.inBands(row)
+	} else if opposite := s.inSlot(row, trail.slot, row.Side.From.Other()); opposite.handle != 0 {
+		ruling.opposite = opposite
+		differs = s.mismatch(row, &opposite.Row)
+	}
+	matches := ruling.opposite.handle != 0 && differs == 0
 	// The limit of obligations is the last that refusal looks at, and a side that stays unmatched is no obligation.
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
 	case reason != protocol.OK && reason != protocol.ObligationLimit:
 		return refuseSide(reason)
-	case s.inSlot(row, row.Side.From) != nil:
+	case s.inSlot(row, trail.slot, row.Side.From).handle != 0:
 		return refuseSide(protocol.SideExists)
-	case ruling.opposite != nil && reason != protocol.OK:
+	case matches && reason != protocol.OK:
 		return refuseSide(reason)
-	case ruling.opposite != nil:
-		return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: matchSide, opposite: ruling.opposite, earlier: ruling.earlier}
+	case matches:
+		ruling.answer.Cycle = s.Open()
+		ruling.effect = matchSide
+		return ruling
 	case s.sideRoom(row) <= 0:
 		return refuseSide(protocol.SideLimit)
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
 	}
-	return sideRuling{answer: s.unmatchedAnswer(row), effect: keepSide}
+	return sideRuling{answer: protocol.Answer{Reason: protocol.Unmatched, Differs: differs}, effect: keepSide}
 }
 
 // judgeLateSide judges a new side whose trade id is saved already.
@@ -381,12 +292,12 @@ func (s *Shard) writesLeft(row *Row) int64 { return s.limit() - s.matching.writt
 
 // judgeWithdrawal answers OK if the side can never be matched from now on. A withdrawal that overtakes its side
 // is recorded too, so that a late copy of the side finds it.
-func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, earliest, latest protocol.Date) sideRuling {
+func (s *Shard) judgeWithdrawal(row *Row, trail *sideTrail, history *sideHistory, earliest, latest protocol.Date) sideRuling {
 	switch answer := history.answer; {
 	case history.ended() && answer.Reason == protocol.OK:
 		answer.Reason = protocol.AlreadyMatched
 		return sideRuling{answer: answer}
-	case history.ended(), history.taken() && !s.live(s.matching.unmatched.byKey[key]):
+	case history.ended(), history.taken() && !s.waits(trail.waiting):
 		return sideRuling{}
 	case history.taken():
 	case row.TradeDate < earliest:
@@ -396,7 +307,7 @@ func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, ear
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
 	}
-	return sideRuling{effect: withdrawSide, key: key}
+	return sideRuling{effect: withdrawSide}
 }
 
 // requestKey names a party's request to cancel a trade. It holds the party's key in a configuration
@@ -436,22 +347,24 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 }
 
 // answerOneSided is answerRow for a row that one party has signed. It also says whether the row changed anything.
-func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed bool) {
+func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol.Answer, changed bool) {
 	row := &a.batch.Rows[i]
 	a.indexes = append(a.indexes, uint32(s.saved))
-	ruling := s.judgeOneSided(row, a.batch.ConfigVersion, a.earliest, a.latest)
+	_, taken := a.taken[shortKey(a.key(i))]
+	trail := s.matching.screened.nextTrail(!maybeSaved && !taken)
+	ruling := s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
 	switch trade := &ruling.earlier.trade; ruling.effect {
 	case noEffect:
 	case matchSide:
-		return s.match(a, i, &ruling), true
+		return s.match(a, i, trail, &ruling), true
 	case keepSide:
-		s.keep(row, ruling.key, s.numberOfRow(i), a.batch.ConfigVersion)
+		s.keep(row, trail, s.numberOfRow(i), a.batch.ConfigVersion)
 	case attachSide:
-		s.take(ruling.key, row)
-		s.end(ruling.key, row, ruling.answer)
+		s.take(trail, row, s.numberOfRow(i))
+		s.end(0, row, ruling.answer)
 		s.matching.noteWritten(row.sender(), 1)
 	case withdrawSide:
-		s.withdraw(row, ruling.key)
+		s.withdraw(row, trail, s.numberOfRow(i))
 	case keepRequest:
 		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
 	case completeRequests:
@@ -464,48 +377,30 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 	return ruling.answer, ruling.effect != noEffect
 }
 
-func (s *Shard) keep(row *Row, key sideKey, number rowNumber, signedIn uint32) {
-	s.take(key, row)
-	u := &unmatchedSide{Row: *row, key: key, number: number, signedIn: signedIn, expiresMS: s.expiryOf(row)}
-	u.TradeID = strings.Clone(row.TradeID) // It shares memory with its whole batch.
-	u.Side.Reference = strings.Clone(row.Side.Reference)
-	if expired := s.matching.unmatched.bySlot[slotOf(row, row.Side.From)]; expired != nil {
-		s.matching.unmatched.remove(expired)
+func (s *Shard) keep(row *Row, trail *sideTrail, number rowNumber, signedIn uint32) {
+	m := &s.matching
+	s.take(trail, row, number)
+	u := waitingAs(s.net, row, trail.slot, signedIn)
+	u.number = number
+	u.expiresMS = s.expiryOf(row)
+	if expired := m.unmatched.inSlot(u.spot); expired != 0 && row.TradeID != "" {
+		s.drop(expired)
 	}
-	s.matching.unmatched.add(u)
-	s.matching.noteWritten(row.sender(), 1)
+	if h := m.unmatched.add(u); m.whole == nil {
+		m.recent.put(h, number, row)
+	} else {
+		m.whole.add(sideKeyOf(s.net, row), number, row.appendSigned(nil))
+	}
+	m.noteWritten(row.sender(), 1)
 }
 
-func (s *Shard) withdraw(row *Row, key sideKey) {
-	if s.matching.unmatched.byKey[key] == nil {
-		s.matching.noteWritten(row.sender(), 1)
-	} else if opposite := s.inSlot(row, row.Side.From.Other()); opposite != nil {
-		opposite.counterpartWithdrawn = true
+func (s *Shard) withdraw(row *Row, trail *sideTrail, number rowNumber) {
+	m := &s.matching
+	if trail.waiting == 0 {
+		s.take(trail, row, number)
+		m.noteWritten(row.sender(), 1)
+	} else if opposite := s.inSlot(row, trail.slot, row.Side.From.Other()); opposite.handle != 0 {
+		m.unmatched.mark(m.unmatched.at(opposite.handle), counterpartWithdrawn)
 	}
-	s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})
-}
-
-// match ends two sides, saves their trade at the later one's place, and returns the later one's answer.
-func (s *Shard) match(a *answering, i int, ruling *sideRuling) protocol.Answer {
-	row := &a.batch.Rows[i]
-	first := ruling.opposite.Row
-	earlierSide, laterSide := first.Obligation(s.net), row.Obligation(s.net)
-	if !laterSide.Matches(&earlierSide) {
-		panic(fmt.Sprintf("the side %q is matched with one that does not agree with it", row.Side.Reference))
-	}
-	s.records.Put(pairKey(Ref{Cycle: s.Open(), Index: uint32(s.saved)}), first.appendSigned(nil))
-
-	trade := *row
-	trade.Complete(&first)
-	key := s.shortKey(&trade)
-	if row.TradeID == "" {
-		ruling.earlier = s.search(&trade, key[:]) // It finds nothing, but another identity may have the short key.
-	}
-	s.save(a, i, &trade, key[:], &ruling.earlier)
-
-	answer := protocol.Answer{Cycle: s.Open(), Match: laterSide.MatchWith(&earlierSide)}
-	s.take(ruling.key, row)
-	s.end(ruling.key, row, answer)
-	s.end(ruling.opposite.key, &first, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
-	return answer
+	s.end(trail.waiting, row, protocol.Answer{Reason: protocol.SideWithdrawn})
 }

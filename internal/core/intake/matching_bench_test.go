@@ -87,3 +87,37 @@ func BenchmarkSides(b *testing.B) {
 		k.must(k.records.Close())
 	}
 }
+
+// BenchmarkMatchedTrades gives a shard both sides of each trade, a few batches apart. It counts all processor time, with checkpoints and merges.
+func BenchmarkMatchedTrades(b *testing.B) {
+	for b.Loop() {
+		k := &keeper{B: b, dir: b.TempDir()}
+		k.cast = cast.New(cast.WithSize(600, 10), func(g *protocol.Genesis) { g.RaiseLimits(protocol.MaxObligationLimit) })
+		var err error
+		k.blobs, err = blob.Open(b.TempDir())
+		k.must(err)
+		k.open()
+		const apart = 8
+		var trades []protocol.Obligation
+		send := func(first int, from protocol.Party, want protocol.Reason) float64 {
+			return k.takeRows(apart*batchRows, want, func(i int) protocol.Obligation {
+				if i%batchRows == 0 {
+					trades = k.obligations(first + i/batchRows)
+				}
+				return trades[i%batchRows].AsSide(from, trades[i%batchRows].TradeID)
+			})
+		}
+		var keeping, matching, rounds float64
+		for first := 0; first < *retained/batchRows; first += apart {
+			keeping += send(first, buyer, protocol.Unmatched)
+			matching += send(first, seller, protocol.OK)
+			rounds++
+		}
+		b.ReportMetric(keeping/rounds, "keep-ns/row")
+		b.ReportMetric(matching/rounds, "match-ns/row")
+		b.ReportMetric(send(0, buyer, protocol.OK), "earlier-retry-ns/row")
+		b.ReportMetric(send(0, seller, protocol.OK), "later-retry-ns/row")
+		k.must(k.blobs.Close())
+		k.must(k.records.Close())
+	}
+}

@@ -364,7 +364,7 @@ func TestAStaleRetentionCutoffDoesNotSweepTheSides(t *testing.T) {
 
 // A shard does not look at signatures, so these sides have none.
 func TestASendersUnmatchedSidesAreLimited(t *testing.T) {
-	w := story.New(t)
+	w := story.New(t, func(g *protocol.Genesis) { g.SideTotal = 16 * protocol.MaxUnmatchedSides })
 	side := func(i int, tradeID string, cash uint64) protocol.Obligation {
 		return new(bargain(tradeID, cash)).AsSide(buyer, fmt.Sprint(i))
 	}

@@ -60,6 +60,7 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 	var part protocol.PartOf
 	var proved, provedEarlierSide protocol.Obligation
 	var item []byte
+	first := r.ref
 	for i, o := range batch.All(net) {
 		answer := protocol.Answer{Cycle: r.ref.Cycle}
 		if passed < len(filing.Passed) && int(filing.Passed[passed]) == i {
@@ -67,15 +68,13 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 			passed++
 		} else {
 			terms := o.Terms
-			var earlierSide protocol.Obligation
 			if o.OneSided() {
-				earlierSide = new(EarlierSide(r.records, Ref{Cycle: r.ref.Cycle, Index: next})).Obligation(net)
-				answer.Match = o.MatchWith(&earlierSide)
+				answer.Match = matchAt(net, r.records, Ref{Cycle: r.ref.Cycle, Index: next}, &batch.Rows[i])
 			}
 			if next <= r.ref.Index && r.ref.Index < next+uint32(terms.PartCount()) {
 				row = i
 				proved = *o
-				provedEarlierSide = earlierSide
+				first.Index = next
 				part = terms.PartOf(int(r.ref.Index - next))
 			}
 			next += uint32(terms.PartCount())
@@ -87,6 +86,14 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 	summary := filing.summary(answers)
 	if row < 0 || summary.Leaf() != filing.hashes[0] {
 		return protocol.RowProof{}, errors.New("the batch does not match its filing")
+	}
+	if proved.OneSided() {
+		number := rowNumber((r.batches.after+1+r.number)*MaxBatch + uint64(row))
+		earlier, err := signedEarlierSide(r.records, first, &batch.Rows[row], number)
+		if err != nil {
+			return protocol.RowProof{}, err
+		}
+		provedEarlierSide = earlier.Obligation(net)
 	}
 	return protocol.RowProof{
 		Obligation:  proved,

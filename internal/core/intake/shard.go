@@ -23,13 +23,18 @@ const (
 	keyFiling      = 'f' // a batch's number: what became of its rows
 	keyModified    = 'h' // a Ref and a number: the trade's conditions after so many modifications
 	keyIdentity    = 'i' // an identity, short or whole: the row that saved it
+	keyCounterpart = 'j' // the number of a matched side without a trade id: that of the other
+	keySideRow     = 'k' // a side, short or long: the number of its row
 	keyLastingSide = 'l' // a side of a trade with a distant last day: its acknowledgement and its row
-	keyPair        = 'm' // the position of a matched trade: its earlier side
+	keyEarlierSide = 'm' // the position of a trade that was matched in version 1: its earlier side
 	keyInStretch   = 'n' // a stretch and a number: an obligation in it with a distant last day
+	keyPair        = 'p' // the position of a matched trade: its pair
 	keyRequest     = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout      = 'r' // a batch's number: where its rows are
-	keySide        = 's' // a side: its row
+	keySide        = 's' // a side of version 1: its row
+	keySidePage    = 'u' // a number: a page of unmatched sides
 	keyVersion     = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
+	keyCarriedSide = 'w' // the number of a side that waited at the switch from version 1: its signed row
 	keyCancelled   = 'x' // a Ref: when its cancellation was saved
 )
 
@@ -93,7 +98,7 @@ type Shard struct {
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}, matching: newMatching(), modifiedBy: modificationCounts{}}
+	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}, matching: newMatching(net.Original()), modifiedBy: modificationCounts{}}
 }
 
 // Reads implements machine.StateMachine.
@@ -124,8 +129,9 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			s.net = s.governance.Network()
 			s.cutUpTo(s.governance.Closed())
 			if cutoffMS := s.net.Cutoff(s.Open()).UnixMilli(); cutoffMS < s.matching.clockMS {
-				s.matching.turnBack(cutoffMS)
+				s.turnBack(cutoffMS)
 			}
+			s.carrySidesOver()
 			continue
 		}
 		if hash := e.Claim.Root; !s.Answered(hash) {
@@ -158,7 +164,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 	for s.closed < cycle {
 		s.cut()
 	}
-	s.matching.unmatched.expireBefore(s.matching.clockMS, 0)
+	s.releaseExpired(releasedPerCut)
 }
 
 func (s *Shard) cut() {
@@ -214,7 +220,7 @@ func (s *Shard) keyReplaced(row *Row, signedIn uint32) bool {
 	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(row.Buyer, signedIn) || s.net.KeyReplaced(row.Seller, signedIn))
 }
 
-// Busy implements machine.StateMachine. A shard's snapshot is small, but for its unmatched sides.
+// Busy implements machine.StateMachine. A shard's snapshot is small.
 func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.StateMachine.
@@ -232,7 +238,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
 	stretch := readStretchCounts(r)
-	sides := readMatching(r, ch.Network())
+	sides := readMatching(r, ch.Network(), s.records)
 	modifiedBy := readModificationCounts(r)
 	if err := r.Done(); err != nil {
 		return err

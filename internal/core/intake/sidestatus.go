@@ -1,9 +1,9 @@
 package intake
 
 import (
-	"maps"
-	"slices"
+	"iter"
 
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -32,18 +32,19 @@ func (s *Shard) FindSide(id *protocol.SideID) (status SideStatus) {
 		return status
 	}
 	row.Side = protocol.Side{From: id.From, Reference: id.Reference}
-	key := sideKeyOf(s.net, &row)
-	history, _ := s.historyOf(&row, key)
+	trail := trailOf(&row)
+	history, _ := s.historyOf(&row, trail)
 	if history.taken() {
 		status.Reason = protocol.SideExpired
 		status.Terms = history.first.Terms(s.net)
 		status.Tolerance = history.first.Side.Tolerance
 	}
-	if u := s.matching.unmatched.byKey[key]; s.live(u) {
-		status.Answer = s.unmatchedAnswer(&u.Row)
+	if s.waits(trail.waiting) {
+		u := s.matching.unmatched.at(trail.waiting)
+		status.Answer = s.unmatchedAnswer(&history.first, trail.slot)
 		status.Number = uint64(u.number)
 		status.ExpiresMS = u.expiresMS
-		status.CounterpartWithdrawn = u.counterpartWithdrawn && status.Differs == 0
+		status.CounterpartWithdrawn = u.marks&counterpartWithdrawn != 0 && status.Differs == 0
 	} else if history.ended() {
 		status.Answer = history.answer
 	}
@@ -71,41 +72,89 @@ type SideQuery struct {
 
 // ListSides returns a page of unmatched sides, and the place at which the next begins, if there is one.
 func (s *Shard) ListSides(q SideQuery) (page []protocol.SideID, next *SideCursor) {
-	byOther := s.matching.unmatched.sent[q.Member]
-	if q.Allegements {
-		byOther = s.matching.unmatched.alleged[q.Member]
+	read, next := s.PickSides(q)
+	return read(s.records), next
+}
+
+// PickSides is ListSides, but reads no disk. The function that it returns does, and needs only the shard's records, and so does not make the shard wait.
+func (s *Shard) PickSides(q SideQuery) (read func(machine.Records) []protocol.SideID, next *SideCursor) {
+	numbers, next := s.pickSides(q)
+	net, page := s.net, make([]protocol.SideID, len(numbers))
+	idOf := func(row Row) protocol.SideID { return new(row.Obligation(net)).SideID() }
+	if whole := s.matching.whole; whole != nil {
+		for i, number := range numbers {
+			page[i] = idOf(whole.row(number))
+		}
+		numbers = nil
 	}
-	for _, other := range slices.Sorted(maps.Keys(byOther)) {
-		if other < q.From.Other || q.OneOther && other > q.From.Other {
-			continue
+	return func(records machine.Records) []protocol.SideID {
+		for i, number := range numbers {
+			row, carried := carriedSide(records, number)
+			if !carried {
+				row = s.layouts.get(records, s.index, number.batch()).side(records, number.row(), false)
+			}
+			page[i] = idOf(row)
 		}
-		sides, live := byOther[other], 0
+		return page
+	}, next
+}
+
+func (s *Shard) pickSides(q SideQuery) (numbers []rowNumber, next *SideCursor) {
+	for other := q.From.Other; int(other) < len(s.net.Members) && (!q.OneOther || other == q.From.Other); other++ {
+		sender, counterparty := q.Member, other
+		if q.Allegements {
+			sender, counterparty = counterparty, sender
+		}
+		var from uint64
 		if other == q.From.Other {
-			start := sides.from(rowNumber(q.From.Number))
-			live = s.countLive(sides[:start], q.MostEach)
-			sides = sides[start:]
+			from = q.From.Number
 		}
-		for _, u := range sides {
+		live := s.countLive(s.between(sender, counterparty, 0), rowNumber(from), q.MostEach)
+		for u := range s.between(sender, counterparty, from) {
 			if q.MostEach > 0 && live >= q.MostEach {
 				break
 			}
 			if q.Limit == 0 {
-				return page, &SideCursor{Other: other, Number: uint64(u.number)}
+				return numbers, &SideCursor{Other: other, Number: uint64(u.number)}
 			}
 			q.Limit--
 			if s.live(u) {
 				live++
-				page = append(page, protocol.SideID{Identity: u.Identity(s.net), From: u.Side.From, Reference: u.Side.Reference})
+				numbers = append(numbers, u.number)
 			}
 		}
 	}
-	return page, nil
+	return numbers, nil
 }
 
-// countLive counts the live sides among some, up to a number.
-func (s *Shard) countLive(sides sideQueue, most int) (live int) {
-	for i := 0; i < len(sides) && live < most; i++ {
-		if s.live(sides[i]) {
+// between yields a sender's sides with one counterparty, from a number on.
+func (s *Shard) between(sender, counterparty protocol.Member, from uint64) iter.Seq[*unmatchedSide] {
+	return func(yield func(*unmatchedSide) bool) {
+		b := s.matching.unmatched
+		if int(sender) >= len(b.bySender) {
+			return
+		}
+		for u := range b.bySender[sender].from(b, SideCursor{Other: counterparty, Number: from}) {
+			if u.counterparty != counterparty || !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+// countLive counts the live sides that are older than one, up to a number. A page must be cheap however many there are, so
+// it gives up behind a very long run of expired ones. A short list may then have more than was asked for, and never fewer.
+func (s *Shard) countLive(sides iter.Seq[*unmatchedSide], before rowNumber, most int) (live int) {
+	if before == 0 {
+		return 0
+	}
+	looks := 2 * protocol.MaxUnmatchedSides
+	for u := range sides {
+		if u.number >= before || live >= most || looks == 0 {
+			break
+		}
+		looks--
+		if s.live(u) {
 			live++
 		}
 	}
@@ -115,13 +164,20 @@ func (s *Shard) countLive(sides sideQueue, most int) (live int) {
 // WaitingUnder says which parties have an unmatched side under a trade id, and in which terms those differ if both have.
 func (s *Shard) WaitingUnder(id *protocol.Identity) (from protocol.Party, differs protocol.TermSet) {
 	row, known := rowOfIdentity(s.net, id)
-	for _, party := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
-		if u := s.inSlot(&row, party); known && row.Venue == 0 && u != nil {
-			from |= party
-			differs = s.unmatchedAnswer(&u.Row).Differs
-		}
+	if !known || row.Venue != 0 {
+		return 0, 0
 	}
-	return from, differs
+	slot := slotOf(&row)
+	buyers, sellers := s.inSlot(&row, slot, protocol.BuyerParty), s.inSlot(&row, slot, protocol.SellerParty)
+	switch {
+	case buyers.handle != 0 && sellers.handle != 0:
+		return protocol.BothParties, s.mismatch(&sellers.Row, &buyers.Row)
+	case buyers.handle != 0:
+		return protocol.BuyerParty, 0
+	case sellers.handle != 0:
+		return protocol.SellerParty, 0
+	}
+	return 0, 0
 }
 
 // CancellationRequests says which parties have asked to cancel the trade that is saved under an identity, at a position.
@@ -142,4 +198,4 @@ func (s *Shard) CancellationRequests(id *protocol.Identity, first Ref) protocol.
 }
 
 // UnmatchedSides returns how many sides the shard has in memory.
-func (s *Shard) UnmatchedSides() int { return len(s.matching.unmatched.byKey) }
+func (s *Shard) UnmatchedSides() int { return s.matching.unmatched.len() }

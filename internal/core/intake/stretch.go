@@ -103,7 +103,7 @@ func (s *Shard) countInStretch(row *Row, part int, lasting bool) {
 	}
 	o := LastingObligation{Row: *row, Index: uint32(s.saved), Part: part, BuyersBefore: buyers, SellersBefore: sellers, VenuesBefore: venues}
 	if row.OneSided() {
-		o.EarlierReference = EarlierSide(s.records, Ref{Cycle: s.Open(), Index: uint32(s.saved - part)}).Side.Reference
+		o.EarlierReference = pairAt(s.records, Ref{Cycle: s.Open(), Index: uint32(s.saved - part)}, row).Reference
 	}
 	s.records.Put(lastingObligationKey(s.Open(), o.Index, s.stretch.lasting), o.append(nil))
 	s.stretch.lasting++

@@ -107,8 +107,8 @@ type market struct {
 
 const marketMembers = 600
 
-func newMarket() *market {
-	m := &market{net: cast.New(cast.DefaultLimits, cast.WithSize(marketMembers, 10)).Net, records: machine.Memory{}}
+func newMarket(edits ...func(*protocol.Genesis)) *market {
+	m := &market{net: cast.New(slices.Insert(edits, 0, cast.DefaultLimits, cast.WithSize(marketMembers, 10))...).Net, records: machine.Memory{}}
 	m.Shard = intake.NewShard(m.net, 0, m.records)
 	return m
 }

@@ -1,11 +1,10 @@
 package intake
 
 import (
-	"cmp"
-	"container/heap"
-	"maps"
-	"slices"
+	"crypto/sha256"
+	"math/bits"
 
+	"korvane.example/korvane/internal/base/scatter"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -18,278 +17,311 @@ const (
 	queuesPerBand = 256
 )
 
-// An unmatchedSide is a side that waits for its counterpart.
+// A place is where a side waits for its counterpart: the hash of its identity if it has a trade id, and else of its band. Only a
+// sender's own places with one counterparty are compared, and a row is read before it is matched. So whoever finds two that collide misleads nobody else.
+type place [14]byte
+
+func placeOf(text []byte) place {
+	hash := sha256.Sum256(text)
+	return place(hash[:])
+}
+
+func (r *Row) appendIdentity(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.TradeDate), r.Buyer), r.Seller), r.TradeID)
+}
+
+func slotOf(row *Row) place { return placeOf(row.appendIdentity(make([]byte, 0, 96))) }
+
+// bandOf names one party's band of sides like this one. It has some of the party's key, so that a former key's sides stand in nobody's way.
+func bandOf(net *protocol.Network, row *Row, from protocol.Party, signedIn uint32, cash uint64) place {
+	key := net.MemberKeyAt(row.member(from), signedIn).Bytes()
+	b := append(row.appendIdentity(make([]byte, 0, 96)), key[:8]...)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, row.Security), row.Quantity), cash/bandWidth)
+	return placeOf(row.Timing.AppendTiming(append(b, row.Shape)))
+}
+
+// A handle says where in memory an unmatched side is, or is 0. It differs between replicas.
+type handle uint32
+
+// A spot is one party's side of a place.
+type spot struct {
+	sender, counterparty protocol.Member
+	place                place
+	from                 protocol.Party
+}
+
+func spotOf(row *Row, from protocol.Party, p place) spot {
+	return spot{sender: row.member(from), counterparty: row.member(from.Other()), place: p, from: from}
+}
+
+// An unmatchedSide is all that memory has of a side that waits for its counterpart. The rest is in its batch.
 type unmatchedSide struct {
-	Row
-	key      sideKey
-	number   rowNumber // which gives its age
-	signedIn uint32
+	number rowNumber // which gives its age, and finds its row
 	// expiresMS is the latest cut-off of a cycle for which it can be matched.
 	expiresMS int64
-	// counterpartWithdrawn says that an opposite side with its trade id has been withdrawn while it waited.
-	counterpartWithdrawn bool
-	// expired says that its time is over, so that it counts against no quota while it waits to be dropped.
-	expired   bool
-	heapIndex int
+	spot
+	date     protocol.Date
+	signedIn uint32
+	// cash is counted from the start of its band. With the tolerance it picks a queue.
+	cash, tolerance uint16
+
+	// A queue is a ring. Only its oldest side is in a bucket's chain.
+	older, younger, chained handle
+	inHeap                  uint32
+	inPage                  uint16
+	marks                   sideMarks
 }
 
-// A sideQueue has sides in order of age.
-type sideQueue []*unmatchedSide
+// sideMarks are all that can change in a side while it waits.
+type sideMarks uint8
 
-// from returns the index of the first side that is no older than a number.
-func (q sideQueue) from(number rowNumber) int {
-	i, _ := slices.BinarySearchFunc(q, number, func(u *unmatchedSide, number rowNumber) int { return cmp.Compare(u.number, number) })
-	return i
+const (
+	counterpartWithdrawn sideMarks = 1 << iota // An opposite side with its trade id has been withdrawn.
+	released                                   // Its time is over, and it counts against no quota while it waits to be dropped.
+)
+
+const slabSides = 1 << 10
+
+// unmatchedSides is all the unmatched sides of a shard, in arrays without pointers. No answer depends on a handle, or on the order of a chain or a heap.
+type unmatchedSides struct {
+	slabs      []*[slabSides]unmatchedSide
+	last, free handle // The free ones are chained.
+	// buckets grows by one at a time, so no batch waits for millions of sides to be hashed again.
+	buckets []handle
+
+	pages    sidePages
+	bySender []sideList
+	// Each side is in one of these heaps, by whether it is released.
+	counted, released expiryHeap
 }
 
-func (q sideQueue) without(u *unmatchedSide) sideQueue {
-	i := q.from(u.number)
-	if i == 0 {
-		q[0] = nil
-		return q[1:]
-	}
-	return slices.Delete(q, i, i+1)
-}
-
-// A slot is the place of one party's side under a trade id, or under none.
-type slot struct {
-	date          protocol.Date
-	buyer, seller protocol.Member
-	tradeID       string
-	from          protocol.Party
-}
-
-func slotOf(row *Row, from protocol.Party) slot {
-	return slot{date: row.TradeDate, buyer: row.Buyer, seller: row.Seller, tradeID: row.TradeID, from: from}
-}
-
-// A band is one party's sides without a trade id, whose terms are equal but for cash that is about the same.
-type band struct {
-	slot
-	security protocol.Asset
-	terms    protocol.Terms // with the cash divided by bandWidth
-}
-
-func bandOf(row *Row, from protocol.Party) band {
-	b := band{slot: slotOf(row, from), security: row.Security, terms: row.amounts()}
-	b.terms.Cash /= bandWidth
+func newUnmatchedSides() *unmatchedSides {
+	b := &unmatchedSides{buckets: make([]handle, 1)}
+	b.counted.of = b
+	b.released.of = b
+	b.pages = sidePages{of: b, all: []*sidePage{{}}}
 	return b
 }
 
-// An amountQueue is the sides of a band that have the same cash and tolerance.
-type amountQueue struct {
-	cash, tolerance uint64
-	sides           sideQueue
+func (b *unmatchedSides) at(h handle) *unmatchedSide { return &b.slabs[h/slabSides][h%slabSides] }
+
+func (b *unmatchedSides) len() int { return b.counted.Len() + b.released.Len() }
+
+// bucket returns the start of a spot's chain, by linear hashing.
+func (b *unmatchedSides) bucket(s *spot) *handle {
+	mask := uint64(1)<<bits.Len(uint(len(b.buckets)-1)) - 1
+	i := scatter.Hash(s.place[:]) & mask
+	if i >= uint64(len(b.buckets)) {
+		i &= mask >> 1
+	}
+	return &b.buckets[i]
 }
 
-func queueFor(queues []amountQueue, row *Row) int {
-	return slices.IndexFunc(queues, func(q amountQueue) bool { return q.cash == row.Cash && q.tolerance == row.Side.Tolerance })
-}
-
-// A sideDirectory has, for each member, the sides that it has with each other member.
-type sideDirectory map[protocol.Member]map[protocol.Member]sideQueue
-
-func (d sideDirectory) set(member, other protocol.Member, sides sideQueue) {
-	switch {
-	case len(sides) > 0 && d[member] == nil:
-		d[member] = map[protocol.Member]sideQueue{other: sides}
-	case len(sides) > 0:
-		d[member][other] = sides
-	case len(d[member]) > 1:
-		delete(d[member], other)
-	default:
-		delete(d, member)
+func (b *unmatchedSides) addBucket() {
+	parent := len(b.buckets) - 1<<(bits.Len(uint(len(b.buckets)))-1)
+	h := b.buckets[parent]
+	b.buckets[parent] = 0
+	b.buckets = append(b.buckets, 0)
+	for h != 0 {
+		u := b.at(h)
+		first, next := b.bucket(&u.spot), u.chained
+		u.chained = *first
+		*first = h
+		h = next
 	}
 }
 
-// An expiryHeap has the side that expires first on top, and of several the oldest.
-type expiryHeap []*unmatchedSide
-
-func (h expiryHeap) Len() int { return len(h) }
-
-func (h expiryHeap) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].expiresMS, h[j].expiresMS), cmp.Compare(h[i].number, h[j].number)) < 0
-}
-
-func (h expiryHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex = i
-	h[j].heapIndex = j
-}
-
-func (h *expiryHeap) Push(side any) {
-	u := side.(*unmatchedSide)
-	u.heapIndex = len(*h)
-	*h = append(*h, u)
-}
-
-func (h *expiryHeap) Pop() any {
-	last := len(*h) - 1
-	u := (*h)[last]
-	*h = slices.Delete(*h, last, last+1)
-	return u
-}
-
-// unmatchedSides is all the unmatched sides of a shard. No answer depends on the order of a map, of the heap, or of a band's queues.
-type unmatchedSides struct {
-	byKey  map[sideKey]*unmatchedSide
-	bySlot map[slot]*unmatchedSide // those with a trade id
-	bands  map[band][]amountQueue  // the others
-	// sent is by sender and then by counterparty, and alleged has the same queues the other way round.
-	sent, alleged sideDirectory
-	expiry        expiryHeap
-	// These count the sides that have not expired, by sender and in all.
-	count      map[protocol.Member]int
-	countInAll int
-}
-
-func newUnmatchedSides() unmatchedSides {
-	return unmatchedSides{
-		byKey: map[sideKey]*unmatchedSide{}, bySlot: map[slot]*unmatchedSide{}, bands: map[band][]amountQueue{},
-		sent: sideDirectory{}, alleged: sideDirectory{}, count: map[protocol.Member]int{},
+// queues yields the oldest side of each queue in a spot.
+func (b *unmatchedSides) queues(s spot) func(func(handle, *unmatchedSide) bool) {
+	return func(yield func(handle, *unmatchedSide) bool) {
+		for h := *b.bucket(&s); h != 0; h = b.at(h).chained {
+			if u := b.at(h); u.spot == s && !yield(h, u) {
+				return
+			}
+		}
 	}
 }
 
-// add takes a side that is younger than all others between its sender and its counterparty.
-func (b *unmatchedSides) add(u *unmatchedSide) {
-	b.byKey[u.key] = u
-	b.count[u.sender()]++
-	b.countInAll++
-	b.list(u, append(b.sent[u.sender()][u.counterparty()], u))
-	heap.Push(&b.expiry, u)
-	if u.TradeID != "" {
-		b.bySlot[slotOf(&u.Row, u.Side.From)] = u
-		return
+// inSlot returns the side that waits under a trade id, or 0.
+func (b *unmatchedSides) inSlot(s spot) handle {
+	for h := range b.queues(s) {
+		return h
 	}
-	key := bandOf(&u.Row, u.Side.From)
-	queues := b.bands[key]
-	if i := queueFor(queues, &u.Row); i >= 0 {
-		queues[i].sides = append(queues[i].sides, u)
+	return 0
+}
+
+// linkTo returns the link of a chain that leads to a side's queue, or the chain's end.
+func (b *unmatchedSides) linkTo(u *unmatchedSide) *handle {
+	link := b.bucket(&u.spot)
+	for *link != 0 {
+		oldest := b.at(*link)
+		if oldest.spot == u.spot && oldest.cash == u.cash && oldest.tolerance == u.tolerance {
+			break
+		}
+		link = &oldest.chained
+	}
+	return link
+}
+
+func (b *unmatchedSides) allocate() handle {
+	if h := b.free; h != 0 {
+		b.free = b.at(h).chained
+		return h
+	}
+	b.last++
+	if int(b.last/slabSides) == len(b.slabs) {
+		b.slabs = append(b.slabs, new([slabSides]unmatchedSide))
+	}
+	if len(b.buckets) < int(b.last) {
+		b.addBucket()
+	}
+	return b.last
+}
+
+// add takes a side that is younger than all others.
+func (b *unmatchedSides) add(side unmatchedSide) handle {
+	h := b.link(side)
+	b.pages.add(h)
+	return h
+}
+
+// link is add, but leaves the side out of the pages.
+func (b *unmatchedSides) link(side unmatchedSide) handle {
+	h := b.allocate()
+	u := b.at(h)
+	*u = side
+	if link := b.linkTo(u); *link == 0 {
+		*link = h
+		u.older = h
+		u.younger = h
 	} else {
-		b.bands[key] = append(queues, amountQueue{cash: u.Cash, tolerance: u.Side.Tolerance, sides: sideQueue{u}})
+		u.younger = *link
+		u.older = b.at(*link).older
+		b.at(u.older).younger = h
+		b.at(u.younger).older = h
+	}
+	if missing := int(u.sender) + 1 - len(b.bySender); missing > 0 {
+		b.bySender = append(b.bySender, make([]sideList, missing)...)
+	}
+	b.bySender[u.sender].add(b, h)
+	b.count(h)
+	return h
+}
+
+func (b *unmatchedSides) count(h handle) {
+	if u := b.at(h); u.marks&released != 0 {
+		b.released.add(h)
+	} else {
+		b.counted.add(h)
+		b.bySender[u.sender].counted++
 	}
 }
 
-func (b *unmatchedSides) list(u *unmatchedSide, sides sideQueue) {
-	b.sent.set(u.sender(), u.counterparty(), sides)
-	b.alleged.set(u.counterparty(), u.sender(), sides)
-}
-
-func (b *unmatchedSides) expire(u *unmatchedSide) {
-	if !u.expired {
-		u.expired = true
-		b.count[u.sender()]--
-		b.countInAll--
+func (b *unmatchedSides) uncount(u *unmatchedSide) {
+	if u.marks&released != 0 {
+		b.released.remove(u)
+	} else {
+		b.counted.remove(u)
+		b.bySender[u.sender].counted--
 	}
 }
 
-// expireBefore frees the room of the sides whose time ends before a cut-off, from a place in the heap down. They stay in
+func (b *unmatchedSides) mark(u *unmatchedSide, mark sideMarks) {
+	u.marks |= mark
+	page := b.pages.all[b.pages.index(u.number)]
+	page.marked = true
+	page.encoded = nil
+}
+
+// release frees the room of up to so many sides whose time ends before a cut-off. They stay in
 // memory, which still does not grow: while any is left, each batch drops more of them than it has rows.
-func (b *unmatchedSides) expireBefore(cutoffMS int64, place int) {
-	if place < len(b.expiry) && b.expiry[place].expiresMS < cutoffMS {
-		b.expire(b.expiry[place])
-		b.expireBefore(cutoffMS, 2*place+1)
-		b.expireBefore(cutoffMS, 2*place+2)
+func (b *unmatchedSides) release(cutoffMS int64, most int) {
+	for ; most > 0 && b.counted.Len() > 0 && b.at(b.counted.sides[0]).expiresMS < cutoffMS; most-- {
+		h := b.counted.sides[0]
+		b.uncount(b.at(h))
+		b.mark(b.at(h), released)
+		b.count(h)
 	}
 }
 
-func (b *unmatchedSides) remove(u *unmatchedSide) {
-	delete(b.byKey, u.key)
-	b.expire(u)
-	b.list(u, b.sent[u.sender()][u.counterparty()].without(u))
-	heap.Remove(&b.expiry, u.heapIndex)
-	if u.TradeID != "" {
-		delete(b.bySlot, slotOf(&u.Row, u.Side.From))
-		return
+func (b *unmatchedSides) remove(h handle) {
+	u := b.at(h)
+	b.uncount(u)
+	b.bySender[u.sender].remove(b, u)
+	b.pages.remove(u)
+	switch link := b.linkTo(u); {
+	case u.younger == h:
+		*link = u.chained
+	case *link == h:
+		*link = u.younger
+		b.at(u.younger).chained = u.chained
 	}
-	key := bandOf(&u.Row, u.Side.From)
-	queues := b.bands[key]
-	i := queueFor(queues, &u.Row)
-	queues[i].sides = queues[i].sides.without(u)
-	switch {
-	case len(queues[i].sides) > 0:
-	case len(queues) > 1:
-		b.bands[key] = slices.Delete(queues, i, i+1)
-	default:
-		delete(b.bands, key)
-	}
+	b.at(u.older).younger = u.younger
+	b.at(u.younger).older = u.older
+	*u = unmatchedSide{chained: b.free}
+	b.free = h
 }
 
-// opposite returns the side that a side without a trade id takes, or nil. Of those that it matches, that is the
-// one with the nearest cash if byCash is set, and then the oldest.
-func (b *unmatchedSides) opposite(row *Row, byCash bool) (best *unmatchedSide) {
+// opposite returns the side that a side without a trade id takes, or 0, and its cash. Of those that it
+// matches, that is the one with the nearest cash if the rules go by that, and then the oldest.
+func (b *unmatchedSides) opposite(net *protocol.Network, row *Row) (best handle, bestCash uint64) {
 	var bestGap uint64
-	key := bandOf(row, row.Side.From.Other())
+	from, byCash := row.Side.From.Other(), net.MatchesNearestCash()
 	lowest := row.Cash - min(row.Cash, protocol.MaxTolerance)
-	for number := lowest / bandWidth; number <= (row.Cash+protocol.MaxTolerance)/bandWidth; number++ {
-		key.terms.Cash = number
-		for _, q := range b.bands[key] {
-			gap := max(q.cash, row.Cash) - min(q.cash, row.Cash)
-			near := gap <= max(q.tolerance, row.Side.Tolerance)
+	for start := lowest - lowest%bandWidth; start <= row.Cash+protocol.MaxTolerance; start += bandWidth {
+		for h, u := range b.queues(spotOf(row, from, bandOf(net, row, from, net.ConfigVersion, start))) {
+			cash := start + uint64(u.cash)
+			gap := max(cash, row.Cash) - min(cash, row.Cash)
+			h = b.byPresentKey(net, h)
+			near := h != 0 && gap <= max(uint64(u.tolerance), row.Side.Tolerance)
 			if !byCash {
 				gap = 0
 			}
-			if near && (best == nil || gap < bestGap || gap == bestGap && q.sides[0].number < best.number) {
-				best = q.sides[0]
+			if near && (best == 0 || gap < bestGap || gap == bestGap && b.at(h).number < b.at(best).number) {
+				best = h
+				bestCash = cash
 				bestGap = gap
 			}
 		}
 	}
-	return best
+	return best, bestCash
 }
 
-// room returns how many more sides like this one its sender may surely have under a quota.
-func (b *unmatchedSides) room(row *Row, q quota) int64 {
-	own := int64(b.count[row.sender()])
-	room := min(q.limit-own, q.total.Room(int64(b.countInAll), own))
-	if row.TradeID != "" {
-		return room
-	}
-	if queues := b.bands[bandOf(row, row.Side.From)]; queueFor(queues, row) < 0 {
-		return min(room, int64(queuesPerBand-len(queues)))
-	}
-	return room
-}
-
-func (b *unmatchedSides) append(to []byte) []byte {
-	to = wire.AppendUint(to, len(b.byKey))
-	row := make([]byte, 0, 320)
-	for _, sender := range slices.Sorted(maps.Keys(b.sent)) {
-		for _, counterparty := range slices.Sorted(maps.Keys(b.sent[sender])) {
-			for _, u := range b.sent[sender][counterparty] {
-				to = wire.AppendInt(wire.AppendUint(wire.AppendUint(to, u.number), u.signedIn), u.expiresMS)
-				to = wire.AppendBytes(wire.AppendBool(to, u.counterpartWithdrawn), u.appendSigned(row[:0]))
-			}
+// byPresentKey returns the oldest side of a queue whose key is not replaced, or 0. It passes any only if a member has just gone back to a former key.
+func (b *unmatchedSides) byPresentKey(net *protocol.Network, oldest handle) handle {
+	h := oldest
+	for b.at(h).keyReplaced(net) {
+		h = b.at(h).younger
+		if h == oldest {
+			return 0
 		}
 	}
-	return to
+	return h
 }
 
-// listedBefore reports whether a snapshot has a side before another.
-func (u *unmatchedSide) listedBefore(other *unmatchedSide) bool {
-	return cmp.Or(cmp.Compare(u.sender(), other.sender()), cmp.Compare(u.counterparty(), other.counterparty()), cmp.Compare(u.number, other.number)) < 0
+func (u *unmatchedSide) keyReplaced(net *protocol.Network) bool {
+	return u.signedIn != net.ConfigVersion && net.KeyReplaced(u.sender, u.signedIn)
 }
 
-func readUnmatchedSides(r *wire.Reader, net *protocol.Network) unmatchedSides {
-	b := newUnmatchedSides()
-	var last *unmatchedSide
-	for range r.Count(minRowSize) {
-		u := &unmatchedSide{
-			number:               rowNumber(r.Uint()),
-			signedIn:             r.Uint32(),
-			expiresMS:            r.Int(),
-			counterpartWithdrawn: r.Bool(),
+// queuesLeft returns how many more queues a band may have, unless it has one for such a side already.
+func (b *unmatchedSides) queuesLeft(band spot, row *Row) (left int64, needsOne bool) {
+	left = queuesPerBand
+	for _, u := range b.queues(band) {
+		if uint64(u.cash) == row.Cash%bandWidth && uint64(u.tolerance) == row.Side.Tolerance {
+			return 0, false
 		}
-		row, err := wire.Parse(r.Bytes(), readSigned)
-		if err != nil || !row.named(net) {
-			r.Require(false)
-			break
-		}
-		u.Row = row
-		u.key = sideKeyOf(net, &u.Row)
-		r.Require(b.byKey[u.key] == nil && (last == nil || last.listedBefore(u)))
-		b.add(u)
-		last = u
+		left--
 	}
-	return b
+	return left, true
+}
+
+// waitingAs returns what memory is to have of a side, but for its number and its expiry. The slot matters only if the side has a trade id.
+func waitingAs(net *protocol.Network, row *Row, slot place, signedIn uint32) unmatchedSide {
+	u := unmatchedSide{spot: spotOf(row, row.Side.From, slot), date: row.TradeDate, signedIn: signedIn}
+	if row.TradeID == "" {
+		u.place = bandOf(net, row, u.from, signedIn, row.Cash)
+		u.cash = uint16(row.Cash % bandWidth)
+		u.tolerance = uint16(row.Side.Tolerance)
+	}
+	return u
 }

@@ -112,7 +112,7 @@ func eachSaved(net *protocol.Network, records machine.Records, filing intake.Fil
 		row.BuyerReference = ""
 		row.SellerReference = ""
 		if o.OneSided() {
-			row.completePair(o, intake.EarlierSide(records, row.Ref))
+			row.noteReferences(o, o.Complete(records, row.Ref))
 		}
 		row.TradeDate = o.TradeDate
 		row.TradeID = o.TradeID
@@ -127,12 +127,6 @@ func eachSaved(net *protocol.Network, records machine.Records, filing intake.Fil
 		}
 	}
 	return nil
-}
-
-// completePair makes the later side of a pair into its trade, and notes both references.
-func (r *Row) completePair(later *intake.Row, earlier intake.Row) {
-	later.Complete(&earlier)
-	r.noteReferences(later, earlier.Side.Reference)
 }
 
 func (r *Row) noteReferences(later *intake.Row, earlier string) {

@@ -11,7 +11,9 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/feed"
 	"korvane.example/korvane/protocol"
 )
 
@@ -124,13 +126,18 @@ func (s sideService) ListSides(ctx context.Context, request *pb.ListSidesRequest
 		Member: member, Allegements: request.Allegements, OneOther: request.OneOther, MostEach: int(request.MostEach), Limit: api.SidesPerPage,
 		From: intake.SideCursor{Other: protocol.Member(request.From.GetOther()), Number: request.From.GetNumber()},
 	}
-	var page []protocol.SideID
+	var read func(machine.Records) []protocol.SideID
 	var next *intake.SideCursor
 	err = s.ReadCores.Do(ctx, request.Pass.Member, func() {
-		d.shard.View(func(shard *intake.Shard) { page, next = shard.ListSides(query) })
+		d.shard.View(func(shard *intake.Shard) { read, next = shard.PickSides(query) })
 	})
 	if err != nil {
 		return nil, err
+	}
+	var page []protocol.SideID
+	err = s.set.readBatches(ctx, d, s.ReadCores, request.Pass.Member, func(records machine.Records, _ feed.Batches) { page = read(records) })
+	if err != nil {
+		return nil, api.Error(protocol.NotReady) // The sides have expired and been archived meanwhile, or the caller has gone.
 	}
 	response := new(pb.ListSidesResponse)
 	for _, id := range page {

@@ -60,7 +60,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/exposure.go", "buyerOver := !bought.within(buyer.limits.Cash)", "buyerOver := false"},
 		},
 		"is matched from a side that was withdrawn or matched before": {
-			{"../../core/intake/matching.go", "s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
+			{"../../core/intake/matching.go", "s.end(trail.waiting, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
 		},
 		"is acknowledged with terms on which its sides do not agree": {
 			{"../../core/intake/unmatched.go", "near && (best", "(near || true) && (best"},

@@ -1,0 +1,265 @@
+package intake
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/hashes"
+)
+
+// A side's only copy is in its batch. An index maps its id to the first row that had an effect under it, by short and long keys as for
+// identities. The side that completes a pair under a trade id is left out, since the index of identities leads to it.
+//
+// A matched side's answer follows from its counterpart's row. Any other answer that a side has for good is in a record
+// under its long key. A side that has neither is unmatched if it is in memory, and has expired if it is not.
+
+// A sideKey is a side's trade date, and 160 bits of the hash of its id.
+type sideKey [4 + 20]byte
+
+func sideKeyOf(net *protocol.Network, row *Row) (key sideKey) {
+	id := protocol.SideID{Identity: row.Identity(net), From: row.Side.From, Reference: row.Side.Reference}
+	hash := sha256.Sum256(id.Append(make([]byte, 0, 320)))
+	binary.BigEndian.PutUint32(key[:], uint32(row.TradeDate))
+	copy(key[4:], hash[:])
+	return key
+}
+
+func (k sideKey) record(kind byte) []byte { return append([]byte{kind}, k[:]...) }
+
+// appendOwnName appends what makes a row's identity into a side's id.
+func (r *Row) appendOwnName(b []byte) []byte {
+	return append(append(b, byte(r.Side.From)), r.Side.Reference...)
+}
+
+func (r *Row) sameSideID(other *Row) bool {
+	return r.sameIdentity(other) && r.Side.From == other.Side.From && r.Side.Reference == other.Side.Reference
+}
+
+func shortSideKey(date protocol.Date, id protocol.Hash) shortKey {
+	key := shortKeyOf(date, id)
+	key[0] = keySideRow
+	return key
+}
+
+// A sideTrail is how to find what there is of the side that a row names.
+type sideTrail struct {
+	short shortKey
+	slot  place
+	// unseen says that the short key is surely not in the index, and unsaved that the identity is not.
+	unseen, unsaved bool
+
+	// historyOf sets the rest. Indexed says that the index has the id, and crowded that its short key belongs to another.
+	indexed, crowded bool
+	waiting          handle
+}
+
+func trailOf(row *Row) *sideTrail {
+	id := sha256.Sum256(row.appendOwnName(row.appendIdentity(make([]byte, 0, 160))))
+	return &sideTrail{short: shortSideKey(row.TradeDate, id), slot: slotOf(row)}
+}
+
+// screenedSides has the trails of the one-sided rows of the batch that is being answered. Its buffers serve the next batch too.
+type screenedSides struct {
+	trails []sideTrail
+	next   int
+	// indexed has the short keys that this batch has put in the index.
+	indexed map[shortKey]struct{}
+	// relied says that the batch is the only copy of a side.
+	relied bool
+
+	text, keys, scratch []byte
+	messages            [][]byte
+	sums                []protocol.Hash
+}
+
+// screenSides hashes a batch's one-sided rows together, and asks the records about them all at once.
+func (s *Shard) screenSides(rows []Row) {
+	c := &s.matching.screened
+	*c = screenedSides{trails: c.trails[:0], indexed: c.indexed, text: c.text[:0], keys: c.keys[:0], scratch: c.scratch, messages: c.messages[:0], sums: c.sums[:0]}
+	for i := range rows {
+		if row := &rows[i]; row.OneSided() {
+			start := len(c.text)
+			identity := row.appendIdentity(c.text)
+			c.text = row.appendOwnName(identity)
+			c.messages = append(c.messages, identity[start:], c.text[start:])
+		}
+	}
+	if len(c.messages) == 0 {
+		return
+	}
+	clear(c.indexed)
+	c.sums = slices.Grow(c.sums, len(c.messages))[:len(c.messages)]
+	hashes.SumAll(c.sums, c.messages)
+	for i := range rows {
+		if rows[i].OneSided() {
+			sums := c.sums[2*len(c.trails):]
+			trail := sideTrail{slot: place(sums[0][:]), short: shortSideKey(rows[i].TradeDate, sums[1])}
+			c.trails = append(c.trails, trail)
+			c.keys = append(c.keys, trail.short[:]...)
+		}
+	}
+	for i, maybe := range s.records.MayHave(c.keys, shortKeySize) {
+		c.trails[i].unseen = !maybe
+	}
+}
+
+// nextTrail returns the trail of the batch's next one-sided row.
+func (c *screenedSides) nextTrail(unsaved bool) *sideTrail {
+	trail := &c.trails[c.next]
+	c.next++
+	_, indexed := c.indexed[trail.short]
+	trail.unseen = trail.unseen && !indexed
+	trail.unsaved = unsaved
+	return trail
+}
+
+// A sideHistory is what the records have of a side.
+type sideHistory struct {
+	first  Row             // the side as it was taken
+	answer protocol.Answer // which it has for good
+	// These are the cycles in which it was taken and ended, or 0 if it was not.
+	takenIn, endedIn uint64
+}
+
+func (h *sideHistory) taken() bool { return h.takenIn != 0 }
+func (h *sideHistory) ended() bool { return h.endedIn != 0 }
+
+func (h *sideHistory) matched(cycle uint64, m protocol.Match) {
+	h.endedIn = cycle
+	h.answer = protocol.Answer{Cycle: cycle, Match: m}
+}
+
+// historyOf returns the history of the side that a row names, unless it is forgotten.
+func (s *Shard) historyOf(row *Row, trail *sideTrail) (h sideHistory, remembered bool) {
+	m := &s.matching
+	copied := m.whole != nil || row.TradeDate <= m.copiedUntil
+	if trail.unseen && (trail.unsaved || row.TradeID == "") && !copied && !s.Forgotten(row.TradeDate) {
+		return h, true
+	}
+	key := sideKeyOf(s.net, row)
+	if s.Forgotten(row.TradeDate) {
+		return s.lastingSide(key)
+	}
+	if copied {
+		h.first, _ = machine.Lookup(s.records, key.record(keySide), func(r *wire.Reader) Row {
+			h.takenIn = r.Uint()
+			return readAlone(r)
+		})
+	}
+	var number rowNumber
+	switch {
+	case m.whole != nil:
+		number = m.whole.numbers[key]
+	case h.taken():
+		number = s.numberUnder(key.record(keySideRow))
+	default:
+		number = s.findInIndex(row, key, trail, &h)
+	}
+	if number != 0 {
+		trail.waiting = m.unmatched.pages.find(number)
+	}
+	if trail.waiting != 0 || m.whole == nil && s.findMatch(row, number, trail, &h) || !copied && !trail.indexed {
+		return h, true
+	}
+	h.answer, _ = machine.Lookup(s.records, key.record(keySideEnd), func(r *wire.Reader) protocol.Answer {
+		h.endedIn = r.Uint()
+		return readAnswer(r)
+	})
+	return h, true
+}
+
+// numberUnder returns the number of a row that a record has, or 0.
+func (s *Shard) numberUnder(key []byte) rowNumber {
+	number, _ := machine.Lookup(s.records, key, (*wire.Reader).Uint)
+	return rowNumber(number)
+}
+
+// findInIndex returns the number of the row that the index has for a side, unless that is only a withdrawal.
+func (s *Shard) findInIndex(row *Row, key sideKey, trail *sideTrail, h *sideHistory) rowNumber {
+	for _, record := range [...][]byte{slices.Clone(trail.short[:]), key.record(keySideRow)} {
+		number := s.numberUnder(record)
+		if number == 0 {
+			break
+		}
+		first, cycle := s.sideInBatch(number, false)
+		if !first.sameSideID(row) {
+			trail.crowded = true
+			continue
+		}
+		trail.indexed = true
+		if first.Side.Withdraw {
+			break
+		}
+		h.first = first
+		h.takenIn = cycle
+		return number
+	}
+	return 0
+}
+
+// findMatch completes the history of a side that does not wait, if it is one of a pair. Its number is 0 unless it is known to be taken.
+func (s *Shard) findMatch(row *Row, number rowNumber, trail *sideTrail, h *sideHistory) (found bool) {
+	var other rowNumber
+	switch {
+	case row.TradeID != "" && !trail.unsaved:
+		earlier := s.searchFor(row)
+		later := &earlier.trade
+		if !earlier.found || !later.OneSided() {
+			return false
+		}
+		if later.sameSideID(row) && later.pair.distance != 0 {
+			h.first = later.Row
+			h.first.Cash = later.pair.laterCash
+			h.takenIn = later.cycle
+			h.matched(later.cycle, later.pair.Match)
+			return true
+		}
+		if later.pair.distance != 0 && later.number-later.pair.distance == number {
+			other = later.number
+		}
+	case row.TradeID == "" && number != 0:
+		other = s.numberUnder(numberKey(keyCounterpart, uint64(number)))
+	}
+	if other == 0 {
+		return false
+	}
+	counterpart, carried := carriedSide(s.records, other)
+	var cycle uint64
+	if !carried {
+		counterpart, cycle = s.sideInBatch(other, true)
+	}
+	h.matched(max(cycle, h.takenIn), new(h.first.Obligation(s.net)).MatchWith(new(counterpart.Obligation(s.net))))
+	return true
+}
+
+// take records that a row is the first to have an effect under its side's id.
+func (s *Shard) take(trail *sideTrail, row *Row, number rowNumber) {
+	c := &s.matching.screened
+	c.scratch = wire.AppendUint(c.scratch[:0], number)
+	switch {
+	case s.matching.whole != nil && row.Side.Withdraw, trail.indexed:
+	case s.matching.whole != nil:
+		s.records.Put(sideKeyOf(s.net, row).record(keySide), row.append(wire.AppendUint(nil, s.Open()), 0))
+	case trail.crowded:
+		c.relied = true
+		s.records.Put(sideKeyOf(s.net, row).record(keySideRow), c.scratch)
+	default:
+		c.relied = true
+		c.indexed[trail.short] = struct{}{}
+		s.records.Put(trail.short[:], c.scratch)
+	}
+}
+
+// end gives a side the answer that it has for good. If that is an acknowledgement, its trade must have been saved.
+func (s *Shard) end(waiting handle, side *Row, answer protocol.Answer) {
+	key := sideKeyOf(s.net, side)
+	s.records.Put(key.record(keySideEnd), appendAnswer(answer, wire.AppendUint(nil, s.Open())))
+	s.keepSideIfLasting(key, side, answer)
+	if waiting != 0 {
+		s.drop(waiting)
+	}
+}
