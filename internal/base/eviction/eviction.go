@@ -1,4 +1,4 @@
-// Package eviction bounds the connections and calls of parties that have not shown who they are, or do not read their answers.
+// Package eviction bounds the connections and calls of parties that have not shown who they are, or hold more than others.
 package eviction
 
 import (
@@ -11,13 +11,10 @@ import (
 // with the oldest place loses it. Whoever comes and stays idle therefore cannot keep a newcomer out.
 type Pool struct {
 	limit int
-	// grace is how much weight must have joined after a place before it is no longer new.
-	grace int
 
 	mu     sync.Mutex
 	weight int
 	joins  uint64
-	joined uint64 // the weight of all places that have ever joined
 	owners map[string]*owner
 }
 
@@ -34,7 +31,6 @@ type Place struct {
 	// Evict must not block. It is never called once Leave has returned.
 	Evict   func()
 	turn    uint64 // when it last joined
-	ripeAt  uint64 // It is new while its pool's joined is less than this.
 	weight  int
 	owner   *owner
 	element *list.Element
@@ -43,15 +39,6 @@ type Place struct {
 // NewPool returns a pool whose places may weigh so much together.
 func NewPool(limit int) *Pool {
 	return &Pool{limit: limit, owners: map[string]*owner{}}
-}
-
-// NewPatientPool returns a pool for places that honest owners leave again at once. A place is spared until
-// others that weigh half of the limit have joined after it, unless all places are that new.
-// Otherwise a league that stays idle in light places would have every heavier one evicted as it joins.
-func NewPatientPool(limit int) *Pool {
-	c := NewPool(limit)
-	c.grace = limit / 2
-	return c
 }
 
 // Join puts a place at the back of its owner's, whether or not it was in the eviction pool already. It
@@ -68,8 +55,6 @@ func (c *Pool) Join(p *Place, name string, weight int) (places int) {
 	p.weight = weight
 	c.joins++
 	p.turn = c.joins
-	c.joined += uint64(weight)
-	p.ripeAt = c.joined + uint64(c.grace)
 	p.element = p.owner.places.PushBack(p)
 	p.owner.weight += weight
 	places = p.owner.places.Len()
@@ -90,9 +75,6 @@ func (c *Pool) Join(p *Place, name string, weight int) (places int) {
 
 // losesBefore reports whether one owner loses its oldest place before another does.
 func (c *Pool) losesBefore(a, b *owner) bool {
-	if aRipe, bRipe := a.oldest().ripeAt <= c.joined, b.oldest().ripeAt <= c.joined; aRipe != bRipe {
-		return aRipe
-	}
 	return a.weight > b.weight || a.weight == b.weight && a.oldest().turn < b.oldest().turn
 }
 

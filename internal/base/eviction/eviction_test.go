@@ -42,24 +42,3 @@ func TestOfOwnersWithEquallyMuchTheEarliestLoses(t *testing.T) {
 		t.Errorf("%v were pushed out, want %v", evicted, want)
 	}
 }
-
-func TestAPatientPoolSparesAPlaceOnlyWhileItIsNew(t *testing.T) {
-	c := NewPatientPool(12)
-	var evicted []string
-	join := func(owner string, weight int) {
-		c.Join(&Place{Evict: func() { evicted = append(evicted, owner) }}, owner, weight)
-	}
-	for _, owner := range []string{"a", "b", "c", "d", "e", "f"} {
-		join(owner, 2)
-	}
-	join("heavy", 4)
-	for _, owner := range []string{"g", "h", "i"} {
-		join(owner, 2)
-	}
-	if want := []string{"a", "b", "c", "d", "heavy"}; !slices.Equal(evicted, want) {
-		t.Errorf("%v were pushed out, want %v", evicted, want)
-	}
-	if join("too heavy", 13); c.Weight() > 12 {
-		t.Errorf("the pool weighs %d", c.Weight())
-	}
-}

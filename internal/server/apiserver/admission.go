@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2/connecthttp"
@@ -51,15 +52,14 @@ type admissionFilter struct {
 	shares          *quota // bounds each member alone
 	members         *eviction.Pool
 	unauthenticated *eviction.Pool
-	submissions     *Queue // nil at a ledger
+	unsent          *unsent
+	scheduler       *Scheduler
 }
 
-func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, submissions *Queue) *admissionFilter {
-	shares := newQuota(math.MaxInt)
-	shares.share = oneMemberBytes
+func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, s *Scheduler) *admissionFilter {
 	return &admissionFilter{
-		next: next, check: check, refusals: connecthttp.NewErrorWriter(), submissions: submissions,
-		shares: shares, members: eviction.NewPool(allMembersBytes), unauthenticated: eviction.NewPool(unauthenticatedBytes),
+		next: next, check: check, refusals: connecthttp.NewErrorWriter(), scheduler: s, unsent: newUnsent(),
+		shares: newQuota(math.MaxInt, oneMemberBytes), members: eviction.NewPool(allMembersBytes), unauthenticated: eviction.NewPool(unauthenticatedBytes),
 	}
 }
 
@@ -73,7 +73,14 @@ type visit struct {
 	known           bool
 	member          string
 	admissions      []*admission
+	// yielded is how long it has given way to settlement.
+	yielded time.Duration
+	// ordered says that it has had rows ordered, and seen their results.
+	ordered atomic.Bool
 }
+
+// patience is how long the call may yet wait for its turn.
+func (v *visit) patience() time.Duration { return maxQueueing - v.yielded }
 
 type (
 	visitKey      struct{}
@@ -105,7 +112,7 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if refusal == nil {
 		r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 		r.Body = http.MaxBytesReader(w, io.NopCloser(body), int64(v.size))
-		d.next.ServeHTTP(w, r)
+		v.serve(w, r)
 	} else {
 		// An HTTP/1 client that is still writing would see a broken connection, and not the reason.
 		if r.ProtoMajor == 1 {
@@ -118,6 +125,33 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// gRPC waits anyway, and HTTP/1 has only one call to a connection.
 	if r.ProtoMajor > 1 && !(v.known && v.connection.usual) && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
 		_ = control.Flush()
+	}
+}
+
+// serve runs a call's handler, and sends its response.
+func (v *visit) serve(w http.ResponseWriter, r *http.Request) {
+	d := v.admissionFilter
+	if streams(r.URL.Path) {
+		d.next.ServeHTTP(w, r)
+		return
+	}
+	response := &heldResponse{ResponseWriter: w, visit: v}
+	d.next.ServeHTTP(response, r)
+	if v.known && v.size > callBytes {
+		d.members.Join(&v.asMember, v.member, callBytes) // The request is freed, and must not have the response evicted.
+	}
+	response.send(d.unsent)
+}
+
+// streams reports whether a procedure sends its response a message at a time.
+func streams(procedure string) bool {
+	return procedure == korvanev1connect.LedgerServiceWatchVerdictsProcedure || procedure == korvanev1connect.HistoryServiceReadTapeProcedure
+}
+
+// giveWay holds a member's call while settlement has the right of way.
+func (v *visit) giveWay(ctx context.Context, caller string) {
+	if caller != protocol.Watcher && !isSteward(caller) {
+		v.yielded += v.admissionFilter.scheduler.rightOfWay.pass(ctx, callTime, 0)
 	}
 }
 
@@ -149,15 +183,19 @@ func (v *visit) begin(r *http.Request) (io.Reader, error) {
 		v.admissionFilter.unauthenticated.Join(&v.place, v.connection.address, callBytes+v.size)
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
 		return nil, api.Error(reason)
-	} else if err := v.findRoom(m.Member, r.URL.Path); err != nil {
-		return nil, err
+	} else {
+		refusal := v.findRoom(m.Member, r.URL.Path)
+		v.giveWay(r.Context(), m.Member) // A refusal waits too, or its caller would be back at once.
+		if refusal != nil {
+			return nil, refusal
+		}
 	}
 	return io.MultiReader(bytes.NewReader(head), r.Body), nil
 }
 
 // findRoom refuses a member's call, before its body is read, if there is no memory for it or no place in the queue.
 func (v *visit) findRoom(member, procedure string) error {
-	queue := v.admissionFilter.submissions
+	queue := v.admissionFilter.scheduler.submissions
 	if queue == nil || procedure != korvanev1connect.ClearingServiceSubmitProcedure {
 		if !v.identify(member) {
 			return api.Error(protocol.RetryLater)

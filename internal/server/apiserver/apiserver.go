@@ -56,8 +56,9 @@ type Staffing struct {
 func NoWorkers() Staffing { return Staffing{} }
 
 // API has the node serve its own service and those that register adds, on one port.
-// Every call passes the filters first. Submissions is nil at a ledger.
-func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *Queue, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+// Every call passes the filters first.
+func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+	n := s.node
 	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles, staffing: staffing})
 	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{net: n.Net()})
@@ -65,17 +66,21 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *
 
 	mux := http.NewServeMux()
 	// Signatures do not compress, and a compressed request could hide its size.
-	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors(), connecthttp.WithCodecs(codecs()...))
+	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors(), connecthttp.WithCodecs(codecs(s.Cores(Decoding))...))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", n.Monitor.ServeReadiness)
 
+	n.Go(func(ctx context.Context) error {
+		s.rightOfWay.run(ctx, n.Net, n.Now)
+		return nil
+	})
 	n.Go(func(ctx context.Context) error {
 		port, err := n.Config.Host.Listen(n.Config.APIListen)
 		if err != nil {
 			return err
 		}
 		server := &http.Server{
-			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), submissions),
+			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), s),
 			Protocols:         bothProtocols(),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},

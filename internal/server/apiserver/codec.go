@@ -34,8 +34,8 @@ type codec struct {
 	cores *Cores
 }
 
-func codecs() []connect.Codec {
-	binary, cores := connectproto.NewBinaryCodec(), NewCores(0.5)
+func codecs(cores *Cores) []connect.Codec {
+	binary := connectproto.NewBinaryCodec()
 	binary.UnmarshalOptions.DiscardUnknown = true
 	// JSON is written by hand, and a misspelt name that was passed over could drop a guard.
 	json := connectproto.NewJSONCodec()

@@ -17,7 +17,7 @@ import (
 
 // A name that is passed over would drop a read's guard, or a row's term, without a word.
 func TestAMisspeltNameInJSONIsRefused(t *testing.T) {
-	json := codecs()[1]
+	json := codecs(NewScheduler(nil).Cores(Decoding))[1]
 	for _, test := range []struct {
 		right, wrong string
 		request      proto.Message
@@ -60,7 +60,7 @@ func TestAListOfNumbersIsCountedBeforeItIsDecoded(t *testing.T) {
 			"in a piece each": bytes.Repeat(packed(1), count),
 			"not packed":      bytes.Repeat(unpacked, count),
 		} {
-			if err := codecs()[0].UnmarshalRead(t.Context(), bytes.NewBuffer(data), new(pb.GetOverrunsRequest)); !errors.Is(err, want) {
+			if err := codecs(NewScheduler(nil).Cores(Decoding))[0].UnmarshalRead(t.Context(), bytes.NewBuffer(data), new(pb.GetOverrunsRequest)); !errors.Is(err, want) {
 				t.Errorf("%d numbers %s give the error %v, and should give %v", count, how, err, want)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxWindow is the most rows that one process has in progress, whatever its window has grown to.
-	maxWindow = 32 << 10
+	maxWindow = 64 << 10
 	// The window starts at firstWindow, so that the first burst after a restart is under a second of a small group's work.
 	firstWindow = 4 << 10
 	minWindow   = 512
@@ -52,8 +52,7 @@ type fairQueue struct {
 	waiting    int
 	// ahead counts those of the rows in progress that are light callers', and went ahead of a full window or of waiting calls.
 	ahead int
-	// quickest is the least time that a call has taken through the log.
-	quickest time.Duration
+	pace  callPace
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
@@ -96,7 +95,7 @@ type queuedCall struct {
 }
 
 func newFairQueue() *fairQueue {
-	return &fairQueue{window: firstWindow, quickest: maxTarget, members: map[string]*flow{}}
+	return &fairQueue{window: firstWindow, pace: callPace{quickest: maxTarget}, members: map[string]*flow{}}
 }
 
 func (q *fairQueue) flowOf(member string) *flow {
@@ -117,7 +116,7 @@ func (q *fairQueue) weigh(member string, isVenue bool) {
 
 // target is how long a call should take from its turn until its answer.
 func (q *fairQueue) target() time.Duration {
-	return min(max(q.quickest+targetBacklog, minTarget), maxTarget)
+	return min(max(q.pace.quickest+targetBacklog, minTarget), maxTarget)
 }
 
 // slow reports whether calls take twice as long as they should. The window cannot mend that if it is
@@ -294,9 +293,6 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 
 // finish ends a call that has begun. Only the rows that went through the log adapt the window,
 // or a member could swell it with rows that are refused at no cost.
-//
-// Each such row adds up to half a row to the window if it was quicker than the target, and takes up to
-// half a row if it was slower. The window learns of its effect a round late, so larger steps make it swing.
 func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	c.flow.inProgress -= c.rows
 	q.inProgress -= c.rows
@@ -306,7 +302,7 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
 	took := now.Sub(c.began)
 	if ordered > 0 {
-		q.quickest = min(q.quickest, took)
+		q.pace.observe(took)
 	}
 	if c.rows > minCost && ordered < c.rows/2 {
 		c.flow.refusedAt = now
@@ -314,10 +310,7 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	if ordered > 0 && took > 2*q.target() && c.flow.telling(now) {
 		q.slowUntil = now.Add(slowFor)
 	}
-	spare := max(1-float64(took)/float64(q.target()), -1) / 2
-	if spare < 0 || c.filled {
-		q.window = min(max(q.window+spare*float64(ordered), minWindow), maxWindow)
-	}
+	q.window = min(max(q.window+float64(ordered)*windowStep(took, q.target(), c.filled), minWindow), maxWindow)
 	q.serve(now)
 	if c.wentAhead {
 		q.serveLight(now)

@@ -22,8 +22,6 @@ const (
 	auditLogTimeout = 5 * time.Second
 	// auditLogMessage is the most bytes in one message of an audit log.
 	auditLogMessage = 1 << 20
-	// Each caller may have so many calls about audit logs under way.
-	auditLogCalls = 16
 	// auditLogPatience is how long a call waits for any one thing that is archived. It is long, since an export that fails begins again.
 	auditLogPatience = time.Minute
 )
@@ -39,13 +37,8 @@ type Audited interface {
 type AuditLogs func(shard *uint32) Audited
 
 // History serves a node's audit logs to those who run its group.
-func History(n *replica.Node, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
-	runsGroup := func(caller string) bool { return IsOperator(caller) || caller == "" } // An issuer has no name.
-	return &history{
-		node:      n,
-		auditLogs: auditLogs,
-		limiter:   NewLimiter(n, 2*protocol.Authorities*auditLogCalls*minCost).Share(auditLogCalls * minCost).Only(runsGroup),
-	}
+func History(s *Scheduler, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
+	return &history{node: s.node, auditLogs: auditLogs, limiter: s.Limiter(AuditLogCalls)}
 }
 
 type history struct {

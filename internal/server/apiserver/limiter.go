@@ -6,64 +6,55 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
 
-const (
-	// minCost makes many small calls count for their overhead.
-	minCost = 4
-	// unsentFactor is how many times a limiter's capacity its unsent responses may come to. Past that, the
-	// caller who has the most loses its oldest, but those that have only just been made are spared.
-	unsentFactor = 2
-)
+// minCost makes many small calls count for their overhead.
+const minCost = 4
 
 // A Limiter lets in the calls of one kind, up to a number of rows in progress that it shares fairly
 // between callers. A caller with less than an equal part waits a moment for its turn. The rest get a prompt "retry later".
 type Limiter struct {
-	node   *replica.Node
-	quota  *quota
-	unsent *eviction.Pool
-	check  func(*pb.Pass) protocol.Reason
+	node  *replica.Node
+	quota *quota
+	log   *logSpace // nil unless its rows go through a log
+	check func(*pb.Pass) protocol.Reason
 }
 
-// NewLimiter returns a limiter with room for so many rows.
-func NewLimiter(n *replica.Node, capacity int) *Limiter {
-	return &Limiter{node: n, quota: newQuota(capacity), unsent: eviction.NewPatientPool(unsentFactor * capacity), check: memberAuthToken(n)}
-}
-
-// ForWatcher makes the limiter let in the node's own operator, and nobody else.
-func (g *Limiter) ForWatcher() *Limiter {
-	g.check = watchAuthToken(g.node)
+// Limiter returns the limiter of a room. A process asks for each only once.
+func (s *Scheduler) Limiter(room Room) *Limiter {
+	r := rooms[room]
+	g := &Limiter{node: s.node, quota: newQuota(r.size, r.share), check: r.audience.check(s.node)}
+	if r.ofLog {
+		g.log = newLogSpace(s.rightOfWay, g.quota)
+	}
 	return g
 }
 
-// Only makes the limiter refuse all other callers before they take any room. Otherwise their unread
-// refusals could push out the responses to those whom the limiter is for.
-func (g *Limiter) Only(admits func(caller string) bool) *Limiter {
-	check := g.check
-	g.check = func(authToken *pb.Pass) protocol.Reason {
-		fault := check(authToken)
-		if fault == protocol.OK && !admits(authToken.GetMember()) {
+// check returns what says why an auth token is not of this audience.
+func (a audience) check(n *replica.Node) func(*pb.Pass) protocol.Reason {
+	if a == watcher {
+		return watchAuthToken(n)
+	}
+	check := memberAuthToken(n)
+	return func(authToken *pb.Pass) protocol.Reason {
+		fault, caller := check(authToken), authToken.GetMember()
+		if fault == protocol.OK && (a == operators && !IsOperator(caller) || a == stewards && !isSteward(caller)) {
 			return protocol.NotAParty
 		}
 		return fault
 	}
-	return g
 }
+
+// isSteward reports whether a caller is an operator, or an issuer, who has no name.
+func isSteward(caller string) bool { return IsOperator(caller) || caller == "" }
 
 // IsOperator reports whether a caller is an authority's operator.
 func IsOperator(caller string) bool {
 	_, ok := protocol.OperatorOf(caller)
 	return ok
-}
-
-// Share bounds what one member may hold, where half of the quota would be too much.
-func (g *Limiter) Share(rows int) *Limiter {
-	g.quota.share = rows
-	return g
 }
 
 // Enter checks the caller's auth token and the call's size, and takes room for it. Call leave once the work
@@ -99,30 +90,39 @@ func checkCall(ctx context.Context, n *replica.Node, check func(*pb.Pass) protoc
 		return api.Error(fault)
 	case rows > maxRows:
 		return api.Error(protocol.TooLarge)
-	case !visitOf(ctx).identify(authToken.GetMember()):
-		return api.Error(protocol.RetryLater)
+	}
+	if v := visitOf(ctx); !v.known { // Its auth token did not come first.
+		if !v.identify(authToken.GetMember()) {
+			return api.Error(protocol.RetryLater)
+		}
+		v.giveWay(ctx, v.member)
 	}
 	return nil
 }
 
 // admit takes room for a call. A call may be admitted several times, and each admission ends by itself.
 func (g *Limiter) admit(ctx context.Context, v *visit, caller string, cost int) (leave func(), err error) {
-	if !g.quota.await(ctx, caller, cost) {
+	var release func()
+	if g.log != nil {
+		release = g.log.await(ctx, v, caller, cost)
+	} else if g.quota.await(ctx, caller, cost, v.patience()) {
+		release = func() { g.quota.give(caller, cost) }
+	}
+	if release == nil {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	return g.note(v, caller, cost, func() { g.quota.give(caller, cost) }).workDone, nil
+	return g.note(v, caller, cost, release).workDone, nil
 }
 
 func (g *Limiter) note(v *visit, caller string, cost int, release func()) *admission {
 	return v.admit(&admission{
-		caller: caller, cost: cost, unsent: g.unsent,
+		caller: caller, cost: cost,
 		addUnsent: func(rows int) { g.quota.addUnsent(caller, rows) },
 		release:   release,
 	})
 }
 
 func (v *visit) admit(a *admission) *admission {
-	a.place.Evict = v.place.Evict
 	v.admissions = append(v.admissions, a)
 	return a
 }
@@ -149,8 +149,6 @@ func Inner(ctx context.Context, call func()) {
 type admission struct {
 	caller string
 	cost   int
-	unsent *eviction.Pool
-	place  eviction.Place // among the unsent responses
 	// addUnsent changes the rows that count against the caller alone, and release frees the room for others.
 	addUnsent func(rows int)
 	release   func()
@@ -166,7 +164,6 @@ func (a *admission) workDone() {
 	a.worked = true
 	if !a.sent {
 		a.addUnsent(a.cost)
-		a.unsent.Join(&a.place, a.caller, a.cost)
 	}
 	a.release()
 }
@@ -177,7 +174,6 @@ func (a *admission) responseSent() {
 	defer a.mu.Unlock()
 	a.sent = true
 	if a.worked {
-		a.unsent.Leave(&a.place)
 		a.addUnsent(-a.cost)
 	}
 }

@@ -2,13 +2,10 @@ package apiserver
 
 import (
 	"testing"
-
-	"korvane.example/korvane/internal/base/eviction"
 )
 
 func TestACallThatEntersTwiceGivesBackBothPlaces(t *testing.T) {
-	g := &Limiter{quota: newQuota(1000), unsent: eviction.NewPool(1000)}
-	g.Share(20)
+	g := &Limiter{quota: newQuota(1000, 20)}
 	// Two admissions fill the member's share, so a place that leaked would keep a later call out.
 	for call := range 3 {
 		v := new(visit)
@@ -27,8 +24,7 @@ func TestACallThatEntersTwiceGivesBackBothPlaces(t *testing.T) {
 }
 
 func TestALongResponseCountsAgainstItsCallerAlone(t *testing.T) {
-	g := &Limiter{quota: newQuota(1000), unsent: eviction.NewPool(1000)}
-	g.Share(100)
+	g := &Limiter{quota: newQuota(1000, 100)}
 	g.quota.hold("league", 1000)
 	v := new(visit)
 	if err := g.lengthen(v, "member", 100); err != nil {

@@ -11,7 +11,7 @@ import (
 
 func TestSmallCallsAreCheckedTogetherButNotWithOneThatSpoiltACheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cores := NewCores(0)
+		cores := &newProcessor(1).classes[Checking]
 		var batches []int
 		pool := NewPool(cores, func(rows []int) []int {
 			batches = append(batches, len(rows))

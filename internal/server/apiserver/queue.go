@@ -7,7 +7,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
@@ -26,26 +25,28 @@ const (
 
 // A Queue lets in calls of Submit. It is a [Limiter] whose callers wait for their turn in a [fairQueue].
 type Queue struct {
-	node   *replica.Node
-	check  func(*pb.Pass) protocol.Reason
-	meter  *monitor.IntakeMeter
-	unsent *eviction.Pool
+	node       *replica.Node
+	check      func(*pb.Pass) protocol.Reason
+	meter      *monitor.IntakeMeter
+	rightOfWay *rightOfWay
 
 	mu   sync.Mutex
 	fair *fairQueue
 }
 
-// NewQueue returns the queue of one process.
-func NewQueue(n *replica.Node) *Queue {
+// Submissions returns the queue for Submit. A process asks for it only once.
+func (s *Scheduler) Submissions() *Queue {
+	n := s.node
 	q := &Queue{
 		node: n, check: memberAuthToken(n), meter: &n.Monitor.Intake,
-		unsent: eviction.NewPatientPool(unsentFactor * maxWindow), fair: newFairQueue(),
+		rightOfWay: s.rightOfWay, fair: newFairQueue(),
 	}
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		return q.fair.window
 	})
+	s.submissions = q
 	return q
 }
 
@@ -68,7 +69,7 @@ func (q *Queue) refuseUnread(member string, bytes int) error {
 	defer q.mu.Unlock()
 	f := q.fair.flowOf(member)
 	if q.fair.refuses(f, min(max(bytes/bytesPerRow, minCost), api.MaxRows)) {
-		return api.RetryLater(q.fair.retryAfter(f, time.Now()))
+		return api.RetryLater(q.fair.retryAfter(f, q.rightOfWay.now()))
 	}
 	return nil
 }
@@ -87,7 +88,7 @@ func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenu
 	defer q.meter.Report(member, request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 
 	q.mu.Lock()
-	now := time.Now()
+	now := q.rightOfWay.now()
 	if request.OnlyIfPrompt && q.fair.slow(now) {
 		q.mu.Unlock()
 		q.meter.Refuse(member)
@@ -110,6 +111,7 @@ func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenu
 	if turn.Queued >= longQueueing {
 		q.meter.Delay(member)
 	}
+	q.giveWay(ctx, c)
 	addUnsent := func(rows int) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -118,16 +120,28 @@ func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenu
 	release := func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.fair.finish(c, turn.Ordered, time.Now())
+		q.fair.finish(c, turn.Ordered, q.rightOfWay.now())
 	}
-	turn.admission = visitOf(ctx).admit(&admission{caller: member, cost: rows, unsent: q.unsent, addUnsent: addUnsent, release: release})
+	turn.admission = visitOf(ctx).admit(&admission{caller: member, cost: rows, addUnsent: addUnsent, release: release})
 	return turn, nil
+}
+
+// giveWay holds a call whose turn has come, if it is too late for a cut-off that has the right of way.
+func (q *Queue) giveWay(ctx context.Context, c *queuedCall) {
+	q.mu.Lock()
+	lead := q.fair.pace.lead()
+	q.mu.Unlock()
+	if q.rightOfWay.pass(ctx, c.began.Sub(c.arrived), lead) > 0 {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		c.began = q.rightOfWay.now()
+	}
 }
 
 // wait returns once the call has begun or is refused.
 func (q *Queue) wait(ctx context.Context, c *queuedCall) {
 	defer q.meter.Admit(c.rows)()
-	timeout := time.NewTimer(maxQueueing)
+	timeout := time.NewTimer(visitOf(ctx).patience())
 	defer timeout.Stop()
 	select {
 	case <-c.decided:
@@ -137,6 +151,6 @@ func (q *Queue) wait(ctx context.Context, c *queuedCall) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.fair.refuse(c, time.Now())
-	q.fair.serve(time.Now()) // It may have stood in the way of a smaller call.
+	q.fair.refuse(c, q.rightOfWay.now())
+	q.fair.serve(q.rightOfWay.now()) // It may have stood in the way of a smaller call.
 }

@@ -11,7 +11,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/protocol"
@@ -21,7 +20,7 @@ import (
 // That holds just after a start, later, and just after an outage.
 func TestAFalseBacklogWinsNoLargerShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &Queue{meter: new(monitor.IntakeMeter), unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
+		q := &Queue{meter: new(monitor.IntakeMeter), rightOfWay: NewScheduler(nil).rightOfWay, fair: newFairQueue()}
 		ctx, stop := context.WithCancel(t.Context())
 		var callers sync.WaitGroup
 		defer callers.Wait()
@@ -76,7 +75,7 @@ func TestNoCallWaitsOverASecondAndAHalfForItsTurn(t *testing.T) {
 	const promised = 1500 * time.Millisecond
 	t.Run("Submit", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			q := &Queue{meter: new(monitor.IntakeMeter), unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
+			q := &Queue{meter: new(monitor.IntakeMeter), rightOfWay: NewScheduler(nil).rightOfWay, fair: newFairQueue()}
 			for member := 0; ; member++ {
 				request := &pb.SubmitRequest{Pass: &pb.Pass{Member: fmt.Sprint(member)}, Obligations: make([]*pb.Obligation, 512)}
 				began := time.Now()
@@ -93,9 +92,9 @@ func TestNoCallWaitsOverASecondAndAHalfForItsTurn(t *testing.T) {
 	})
 	t.Run("any other call", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			r := newQuota(6400)
+			r := newQuota(6400, 6400)
 			began := time.Now()
-			for member := 0; r.await(t.Context(), fmt.Sprint(member), api.MaxRows); member++ {
+			for member := 0; r.await(t.Context(), fmt.Sprint(member), api.MaxRows, new(visit).patience()); member++ {
 				began = time.Now()
 			}
 			if waited := time.Since(began); waited != promised {

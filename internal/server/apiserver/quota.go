@@ -13,11 +13,13 @@ import (
 // A league can still fill it. A caller with less than an equal part then waits in line, with one call. Room that
 // comes free goes to the line, oldest first, so every caller has a call of any size let in after one of each of the others.
 type quota struct {
-	size int
 	// share is the most that one caller may hold.
 	share int
+	// leastSmall keeps the shortest call a small one, however the quota shrinks.
+	leastSmall int
 
 	mu   sync.Mutex
+	size int
 	used int
 	held map[string]int
 	// unsent counts the rows of each caller's responses that are made and not yet sent.
@@ -43,8 +45,11 @@ type waiter struct {
 // keepsPlace is how long a caller that has waited in vain keeps its place in the line. It allows for a client that tries the other nodes first.
 const keepsPlace = 30 * time.Second
 
-func newQuota(size int) *quota {
-	return &quota{size: size, share: size, held: map[string]int{}, unsent: map[string]int{}, small: map[string]int{}, lapsed: map[string]*waiter{}}
+func newQuota(size, share int) *quota {
+	return &quota{
+		size: size, share: share, leastSmall: min(size/smallCalls, minCost),
+		held: map[string]int{}, unsent: map[string]int{}, small: map[string]int{}, lapsed: map[string]*waiter{},
+	}
 }
 
 // take takes room for a call if there is some now.
@@ -73,13 +78,13 @@ func (r *quota) hold(caller string, rows int) {
 	r.used += rows
 }
 
-// await is take for a call that may wait for its turn, for as long as one of Submit does.
-func (r *quota) await(ctx context.Context, caller string, rows int) bool {
+// await is take for a call that may wait for its turn.
+func (r *quota) await(ctx context.Context, caller string, rows int, patience time.Duration) bool {
 	w, taken := r.join(caller, rows, time.Now())
 	if w == nil {
 		return taken
 	}
-	timeout := time.NewTimer(maxQueueing)
+	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	select {
 	case <-w.admitted:
@@ -162,7 +167,22 @@ const smallCalls = 256
 // fitsReserve lets a caller have one small call without waiting, even while a league holds the whole quota.
 // Such calls may come to half as much again, so it takes another 128 members to make one wait in line.
 func (r *quota) fitsReserve(caller string, rows int) bool {
-	return r.held[caller] == 0 && r.unsent[caller] == 0 && rows <= r.size/smallCalls && r.inReserve+rows <= r.size/2
+	small := max(r.size/smallCalls, r.leastSmall)
+	return r.held[caller] == 0 && r.unsent[caller] == 0 && rows <= small && r.inReserve+rows <= small*smallCalls/2
+}
+
+// crowded reports whether a larger quota would be of use. One caller may have only half.
+func (r *quota) crowded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used >= r.size/3
+}
+
+// resize takes effect when room is next taken or given back.
+func (r *quota) resize(size int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.size = size
 }
 
 // takeUnsent adds rows to a caller's unsent responses, unless that would pass its share.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"korvane.example/korvane/api"
-	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
 )
 
@@ -21,7 +20,7 @@ func fill(r *quota, caller string, rows int) (calls int) {
 }
 
 func TestAFloodGetsHalfTheQuota(t *testing.T) {
-	r := newQuota(6400)
+	r := newQuota(6400, 6400)
 	if calls := fill(r, "flood", 100); calls != 32 {
 		t.Fatalf("the flood got %d calls in, want 32", calls)
 	}
@@ -32,7 +31,7 @@ func TestAFloodGetsHalfTheQuota(t *testing.T) {
 
 func TestALeagueThatHoldsTheQuotaCannotKeepOutASmallCall(t *testing.T) {
 	const size, small, league = 32 << 10, 128, 100
-	r := newQuota(size)
+	r := newQuota(size, size)
 	for member := range league {
 		for rows := 1024; rows >= minCost; rows /= 2 {
 			fill(r, fmt.Sprint("league", member), rows)
@@ -57,7 +56,7 @@ func TestALeagueThatFloodsALimiterStarvesNoCallOfAnySize(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", league), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				g := (&Limiter{quota: newQuota(size), unsent: eviction.NewPool(unsentFactor * size)}).Share(size / 4)
+				g := &Limiter{quota: newQuota(size, size/4)}
 				ctx, stop := context.WithCancel(t.Context())
 				call := func(caller string, rows int) bool {
 					v := new(visit)

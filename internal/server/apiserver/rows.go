@@ -127,6 +127,7 @@ func Decide[R Row, M Decider[R, Out], Out any](ctx context.Context, n *replica.N
 	}
 	err := Insist(ctx, submit, await)
 	if err == nil {
+		visitOf(ctx).ordered.Store(submitted)
 		inFlight.Release(rows)
 		leave()
 		return results, nil

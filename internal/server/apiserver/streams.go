@@ -2,11 +2,9 @@ package apiserver
 
 import (
 	"context"
-	"math"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/eviction"
-	"korvane.example/korvane/internal/replica"
 )
 
 // Streams lets in calls that last for as long as their callers like. It is never full, or a few members could fill
@@ -16,11 +14,11 @@ type Streams struct {
 	open    *eviction.Pool
 }
 
-// NewStreams returns room for so many streams of all members, and of one.
-func NewStreams(n *replica.Node, all, perMember int) *Streams {
-	limiter := NewLimiter(n, all*minCost)
-	limiter.quota = newQuota(math.MaxInt)
-	return &Streams{limiter: limiter.Share(perMember * minCost), open: eviction.NewPool(all)}
+// Streams returns the streams of a room, each of which counts as the least call.
+func (s *Scheduler) Streams(room Room) *Streams {
+	limiter := s.Limiter(room)
+	limiter.quota.size = endless
+	return &Streams{limiter: limiter, open: eviction.NewPool(rooms[room].size / minCost)}
 }
 
 // Enter checks the caller's auth token, and takes a place. Call leave before the handler returns.

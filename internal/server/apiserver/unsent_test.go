@@ -1,31 +1,110 @@
 package apiserver
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"korvane.example/korvane/api"
-	"korvane.example/korvane/internal/base/eviction"
-	"korvane.example/korvane/test/knownbug"
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
 )
 
-// Ada's response is still on its way while a league has nine more calls of empty rows answered, which takes it only a moment.
+// A slowReader takes nothing of its response until a channel is closed.
+type slowReader struct {
+	http.ResponseWriter
+	reads <-chan struct{}
+	got   int
+	lost  bool
+}
+
+func (r *slowReader) Write(data []byte) (int, error) {
+	<-r.reads
+	r.got += len(data)
+	return len(data), nil
+}
+
+// SetWriteDeadline is how a call is evicted.
+func (r *slowReader) SetWriteDeadline(time.Time) error {
+	r.lost = true
+	return nil
+}
+
+// slowReaders calls a filter, whose handler gives every call a response of one length.
+type slowReaders struct {
+	filter *admissionFilter
+	reads  chan struct{}
+	calls  sync.WaitGroup
+}
+
+func newSlowReaders(responseBytes int) *slowReaders {
+	response := make([]byte, responseBytes)
+	respond := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(response) })
+	return &slowReaders{reads: make(chan struct{}), filter: newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil))}
+}
+
+// call returns once the response is made.
+func (s *slowReaders) call(member string, requestBytes int) *slowReader {
+	head, _ := proto.Marshal(&pb.SubmitRequest{Pass: &pb.Pass{Member: member}})
+	ctx := context.WithValue(context.Background(), connectionKey{}, &connection{listener: newListener(nil)})
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(append(head, make([]byte, headSize)...)))
+	request.ContentLength = int64(requestBytes)
+	reader := &slowReader{ResponseWriter: httptest.NewRecorder(), reads: s.reads}
+	s.calls.Go(func() {
+		defer func() { reader.lost = recover() != nil || reader.lost }()
+		s.filter.ServeHTTP(reader, request)
+	})
+	synctest.Wait()
+	return reader
+}
+
+func (s *slowReaders) readAll() {
+	close(s.reads)
+	s.calls.Wait()
+}
+
+// Ada's response is still on its way while a league has more calls answered. Together they overfill both the memory for
+// responses and that for requests, and each of their requests is a little shorter than hers.
 func TestABusyLeagueCannotPushOutAResponseThatIsOnItsWay(t *testing.T) {
-	knownbug.Expect(t, "api-busy-league-pushes-out-slow-answers", `Ada has lost her response`, func(t *testing.T) {
-		g := &Limiter{quota: newQuota(maxWindow), unsent: eviction.NewPatientPool(unsentFactor * maxWindow)}
-		answer := func(member string, rows int, evict func()) {
-			leave, err := g.admit(t.Context(), &visit{place: eviction.Place{Evict: evict}}, member, rows)
-			if err != nil {
-				t.Fatal(err)
+	const requestBytes, responseBytes, calls = 2 << 20, assuredBytes + 1, allUnsentBytes/assuredBytes + 16
+	for _, league := range []int{25, 599} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlowReaders(responseBytes)
+			for i := range calls {
+				s.call(fmt.Sprint("league", i%league), requestBytes-1)
 			}
-			leave()
+			ada := s.call("ada", requestBytes)
+			for i := range calls {
+				s.call(fmt.Sprint("league", (calls+i)%league), requestBytes-1)
+			}
+			s.readAll()
+			if ada.lost || ada.got != responseBytes {
+				t.Errorf("beside a league of %d, Ada has lost her response", league)
+			}
+		})
+	}
+}
+
+func TestUnreadResponsesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseBytes, league = 1 << 20, 8
+		s := newSlowReaders(responseBytes)
+		for i := range 4 * allUnsentBytes / responseBytes {
+			s.call(fmt.Sprint("league", i%league), 2*headSize)
 		}
-		for i := range 16 {
-			answer(fmt.Sprint("before", i), api.MaxRows-1, func() {})
+		if kept := s.filter.unsent.bytes; kept < allUnsentBytes || kept > allUnsentBytes+league*responseBytes {
+			t.Errorf("%d bytes are kept", kept)
 		}
-		answer("ada", api.MaxRows, func() { t.Error("Ada has lost her response") })
-		for i := range 9 {
-			answer(fmt.Sprint("after", i), api.MaxRows-1, func() {})
+		s.readAll()
+		if kept := s.filter.unsent.bytes; kept != 0 {
+			t.Errorf("%d bytes still count when all have been read", kept)
 		}
 	})
 }

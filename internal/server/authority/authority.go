@@ -70,7 +70,7 @@ func (a *authority) serveAPI() error {
 		return err
 	}
 	s := newService(a)
-	apiserver.API(a.node, a.shards.Cycles, a.scheduler.staffing, s.Submissions, func(server *connect.Server) {
+	apiserver.API(a.shards.Scheduler, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterMandateServiceHandler(server, newMandateService(s, feeds))
 		korvanev1connect.RegisterMatchingServiceHandler(server, s.Matching())
@@ -128,6 +128,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.node.HoldFor(maxHold, awaited...)
 	}
 	a.clock.observe(c)
+	a.shards.Scheduler.Settled(c.Reported())
 	a.node.ExpectSwitch(c.Governance().Switching())
 	for _, ledger := range protocol.Ledgers {
 		a.receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))

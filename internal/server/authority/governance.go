@@ -23,7 +23,7 @@ type governanceService struct {
 }
 
 func newGovernance(a *authority) *governanceService {
-	return &governanceService{authority: a, operators: apiserver.NewLimiter(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
+	return &governanceService{authority: a, operators: a.shards.Scheduler.Limiter(apiserver.Ballots)}
 }
 
 func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {

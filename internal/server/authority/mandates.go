@@ -40,9 +40,6 @@ func (a *authority) Timely(mandates []protocol.Mandate) bool {
 	return 2*len(takers) >= len(mandates)
 }
 
-// mandateRows bounds the mandates in progress. Only one of a member for each venue is on its way to the log.
-const mandateRows = 32 << 10
-
 // A mandateService takes and lists mandates. It reads them from the lookahead, so that a revocation need not wait for netting.
 type mandateService struct {
 	*service
@@ -50,7 +47,6 @@ type mandateService struct {
 	writes *apiserver.Limiter
 	// overruns is another, because those calls do little but wait, and must not keep other reads or each other out meanwhile.
 	overruns *apiserver.Limiter
-	cores    *apiserver.Cores
 	inFlight *apiserver.InFlight[protocol.Mandate]
 	outlooks *outlooks
 	feeds    rpc.FeedServiceHandler
@@ -59,9 +55,8 @@ type mandateService struct {
 func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService {
 	return &mandateService{
 		service:  s,
-		writes:   apiserver.NewLimiter(s.node, mandateRows).Share(memberRows),
-		overruns: apiserver.NewLimiter(s.node, overrunCalls*overrunRows).Share(memberOverrunCalls * overrunRows),
-		cores:    apiserver.NewCores(0.5),
+		writes:   s.shards.Scheduler.Limiter(apiserver.Mandates),
+		overruns: s.shards.Scheduler.Limiter(apiserver.Overruns),
 		inFlight: &apiserver.InFlight[protocol.Mandate]{ID: func(m *protocol.Mandate) string { return m.Venue }},
 		outlooks: newOutlooks(s.authority),
 		feeds:    feeds,
@@ -114,7 +109,7 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 	for _, m := range request.Mandates {
 		call.mandates = append(call.mandates, api.ToMandate(m))
 	}
-	for i, fault := range apiserver.Map(s.cores, request.Pass.Member, call.mandates, now.net.CheckMandates) {
+	for i, fault := range apiserver.Map(s.checkers, request.Pass.Member, call.mandates, now.net.CheckMandates) {
 		if fault != protocol.OK {
 			call.results[i] = &pb.Result{Refusal: api.Refusal(apiserver.Sure(now.net, request.Pass, fault), "")}
 		}

@@ -32,7 +32,7 @@ type operatorService struct {
 }
 
 func newOperatorService(s *service) operatorService {
-	return operatorService{service: s, prompt: apiserver.NewLimiter(s.node, 256).ForWatcher()}
+	return operatorService{service: s, prompt: s.shards.Scheduler.Limiter(apiserver.Overviews)}
 }
 
 func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {

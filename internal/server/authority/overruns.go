@@ -23,18 +23,11 @@ const (
 // It is then answered with every new trade in doubt.
 const overrunPatience = 2 * time.Second
 
-// So many calls may be in at once, and so many of one member's. Each counts for overrunRows, which is the least that a limiter counts.
-const (
-	overrunCalls       = 1024
-	memberOverrunCalls = 8
-	overrunRows        = 4
-)
-
 // A lastBatchCall asks one of the authority's shards how far it has come.
 type lastBatchCall func(context.Context, *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error)
 
 func (s *mandateService) GetOverruns(ctx context.Context, request *pb.GetOverrunsRequest) (*pb.GetOverrunsResponse, error) {
-	leave, err := s.overruns.Enter(ctx, request.Pass, overrunRows, overrunRows)
+	leave, err := s.overruns.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -7,22 +7,12 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/core/council"
-	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	// maxOpenRequests bounds what piles up for one ledger while it is out of reach. Past it, only members with few requests open are let in.
-	maxOpenRequests = 1 << 16
-	// waitingRows bounds the rows of the calls that wait for one set of ledgers. Batches queue behind those rows for
-	// the log, and share this node's room in its pool with them. So all three sets together are about a block.
-	waitingRows = 4 << 10
-	// memberRows bounds one member's rows in progress. Requests go through the log, where a cut-off queues behind them.
-	memberRows = 2 * api.MaxRequests
-	// endlessRows is far more than all the calls for which a node has memory can have together.
-	endlessRows = 1 << 29
-)
+// maxOpenRequests bounds what piles up for one ledger while it is out of reach. Past it, only members with few requests open are let in.
+const maxOpenRequests = 1 << 16
 
 // A ledgerSet says which ledgers must answer a call's requests.
 type ledgerSet struct{ titleNet, reserve bool }
@@ -53,13 +43,13 @@ type requestLimiters struct {
 	byLedgers map[ledgerSet]*apiserver.Limiter
 }
 
-func newRequestLimiters(n *replica.Node) requestLimiters {
+func newRequestLimiters(s *apiserver.Scheduler) requestLimiters {
 	return requestLimiters{
-		byMember: apiserver.NewLimiter(n, endlessRows).Share(memberRows),
+		byMember: s.Limiter(apiserver.Requests),
 		byLedgers: map[ledgerSet]*apiserver.Limiter{
-			{titleNet: true}:                apiserver.NewLimiter(n, waitingRows),
-			{reserve: true}:                 apiserver.NewLimiter(n, waitingRows),
-			{titleNet: true, reserve: true}: apiserver.NewLimiter(n, waitingRows),
+			{titleNet: true}:                s.Limiter(apiserver.BondRequests),
+			{reserve: true}:                 s.Limiter(apiserver.CashRequests),
+			{titleNet: true, reserve: true}: s.Limiter(apiserver.MixedRequests),
 		},
 	}
 }

@@ -17,7 +17,7 @@ func TestSignatureChecksPauseOnlyBriefly(t *testing.T) {
 		"not at all across distance":   {cycle: time.Minute, blockTime: 45 * ms, reportedAfter: time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cores := apiserver.NewCores(1)
+			cores := apiserver.NewScheduler(nil).Cores(apiserver.Checking)
 			r, began := rightOfWay{pause: cores.Pause}, time.Now()
 			r.due(2, c.cycle, c.blockTime)
 			r.reported(1)

@@ -17,7 +17,7 @@ type service struct {
 	*authority
 	*shards.Service
 	requests         requestLimiters
-	requestCores     *apiserver.Cores
+	checkers         *apiserver.Cores
 	requestsInFlight *apiserver.InFlight[protocol.Request]
 	certifier        *certifier
 }
@@ -27,8 +27,8 @@ func newService(a *authority) *service {
 		certifier:        &certifier{attester: a.node.Attester},
 		authority:        a,
 		Service:          shards.NewService(a.shards),
-		requests:         newRequestLimiters(a.node),
-		requestCores:     apiserver.NewCores(0.5),
+		requests:         newRequestLimiters(a.shards.Scheduler),
+		checkers:         a.shards.Scheduler.Cores(apiserver.Checking),
 		requestsInFlight: &apiserver.InFlight[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
 	}
 }
@@ -120,7 +120,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	}
 
 	check := func(net *protocol.Network) []protocol.Reason {
-		return apiserver.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
+		return apiserver.Map(s.checkers, request.Pass.Member, requests, net.CheckRequests)
 	}
 	lockWait := apiserver.NewLockWait()
 	results, err := apiserver.Decide(ctx, s.node, s.council, s.requestsInFlight, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {

@@ -25,6 +25,7 @@ type process struct {
 	timekeeper   *timekeeper
 	closer       *closer
 	progress     progress
+	scheduler    *apiserver.Scheduler
 }
 
 // Run runs the replica until ctx ends or it fails.
@@ -35,6 +36,7 @@ func Run(ctx context.Context, options replica.Options) error {
 		return err
 	}
 	p.node = n
+	p.scheduler = apiserver.NewScheduler(n)
 	p.books, err = replica.Follow(n, replica.Setup[*ledger.Ledger, []machine.Bulletin]{
 		Name:  "ledger",
 		Build: func(records machine.Records) *ledger.Ledger { return ledger.New(n.Config.Network, n.Group, records) },
@@ -52,11 +54,11 @@ func Run(ctx context.Context, options replica.Options) error {
 
 	p.closer = newCloser(n, p.books)
 
-	s := newService(n, p.books)
-	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, nil, func(server *connect.Server) {
+	s := newService(n, p.scheduler, p.books)
+	apiserver.API(p.scheduler, p.progress.cycles, apiserver.NoWorkers, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
-		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, p.books))
-		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) apiserver.Audited { return p.books }))
+		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, p.scheduler, p.books))
+		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(p.scheduler, func(*uint32) apiserver.Audited { return p.books }))
 	})
 	return n.Run(ctx)
 }
@@ -68,6 +70,7 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 		n.Attester.Announce(receipt)
 	}
 	p.closer.observe(l)
+	p.scheduler.Settled(l.Settled())
 	p.timekeeper.observe(l)
 	p.instructions.Taken(l.Taken())
 	p.progress.observe(l, n.Now())

@@ -18,12 +18,8 @@ import (
 const (
 	// readTimeout is how long a read waits for a version or cycle that is to come.
 	readTimeout = time.Second
-	// waitingRows bounds the transactions in progress to about a block, since a lock and other members' transactions queue behind them.
-	waitingRows = 8 << 10
 	// postingsPerRow is how many postings cost as much as a ledger transaction's signature.
 	postingsPerRow = 8
-	// So many streams of verdicts may be open for all members, and for one.
-	allWatches, watchesPerMember = 8192, 128
 )
 
 type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
@@ -37,13 +33,11 @@ type service struct {
 	inFlight                    *apiserver.InFlight[protocol.Transaction]
 }
 
-func newService(n *replica.Node, books *follower) *service {
+func newService(n *replica.Node, s *apiserver.Scheduler, books *follower) *service {
 	return &service{
 		node: n, books: books,
-		// Ledger transactions go through the log, where a lock queues behind them, so one member gets few.
-		transactions: apiserver.NewLimiter(n, waitingRows).Share(2 * api.MaxRequests),
-		reads:        apiserver.NewLimiter(n, 16<<10).Share(1 << 10), watches: apiserver.NewStreams(n, allWatches, watchesPerMember),
-		transactionCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
+		transactions: s.Limiter(apiserver.Transactions), reads: s.Limiter(apiserver.Positions), watches: s.Streams(apiserver.Verdicts),
+		transactionCores: s.Cores(apiserver.Checking), readCores: s.Cores(apiserver.Reading),
 		inFlight: &apiserver.InFlight[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
 	}
 }

@@ -28,8 +28,11 @@ type statements struct {
 	recallCore   *apiserver.Cores // for statements of archived days, which may wait for the archive folder
 }
 
-func newStatements(n *replica.Node, books *follower) *statements {
-	s := &statements{node: n, books: books, limiter: apiserver.NewLimiter(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125), recallCore: apiserver.NewCores(0)}
+func newStatements(n *replica.Node, scheduler *apiserver.Scheduler, books *follower) *statements {
+	s := &statements{
+		node: n, books: books,
+		limiter: scheduler.Limiter(apiserver.Statements), cores: scheduler.Cores(apiserver.Paging), recallCore: scheduler.Cores(apiserver.Recalling),
+	}
 	books.View(func(l *ledger.Ledger) {
 		s.filed = l.Filed
 		s.timed = func() uint64 { return min(l.Filed(), l.Timed()) }

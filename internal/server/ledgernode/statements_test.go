@@ -28,7 +28,7 @@ func atHand(records machine.Records) func(use func(machine.Records)) error {
 }
 
 func TestALongHistoryHoldsUpNobodyElsesStatement(t *testing.T) {
-	oneCore, begun, ended := apiserver.NewCores(0), make(chan struct{}), make(chan error)
+	oneCore, begun, ended := apiserver.NewScheduler(nil).Cores(apiserver.Recalling), make(chan struct{}), make(chan error)
 	ctx, hangUp := context.WithCancel(t.Context())
 	go func() {
 		history := endless{begun: sync.OnceFunc(func() { close(begun) })}

@@ -19,7 +19,8 @@ func TestAFloodOfArchivedCyclesTakesOneCoreAndDelaysNoRecentCycle(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		const settled, calls = 100_000, 24 // Each of six peers may have four calls under way.
 		node := &replica.Node{Self: &replica.Self{Options: replica.Options{Config: &config.Node{Network: cast.New().Net}}}}
-		set := &Set{node: node, verdicts: new(verdicts), chunkCores: apiserver.NewCores(0), archiveCore: apiserver.NewCores(0)}
+		scheduler := apiserver.NewScheduler(node)
+		set := &Set{node: node, verdicts: new(verdicts), chunkCores: scheduler.Cores(apiserver.ServingTerms), archiveCore: scheduler.Cores(apiserver.RecallingTerms)}
 		set.LearnCycles(settled, settled)
 		slow := make(chan struct{})
 		var archived, recent atomic.Int32
@@ -68,7 +69,7 @@ func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T)
 		t.Fatal(err)
 	}
 	answers := func(trusted bool, handedOverAt uint64) bool {
-		set := &Set{node: node, process: fixedProcess{trusted: trusted}, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewCores(0)}
+		set := &Set{node: node, process: fixedProcess{trusted: trusted}, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewScheduler(node).Cores(apiserver.ServingTerms)}
 		d.obey(placement.Post{Holder: 1, Successor: 1}, 0)
 		d.obey(placement.Post{}, handedOverAt)
 		return len(set.Chunk(ChunkRequest{Cycle: 1, Count: MaxChunk, SoFar: true})) > 0
@@ -77,6 +78,6 @@ func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T)
 	story.Want(t, "one that is a block behind answers", answers(true, 1), false)
 	story.Want(t, "one that may have been taken for dead answers", answers(false, 0), false)
 
-	set := &Set{node: node, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewCores(0)}
+	set := &Set{node: node, batchers: []*batcher{d}, verdicts: new(verdicts), chunkCores: apiserver.NewScheduler(node).Cores(apiserver.ServingTerms)}
 	story.Want(t, "it says what was saved up to a block that it lacks", len(set.Chunk(ChunkRequest{Cycle: 1, Count: MaxChunk, UpTo: 1})) > 0, false)
 }

@@ -40,8 +40,8 @@ type feedService struct {
 func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 	n := set.node
 	s := &feedService{
-		set: set, limiter: apiserver.NewLimiter(n, 64<<10).Share(128),
-		indexCores: apiserver.NewCores(0.25), pageCores: apiserver.NewCores(0.25),
+		set: set, limiter: set.Scheduler.Limiter(apiserver.Feeds),
+		indexCores: set.Scheduler.Cores(apiserver.Indexing), pageCores: set.Scheduler.Cores(apiserver.Paging),
 	}
 	var err error
 	s.cache, err = feed.OpenCache(filepath.Join(n.Config.DataDir, "feed"))

@@ -19,7 +19,7 @@ import (
 // History serves the shards' audit logs, wherever they are. A call that names no shard gets councilLog,
 // or is refused if that is nil.
 func (set *Set) History(councilLog apiserver.Audited) rpc.HistoryServiceHandler {
-	here := apiserver.History(set.node, func(shard *uint32) apiserver.Audited {
+	here := apiserver.History(set.Scheduler, func(shard *uint32) apiserver.Audited {
 		switch {
 		case shard == nil:
 			return councilLog

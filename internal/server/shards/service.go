@@ -23,10 +23,6 @@ import (
 // catchUpTimeout is how long a read waits for a shard to reach its log, before it is told to ask another.
 const catchUpTimeout = 2 * time.Second
 
-// proofsPerMember is how many calls for proofs one member may have under way at a process.
-// Each may hold a whole batch in memory, and hash it.
-const proofsPerMember = 4
-
 // A Service answers the calls about obligations, which need only their shards. A council process
 // counts its other calls of the same kinds against the exported limiters and cores.
 type Service struct {
@@ -53,11 +49,11 @@ func NewService(set *Set) *Service {
 		return found.Reason == protocol.BadSignature || found.ConfigVersion < n.Net().ConfigVersion
 	}
 	return &Service{
-		Submissions:   apiserver.NewQueue(n),
-		Reads:         apiserver.NewLimiter(n, 128<<10).Share(32 << 10),
-		Proofs:        apiserver.NewLimiter(n, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows),
-		OperatorReads: apiserver.NewLimiter(n, 64).ForWatcher(),
-		ReadCores:     apiserver.NewCores(0.5),
+		Submissions:   set.Scheduler.Submissions(),
+		Reads:         set.Scheduler.Limiter(apiserver.Reads),
+		Proofs:        set.Scheduler.Limiter(apiserver.Proofs),
+		OperatorReads: set.Scheduler.Limiter(apiserver.WatcherReads),
+		ReadCores:     set.Scheduler.Cores(apiserver.Reading),
 		set:           set,
 		examiner:      apiserver.NewPool(set.checkers, examine, spoils),
 	}

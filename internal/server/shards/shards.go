@@ -37,6 +37,9 @@ type Follower = replica.Follower[*intake.Shard, []intake.Answered]
 
 // A Set is the shards that one process is set up to run.
 type Set struct {
+	// Scheduler is that of the whole process.
+	Scheduler *apiserver.Scheduler
+
 	node     *replica.Node
 	process  Process
 	batchers []*batcher // by shard; nil where this process is not set up to run it
@@ -57,16 +60,18 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
+	scheduler := apiserver.NewScheduler(n)
 	set := &Set{
+		Scheduler:   scheduler,
 		node:        n,
 		process:     process,
 		batchers:    make([]*batcher, n.Net().Shards),
 		verdicts:    verdicts,
-		relays:      apiserver.NewLimiter(n, 16<<10).Share(256),
-		checkers:    apiserver.NewCores(0.75),
-		chunkCores:  apiserver.NewCores(0.25),
-		archiveCore: apiserver.NewCores(0),
-		recallCore:  apiserver.NewCores(0),
+		relays:      scheduler.Limiter(apiserver.Relays),
+		checkers:    scheduler.Cores(apiserver.Checking),
+		chunkCores:  scheduler.Cores(apiserver.ServingTerms),
+		archiveCore: scheduler.Cores(apiserver.RecallingTerms),
+		recallCore:  scheduler.Cores(apiserver.Recalling),
 	}
 	for _, shard := range n.Config.Shards {
 		d, err := newBatcher(n, shard, vouched)

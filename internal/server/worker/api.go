@@ -49,7 +49,7 @@ func (w *worker) serveAPI() error {
 		return err
 	}
 	s := service{Service: shards.NewService(w.shards)}
-	apiserver.API(w.node, w.shards.Cycles, apiserver.NoWorkers, s.Submissions, func(server *connect.Server) {
+	apiserver.API(w.shards.Scheduler, w.shards.Cycles, apiserver.NoWorkers, func(server *connect.Server) {
 		rpc.RegisterClearingServiceHandler(server, s)
 		rpc.RegisterMatchingServiceHandler(server, s.Matching())
 		rpc.RegisterRouteServiceHandler(server, s)

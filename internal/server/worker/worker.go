@@ -95,6 +95,7 @@ func (w *worker) report(ctx context.Context) error {
 		report.Seen = briefing.Version
 		w.councilReady.Store(briefing.Ready)
 		w.shards.LearnCycles(briefing.Closed, briefing.Settled)
+		w.shards.Scheduler.Settled(briefing.Settled)
 		if !w.Trusted() {
 			w.shards.Doubt(briefing.Height)
 		}

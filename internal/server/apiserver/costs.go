@@ -1,0 +1,117 @@
+package apiserver
+
+import (
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/protocol"
+)
+
+// This file has all that the scheduler knows of the kinds of call. docs/LIMITS.md is generated from it: go test -run Documented -update.
+
+// A Class is work that takes turns on the processor with work of the same class. What may wait for one
+// thing while it has a core is in another class than what may not, so that it cannot hold that up.
+type Class int
+
+// The classes, in the order in which they get a core that comes free, when they have equally many.
+const (
+	ServingTerms Class = iota
+	Checking
+	Decoding
+	Reading
+	Paging
+	Indexing
+	Recalling
+	RecallingTerms
+	classCount
+)
+
+var classes = [classCount]struct {
+	work string
+	// share is the most that it may have of the cores. It can always have one.
+	share float64
+	// settles says that a cycle may be waiting for it. It then waits for no other class, and is never paused.
+	settles bool
+}{
+	ServingTerms:   {work: "encoding a cycle's terms for other authorities", share: 0.25, settles: true},
+	Checking:       {work: "checking the signatures of members' rows and peers' batches", share: 1},
+	Decoding:       {work: "decoding requests of over 32 KiB", share: 0.5},
+	Reading:        {work: "reading a state machine, and making proofs", share: 0.5},
+	Paging:         {work: "reading pages of feeds and statements", share: 0.25},
+	Indexing:       {work: "indexing cycles for feeds", share: 0.25},
+	Recalling:      {work: "reading archived days for members"},
+	RecallingTerms: {work: "reading archived cycles for other authorities", settles: true},
+}
+
+// A Room bounds the rows that calls of some kinds have in progress at one process. Calls that
+// may wait for different things have different rooms, so that those which are stuck keep no others out.
+type Room int
+
+// The rooms.
+const (
+	Requests Room = iota
+	BondRequests
+	CashRequests
+	MixedRequests
+	Transactions
+	Mandates
+	Ballots
+	Reads
+	Proofs
+	Feeds
+	Overruns
+	Relays
+	Positions
+	Statements
+	Verdicts
+	AuditLogCalls
+	Overviews
+	WatcherReads
+	roomCount
+)
+
+// An audience is who may enter a room. Others are refused before they take any of it.
+type audience int
+
+const (
+	anybody   audience = iota // with a good auth token
+	operators                 // of the authorities
+	stewards                  // who run the node's group: operators, or a ledger's issuer
+	watcher                   // who has the node's own watch key
+)
+
+// endless is far more rows than all the calls for which a node has memory can have together.
+const endless = 1 << 29
+
+var rooms = [roomCount]struct {
+	// calls names those that enter, with the rows for which one counts if that is more than minCost.
+	calls string
+	// size is for all callers together, and share for one.
+	size, share int
+	audience    audience
+	// ofLog says that it is a [logSpace]. Any other room bounds only memory.
+	ofLog bool
+}{
+	// These rows go through a log, where a cut or a lock queues behind them. So those of one log come to about a block.
+	Requests:      {calls: "`Reserve`: its requests, here and in one of the next three", size: endless, share: 2 * api.MaxRequests},
+	BondRequests:  {calls: "`Reserve` of bonds, until TitleNet answers", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
+	CashRequests:  {calls: "`Reserve` of cash, until ReserveLedger answers", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
+	MixedRequests: {calls: "`Reserve` of both, until both answer", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
+	Transactions:  {calls: "`PlaceOrders`: its transactions, or an eighth of its postings", size: 8 << 10, share: 2 * api.MaxRequests, ofLog: true},
+	Mandates:      {calls: "`SubmitMandates`: its mandates", size: 32 << 10, share: 2 * api.MaxRequests},
+	Ballots:       {calls: "`CastBallot`, `GetMotions`", size: 1 << 10, share: 128, audience: operators},
+
+	Reads: {
+		calls: "`GetStatus`, `GetSides`: their rows; `GetCycle`, `GetReservation`: 256; `ListSides`: 1,024; `ListReservations`, `GetMandates`: 4,096",
+		size:  128 << 10, share: 32 << 10,
+	},
+	// Each of these may hold a whole batch in memory, and hash it.
+	Proofs:        {calls: "`GetOutcomeProof`, `GetRowProof`, `GetCommitProof`: 4,096", size: 32 * api.MaxRows, share: 4 * api.MaxRows},
+	Feeds:         {calls: "`GetOutcomes`, `GetUnsettled`, `GetLastBatch`", size: 64 << 10, share: 128},
+	Overruns:      {calls: "`GetOverruns`", size: 4 << 10, share: 32},
+	Relays:        {calls: "a read about one shard that is passed on to a worker", size: 16 << 10, share: 256},
+	Positions:     {calls: "`GetPositions`: one for each 64 assets", size: 16 << 10, share: 1 << 10},
+	Statements:    {calls: "`GetMovements`, `GetBalances`, `GetFinality`", size: 4 << 10, share: 32},
+	Verdicts:      {calls: "`WatchVerdicts`; when it is full, the member with the most streams loses its oldest", size: 32 << 10, share: 512},
+	AuditLogCalls: {calls: "`SignTape`, `ReadTape`", size: 2 * protocol.Authorities * 64, share: 64, audience: stewards},
+	Overviews:     {calls: "`GetOverview`", size: 256, share: 128, audience: watcher},
+	WatcherReads:  {calls: "`ListTimelines`, `GetExposure`, `ListShortfalls`, `FindObligation`", size: 64, share: 32, audience: watcher},
+}
