@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxWindow is the most rows that one process has in progress, whatever its window has grown to.
-	maxWindow = 64 << 10
+	// A process has at most maxWindow rows in progress for each core that its callers share, up to so many cores, whatever its window has grown to.
+	maxWindow, windowCores = 32 << 10, 4
 	// The window starts at firstWindow, so that the first burst after a restart is under a second of a small group's work.
 	firstWindow = 4 << 10
 	minWindow   = 512
@@ -22,7 +22,7 @@ const (
 	// slowFor is how long one slow answer says that the next will be slow too.
 	slowFor = 250 * time.Millisecond
 
-	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of maxWindow.
+	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of a process's most.
 	lightRows = 16
 	lightRoom = 2 << 10
 	// maxAhead is the most rows that may have gone ahead. It leaves room for the largest call, however many members there are.
@@ -46,6 +46,8 @@ const (
 // What one member does not use goes to the others, and a member that is alone gets everything.
 // It has no clock and no lock.
 type fairQueue struct {
+	// most bounds the window, and the rows in progress.
+	most int
 	// window is how many rows may be in progress. The call that fills it may overfill it.
 	window     float64
 	inProgress int
@@ -95,7 +97,7 @@ type queuedCall struct {
 }
 
 func newFairQueue() *fairQueue {
-	return &fairQueue{window: firstWindow, pace: callPace{quickest: maxTarget}, members: map[string]*flow{}}
+	return &fairQueue{most: maxWindow, window: firstWindow, pace: callPace{quickest: maxTarget}, members: map[string]*flow{}}
 }
 
 func (q *fairQueue) flowOf(member string) *flow {
@@ -150,7 +152,7 @@ func (q *fairQueue) isLight(f *flow, rows int) bool {
 }
 
 func (q *fairQueue) hasRoomAhead(rows int) bool {
-	return q.ahead+rows <= maxAhead && q.inProgress+rows <= maxWindow
+	return q.ahead+rows <= maxAhead && q.inProgress+rows <= q.most
 }
 
 // windowOpen reports whether a call that waits may begin. Light callers take up at most half of the
@@ -160,7 +162,7 @@ func (q *fairQueue) windowOpen() bool {
 }
 
 func (q *fairQueue) hasRoom(rows int) bool {
-	return q.windowOpen() && (q.inProgress+rows <= maxWindow-lightRoom || q.inProgress == 0)
+	return q.windowOpen() && (q.inProgress+rows <= q.most-lightRoom || q.inProgress == 0)
 }
 
 // memberLimit is how many rows one member may have waiting. All members together may have twice that.
@@ -171,7 +173,7 @@ func (q *fairQueue) refuses(f *flow, rows int) bool {
 	switch {
 	case q.isLight(f, rows):
 		return false
-	case f.unsent >= maxWindow/2, f.waiting > 0 && f.waiting+rows > q.memberLimit():
+	case f.unsent >= q.most/2, f.waiting > 0 && f.waiting+rows > q.memberLimit():
 		return true
 	case q.waiting == 0 || q.waiting+rows <= 2*q.memberLimit():
 		return false
@@ -310,7 +312,7 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	if ordered > 0 && took > 2*q.target() && c.flow.telling(now) {
 		q.slowUntil = now.Add(slowFor)
 	}
-	q.window = min(max(q.window+float64(ordered)*windowStep(took, q.target(), c.filled), minWindow), maxWindow)
+	q.window = min(max(q.window+float64(ordered)*windowStep(took, q.target(), c.filled), minWindow), float64(q.most))
 	q.serve(now)
 	if c.wentAhead {
 		q.serveLight(now)

@@ -41,6 +41,7 @@ func (s *Scheduler) Submissions() *Queue {
 		node: n, check: memberAuthToken(n), meter: &n.Monitor.Intake,
 		rightOfWay: s.rightOfWay, fair: newFairQueue(),
 	}
+	q.fair.most *= min(s.processor.slots, windowCores)
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
