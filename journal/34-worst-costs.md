@@ -5,7 +5,7 @@
 Reviews of d4ae1c5 found many ways in which one party could stop the service, and most had one cause: nothing bounded the cost of what a
 member or a peer sent. Entries 26 to 33 mend the cases that were found. This entry is about the cases that were not. We went through every
 call and every peer message, and asked what its sender gains by repeating it, inflating it or withholding it.
-The resulting table is in [PROMISES.md](../docs/PROMISES.md#what-one-message-can-cost).
+The resulting table is in [runs/message-costs.md](runs/message-costs.md).
 
 Reading found five holes. None had been shown by a test.
 

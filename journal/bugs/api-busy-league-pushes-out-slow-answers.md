@@ -1,7 +1,5 @@
 # api-busy-league-pushes-out-slow-answers: a league that keeps calling can have a long response to a slow reader cut off
 
-**This bug is open.**
-
 ## How it showed
 
 In the attempt to break [api-unread-answers-push-out-longer-ones](api-unread-answers-push-out-longer-ones.md), on real processes. Sixteen members each left one response of `Submit` unread, a row short of a full call.
@@ -52,6 +50,14 @@ It was not kept. It helps no other client and no other call, and the unaltered S
 Two cures were weighed and not built. If responses were spared for a fixed time and new calls waited for room, 16 members could hold up every `Submit` for that time, again and again.
 To weigh responses by their bytes, in the same 80 MB, would spare any of under about 130 KB from a league of 600, but not longer ones. Each call's decoded rows would have to be counted too, or be freed before its response is written.
 
+## Fix
+
+No order of eviction can work, so nothing is evicted. A response's body is kept until its handler has returned, which frees the call's decoded rows, and is then counted in bytes.
+Once all unread responses come to 64 MiB, a member that has 256 KiB unread already loses those that are made for it next. What others hold can never cost a member its first.
+The price is memory: each member of a league can keep 256 KiB and one response. By arithmetic that is 1.2 GB if all 600 leave the longest response of `Submit` unread, and 6 GB for the longest status of shaped trades.
+
+The memory for requests had the same fault. A call counted there with its whole request until its response was read, so 128 members with requests of 2 MiB could have a longer one evicted. It now counts 16 KiB once it is answered.
+
 ## Tests
 
-apiserver: `TestABusyLeagueCannotPushOutAResponseThatIsOnItsWay` is expected to fail, with `Ada has lost her response`. It makes the same calls of a limiter alone.
+apiserver: `TestABusyLeagueCannotPushOutAResponseThatIsOnItsWay` overfills both, through the admission filter, with leagues of 25 and 599. `TestUnreadResponsesAreBounded` has the bound.

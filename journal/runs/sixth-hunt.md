@@ -8,7 +8,7 @@ The sections below say what each reviewer tried, and did not reach.
 | id | what was wrong |
 | --- | --- |
 | [api-backlog-keeps-every-member-out](../bugs/api-backlog-keeps-every-member-out.md) | A backlog that other authorities had ordered kept every member's requests out. |
-| [api-busy-league-pushes-out-slow-answers](../bugs/api-busy-league-pushes-out-slow-answers.md) | A league that keeps calling can have a long response to a slow reader cut off. **This one is open.** |
+| [api-busy-league-pushes-out-slow-answers](../bugs/api-busy-league-pushes-out-slow-answers.md) | A league that keeps calling can have a long response to a slow reader cut off. It was left open, and fixed later. |
 | [api-line-for-one-ledger-holds-up-the-other](../bugs/api-line-for-one-ledger-holds-up-the-other.md) | Calls in line for a ledger that was down took the room of calls for the other. |
 | [api-requests-crowd-out-batches](../bugs/api-requests-crowd-out-batches.md) | A league's reservation requests could keep other members' obligations unacknowledged for minutes. |
 | [api-unread-answers-push-out-longer-ones](../bugs/api-unread-answers-push-out-longer-ones.md) | A league's unread responses had every longer response to another member cut off. |
