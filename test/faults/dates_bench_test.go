@@ -27,7 +27,8 @@ import (
 //	go test -tags long ./test/faults -run '^$' -bench Dates -benchtime 1x -v -timeout 1h
 
 var (
-	waitingRows   = flag.Int("waiting", 11_520_000, "how many `obligations` wait in BenchmarkDates")
+	waitingRows   = flag.Int("waiting", 11_520_000, "how many `obligations` wait and then fall due in BenchmarkDates")
+	laterRows     = flag.Int("waiting-longer", 23_520_000, "how many more `obligations` wait for a later day")
 	datedMeasured = flag.Int("dated-cycles", 7, "how many `cycles` of each kind BenchmarkDates times")
 )
 
@@ -155,6 +156,7 @@ func (m *datedMarket) ordinary(name string, dated int, timing protocol.Timing) {
 
 func BenchmarkDates(b *testing.B) {
 	g := protocol.DefaultGenesis("dates")
+	g.BookTotal = g.BookLimit() // The other limits are lifted only so that three days can be sent in a few cycles.
 	g.RaiseLimits(protocol.MaxObligationLimit)
 	g.CycleMS = (30 * time.Minute).Milliseconds()
 	addOutsiders(&g, datedMembers)
@@ -190,6 +192,7 @@ func (m *datedMarket) play() {
 	const loads = 12
 	for range loads {
 		m.send((*waitingRows-*datedMeasured*ordinaryRows)/loads, due)
+		m.send(*laterRows/loads, protocol.Timing{SettlementDate: due.SettlementDate.AddDays(1)})
 		m.closeCycle(0)
 	}
 	m.ordinary("as many again are saved for later", ordinaryRows, due)
@@ -210,4 +213,5 @@ func (m *datedMarket) play() {
 	m.must(err)
 	m.t.Logf("all fall due: %v, with %d settled and %d carried", took, cycle.Settled, cycle.Carried)
 	m.ordinary("those go on failing", 0, due)
+	m.t.Logf("since its restart, an authority has needed %d MB", m.Local.Usage(protocol.Council.Node(0)).PeakRSS/1e6)
 }

@@ -103,6 +103,7 @@ func (t *Tally) Begin(o Opening) {
 		t.beginConditions,
 	}
 	parallel.Each(len(passes), func(i int) { passes[i]() })
+	t.carried.terms = nil // A large book keeps its own, in less memory.
 }
 
 // Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
