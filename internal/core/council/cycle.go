@@ -145,7 +145,6 @@ func (c *Council) propose(chooser Chooser) {
 		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
 	}
 	s.fit.Wanting = nil
-	s.cycleOutcomes = nil
 }
 
 // salt returns that of a ledger's part of the next attempt.
@@ -322,6 +321,9 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	attempt := c.settling.undecided()
 	attempt.Verdict = verdict
 	attempt.Cause = cause
+	if verdict == protocol.Abort {
+		c.settling.cycleOutcomes = nil // The next attempt's netting needs the memory.
+	}
 	attempt.Instruction = instructionSlot(protocol.ReserveLedger, c.streams[protocol.ReserveLedger].next())
 	step := protocol.Certificate{Digest: attempt.Digest, Verdict: verdict}.Append(nil)
 	for _, ledger := range protocol.Ledgers {
@@ -341,7 +343,7 @@ func (c *Council) decideOutcomes() {
 	failed := d.failures(s.fit.Excluded)
 	s.roots = s.rootCauses(c.rules, failed, nil)
 	s.excused = s.excuses(c.rules, failed, s.roots)
-	c.decideOutcomesBy(failed, s.roots)
+	c.decideOutcomesBy(s.roots)
 }
 
 // reviseCauses works out the outcomes again if a member has withdrawn so much that it was no knock-on after all. No proposal names a cause.
@@ -353,13 +355,14 @@ func (c *Council) reviseCauses() {
 	}
 	failed := c.due().failures(s.fit.Excluded)
 	if roots := s.rootCauses(c.rules, failed, missing); !slices.Equal(roots, s.roots) {
-		c.decideOutcomesBy(failed, roots)
+		c.decideOutcomesBy(roots)
 	}
 }
 
-func (c *Council) decideOutcomesBy(failed failures, roots []bool) {
+func (c *Council) decideOutcomesBy(roots []bool) {
 	s, d := c.settling, c.due()
-	end := d.decideOutcomes(failed, roots, s.outcomeLeaves, s.carry)
+	s.cycleOutcomes = nil // They may be as large as the book.
+	end := d.decideOutcomes(s.fit.Excluded, roots, s.outcomeLeaves, s.carry)
 	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn)
 	s.cycleOutcomes = &end
 }

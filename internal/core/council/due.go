@@ -261,9 +261,8 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 	var o ruling
 	withdrawn := s.withdrawn
 	withdrawBefore := func(index uint32) {
-		for ; len(withdrawn) > 0 && withdrawn[0].Index < index; withdrawn = withdrawn[1:] {
-			ref := intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: withdrawn[0].Index}
-			o = ruling{Outcome: Outcome{Ref: ref, Status: Status{State: Rejected, Cycle: d.cycle, Reason: endings[withdrawn[0].Cause]}}, position: inLot, shortfall: notShort}
+		for cause := withdrawn.Next(index); cause != 0; cause = withdrawn.Next(index) {
+			o = ruling{Outcome: Outcome{Ref: withdrawn.Last, Status: Status{State: Rejected, Cycle: d.cycle, Reason: endings[cause]}}, position: inLot, shortfall: notShort}
 			visit(&o)
 		}
 	}
@@ -423,27 +422,29 @@ func (s *strandOutcomes) add(r *ruling) {
 
 // decideOutcomes takes the fit's failures, for each whether it is a root cause, and the leaves that hashOutcomes made of them.
 // The certificate waits for it, so each strand is paged on a core of its own.
-func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carry carrying) cycleOutcomes {
-	shortfalls := failed.shortfalls
+func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, leaves []branch, carry carrying) cycleOutcomes {
 	slots, heldSlots, count := d.kept(shortfalls, carry)
 	c := cycleOutcomes{carried: newCarried(count)}
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
 		s := strandOutcomes{pages: pager{cycle: d.cycle, terse: d.takesTurns}, trails: trailWriter{history: d.history, cycle: d.cycle}, lots: lots.Writer{Cycle: d.cycle}}
 		d.rulings(&d.strands[n], shortfalls, carry, func(r *ruling) {
+			e := entry{ref: r.Ref, note: r.note}
+			if !r.Final() || r.ShortfallAmount.Amount > 0 {
+				e.terms = d.rows.Terms(r.position)
+				e.venue = d.venueAt(r.position)
+			}
 			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {
-				terms := &failed.terms[r.shortfall]
 				r.KnockOn = !rootCauses[r.shortfall]
-				r.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
+				r.Unrelated = short != protocol.AccountOf(e.terms.Buyer, protocol.Cash) && short != protocol.AccountOf(e.terms.Seller, e.terms.Security)
 			}
 			s.add(r)
 			switch {
 			case r.State == Carried && r.HeldBy != 0:
-				c.carried.set(int(heldSlots[r.hold]), &entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note})
+				c.carried.set(int(heldSlots[r.hold]), &e)
 			case r.State == Carried:
-				c.carried.set(int(slots[r.shortfall]), &entry{ref: r.Ref, terms: failed.terms[r.shortfall], venue: d.venueAt(r.position), note: r.note})
+				c.carried.set(int(slots[r.shortfall]), &e)
 			case r.State == Waiting:
-				e := entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note}
 				s.lots.Add(new(e.row()))
 			}
 		})

@@ -194,7 +194,7 @@ func (c *Council) heedLateness() (stands bool) {
 	if _, _, kept := d.kept(s.fit.Excluded, s.carry); uint64(kept) != s.cycleOutcomes.summary.Carried {
 		return false
 	}
-	c.decideOutcomesBy(d.failures(s.fit.Excluded), s.roots)
+	c.decideOutcomesBy(s.roots)
 	return true
 }
 

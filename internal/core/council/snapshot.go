@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/intake"
@@ -25,12 +26,8 @@ func (c *Council) Snapshot() []byte {
 	b = wire.AppendUint(wire.AppendUint(b, c.balanceChecked), c.settled)
 	b = wire.AppendUint(append(b, c.previous[:]...), c.retentionCutoff)
 	b = append(b, c.secret[:]...)
-	b = wire.AppendUint(b, len(c.carried.refs))
-	for i, ref := range c.carried.refs {
-		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
-		b = c.carried.notes[i].append(wire.AppendUint(b, c.carried.venues[i]))
-	}
-	b = c.waiting.append(b, c.net)
+	parts := append([][]byte{wire.AppendUint(b, len(c.carried.refs))}, c.carried.encode()...)
+	b = c.waiting.append(nil, c.net)
 	b = c.mandates.append(b)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
 	b = wire.AppendBool(b, c.booked)
@@ -51,7 +48,22 @@ func (c *Council) Snapshot() []byte {
 	if c.settling != nil {
 		b = c.settling.append(b)
 	}
-	return c.appendLateness(b)
+	return parallel.Concat(append(parts, c.appendLateness(b)))
+}
+
+// encode works in parts, since there may be millions, and a list that grew to hold them all would be copied many times.
+func (c *carried) encode() [][]byte {
+	const partLength = 1 << 14
+	parts := make([][]byte, len(c.refs)/partLength+1)
+	parallel.Stretches(len(c.refs), partLength, func(start, end int) {
+		b := make([]byte, 0, 32*(end-start))
+		for i := start; i < end; i++ {
+			b = intake.AppendTerms(c.terms[i], c.refs[i].Append(b))
+			b = c.notes[i].append(wire.AppendUint(b, c.venues[i]))
+		}
+		parts[start/partLength] = b
+	})
+	return parts
 }
 
 // Restore implements machine.StateMachine.
@@ -65,11 +77,12 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.previous = r.Hash()
 	s.retentionCutoff = protocol.Date(r.Uint32())
 	s.secret = r.Hash()
-	for range r.Count(8) {
-		s.carried.refs = append(s.carried.refs, protocol.ReadPosition(r))
-		s.carried.terms = append(s.carried.terms, intake.ReadTerms(r))
-		s.carried.venues = append(s.carried.venues, readVenue(r))
-		s.carried.notes = append(s.carried.notes, readNote(r))
+	s.carried = newCarried(r.Count(8))
+	for i := range s.carried.refs {
+		s.carried.refs[i] = protocol.ReadPosition(r)
+		s.carried.terms[i] = intake.ReadTerms(r)
+		s.carried.venues[i] = readVenue(r)
+		s.carried.notes[i] = readNote(r)
 	}
 	s.carried.findOldestPlain()
 	s.waiting = readWaiting(r, c.records, s.net)

@@ -208,7 +208,7 @@ type strand struct {
 	shard uint16
 	runs  []run
 	// withdrawn has those that are rejected while they wait.
-	withdrawn []lots.Ending
+	withdrawn lots.Endings
 }
 
 func (s *strand) compare(ref intake.Ref) int {

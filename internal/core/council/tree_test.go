@@ -45,7 +45,7 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 
 func (d *due) outcomesOf(fit *netting.Fit, leaves []branch) cycleOutcomes {
 	failed := d.failures(fit.Excluded)
-	return d.decideOutcomes(failed, failed.rootCauses(), leaves, carrying{cycles: 3})
+	return d.decideOutcomes(failed.shortfalls, failed.rootCauses(), leaves, carrying{cycles: 3})
 }
 
 // Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.

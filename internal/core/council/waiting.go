@@ -170,12 +170,12 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	// Each needs a strand, though it has no position.
 	known := len(d.strands)
 	for _, e := range ended {
-		at, found := slices.BinarySearchFunc(d.strands[:known], intake.Ref{Cycle: e.Cycle, Shard: e.Shard}, func(s strand, ref intake.Ref) int { return s.compare(ref) })
+		at, found := slices.BinarySearchFunc(d.strands[:known], e.Last, func(s strand, ref intake.Ref) int { return s.compare(ref) })
 		if !found {
 			at = len(d.strands)
-			d.strands = append(d.strands, strand{cycle: e.Cycle, shard: e.Shard})
+			d.strands = append(d.strands, strand{cycle: e.Last.Cycle, shard: e.Last.Shard})
 		}
-		d.strands[at].withdrawn = e.List
+		d.strands[at].withdrawn = e
 	}
 	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
@@ -142,86 +141,6 @@ func ofCycle[T any](list []T, refOf func(T) intake.Ref, cycle uint64) []T {
 
 func onPage[T any](list []T, refOf func(T) intake.Ref, page intake.Ref) []T {
 	return between(list, refOf, page, intake.Ref{Cycle: page.Cycle, Shard: page.Shard, Index: page.Index + protocol.PagePositions})
-}
-
-// A Cause is the caller's number for why an obligation ends. Zero says that it does not.
-type Cause uint8
-
-// A Withdrawal says which obligations a cycle ends while they are in lots.
-type Withdrawal struct {
-	// Named is sorted. Unless Everywhere is set, only the lots on the pages of those obligations are read.
-	Named      []intake.Ref
-	Everywhere bool
-	// Judge is called from several goroutines at once.
-	Judge func(r *Row, named bool) Cause
-	// Ended is given the obligations that end, a few at a time and in no order, on one goroutine at a time.
-	Ended func([]Row)
-	// RewriteIn, unless it is zero, is the cycle that writes anew each lot that loses any. Version 1 does that.
-	RewriteIn uint64
-}
-
-// An Ending is an obligation that a cycle ends in its lot. A suspension may end tens of millions, so it is small.
-type Ending struct {
-	Index uint32
-	shard uint16
-	Cause Cause
-}
-
-// Endings are those of one shard and first cycle, in order.
-type Endings struct {
-	Cycle uint64
-	Shard uint16
-	List  []Ending
-}
-
-// Withdraw returns the set without the obligations that end, and lists those in order.
-func (s Set) Withdraw(records machine.Records, w Withdrawal) (Set, []Endings) {
-	itself := func(ref intake.Ref) intake.Ref { return ref }
-	endings := make([][]Endings, len(s.groups))
-	var telling sync.Mutex
-	rest := s.change(func(g *group) bool { return w.Everywhere || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
-		var list []Ending
-		var rows []Row
-		for i := range lots {
-			l := &lots[i]
-			var named pageSet
-			for _, ref := range onPage(w.Named, itself, l.page) {
-				named.add(offsetOf(ref))
-			}
-			if !w.Everywhere && named == (pageSet{}) {
-				continue
-			}
-			data := l.read(records)
-			rows = rows[:0]
-			l.remove(data, func(r *Row) bool {
-				cause := w.Judge(r, named.has(offsetOf(r.Ref)))
-				if cause != 0 {
-					list = append(list, Ending{Index: r.Ref.Index, shard: r.Ref.Shard, Cause: cause})
-					rows = append(rows, *r)
-				}
-				return cause != 0
-			})
-			if len(rows) > 0 && l.count > 0 && w.RewriteIn != 0 {
-				*l = l.rewritten(data, w.RewriteIn)
-			}
-			telling.Lock()
-			w.Ended(rows)
-			telling.Unlock()
-		}
-		endings[index] = byShard(s.groups[index].cycle, slices.Clone(list))
-		return lots
-	})
-	return rest, slices.Concat(endings...)
-}
-
-func byShard(cycle uint64, list []Ending) (endings []Endings) {
-	slices.SortFunc(list, func(a, b Ending) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.Index, b.Index)) })
-	for len(list) > 0 {
-		count := sort.Search(len(list), func(i int) bool { return list[i].shard > list[0].shard })
-		endings = append(endings, Endings{Cycle: cycle, Shard: list[0].shard, List: list[:count]})
-		list = list[count:]
-	}
-	return endings
 }
 
 // Modify gives new conditions to obligations. The modifications are sorted, and one that names nothing in a lot has no effect.
