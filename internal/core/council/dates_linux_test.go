@@ -206,7 +206,7 @@ func BenchmarkDates(b *testing.B) {
 	})
 }
 
-// BenchmarkFullestBook is the council's memory when every total of the default rules is used up, and everything fails. More dated obligations
+// BenchmarkFullestBook is the council's memory when every total of the default rules is used up, and nobody has funds. More dated obligations
 // are due than a book holds, members and venues fill each cycle, and one has the intake of an outage too. Give it -benchtime 1x and -v.
 func BenchmarkFullestBook(b *testing.B) {
 	c := newCalendar(b)
@@ -225,6 +225,12 @@ func BenchmarkFullestBook(b *testing.B) {
 	for c.settled < cyclesPerDay-uint64(c.net.CarryCycles) {
 		c.settle(nil, nil, nil, nil)
 	}
+	for i := range c.market.members * protocol.MaxReservations / *marketDivisor {
+		maker := protocol.Member(i % c.market.members)
+		id := fmt.Sprintf("%064d", i)
+		c.held.add(protocol.Leaf([]byte(id)), &Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
+	}
+	b.Logf("with every reservation made, and %d waiting, the heap has %d MB", c.waiting.size, liveMegabytes())
 	// A node that nears the memory of its host lets as little garbage gather.
 	defer debug.SetGCPercent(debug.SetGCPercent(10))
 	whole := 2 * int(c.net.ObligationTotal)

@@ -303,7 +303,7 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 // must have one outcome, and those must be just what the committed proposal implies.
 func (c *councilAudit) addUp(a *attempt) error {
 	sums := newLegTally(min(cap(c.audit.cores), 8), a.proposal.Legs)
-	var carried []due
+	carried := c.carried[:0] // Each is read before its place is written.
 	pages := []protocol.ExceptionPage{{}}
 	exceptions, cancelled := make([]council.Outcomes, len(c.audit.shards)), c.cancelled[c.cycle]
 	for shard := range exceptions {
@@ -326,7 +326,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
-		if d.deferred && !changed && !cancelled[d.ref] {
+		// Version 1 must count those that wait against its limits.
+		waits := status.State == council.Waiting && c.dates.day < d.timing.SettlementDate && c.dates.rules.TakesTurns()
+		if (waits || d.deferred) && !changed && !cancelled[d.ref] {
 			if d.venue != 0 {
 				c.limits.try(c.Network(), d.trade, false)
 			}

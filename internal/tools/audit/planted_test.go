@@ -85,6 +85,9 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"more dated obligations are admitted than the total has room for": {
 			{"../../core/council/dates.go", "d.totalHasRoom(venue, min(buyer, seller))", "d.totalHasRoom(venue, 0)"},
 		},
+		"is tried or ended, though it has no turn in this cycle": {
+			{"../../core/lots/turns.go", "if excess <= room.Total {", "if true {"},
+		},
 		"is carried beyond its last day": {
 			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
 		},
@@ -117,7 +120,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -14,6 +14,20 @@ import (
 
 var turnSeeds = flag.Uint64("turn-seeds", 2, "how many histories TestAHistoryWithTurnsPasses plays")
 
+func TestAHistoryWithAnExcessPasses(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) {
+		g.CycleMS = (6 * time.Hour).Milliseconds()
+		g.BookTotal = 10
+	})
+	w.Submit(w.Reshape(w.NewDatedTrade(protocol.Timing{SettlementDate: cast.Today + 1}, "dee", "eve", "OAT", 1<<16, 1<<16), 16))
+	w.Settle()
+	w.Settle()
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "without a turn", w.Council.Overview().Deferred, 6)
+}
+
 // A crowdedHistory has more dated trades due than its book holds.
 type crowdedHistory struct {
 	*story.World
