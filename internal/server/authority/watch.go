@@ -34,7 +34,8 @@ func newWatch(n *replica.Node, records machine.Records) *watch {
 		})
 	}
 	gauge("unsettled_cycles", "Cycles that are cut and not committed.", func(o council.Overview) int { return int(o.Closed - o.Settled) })
-	gauge("waiting_obligations", "Obligations whose settlement dates have not come.", func(o council.Overview) int { return o.Waiting })
+	gauge("waiting_obligations", "Obligations that wait for their settlement dates or their turns.", func(o council.Overview) int { return o.Waiting })
+	gauge("deferred_obligations", "Obligations that were due in the last cycle, and had no turn.", func(o council.Overview) int { return o.Deferred })
 	gauge("carried_obligations", "Obligations that every cycle so far has left out.", func(o council.Overview) int { return o.Carried })
 	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
 	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })
