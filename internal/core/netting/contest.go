@@ -73,6 +73,7 @@ func (f *fitting) contest() (complete bool) {
 	fit := search.Open(obligations).Fit(search.Request{
 		Rule:      ByObligation,
 		Effort:    f.Effort,
+		Priced:    f.Priced,
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
 		Steps:     searchSteps,

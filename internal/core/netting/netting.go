@@ -45,6 +45,8 @@ type Request struct {
 	Funds  Funds
 	// WithoutSearch asks for the fit that ByObligation gives if the search panics.
 	WithoutSearch bool
+	// Priced chooses as version 2 of the protocol does. That is quicker on a contested book, and counts age as well as value.
+	Priced bool
 }
 
 // Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.

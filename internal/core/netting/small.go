@@ -41,6 +41,7 @@ func (b *smallBook) fit(request Request) Fit {
 	fit := b.Book.Fit(search.Request{
 		Rule:   request.Rule,
 		Effort: request.Effort,
+		Priced: request.Priced,
 		Marks:  b.marks,
 		Funds:  func(a protocol.Account) Sum { return search.SumOf(request.Funds.Of(a)) },
 	})

@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/protocol"
 )
 
 var (
@@ -21,7 +22,11 @@ func version1(book netting.Book, funds netting.Funds) netting.Fit {
 	return book.Fit(netting.Request{Funds: funds})
 }
 
-var clearers = map[string]Clearer{"v1": version1, "greedy": Greedy}
+func version2(book netting.Book, funds netting.Funds) netting.Fit {
+	return book.Fit(netting.Request{Funds: funds, Priced: true})
+}
+
+var clearers = map[string]Clearer{"v1": version1, "v2": version2, "greedy": Greedy}
 
 type size struct {
 	name                              string
@@ -36,6 +41,10 @@ func (s size) markets(seed uint64) map[string]func() (Market, error) {
 	}}
 	for name, f := range Fundings {
 		markets[name] = func() (Market, error) { return Refunded(Uneven(s.rows, s.members, s.securities), f.Funds, seed), nil }
+	}
+	markets["broker"] = func() (Market, error) {
+		stream := Brokered(Uneven(s.rows, s.members, s.securities), protocol.Member(s.members))
+		return Refunded(stream, Funding{OfCashNeed: 110, OfSecuritiesNeed: 110, Failing: 3}.Funds, seed), nil
 	}
 	for _, shape := range []generate.Shape{
 		generate.Brief, generate.Cascade, generate.Gridlock, generate.Auction, generate.Dealer, generate.Tight, generate.Issue, generate.Squeeze,

@@ -21,6 +21,9 @@ var Fundings = map[string]Funding{
 	"fails":  {OfCashNeed: 100, OfSecuritiesNeed: 100, OfGap: 100, Failing: 3},
 	"lean":   {OfCashNeed: 100, OfSecuritiesNeed: 100, OfGap: 10, Failing: 3},
 	"ninety": {OfCashNeed: 90, OfSecuritiesNeed: 90},
+	"fifty":  {OfCashNeed: 50, OfSecuritiesNeed: 50},
+	"bare":   {OfCashNeed: 100, OfSecuritiesNeed: 100, OfGap: 10, BareDealer: true},
+	"cash50": {OfCashNeed: 50, OfSecuritiesNeed: 100},
 	"cash10": {OfCashNeed: 10, OfSecuritiesNeed: 100},
 	"cash1":  {OfCashNeed: 1, OfSecuritiesNeed: 100},
 }

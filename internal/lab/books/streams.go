@@ -85,6 +85,21 @@ func Uneven(rows, members, securities int) Stream {
 	}}
 }
 
+// Brokered passes a tenth of a stream's trades through five brokers, from this member on, who earn a cent on each.
+func Brokered(s Stream, firstBroker protocol.Member) Stream {
+	return Stream{Rows: s.Rows, Batch: func(number int) []netting.Obligation {
+		terms := s.Batch(number)
+		for i := 1; i < len(terms); i += 11 {
+			broker := firstBroker + protocol.Member(i%5)
+			terms[i-1] = terms[i]
+			terms[i-1].Buyer = broker
+			terms[i-1].Cash--
+			terms[i].Seller = broker
+		}
+		return terms
+	}}
+}
+
 // A stagedMarket is shaped like that of "korvane generate --short 0.03". Its ordinary accounts are funded for all that they do.
 // Of the obligations that cannot settle, most are sales from empty accounts. The others are purchases by members
 // with no cash, chains that pass on what the first seller lacks, and three sales from a holding that covers any two.
@@ -181,6 +196,8 @@ type Funding struct {
 	OfGap                        int64
 	// Failing is the percentage of the trades whose sellers then lack the securities.
 	Failing int
+	// BareDealer leaves the largest dealer with nothing at all.
+	BareDealer bool
 }
 
 // Funds returns what the accounts hold before a stream.
@@ -202,6 +219,9 @@ func (f Funding) Funds(s Stream) netting.Funds {
 			ofNeed = f.OfCashNeed
 		}
 		held[i].Amount = needs[i]*ofNeed/100 + (held[i].Amount-needs[i])*f.OfGap/100
+		if f.BareDealer && held[i].Account.Member() == 0 {
+			held[i].Amount = 0
+		}
 	}
 	dice, picks := rand.New(rand.NewPCG(2, 0)), make([]protocol.Leg, BatchRows)
 	for left := s.Rows / 100 * f.Failing; left > 0; {

@@ -79,6 +79,8 @@ func TestWhateverNettingChoosesKeepsTheRules(t *testing.T) {
 			request.Rule = netting.ByMember
 		}
 		mustPass(t, seed, book, request)
+		request.Priced = true
+		mustPass(t, seed, book, request)
 	}
 }
 
@@ -102,6 +104,7 @@ func TestABookThatSpendsItsBudgetKeepsTheRules(t *testing.T) {
 				tally := netting.NewTally(limits, obligations[:carried])
 				tally.Add(obligations[carried:])
 				mustPass(t, pattern.Name, tally.Open(nil), netting.Request{Funds: funds})
+				mustPass(t, pattern.Name, tally.Open(nil), netting.Request{Funds: funds, Priced: true})
 			}
 		}
 	}

@@ -49,6 +49,10 @@ func (s *solver) auction(short []int32, entries int) {
 	share := min(s.limit, s.steps()+auctionShare*leastSteps/auctionSteps+auctionShare*int64(entries))
 	var next []int32
 	for len(short) > 0 {
+		if s.patience > 0 && s.steps() > s.patience && len(short) > fewShort {
+			s.gaveUp = true
+			return
+		}
 		s.step(len(short))
 		for _, a := range short {
 			queued[a] = false
@@ -97,6 +101,7 @@ func (s *solver) auctionInLanes(short []int32) []int32 {
 		own.moved = delivery
 		own.outsized = nil
 		own.meter = meter{}
+		own.patience = 0
 		own.limit = cappedMulDiv(s.limit, int64(lane.entries.len()), int64(len(s.entries)), s.limit)
 		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
 		left[l] = s.appendExcluded(nil, lane.entries)

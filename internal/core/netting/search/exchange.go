@@ -119,10 +119,10 @@ func (x *exchanger) extend(i int32) {
 	x.inChain[i] = true
 	e := &x.entries[i]
 	if x.out[i] {
-		x.gain = x.gain.Plus(-e.value())
+		x.gain = x.gain.Plus(-x.worthOf(i))
 		x.lacking = append(x.lacking, e[delivery].to, e[payment].to)
 	} else {
-		x.gain = x.gain.Plus(e.value())
+		x.gain = x.gain.Plus(x.worthOf(i))
 		x.lacking = append(x.lacking, e[delivery].from, e[payment].from)
 	}
 }

@@ -61,6 +61,8 @@ type Request struct {
 	// Rough says that the caller will put back what fits, and make the exchanges of fairness, by itself. Under ByObligation
 	// a book of over 250,000 obligations then gets far fewer steps for that work, and Excluded may have obligations that would fit.
 	Rough bool
+	// Priced gives a contested book the priced search, at the Deep effort. Version 1 of the protocol does without it.
+	Priced bool
 }
 
 // A Fit is the part of a book that members' funds can settle.
@@ -180,6 +182,14 @@ type draft struct {
 	out     []bool // by entry: whether it is left out
 	wanting []bool // by account: whether it belongs in Fit.Wanting
 	alone   bool   // whether the search keeps to one goroutine
+}
+
+func (d *draft) clone() *draft {
+	twin := *d
+	twin.balance = slices.Clone(d.balance)
+	twin.out = slices.Clone(d.out)
+	twin.wanting = slices.Clone(d.wanting)
+	return &twin
 }
 
 // flip leaves out an entry that is kept, or puts back one that is left out.

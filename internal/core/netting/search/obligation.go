@@ -15,27 +15,13 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	s := newSolver(d)
 	s.limit = cmp.Or(request.Steps, math.MaxInt64)
 	s.rough = request.Rough && len(s.entries) > largeBook
-	contested := s.contested(short)
-	least := d.findFloor(short, &s.meter)
-	fit.LeastLost = least.lost
-	turnover, buyers := s.turnover(request.Purchases)
-	unmended := slices.Clone(short)
-	if len(s.entries) > largeBook {
-		unmended = s.auctionInLanes(short)
-	}
-	s.sweep(unmended)
-	s.auction(unmended, len(s.entries))
-	s.putBack()
-	s.closeRings()
-	if s.gap(least) > turnover/negligible {
-		s.exchange()
-	}
-	isBest := s.solve(contested)
-	promising := !isBest && s.promising(least, turnover, buyers)
-	if isBest {
-		fit.LeastLost = s.lost()
-	} else if promising && request.Effort == Deep && s.steps() < s.limit {
-		fit.LeastLost = s.deepen(least, turnover)
+	p := problem{short: short, contested: s.contested(short)}
+	p.least = d.findFloor(short, &s.meter)
+	p.turnover, p.buyers = s.turnover(request.Purchases)
+	if request.Priced && request.Effort == Deep {
+		fit.LeastLost = s.chooseByPrices(&p, len(request.Marks))
+	} else {
+		fit.LeastLost = s.choose(&p, request.Effort)
 	}
 	s.favourOlder()
 	s.putBack()
@@ -45,6 +31,44 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	fit.Spenders = s.spenders()
 	fit.Steps = s.steps()
 	return fit
+}
+
+// A problem is what is known of a book before anything is left out.
+type problem struct {
+	short, contested []int32
+	least            floor
+	turnover         int64
+	buyers           int
+}
+
+// choose makes the quick search, and then the deep one if that is promising. It returns a true bound on what is lost.
+func (s *solver) choose(p *problem, effort Effort) (leastLost Sum) {
+	if s.chooseQuickly(p) {
+		return s.lost()
+	}
+	if s.promising(p.least, p.turnover, p.buyers) && effort == Deep && s.steps() < s.limit {
+		return s.deepen(p.least, p.turnover)
+	}
+	return p.least.lost
+}
+
+// chooseQuickly is the quick search. It reports whether it has ruled out every choice of more value.
+func (s *solver) chooseQuickly(p *problem) (isBest bool) {
+	unmended := slices.Clone(p.short)
+	if len(s.entries) > largeBook {
+		unmended = s.auctionInLanes(p.short)
+	}
+	s.sweep(unmended)
+	s.auction(unmended, len(s.entries))
+	if s.gaveUp {
+		return false
+	}
+	s.putBack()
+	s.closeRings()
+	if s.gap(p.least) > p.turnover/negligible {
+		s.exchange()
+	}
+	return s.solve(p.contested)
 }
 
 // A solver is a draft with the working state of ByObligation.
@@ -59,6 +83,10 @@ type solver struct {
 	queued    []bool     // by account: whether it awaits a turn in the auction
 	flips     []uint8    // by entry: how often the auction has changed its mind
 	waits     []uint8    // by entry: how often putBack has had it wait
+	// patience, unless it is zero, is the step at which the auction gives up, with accounts still short. gaveUp says that it has.
+	patience int64
+	gaveUp   bool
+	worth    seniority // set by the priced search
 	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
 	moved    int
 	left     []int32 // what leftOut returned, until that changes

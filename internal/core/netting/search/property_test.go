@@ -19,10 +19,11 @@ type market struct {
 	funds  map[protocol.Account]int64
 	marks  []Mark
 	effort Effort
+	priced bool
 }
 
 func (m market) request(rule Rule) Request {
-	return Request{Rule: rule, Effort: m.effort, Marks: m.marks, Funds: func(a protocol.Account) Sum { return SumOf(m.funds[a]) }}
+	return Request{Rule: rule, Effort: m.effort, Priced: m.priced, Marks: m.marks, Funds: func(a protocol.Account) Sum { return SumOf(m.funds[a]) }}
 }
 
 func (m market) fit(rule Rule) Fit {

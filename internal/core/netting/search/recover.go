@@ -17,15 +17,12 @@ import (
 func (d *draft) search(short []int32, request Request) Fit {
 	var panics string
 	for _, alone := range []bool{false, true} {
-		trial := *d
+		trial := d.clone()
 		trial.alone = alone
-		trial.balance = slices.Clone(d.balance)
-		trial.out = slices.Clone(d.out)
-		trial.wanting = slices.Clone(d.wanting)
 		var fit Fit
 		problem := catch(func() { fit = trial.byObligation(slices.Clone(short), request) })
 		if problem == "" {
-			*d = trial
+			*d = *trial
 			fit.Panic = panics
 			return fit
 		}
