@@ -132,9 +132,6 @@ func (c *section) rescale() {
 
 // sweep lets stakes move as far as the prices make worthwhile, and then settles the prices of the
 // section's own accounts. Unless it is full, it visits only the stakes that are awake.
-//
-// Stakes grow from the oldest on, and shrink from the newest on. So among those that the prices cannot tell
-// apart, the older are kept, and few exchanges are owed afterwards.
 func (c *section) sweep(full bool) {
 	if full {
 		c.awake = slices.Grow(c.awake[:0], len(c.stakes))[:len(c.stakes)]
@@ -151,22 +148,15 @@ func (c *section) sweep(full bool) {
 		content := profit * int64(k.fraction>>oneBits+(k.fraction-1)>>31)
 		awake[count] = n
 		count += int(uint64(content-drowsy) >> 63)
-		if profit*int64(one-k.fraction) > 0 {
+		if content <= 0 {
 			c.move(k, profit)
 		}
 	}
 	c.awake = awake[:count]
-	for _, n := range slices.Backward(c.awake) {
-		k := &stakes[n]
-		profit := k.profit(gauges[k.payee].price()-gauges[k.payer].price(), gauges[k.source].price(), gauges[k.target].price())
-		if profit*int64(k.fraction) < 0 {
-			c.move(k, profit)
-		}
-	}
 	for _, n := range c.live {
 		gauges[n].settle()
 	}
-	c.look(len(awake) + count + len(c.live))
+	c.look(2*len(awake) + len(c.live))
 }
 
 // profit returns what a stake gains for a cent of its size, in 1/one. It is given how much dearer
