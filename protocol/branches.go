@@ -30,3 +30,6 @@ func (n *Network) HoldsTheMarket() bool { return n.ProtocolVersion() >= 2 }
 
 // LeavesSidesInBatches reports whether a shard keeps no copy of a side in its records or its snapshot, and frees the room of expired sides a few thousand at a time.
 func (n *Network) LeavesSidesInBatches() bool { return n.ProtocolVersion() >= 2 }
+
+// PricesContestedBooks reports whether netting gives a contested book the priced search, which also counts how long an obligation has waited.
+func (n *Network) PricesContestedBooks() bool { return n.ProtocolVersion() >= 2 }

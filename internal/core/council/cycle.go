@@ -176,7 +176,9 @@ func (c *Council) fit(chooser Chooser) {
 	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = c.choose(chooser, book, netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds), WithoutSearch: c.withoutSearch})
+	s.fit = c.choose(chooser, book, netting.Request{
+		Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds), WithoutSearch: c.withoutSearch, Priced: c.rules.PricesContestedBooks(),
+	})
 	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}
