@@ -64,6 +64,7 @@ func BenchmarkSteadyState(b *testing.B) {
 	for _, s := range []size{
 		{name: "40k", rows: 40_000, members: 600, securities: 3000, cycles: 12},
 		{name: "100k", rows: 100_000, members: 600, securities: 3000, cycles: 12},
+		{name: "500k", rows: 500_000, members: 6000, securities: 100_000, cycles: 4},
 		{name: "3M", rows: 3e6, members: 6000, securities: 100_000, cycles: 4},
 		{name: "30M", rows: 30e6, members: 6000, securities: 100_000, cycles: 4},
 	} {

@@ -17,6 +17,7 @@ const (
 // Any other gets the quick search, and the priced one too if that takes long, or leaves value to win, or starves carried entries.
 // The deep search is left for the books that the priced search cannot mend. journal/69-priced-netting.md has the figures.
 func (s *solver) chooseByPrices(p *problem, carried int) (leastLost Sum) {
+	s.worth = newSeniority(s.Book, p, carried)
 	leastLost = p.least.lost
 	chosen := len(p.contested) > 0 || !s.plainlyContested(p)
 	if chosen {
@@ -30,9 +31,8 @@ func (s *solver) chooseByPrices(p *problem, carried int) (leastLost Sum) {
 			return leastLost
 		}
 	}
-	worth := newSeniority(s.Book, p, carried)
 	rival := s.rival()
-	bound, mended := rival.searchByPrices(p, worth)
+	bound, mended := rival.searchByPrices(p)
 	s.meter = rival.meter
 	if !mended {
 		rival = s.rival()
@@ -41,7 +41,7 @@ func (s *solver) chooseByPrices(p *problem, carried int) (leastLost Sum) {
 		bound = greater(bound, rival.choose(p, Deep))
 		s.meter = rival.meter
 	}
-	if !chosen || rival.lostWorth(worth).Less(s.lostWorth(worth)) {
+	if !chosen || rival.lostWorth().Less(s.lostWorth()) {
 		s.become(rival)
 	}
 	return greater(leastLost, bound)
@@ -58,6 +58,7 @@ func (s *solver) rival() *solver {
 	other := newSolver(d)
 	other.limit = s.limit
 	other.rough = s.rough
+	other.worth = s.worth
 	other.add([]meter{s.meter})
 	return other
 }

@@ -36,8 +36,7 @@ type pricer struct {
 
 // searchByPrices makes a choice that fits, and returns a true bound on what is lost. Nothing may have been left out yet.
 // If it cannot mend cheaply what rounding has left short, it says so, and the solver is of no further use.
-func (s *solver) searchByPrices(book *problem, worth seniority) (leastLost Sum, mended bool) {
-	s.worth = worth
+func (s *solver) searchByPrices(book *problem) (leastLost Sum, mended bool) {
 	p := s.newPricer(book.least.impossible)
 	p.rescale()
 	p.eachSection(func(c *section) { c.round(c.largest + 1) })

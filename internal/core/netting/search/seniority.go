@@ -16,7 +16,7 @@ type seniority struct {
 
 const (
 	// agePercent of an entry's cash, times the square of its wait, is added to its worth.
-	agePercent = 3
+	agePercent = 10
 	// mostWorth bounds an entry's worth over its cash, in 1/one.
 	mostWorth = 7 * one
 )
@@ -44,15 +44,15 @@ func (y seniority) of(i int32) int64 {
 }
 
 // lostWorth returns the worth that is left out.
-func (s *solver) lostWorth(worth seniority) (lost Sum) {
+func (s *solver) lostWorth() (lost Sum) {
 	for _, i := range s.excluded() {
-		lost = lost.Plus(worth.of(i))
+		lost = lost.Plus(s.worth.of(i))
 	}
 	s.look(2 * len(s.excluded()))
 	return lost
 }
 
-// worthOf returns what an entry counts for in an exchange. That is its cash, except after a priced search.
+// worthOf returns what an entry counts for in an exchange. In version 1 that is its cash.
 func (s *solver) worthOf(i int32) int64 {
 	if s.worth.carried == 0 {
 		return s.entries[i].value()
