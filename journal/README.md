@@ -69,6 +69,7 @@ The commit is the one that brought the choice in.
 | [60 Signed heads](60-signed-heads.md) | Each node deposits its group's head with the other groups, which verify nothing; the log's hash and the audit log's | The block's commit as the head; one head for a group; either hash alone (all reasoned) | |
 | [61 Founding](61-founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
 | [62 Members' files](62-members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
+| [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
 
 ## Bugs
 

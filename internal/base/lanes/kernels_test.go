@@ -114,7 +114,7 @@ func TestPointKernelsAtTheirBounds(t *testing.T) {
 			var b buckets
 			for lane := range 8 {
 				chosen[0].addends[lane], chosen[0].signs[lane] = new(r.lane(lane)), random.Int64N(3)-1
-				choices[0].digits[lane] = uint64(chosen[0].signs[lane])
+				choices[0][1][lane] = uint64(chosen[0].signs[lane])
 				for i := range b[lane] {
 					b[lane][i] = []element{p.x, p.y, p.z, p.t}[i/5][i%5][lane]
 				}

@@ -2,7 +2,7 @@
 // processor's vectors. It is for packages edsig and hashes. Its time depends on its input, so it is not for secrets.
 //
 // The code in Go is the same for all processors, and works on eight lanes. Package gen writes the kernels
-// under it for each [Path], and proves as it does so that no limb can overflow.
+// under it for each [Path], and proves as it does so that no limb can overflow. journal/63-lanes.md has the figures.
 package lanes
 
 import (

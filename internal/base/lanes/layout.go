@@ -34,5 +34,5 @@ type term struct {
 // A window takes from a chunk the digit ((chunk+bias)>>shift)&mask - half.
 type window struct{ bias, shift, mask, half uint64 }
 
-// A choice says which eight buckets a term goes to.
-type choice struct{ offsets, digits vector }
+// A choice says which eight buckets a term goes to: their offsets, and then its signed digits.
+type choice [2]vector

@@ -82,9 +82,7 @@ func (h *hasher) pad(lane int, prefix, message []byte) int {
 	blocks := (size+8)/64 + 1
 	*(*[64]byte)(to[size&^63:]) = [64]byte{}
 	*(*[64]byte)(to[64*(blocks-1):]) = [64]byte{}
-	for i, b := range prefix {
-		to[i] = b
-	}
+	copy(to[:], prefix)
 	copy(to[len(prefix):], message)
 	to[size] = 0x80
 	binary.BigEndian.PutUint64(to[64*blocks-8:], uint64(8*size))
