@@ -12,7 +12,32 @@ import (
 
 // A Division says how a total is shared. Its first half goes to whoever comes. The other half is kept, in equal
 // portions, for those who have less than a portion. So a league can use up the first half, and nobody else's portion.
-type Division struct{ Common, Portion int64 }
+type Division struct {
+	Common, Portion int64
+	// Shared is room beyond Common for those who have had little of it. See [Network.IntakeShares].
+	Shared int64
+}
+
+// leaveForOthers is how many times its own count a holder must leave free of what is shared.
+const leaveForOthers = 4
+
+// IntakeShares returns how the members share one shard's part of a cycle's new obligations. Portions alone would leave a large member next
+// to nothing once a league has used up the common half. So three eighths of the total go to whoever leaves four times its own count
+// free. All who keep asking end with the same, and there is room left for one who comes later. The last eighth is in equal portions.
+func (n *Network) IntakeShares() Division {
+	d := Divide(n.ObligationTotal, len(n.Members), n.Shards)
+	if n.HoldsTheMarket() {
+		d.Shared = d.Common * 3 / 4
+		d.Portion = max(1, d.Portion/4)
+	}
+	return d
+}
+
+// Plus returns the division with more for whoever comes.
+func (d Division) Plus(more int64) Division {
+	d.Common += more
+	return d
+}
 
 // Divide returns one shard's part of a total that so many members, or venues, share.
 func Divide(total int64, holders, shards int) Division {
@@ -22,7 +47,13 @@ func Divide(total int64, holders, shards int) Division {
 
 // Room returns how many more a holder may have, given how many all have together, and how many of those are its own.
 // For what has two parties, own is the lower of their counts: a member keeps its portion whoever its counterparty is.
-func (d Division) Room(all, own int64) int64 { return max(d.Common-all, d.Portion-own) }
+func (d Division) Room(all, own int64) int64 {
+	room := max(d.Common-all, d.Portion-own)
+	if d.Shared == 0 {
+		return room
+	}
+	return max(room, (d.Common+d.Shared-all-leaveForOthers*own)/(leaveForOthers+1))
+}
 
 // ChangeTotal returns how many obligations one cycle can cancel, apart from its own, and how many it can modify.
 func (n *Network) ChangeTotal() int64 { return n.changes(n.ObligationTotal, n.DatedTotal) }
@@ -47,7 +78,7 @@ func (g *Genesis) BookLimit() int64 {
 }
 
 // CatchUpTotal returns how many new obligations the cycles that an outage has missed can hand on, to members and venues together.
-func (g *Genesis) CatchUpTotal() int64 { return 10 * g.ObligationTotal }
+func (g *Genesis) CatchUpTotal() int64 { return 8 * g.ObligationTotal }
 
 // furtherSides returns how much of the total of sides is beyond what sixteen senders' [MaxUnmatchedSides] come to, in version 2.
 // The largest member may be a party to half of all sides, so one sender may have half of these, and only a quarter is kept in portions.

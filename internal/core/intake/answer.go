@@ -126,6 +126,7 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 	a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
 	s.records.Put(key, a.scratch)
 	lasting := s.keepIfLasting(row)
+	s.takePlaces(row)
 	before := len(a.saved.terms)
 	a.saved.add(row)
 	for number, part := range a.saved.terms[before:] {

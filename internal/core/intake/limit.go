@@ -11,7 +11,7 @@ import (
 // partyCounts has, for each member, to how many of some obligations it is a party.
 type partyCounts struct {
 	byMember []int64
-	most     int64 // the highest of those counts
+	most     int64 // no count is higher
 	all      int64 // the obligations
 }
 
@@ -24,6 +24,15 @@ func (c *partyCounts) add(buyer, seller protocol.Member, obligations int64) {
 		c.most = max(c.most, c.byMember[member])
 	}
 	c.all += obligations
+}
+
+func (c *partyCounts) addAll(other *partyCounts) {
+	c.byMember = append(c.byMember, make([]int64, max(0, len(other.byMember)-len(c.byMember)))...)
+	for member, count := range other.byMember {
+		c.byMember[member] += count
+		c.most = max(c.most, c.byMember[member])
+	}
+	c.all += other.all
 }
 
 func (c *partyCounts) of(member protocol.Member) int64 {
@@ -51,10 +60,10 @@ type quota struct {
 	total protocol.Division
 }
 
-// quotaOf divides a limit and a total. Shards share nothing, so each gets an equal part.
-func (s *Shard) quotaOf(limit, total int64) quota {
+// partOf divides a limit. Shards share nothing, so each gets an equal part.
+func (s *Shard) partOf(limit int64) int64 {
 	shards := int64(s.net.Shards)
-	return quota{limit: (limit + shards - 1) / shards, total: protocol.Divide(total, len(s.net.Members), s.net.Shards)}
+	return (limit + shards - 1) / shards
 }
 
 // headroom returns how many more obligations with each other a buyer and a seller may each be party to.
@@ -121,15 +130,15 @@ func readUsage(r *wire.Reader) usage {
 }
 
 func (s *Shard) obligationQuota() quota {
-	return s.quotaOf(s.net.ObligationLimit, s.net.ObligationTotal)
+	return quota{limit: s.limit(), total: s.net.IntakeShares().Plus(s.handedOn(s.usage.bundled))}
 }
 
 func (s *Shard) cancellationQuota() quota {
-	return s.quotaOf(s.net.CancellationLimit(), s.net.ChangeTotal())
+	return quota{limit: s.partOf(s.net.CancellationLimit()), total: protocol.Divide(s.net.ChangeTotal(), len(s.net.Members), s.net.Shards)}
 }
 
 // limit returns this shard's part of each member's limit of new obligations.
-func (s *Shard) limit() int64 { return s.obligationQuota().limit }
+func (s *Shard) limit() int64 { return s.partOf(s.net.ObligationLimit) * (1 + s.catchUp.cycles) }
 
 // overLimit reports whether a new trade must wait for the next cycle.
 func (s *Shard) overLimit(row *Row) bool { return s.obligationQuota().refuses(&s.usage.signed, row) }
@@ -143,7 +152,7 @@ func (s *Shard) overCancellationLimit(ref Ref, trade *Row) bool {
 // LimitReached reports whether some member or venue is so near a limit or a total in the open cycle that a trade of the largest shape is over it.
 func (s *Shard) LimitReached() bool {
 	return s.obligationQuota().reached(&s.usage.signed) || s.cancellationQuota().reached(&s.usage.cancelled) ||
-		s.venueLimitReached() || s.matching.mostWritten >= s.limit()
+		s.venueLimitReached() || s.placesRunShort() || s.matching.mostWritten >= s.limit()
 }
 
 // Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
@@ -168,10 +177,13 @@ func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 			return [2]int64{math.MaxInt64, math.MaxInt64}
 		}
 	}
-	if venue, listed := s.net.Venue(o.Venue); listed && o.FromVenue() {
-		return [2]int64{s.venueHeadroom(venue), s.venueHeadroom(venue)}
+	inCycle := s.obligationQuota().headroom(&s.usage.signed, terms.Buyer, terms.Seller)
+	venue, listed := s.net.Venue(o.Venue)
+	if listed && o.FromVenue() {
+		inCycle = [2]int64{s.venueHeadroom(venue), s.venueHeadroom(venue)}
 	}
-	return s.obligationQuota().headroom(&s.usage.signed, terms.Buyer, terms.Seller)
+	left := s.placesLeft(o.Timing, venue, terms.Buyer, terms.Seller)
+	return [2]int64{min(inCycle[0], left[0]), min(inCycle[1], left[1])}
 }
 
 func (s *Shard) sideHeadroom(o *protocol.Obligation) int64 {

@@ -81,6 +81,8 @@ type Shard struct {
 	open            span          // of the cycle after it
 	noOps           noOpCharges
 	usage           usage // in the open cycle
+	catchUp         catchUp
+	places          places
 	stretch         stretchCounts
 	matching        matching
 	modifiedBy      modificationCounts
@@ -161,10 +163,12 @@ func (s *Shard) cutUpTo(cycle uint64) {
 	if s.closed >= cycle {
 		return
 	}
+	s.handOn(cycle - s.Open())
 	for s.closed < cycle {
 		s.cut()
 	}
 	s.releaseExpired(releasedPerCut)
+	s.places.freeBefore(s.net.Day(s.Open()))
 }
 
 func (s *Shard) cut() {
@@ -226,7 +230,7 @@ func (s *Shard) Busy() bool { return false }
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
 	b := wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff)
-	return s.modifiedBy.append(s.matching.append(s.stretch.append(s.usage.append(s.noOps.append(b)))))
+	return s.modifiedBy.append(s.matching.append(s.stretch.append(s.appendRoom(s.usage.append(s.noOps.append(b))))))
 }
 
 // Restore implements machine.StateMachine.
@@ -237,6 +241,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	retentionCutoff := protocol.Date(r.Uint32())
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
+	handedOn, held := readRoom(r, ch.Network())
 	stretch := readStretchCounts(r)
 	sides := readMatching(r, ch.Network(), s.records)
 	modifiedBy := readModificationCounts(r)
@@ -257,6 +262,8 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.cancelled, s.modified = changesIn(s.records, s.index, open)
 	s.modifiedBy = modifiedBy
 	s.usage = used
+	s.catchUp = handedOn
+	s.places = held
 	s.stretch = stretch
 	s.matching = sides
 	s.noOps = idle

@@ -12,11 +12,15 @@ func (s *Shard) mandated(row *Row) bool {
 // venueHeadroom returns how many more obligations a venue may save in this shard in the open cycle.
 // They do not count against their parties' own limits, or a venue could keep out trades that are not its own.
 func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
-	// The part is rounded down, so that all shards together keep to the limit. No shard may be closed to the venue for good.
-	part := max(1, s.net.Venues[venue-1].Limit/int64(s.net.Shards))
 	own := s.usage.byVenue[venue]
 	// The venues have a total of their own, for the same reason.
-	return min(part-own, protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Room(s.usage.bundled, own))
+	total := protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Plus(s.handedOn(s.usage.signed.all))
+	return min(s.venuePart(venue)*(1+s.catchUp.cycles)-own, total.Room(s.usage.bundled, own))
+}
+
+// venuePart is rounded down, so that all shards together keep to the venue's limit. No shard may be closed to it for good.
+func (s *Shard) venuePart(venue protocol.Venue) int64 {
+	return max(1, s.net.Venues[venue-1].Limit/int64(s.net.Shards))
 }
 
 // overVenueLimit is overLimit for a trade of a bundle.
@@ -52,9 +56,9 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.FutureTradeDate
 	case s.tooLate(row):
 		return protocol.TooLate
-	case bundled && s.overVenueLimit(row):
+	case bundled && (s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit
-	case !bundled && s.overLimit(row):
+	case !bundled && (s.overLimit(row) || s.lacksPlaces(row) && !row.Cancel):
 		return protocol.ObligationLimit
 	}
 	return protocol.OK

@@ -77,6 +77,8 @@ func DefaultLimits(g *protocol.Genesis) {
 func New(edits ...func(*protocol.Genesis)) *Cast {
 	g := protocol.DefaultGenesis("cast")
 	g.RaiseLimits(1_000_000)
+	g.DatedLimit = 4_000_000
+	g.DatedTotal = 48_000_000
 	g.Origin = time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC).UnixMilli()
 	g.Securities = Securities
 	for _, name := range Members {

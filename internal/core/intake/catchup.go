@@ -1,0 +1,62 @@
+package intake
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// maxMissed is a day of five-minute cycles.
+const maxMissed = 288
+
+// A catchUp is the room that missed cycles have handed on. A cycle is missed if one cut both opens and closes it, as after an
+// outage of the council. Members have queued its trades, and the ordinary limits would take as long again to let those in.
+type catchUp struct {
+	// cycles is how many times its limit each member and venue may have in addition, and rows is how many all may have together.
+	cycles, rows int64
+}
+
+// commonIntake returns this shard's part of the half of a cycle's total that goes to whoever comes.
+func (s *Shard) commonIntake() int64 { return s.net.ObligationTotal / 2 / int64(s.net.Shards) }
+
+// handedOn returns the rows that are left for the members if the venues have saved so many in the open cycle, or the other way round.
+func (s *Shard) handedOn(others int64) int64 {
+	if s.catchUp.rows == 0 {
+		return 0
+	}
+	return max(0, s.catchUp.rows-max(0, others-s.commonIntake()))
+}
+
+// handOn takes from the room what the open cycle has used of it, and adds that of the cycles which are closed with it.
+// Room that nobody uses lapses, by one cycle's at each cut.
+func (s *Shard) handOn(missed uint64) {
+	if !s.net.HoldsTheMarket() {
+		return
+	}
+	c := &s.catchUp
+	spent := max(1, (max(s.usage.signed.most, s.matching.mostWritten)-1)/s.partOf(s.net.ObligationLimit))
+	for i := range s.net.Venues {
+		venue := protocol.Venue(i + 1)
+		spent = max(spent, (s.usage.byVenue[venue]-1)/s.venuePart(venue))
+	}
+	gained := int64(min(missed, maxMissed))
+	left := max(0, s.handedOn(s.usage.bundled)-max(0, s.usage.signed.all-s.commonIntake()))
+	c.cycles = min(max(0, c.cycles-spent)+gained, maxMissed)
+	c.rows = min(left+gained*s.commonIntake(), c.cycles*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+}
+
+// appendRoom adds to a snapshot, from the version that has these counts on.
+func (s *Shard) appendRoom(b []byte) []byte {
+	if !s.net.HoldsTheMarket() {
+		return b
+	}
+	return s.places.append(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows))
+}
+
+func readRoom(r *wire.Reader, net *protocol.Network) (c catchUp, p places) {
+	if !net.HoldsTheMarket() {
+		return c, p
+	}
+	c.cycles = r.Int()
+	c.rows = r.Int()
+	return c, readPlaces(r, net)
+}

@@ -1,0 +1,182 @@
+package intake
+
+import (
+	"math"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A dated obligation needs a place before it is acknowledged, so that the council never has to reject one for lack of room.
+// A shard hears of no outcome. So the obligation holds its place until its last day is over, or until it is cancelled.
+
+// placeCounts counts obligations by their venue. Those that members signed are first.
+type placeCounts []partyCounts
+
+func (c *placeCounts) of(venue protocol.Venue) *partyCounts {
+	if missing := int(venue) + 1 - len(*c); missing > 0 {
+		*c = append(*c, make(placeCounts, missing)...)
+	}
+	return &(*c)[venue]
+}
+
+func (c placeCounts) get(venue protocol.Venue) partyCounts {
+	if int(venue) >= len(c) {
+		return partyCounts{}
+	}
+	return c[venue]
+}
+
+func (c placeCounts) bundled() (all int64) {
+	for venue := 1; venue < len(c); venue++ {
+		all += c[venue].all
+	}
+	return all
+}
+
+// An ending is the last day in an obligation's terms, or else its settlement date.
+type ending struct {
+	date      protocol.Date
+	isLastDay bool
+}
+
+func endingOf(t protocol.Timing) ending {
+	if t.LastDay != 0 {
+		return ending{date: t.LastDay, isLastDay: true}
+	}
+	return ending{date: t.SettlementDate}
+}
+
+// A cohort is the obligations of one ending that have been saved since a cycle. They give up their places together.
+type cohort struct {
+	ending
+	since  uint64
+	until  protocol.Date // the latest of their last days
+	counts placeCounts
+}
+
+// places has the cohorts, oldest first, and the sum of their counts.
+type places struct {
+	cohorts []cohort
+	held    placeCounts
+}
+
+func (p *places) find(e ending) *cohort {
+	for i := len(p.cohorts) - 1; i >= 0; i-- {
+		if p.cohorts[i].ending == e {
+			return &p.cohorts[i]
+		}
+	}
+	return nil
+}
+
+func (p *places) sum() {
+	p.held = nil
+	for _, c := range p.cohorts {
+		for venue := range c.counts {
+			p.held.of(protocol.Venue(venue)).addAll(&c.counts[venue])
+		}
+	}
+}
+
+func (p *places) count(c *cohort, venue protocol.Venue, trade *Row, parts int) {
+	c.counts.of(venue).add(trade.Buyer, trade.Seller, int64(parts))
+	p.held.of(venue).add(trade.Buyer, trade.Seller, int64(parts))
+}
+
+// freeBefore gives up the places of the obligations whose last day is before this one.
+func (p *places) freeBefore(day protocol.Date) {
+	had := len(p.cohorts)
+	p.cohorts = slices.DeleteFunc(p.cohorts, func(c cohort) bool { return c.until < day })
+	if len(p.cohorts) < had {
+		p.sum()
+	}
+}
+
+func (s *Shard) needsPlace(t protocol.Timing) bool { return t.Dated() && s.net.HoldsTheMarket() }
+
+// takePlaces is called for each trade that is saved.
+func (s *Shard) takePlaces(trade *Row) {
+	if !s.needsPlace(trade.Timing) {
+		return
+	}
+	p := &s.places
+	c := p.find(endingOf(trade.Timing))
+	if c == nil {
+		p.cohorts = append(p.cohorts, cohort{ending: endingOf(trade.Timing), since: s.Open()})
+		c = &p.cohorts[len(p.cohorts)-1]
+	}
+	c.until = max(c.until, s.net.LastDayOf(trade.Timing, s.net.Day(s.Open())))
+	p.count(c, trade.Venue, trade, trade.PartCount())
+}
+
+// freePlaces is called for each trade that is cancelled, with its first cycle.
+func (s *Shard) freePlaces(trade *Row, first uint64) {
+	if c := s.places.find(endingOf(trade.Timing)); c != nil && c.since <= first {
+		s.places.count(c, trade.Venue, trade, -trade.PartCount())
+	}
+}
+
+// placesLeft returns how many more obligations of this timing a buyer and a seller may each have with the other, from a venue or from none.
+func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, seller protocol.Member) [2]int64 {
+	if !s.needsPlace(t) {
+		return [2]int64{math.MaxInt64, math.MaxInt64}
+	}
+	held, limit := s.places.held.get(venue), s.partOf(s.net.DatedLimit)
+	var inTotal int64
+	if venue == 0 {
+		p := s.net.Portions(s.net.DatedTotal, s.net.Shards)
+		inTotal = max(p.Room(held.all, buyer, held.of(buyer)), p.Room(held.all, seller, held.of(seller)))
+	} else {
+		inTotal = s.venuePlacesLeft(venue)
+	}
+	return [2]int64{min(limit-held.of(buyer), inTotal), min(limit-held.of(seller), inTotal)}
+}
+
+func (s *Shard) venuePlacesLeft(venue protocol.Venue) int64 {
+	own := s.places.held.get(venue).all
+	total := protocol.Divide(s.net.DatedTotal, len(s.net.Venues), s.net.Shards)
+	return min(s.partOf(s.net.VenueDatedLimit(venue))-own, total.Room(s.places.held.bundled(), own))
+}
+
+// lacksPlaces reports whether a new trade must wait until places are given up.
+func (s *Shard) lacksPlaces(trade *Row) bool {
+	left := s.placesLeft(trade.Timing, trade.Venue, trade.Buyer, trade.Seller)
+	return min(left[0], left[1]) < int64(trade.PartCount())
+}
+
+// placesRunShort reports whether some dated trade of the largest shape may lack places.
+func (s *Shard) placesRunShort() bool {
+	for i, held := range s.places.held {
+		inTotal := s.net.Portions(s.net.DatedTotal, s.net.Shards).Common - held.all
+		if i > 0 {
+			inTotal = s.venuePlacesLeft(protocol.Venue(i))
+		}
+		if held.all > 0 && min(s.partOf(s.net.DatedLimit)-held.most, inTotal) < protocol.MaxParts {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *places) append(b []byte) []byte {
+	return wire.AppendList(b, p.cohorts, func(c cohort, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, c.date), c.isLastDay), c.since), c.until)
+		return wire.AppendList(b, c.counts, func(counts partyCounts, b []byte) []byte { return wire.AppendList(b, counts.byMember, appendCount) })
+	})
+}
+
+func readPlaces(r *wire.Reader, net *protocol.Network) (p places) {
+	p.cohorts = wire.List(r, 5, func(r *wire.Reader) (c cohort) {
+		c.date = protocol.Date(r.Uint32())
+		c.isLastDay = r.Bool()
+		c.since = r.Uint()
+		c.until = protocol.Date(r.Uint32())
+		c.counts = wire.List(r, 1, readPartyCounts)
+		r.Require(len(c.counts) <= len(net.Venues)+1)
+		return c
+	})
+	p.sum()
+	return p
+}
