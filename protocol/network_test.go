@@ -29,6 +29,7 @@ func sign(name string, digest Hash) edsig.Signature {
 func testGenesis() Genesis {
 	g := DefaultGenesis("vectors")
 	g.Version = FirstVersion
+	g.ObligationLimit, g.DatedLimit, g.ObligationTotal, g.DatedTotal, g.SideTotal = 30_000, 50_000, 240_000, 600_000, 200_000
 	g.Origin, g.Shards, g.Securities = 1_798_761_600_000, 4, []string{bond, "XS0000000017"}
 	var nodes []NodeInfo
 	for id := range NodeID(Nodes) {

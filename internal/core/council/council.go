@@ -183,7 +183,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			requests.Apply(e)
 		}
 	}
-	c.mandates.endBlock(height, c.closed+1)
+	c.mandates.endBlock(height, c.governance)
 	c.advance()
 	if c.proposing {
 		return nil

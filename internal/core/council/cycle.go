@@ -385,7 +385,7 @@ func (c *Council) commit() {
 	c.lastLegs = s.fit.Legs
 	c.carried = end.carried
 	c.waiting = end.waiting
-	c.mandates.commit(c.settled, end.released)
+	c.mandates.commit(c.settled, end.released, c.net)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
 	for _, r := range end.records {

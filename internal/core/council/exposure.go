@@ -46,12 +46,15 @@ func (t total) saturated() uint64 {
 type mandateAccount struct {
 	exposure
 	limits protocol.Limits
+	// returning is the part that the releases will give back, and doubtful is what an outlook may have wrongly left out.
+	returning, doubtful exposure
 }
 
 // Exposures counts the members' open obligations from each venue against their mandates, in order of age.
-// It keeps up to 56 bytes for each member and venue, and nothing for an obligation.
+// It keeps up to 120 bytes for each member and venue, and nothing for an obligation.
 type Exposures struct {
 	net     *protocol.Network
+	cycle   uint64              // the oldest without a commit
 	initial governance.Mandates // as they were when it was made
 	log     MandateLog
 	// accounts is by venue and then by member. It has the limits as of when the log had taken so many mandates.
@@ -59,14 +62,15 @@ type Exposures struct {
 	taken    uint64
 	// releases are the earlier cycles' obligations that are still counted, because no later block has been reached.
 	releases   []release
-	faceValues []uint64 // by asset, or zero until it is needed
+	lows       map[mandateID][]lowWater // made when it is first needed, and never changed
+	faceValues []uint64                 // by asset, or zero until it is needed
 	// lastOver has the last cycle for which an obligation was saved that is over the member's mandate. Only outlooks read it.
 	lastOver byVenue[uint64]
 }
 
 func (c *Council) newExposures() Exposures {
 	mandates := *c.governance.Mandates()
-	return Exposures{net: c.net, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases}
+	return Exposures{net: c.net, cycle: c.settled + 1, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases}
 }
 
 // begin counts what was open when the cycle opened.
@@ -75,6 +79,7 @@ func (x *Exposures) begin(c carried, w *waiting) {
 	for _, r := range x.releases {
 		for _, a := range r.amounts {
 			x.of(a.venue)[a.member].add(a.exposure)
+			x.of(a.venue)[a.member].returning.add(a.exposure)
 		}
 	}
 	for i, venue := range c.venues {
@@ -127,6 +132,7 @@ func (x *Exposures) releaseBefore(height uint64) {
 	for ; len(x.releases) > 0 && x.releases[0].height < height; x.releases = x.releases[1:] {
 		for _, a := range x.releases[0].amounts {
 			x.of(a.venue)[a.member].subtract(a.exposure)
+			x.of(a.venue)[a.member].returning.subtract(a.exposure)
 		}
 	}
 }
@@ -158,12 +164,13 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 		delivered := seller.face.plus(x.face(o))
 		buyerOver := !bought.within(buyer.limits.Cash)
 		sellerOver := !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face)
-		if buyerOver {
-			*x.lastOver.at(r.Venue, o.Buyer) = cycle
+		switch {
+		case cycle > x.cycle && x.net.HoldsTheMarket():
+			x.doubt(cycle, r.Venue, o, buyerOver || sellerOver)
+		case (buyerOver || sellerOver) && x.waitEnded() > 0:
+			buyerOver, sellerOver = x.overAfterWaiting(r.Venue, o, buyerOver, sellerOver)
 		}
-		if sellerOver {
-			*x.lastOver.at(r.Venue, o.Seller) = cycle
-		}
+		x.noteOver(cycle, r.Venue, o, buyerOver, sellerOver)
 		if buyerOver || sellerOver {
 			over = append(over, uint32(first+i))
 			continue

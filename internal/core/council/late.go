@@ -204,6 +204,9 @@ func (s *state) appendLateness(b []byte) []byte {
 		return b
 	}
 	b = wire.AppendUint(wire.AppendUint(b, s.pace.closedAtCommit), s.pace.slowness)
+	for _, r := range s.mandates.releases {
+		b = wire.AppendUint(b, r.mandates)
+	}
 	if s.settling != nil {
 		b = wire.AppendBool(b, s.settling.late)
 	}
@@ -223,6 +226,9 @@ func (s *state) readLateness(r *wire.Reader) {
 	}
 	s.pace.closedAtCommit = r.UpTo(s.closed)
 	s.pace.slowness = int(r.UpTo(fullSlowness))
+	for i := range s.mandates.releases {
+		s.mandates.releases[i].mandates = r.UpTo(s.governance.Mandates().Changes())
+	}
 	if s.settling != nil {
 		s.settling.late = r.Bool()
 	}

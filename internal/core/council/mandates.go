@@ -29,7 +29,9 @@ type limitChange struct {
 type release struct {
 	// height is the commit's block, and cycle was open at its end. To an obligation saved up to that block, these were still open.
 	height, cycle uint64
-	amounts       []releasedAmount
+	// mandates is how many the log had taken by the end of that block. It is zero under the first protocol version.
+	mandates uint64
+	amounts  []releasedAmount
 }
 
 type releasedAmount struct {
@@ -46,21 +48,24 @@ func (c *Council) takeMandates(height uint64, e machine.Entry) {
 }
 
 // commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
-func (h *mandateHistory) commit(settled uint64, released []releasedAmount) {
+func (h *mandateHistory) commit(settled uint64, released []releasedAmount, net *protocol.Network) {
 	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
 		h.changes = h.changes[1:]
 	}
 	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
-	if len(released) > 0 {
+	if len(released) > 0 || len(h.releases) > 0 && net.HoldsTheMarket() { // An empty one marks the end of a wait.
 		h.releases = append(h.releases, release{amounts: released})
 	}
 }
 
 // endBlock gives its place to the release that the present block has added, if there is one. No tally shares that yet.
-func (h *mandateHistory) endBlock(height, open uint64) {
+func (h *mandateHistory) endBlock(height uint64, g *governance.StateMachine) {
 	if last := len(h.releases) - 1; last >= 0 && h.releases[last].cycle == 0 {
 		h.releases[last].height = height
-		h.releases[last].cycle = open
+		h.releases[last].cycle = g.Closed() + 1
+		if g.Network().HoldsTheMarket() {
+			h.releases[last].mandates = g.Mandates().Changes()
+		}
 	}
 }
 

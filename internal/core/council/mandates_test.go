@@ -81,8 +81,9 @@ func TestOpenTradesOfEarlierCyclesCount(t *testing.T) {
 			end:   func(w *story.World) { w.Enact(protocol.Resume{}) },
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := exchange(t)
+		for version := protocol.FirstVersion; version <= protocol.Version; version++ {
+			t.Log(name, "in version", version)
+			w := exchange(t, func(g *protocol.Genesis) { g.Version = version })
 			w.Give(w.NextMandate("ada", xams, 100, 0))
 			keepOpen.begin(w)
 			var trades []protocol.Obligation
@@ -94,8 +95,12 @@ func TestOpenTradesOfEarlierCyclesCount(t *testing.T) {
 			w.Settle()
 			trades = append(trades, w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100))
 			w.Settle()
-			ends(t, w, trades, protocol.OK, protocol.OverMandate, protocol.OverMandate, protocol.OK)
-		})
+			behind := protocol.OverMandate
+			if w.Net.HoldsTheMarket() && (name == "halted" || name == "behind a ledger that is away") {
+				behind = protocol.OK // Each has waited for the one before it to settle.
+			}
+			ends(t, w, trades, protocol.OK, behind, behind, protocol.OK)
+		}
 	}
 }
 

@@ -130,7 +130,7 @@ func (w *crowded) check(t *testing.T, i int) {
 			switch {
 			case name == "ada" && reason == protocol.OverMandate && told.Mandate < first:
 				t.Fatalf("trade %d was over Ada's mandate in cycle %d, but she was told %+v", i, first, told)
-			case told.Mandate > 0 && (name != "ada" || !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
+			case told.Mandate > 0 && (name != "ada" || (told.Mandate == told.next || !w.Net.HoldsTheMarket()) && !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
 				t.Fatalf("%s was wrongly told of a mandate that is passed: %+v", name, told)
 			case told.Dated == told.next && !w.borneOut(name, o.Venue, told.Dated, protocol.DatedLimit):
 				t.Fatalf("%s was wrongly told that the next cycle has no room: %+v", name, told)
@@ -139,13 +139,19 @@ func (w *crowded) check(t *testing.T, i int) {
 	}
 }
 
-// An outlook misses no trade that a limit will reject. It foretells no other, except of dated trades behind a cycle that waits (B3).
+// An outlook misses no trade that a limit will reject. It foretells no other, except behind a cycle that waits (B3), and in version 1 only of dated trades.
 func TestAnOutlookForetellsWhatTheLimitsReject(t *testing.T) {
+	outlookForetells(t, protocol.FirstVersion)
+	outlookForetells(t, protocol.Version)
+}
+
+func outlookForetells(t *testing.T, version int) {
 	for seed := range 3 * *weeksSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(version, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			w := crowded{Rand: rand.New(rand.NewPCG(seed, 0)), told: map[int][][2]foretelling{}}
 			w.World = exchange(t, fourADay, func(g *protocol.Genesis) {
+				g.Version = version
 				g.Shards = 1 + w.IntN(3)
 				g.DatedLimit = 2 + w.Int64N(6)
 				g.DatedTotal = 2 + w.Int64N(20)

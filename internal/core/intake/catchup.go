@@ -44,19 +44,27 @@ func (s *Shard) handOn(missed uint64) {
 	c.rows = min(left+gained*s.commonIntake(), c.cycles*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
 }
 
+// A room is all that a shard counts against the limits from one cycle to the next.
+type room struct {
+	catchUp catchUp
+	places  places
+	pace    pace
+}
+
 // appendRoom adds to a snapshot, from the version that has these counts on.
 func (s *Shard) appendRoom(b []byte) []byte {
 	if !s.net.HoldsTheMarket() {
 		return b
 	}
-	return s.places.append(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows))
+	return s.pace.append(s.places.append(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows)))
 }
 
-func readRoom(r *wire.Reader, net *protocol.Network) (c catchUp, p places) {
-	if !net.HoldsTheMarket() {
-		return c, p
+func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
+	if net.HoldsTheMarket() {
+		counts.catchUp.cycles = r.Int()
+		counts.catchUp.rows = r.Int()
+		counts.places = readPlaces(r, net)
+		counts.pace = readPace(r)
 	}
-	c.cycles = r.Int()
-	c.rows = r.Int()
-	return c, readPlaces(r, net)
+	return counts
 }

@@ -81,11 +81,10 @@ type Shard struct {
 	open            span          // of the cycle after it
 	noOps           noOpCharges
 	usage           usage // in the open cycle
-	catchUp         catchUp
-	places          places
 	stretch         stretchCounts
 	matching        matching
 	modifiedBy      modificationCounts
+	room
 
 	// These only repeat what is in the records.
 	tail      tail           // of the open cycle
@@ -164,6 +163,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 		return
 	}
 	s.handOn(cycle - s.Open())
+	s.renewPace(cycle - s.Open())
 	for s.closed < cycle {
 		s.cut()
 	}
@@ -241,7 +241,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	retentionCutoff := protocol.Date(r.Uint32())
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
-	handedOn, held := readRoom(r, ch.Network())
+	counts := readRoom(r, ch.Network())
 	stretch := readStretchCounts(r)
 	sides := readMatching(r, ch.Network(), s.records)
 	modifiedBy := readModificationCounts(r)
@@ -262,8 +262,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.cancelled, s.modified = changesIn(s.records, s.index, open)
 	s.modifiedBy = modifiedBy
 	s.usage = used
-	s.catchUp = handedOn
-	s.places = held
+	s.room = counts
 	s.stretch = stretch
 	s.matching = sides
 	s.noOps = idle

@@ -39,15 +39,20 @@ func countOf(answers []protocol.Answer, reason protocol.Reason) (count int) {
 	return count
 }
 
-// Of a total of 20, ten are common, and each of the five members has a portion of two.
+// Of a total of 20, ten are common, and each of the five members has a portion of two, or from version 2 of one.
 func TestALeagueTakesOnlyTheCommonHalfOfACycle(t *testing.T) {
-	w := mandated(t, func(g *protocol.Genesis) { g.ObligationTotal = 20 })
+	leagueTakesOnlyTheCommonHalf(t, protocol.FirstVersion, "[  OBLIGATION_LIMIT]")
+	leagueTakesOnlyTheCommonHalf(t, protocol.Version, "[ OBLIGATION_LIMIT OBLIGATION_LIMIT]")
+}
+
+func leagueTakesOnlyTheCommonHalf(t *testing.T, version int, portion string) {
+	w := mandated(t, func(g *protocol.Genesis) { g.Version, g.ObligationTotal = version, 20 })
 	flood := between(w, "cyd", "dee", 12)
 	story.Want(t, "the league's trades that are put off", countOf(w.Submit(flood...), protocol.ObligationLimit), 2)
 	restart(t, w)
 	story.Want(t, "the limit is noticed", w.Shards[0].LimitReached(), true)
 	story.Want(t, "the league's headroom", w.Shards[0].Headroom(&flood[11]), [2]int64{0, 0})
-	story.Want(t, "a portion, though the counterparty has none left", reasonsOf(w.Submit(between(w, "ada", "dee", 3)...)), "[  OBLIGATION_LIMIT]")
+	story.Want(t, "a portion, though the counterparty has none left", reasonsOf(w.Submit(between(w, "ada", "dee", 3)...)), portion)
 	story.Want(t, "a first trade of any shape", reasonsOf(w.Submit(w.Reshape(w.NewTrade("bob", "dee", "GILT", 1<<16, 1<<16), protocol.MaxParts))), "[]")
 	story.Want(t, "a retry and a cancellation", reasonsOf(w.Submit(flood[0], w.Obligation(flood[1].Cancellation()))), "[ ]")
 	story.Want(t, "a venue's trade", tried(w, "ada", "bob"), protocol.OK)

@@ -154,6 +154,7 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 func (c *checker) save(o protocol.Obligation) {
 	var parts []*saved
 	place := venuePlace{height: c.height, buyers: c.mandates[[2]string{o.Buyer, o.Venue}].Limits, sellers: c.mandates[[2]string{o.Seller, o.Venue}].Limits}
+	place.lowest = [2]protocol.Limits{place.buyers, place.sellers}
 	for index, own := range o.Parts() {
 		parts = append(parts, &saved{Obligation: o, index: index, own: own, first: c.closed + 1, venuePlace: place})
 	}

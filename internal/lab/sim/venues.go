@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 
@@ -145,6 +146,7 @@ func (c *checker) takeMandate(e machine.Entry) bool {
 		return false
 	default:
 		c.mandates[key] = givenMandate{Mandate: m, key: signer}
+		c.lowerWaiting(m)
 	}
 	return true
 }
@@ -181,7 +183,23 @@ func (c *checker) forbidsVenue(o protocol.Obligation) protocol.Reason {
 type venuePlace struct {
 	height, endedAt uint64 // the blocks that saved it and gave it its outcome
 	buyers, sellers protocol.Limits
-	judged, over    bool
+	// lowest has the lowest limits of the buyer and of the seller, until the block that committed the cycle before the obligation's.
+	lowest       [2]protocol.Limits
+	judged, over bool
+}
+
+// lowerWaiting notes a new mandate in the obligations that wait for earlier cycles.
+func (c *checker) lowerWaiting(m protocol.Mandate) {
+	for _, o := range c.saved {
+		if o.judged || o.Venue != m.Venue || o.first <= c.committed+1 {
+			continue
+		}
+		for party, name := range []string{o.Buyer, o.Seller} {
+			if low := &o.lowest[party]; name == m.Member {
+				*low = protocol.Limits{Cash: min(low.Cash, m.Cash), Face: min(low.Face, m.Face)}
+			}
+		}
+	}
 }
 
 // judgeLimits judges a cycle's obligations from venues, in order of age, by adding up afresh all that was open at each one's place.
@@ -192,27 +210,37 @@ func (c *checker) judgeLimits(cycle uint64) {
 	slices.SortStableFunc(due, func(a, b *saved) int { return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b))) })
 	for _, o := range due {
 		o.judged = true
-		var bought, sold, face big.Int
-		for _, other := range c.saved {
-			if !other.judged || other.over || other.Venue != o.Venue || other.final.State != 0 && other.endedAt < o.height {
-				continue
-			}
-			if other.final.State != 0 {
-				c.note("counted beside a cycle that had yet to settle")
-			}
-			cash := new(big.Int).SetUint64(other.own.Cash)
-			if other.Buyer == o.Buyer || other.Seller == o.Buyer {
-				bought.Add(&bought, cash)
-			}
-			if other.Buyer == o.Seller || other.Seller == o.Seller {
-				sold.Add(&sold, cash)
-			}
-			if other.Seller == o.Seller {
-				face.Add(&face, new(big.Int).Mul(new(big.Int).SetUint64(other.own.Quantity), big.NewInt(100)))
-			}
+		buyerWas, sellerWas := c.passes(o, o.height, [2]protocol.Limits{o.buyers, o.sellers})
+		buyerIs, sellerIs := c.passes(o, math.MaxUint64, o.lowest)
+		o.over = buyerWas && buyerIs || sellerWas && sellerIs
+		if (buyerWas || sellerWas) && !o.over {
+			c.note("waited for a mandate's room")
 		}
-		o.over = exceeds(&bought, o.buyers.Cash) || exceeds(&sold, o.sellers.Cash) || exceeds(&face, o.sellers.Face)
 	}
+}
+
+// passes says which of an obligation's parties are over their limits, without the obligations that ended below a height.
+func (c *checker) passes(o *saved, height uint64, limits [2]protocol.Limits) (buyer, seller bool) {
+	var bought, sold, face big.Int
+	for _, other := range c.saved {
+		if !other.judged || other.over || other.Venue != o.Venue || other.final.State != 0 && other.endedAt < height {
+			continue
+		}
+		if other.final.State != 0 {
+			c.note("counted beside a cycle that had yet to settle")
+		}
+		cash := new(big.Int).SetUint64(other.own.Cash)
+		if other.Buyer == o.Buyer || other.Seller == o.Buyer {
+			bought.Add(&bought, cash)
+		}
+		if other.Buyer == o.Seller || other.Seller == o.Seller {
+			sold.Add(&sold, cash)
+		}
+		if other.Seller == o.Seller {
+			face.Add(&face, new(big.Int).Mul(new(big.Int).SetUint64(other.own.Quantity), big.NewInt(100)))
+		}
+	}
+	return exceeds(&bought, limits[0].Cash), exceeds(&sold, limits[1].Cash) || exceeds(&face, limits[1].Face)
 }
 
 func exceeds(sum *big.Int, limit uint64) bool {
