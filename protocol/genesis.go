@@ -130,7 +130,7 @@ func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
 		Exclusion: ExcludeObligation, Effort: EffortDeep, DeadlineMS: 10_000, TradeDays: 5, Shards: 1, FailDays: 3,
-		ObligationLimit: 60_000, DatedLimit: 50_000_000, ObligationTotal: 600_000, DatedTotal: 400_000_000, SideTotal: 9_000_000,
+		ObligationLimit: 50_000, DatedLimit: 50_000_000, ObligationTotal: 600_000, DatedTotal: 400_000_000, SideTotal: 9_000_000,
 		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }

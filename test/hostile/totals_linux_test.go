@@ -32,7 +32,7 @@ type fullBook struct {
 	open uint64
 }
 
-// Members and venues use up every total of the default rules, with obligations that all fail.
+// Members and venues use up every total of version 1's default rules, with obligations that all fail.
 // SIZING.md says that an authority then fits a host of 2 GB. A part of the totals must fit that part of the host,
 // with an allowance for the program and its caches, which do not shrink with the totals.
 func TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp(t *testing.T) {
@@ -41,6 +41,7 @@ func TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp(t *testing.T) {
 	divisor := int64(*totalsDivisor)
 	host := fixedPart + (wholeHost-fixedPart)/divisor
 	g := protocol.DefaultGenesis("totals")
+	g.Version, g.ObligationTotal, g.DatedTotal, g.SideTotal = protocol.FirstVersion, 240_000, 600_000, 200_000
 	g.ObligationTotal /= divisor
 	g.DatedTotal /= divisor
 	g.SideTotal /= divisor

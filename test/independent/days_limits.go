@@ -23,38 +23,45 @@ const datedLimit, datedTotal = 100, 400
 // league has pairs of members sign more dated trades than their limits and the total allow. An outsider must still have its portion.
 func (c *calendar) league() {
 	var all []*pb.Obligation
-	// open returns how many of some pairs' new trades their first cycle leaves open.
+	// open returns how many of some pairs' new trades are acknowledged. Each pair sends enough to fill its limit in every shard.
 	open := func(pairs ...[]string) (count int) {
-		var rows []*pb.Obligation
-		for _, pair := range pairs {
-			for range datedLimit + 10 {
-				rows = append(rows, c.timed(c.obligation(pair[0], pair[1], securities[0], 1, 1), func(o *pb.Obligation) { o.SettlementDate = c.day(20) }))
+		saved := make([][]*pb.Obligation, len(pairs))
+		for i, pair := range pairs {
+			var rows []*pb.Obligation
+			for inShard := make([]int, c.net.Shards); slices.Min(inShard) <= datedLimit/c.net.Shards; {
+				o := c.timed(c.obligation(pair[0], pair[1], securities[0], 1, 1), func(o *pb.Obligation) { o.SettlementDate = c.day(20) })
+				inShard[c.net.shard(identityOf(o))]++
+				rows = append(rows, o)
 			}
+			c.within("a league's trades", func(ctx context.Context) {
+				response, _ := c.insist(ctx, groups[council], 1, 1, &pb.SubmitRequest{Pass: c.authToken(rich[0], council), Obligations: rows}).(*pb.SubmitResponse)
+				for row, a := range response.GetAnswers() {
+					if a.Refusal == nil {
+						saved[i] = append(saved[i], rows[row])
+					} else {
+						c.observe(datedBounded, "what is over a limit is put off, and told why", a.Refusal.Reason == "OBLIGATION_LIMIT", a)
+					}
+				}
+			})
 		}
-		c.within("a league's trades", func(ctx context.Context) {
-			c.insist(ctx, groups[council], 1, 1, &pb.SubmitRequest{Pass: c.authToken(rich[0], council), Obligations: rows})
-		})
 		c.pass(1, everyNode)
-		for trades := range slices.Chunk(rows, datedLimit+10) {
-			request := &pb.GetStatusRequest{Pass: c.authToken(trades[0].Buyer, council)}
+		for i, trades := range saved {
+			request := &pb.GetStatusRequest{Pass: c.authToken(pairs[i][0], council)}
 			for _, o := range trades {
 				request.Identities = append(request.Identities, identityOf(o).message())
 			}
 			var statuses []*pb.Status
 			c.within("a league's statuses", func(ctx context.Context) {
-				for (statuses == nil || statuses[0].Cycle == 0) && sleep(ctx, cycle/10) {
+				for len(trades) > 0 && (statuses == nil || statuses[0].Cycle == 0) && sleep(ctx, cycle/10) {
 					response, _ := c.insist(ctx, groups[council], 1, 1, request).(*pb.GetStatusResponse)
 					statuses = response.GetStatuses()
 				}
 			})
-			for i, s := range statuses {
-				if s.State == pb.Status_STATE_WAITING {
-					count++
-					all = append(all, trades[i])
-				} else {
-					c.observe(datedBounded, "what is over a limit is rejected in its first cycle, and told why", s.Refusal.GetReason() == "DATED_LIMIT" && s.Cycle == s.FirstCycle, s)
-				}
+			for _, s := range statuses {
+				c.observe(datedBounded, "no limit rejects what was acknowledged", s.State == pb.Status_STATE_WAITING, s)
 			}
+			count += len(trades)
+			all = append(all, trades...)
 		}
 		return count
 	}

@@ -157,7 +157,7 @@ func (m *market) haltWithMandates() (venue *client.Handle) {
 
 // Cyd can deliver, but Bob's own limits will have both his purchases rejected. What he is asked for must be enough for his sale.
 func TestFundingCountsOnNoPurchaseThatIsOverTheMembersOwnLimits(t *testing.T) {
-	m := open(t, 0)
+	m := openAt(t, protocol.FirstVersion, 0, 2) // Later versions acknowledge no dated trade that is over a limit.
 	venue := m.haltWithMandates()
 	dated := func(id string, buyer, seller *client.Handle, isin string, day protocol.Date) protocol.Obligation {
 		o := m.oneScarceUnit(id, buyer, seller)
@@ -207,7 +207,7 @@ func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T
 
 // Bob is far from his own limit. But he and Cyd have each had their portion of a total that is full.
 func TestFundingCountsOnNoPurchaseThatATotalHasNoRoomFor(t *testing.T) {
-	m := open(t, 1) // The council's process must ask its worker how far the shards have come.
+	m := openAt(t, protocol.FirstVersion, 1, 2) // The council's process must ask its worker how far the shards have come.
 	m.transact(protocol.Mint, "one unit", nil, "cyd", scarce, 1)
 	m.transact(protocol.Mint, "some cash", nil, "bob", cash, 100)
 	m.must(m.Enact(m.ctx, m.client, protocol.SetTotal{Total: protocol.DatedTotal, Count: 2}, protocol.Halt{}))

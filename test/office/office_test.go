@@ -50,8 +50,13 @@ type market struct {
 func open(t *testing.T, workers int) *market { return openWithShards(t, workers, 2) }
 
 func openWithShards(t *testing.T, workers, shards int) *market {
+	return openAt(t, protocol.Version, workers, shards)
+}
+
+func openAt(t *testing.T, version, workers, shards int) *market {
 	t.Parallel()
 	g := protocol.DefaultGenesis("office")
+	g.Version = version
 	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.CarryCycles, g.Shards, g.Securities = 400, 1000, shards, []string{plentiful, scarce}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "cyd"}}

@@ -143,7 +143,7 @@ func (t *Tally) beginDates() {
 }
 
 // limited reports whether the council holds dated obligations to limits. Otherwise the shards have done so, before they saved them.
-func (d *dateCounts) limited() bool { return d.rules != nil }
+func (d *dateCounts) limited() bool { return d.rules != nil && !d.rules.HoldsTheMarket() }
 
 // begin counts what was open when the cycle opened.
 func (d *dateCounts) begin(c carried, w *waiting) {

@@ -25,6 +25,9 @@ func fourADay(g *protocol.Genesis) { g.CycleMS = (6 * time.Hour).Milliseconds() 
 // hourly gives today eleven cycles.
 func hourly(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() }
 
+// firstVersion has the council, and not the shards, hold dated obligations to their limits.
+func firstVersion(g *protocol.Genesis) { g.Version = protocol.FirstVersion }
+
 func on(day protocol.Date) protocol.Timing    { return protocol.Timing{SettlementDate: day} }
 func until(day protocol.Date) protocol.Timing { return protocol.Timing{LastDay: day} }
 
@@ -197,7 +200,7 @@ func TestWhatWaitsFromVenuesIsRestoredOnlyAsItWasWritten(t *testing.T) {
 }
 
 func TestAMemberHasOnlySoManyDatedObligationsOpen(t *testing.T) {
-	w := exchange(t, hourly, func(g *protocol.Genesis) { g.DatedLimit = 2 })
+	w := exchange(t, hourly, firstVersion, func(g *protocol.Genesis) { g.DatedLimit = 2 })
 	// A venue has a count of its own, and cannot keep out what members sign.
 	trades := []protocol.Obligation{
 		venueTrade(w, on(tomorrow), xams, 1), venueTrade(w, on(tomorrow), xams, 1), venueTrade(w, on(tomorrow), xams, 1),
@@ -299,7 +302,7 @@ func TestTrailsAgreeWithTheExceptions(t *testing.T) {
 }
 
 func TestNewRulesForDatesLeaveSavedObligationsAlone(t *testing.T) {
-	w := exchange(t, hourly)
+	w := exchange(t, hourly, firstVersion)
 	before := w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
 	w.Enact(protocol.SetFailDays{Days: 20}, protocol.SetDatedLimit{Obligations: 2})
 	after, over := w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1), w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
@@ -319,7 +322,7 @@ func TestAVenueCannotFillEveryMembersDatedLimit(t *testing.T) {
 		venueLimit int64
 		admitted   int
 	}{{venueLimit: 2, admitted: 16}, {venueLimit: 9, admitted: 18}} {
-		w := story.New(t, hourly, cast.WithVenues, func(g *protocol.Genesis) {
+		w := story.New(t, hourly, firstVersion, cast.WithVenues, func(g *protocol.Genesis) {
 			for i := range 2 * pairs {
 				g.Members = append(g.Members, protocol.MemberInfo{Name: name(i), Key: cast.Key(name(i))})
 			}

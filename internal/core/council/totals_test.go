@@ -28,7 +28,7 @@ func wantAdmitted(t *testing.T, w *story.World, trades []protocol.Obligation, co
 
 // Of a total of 20, ten are common. Each of the five members has a portion of two, and each of the two venues one of five.
 func TestALeagueTakesOnlyTheCommonHalfOfTheDatedTotal(t *testing.T) {
-	w := exchange(t, hourly, func(g *protocol.Genesis) { g.DatedTotal = 20 })
+	w := exchange(t, hourly, firstVersion, func(g *protocol.Genesis) { g.DatedTotal = 20 })
 	league := forwards(w, "cyd", "dee", 6)
 	var stolen, rivals []protocol.Obligation
 	for range 11 {
@@ -55,7 +55,7 @@ func TestALeagueTakesOnlyTheCommonHalfOfTheDatedTotal(t *testing.T) {
 }
 
 func TestALowerDatedTotalRejectsNothingThatIsOpen(t *testing.T) {
-	w := exchange(t, hourly)
+	w := exchange(t, hourly, firstVersion)
 	trades := forwards(w, "ada", "bob", 3)
 	w.Settle()
 	trades = append(trades, forwards(w, "ada", "bob", 3)...)
@@ -68,7 +68,7 @@ func TestALowerDatedTotalRejectsNothingThatIsOpen(t *testing.T) {
 }
 
 func TestACancellationThatOvertakesADatedTradeTakesNobodysRoom(t *testing.T) {
-	w := exchange(t, hourly, func(g *protocol.Genesis) { g.DatedLimit = 1 })
+	w := exchange(t, hourly, firstVersion, func(g *protocol.Genesis) { g.DatedLimit = 1 })
 	bundled, signed := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1), w.NewDatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
 	bundled.Timing = on(tomorrow)
 	story.Want(t, "the answers", []protocol.Answer{cancel(w, bundled), cancel(w, signed)}, []protocol.Answer{{Cycle: 1}, {Cycle: 1}})
@@ -89,9 +89,9 @@ func TestACancellationSavesNoTradeOfASuspendedVenue(t *testing.T) {
 }
 
 // The table of costs in PROMISES.md, and test/netting, measure hostile books of 200,000 obligations.
-func TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
+func TestTwoMembersCannotHaveALargerUndatedBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
 	g := protocol.DefaultGenesis("defaults")
-	if book := int64(g.CarryCycles+1)*g.ObligationLimit + g.DatedLimit; book > 200_000 {
+	if book := int64(g.CarryCycles+1) * g.ObligationLimit; book > 200_000 {
 		t.Errorf("two members can have %d obligations due in one cycle", book)
 	}
 }

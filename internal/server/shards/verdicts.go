@@ -315,10 +315,10 @@ func (v *verdicts) stretch(ctx context.Context, key listKey) (council.Outcomes, 
 	})
 }
 
-// capacity returns how many exceptions are cached. That is about as many as members can give one cycle, so that the rules decide how large a host must be.
+// capacity returns how many exceptions are cached. That is the common half of as many cycles as can have obligations carried, so that the rules decide how large a host must be.
 func (v *verdicts) capacity() int {
 	net := v.net()
-	book := min(int64(net.CarryCycles)+1, keptOutcomes)*net.ObligationTotal + net.DatedTotal
+	book := min(int64(net.CarryCycles)+2, keptOutcomes) * net.ObligationTotal / 2
 	return int(min(max(book, leastKeptOutcomes), keptOutcomes))
 }
 

@@ -12,6 +12,9 @@ import (
 
 // A dateBook holds each cycle to the dates that its obligations were signed with, and to the limit on those that are open.
 type dateBook struct {
+	// placedFrom is the first cycle in which the shards counted dated obligations, or zero. They do not count older ones.
+	placedFrom uint64
+
 	rules        *protocol.Network // the cycle's
 	cycle        uint64
 	day, nextDay protocol.Date
@@ -64,7 +67,10 @@ type datedParty struct {
 func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	rules := net.ForCycle(cycle, b.rules)
 	next := rules.Cutoff(cycle).Add(time.Duration(net.ForCycle(cycle+1, rules).CycleMS) * time.Millisecond)
-	*b = dateBook{rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turn: b.turn}
+	if b.placedFrom == 0 && rules.HoldsTheMarket() {
+		b.placedFrom = cycle
+	}
+	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turn: b.turn}
 }
 
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
@@ -93,12 +99,14 @@ func (b *dateBook) take(d *due, status council.Status) error {
 		return errors.New("is rejected before the end of its last day")
 	case status.State == council.Carried && ends:
 		return errors.New("is carried beyond its last day")
-	case status.Reason == protocol.DatedLimit && !isNew:
+	case status.Reason == protocol.DatedLimit && (!isNew || b.placedFrom > 0):
 		return errors.New("is rejected as over the limit of dated obligations, after it was admitted")
 	case status.Final():
 		return nil
 	case status.LastDay != d.lastDay:
 		return fmt.Errorf("is given the last day %d, and not %d", status.LastDay, d.lastDay)
+	case d.ref.Cycle < b.placedFrom:
+		return nil
 	}
 	if d.venue == 0 {
 		b.signed.take(isNew, int(d.buyer), int(d.seller))
@@ -117,10 +125,17 @@ func (b *dateBook) take(d *due, status council.Status) error {
 
 // close checks that the cycle has taken nobody over the limit. A member may be above one that has been lowered.
 func (b *dateBook) close() error {
+	limit := b.rules.DatedLimit
+	if shards := int64(b.rules.Shards); b.placedFrom > 0 {
+		limit = (limit + shards - 1) / shards * shards
+	}
 	for party := range b.grown {
-		if b.open[party] > b.rules.DatedLimit {
+		if b.open[party] > limit {
 			return errors.New("a member is given more open dated obligations than the limit")
 		}
+	}
+	if b.placedFrom > 0 {
+		return nil // The totals count settled obligations too, which only the shards' own replay can follow.
 	}
 	if !b.signed.within(b.rules.DatedTotal, len(b.rules.Members)) || !b.bundled.within(b.rules.DatedTotal, len(b.rules.Venues)) {
 		return errors.New("more dated obligations are admitted than the total has room for")

@@ -14,6 +14,7 @@ func TestAHistoryWithDatesPasses(t *testing.T) {
 		g.Shards = 2
 		g.CycleMS = (6 * time.Hour).Milliseconds()
 		g.DatedLimit = 4
+		g.Version = protocol.FirstVersion
 	})
 	w.Deposit("ada", "CASH", 1000)
 	w.Deposit("bob", "GILT", 100)
@@ -35,7 +36,7 @@ func TestAHistoryWithDatesPasses(t *testing.T) {
 
 // The history goes past the common half by the members' portions, and is then above a total that has been lowered.
 func TestAHistoryAtItsDatedTotalPasses(t *testing.T) {
-	w := story.New(t, func(g *protocol.Genesis) { g.DatedTotal = 20 })
+	w := story.New(t, func(g *protocol.Genesis) { g.Version, g.DatedTotal = protocol.FirstVersion, 20 })
 	trade := func(buyer, seller string, count int) {
 		for range count {
 			w.DatedTrade(protocol.Timing{SettlementDate: cast.Today + 2}, buyer, seller, "GILT", 1, 10)
