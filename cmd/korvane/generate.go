@@ -43,6 +43,9 @@ and a burst before each cut-off. At the default size a cycle nets to about 12,00
 With --late, that share of any shape's obligations can settle only because of a deposit,
 of bonds or of cash, that is sent in the last --late-ms before the cut-off.
 
+With --day, every trade has a settlement date. A replay crosses one midnight: what is
+due on the day after it is tried from then on, and what is due later stays open.
+
 Faults, for a local cluster:
 
   none
@@ -59,6 +62,7 @@ driver can make its own. With --divide, the shares are copied row by row from a 
 that exists, however large it is.`,
 		Example: `  korvane generate --workload hour
   korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
+  korvane generate --workload dated --cycles 30 --day 12 --midnight 24 --settle-after 2
   korvane generate --workload late --late 0.005
   korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random
   korvane generate --workload market --members 6000 --securities 100000 --obligations 30000000 --cycles 3 --cycle-ms 300000 --carry 1 --skew 1.28
@@ -125,6 +129,9 @@ that exists, however large it is.`,
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
 	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")
 	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")
+	flags.Int64Var(&o.Days.Midnight, "midnight", 0, "let midnight fall after so many `cycles`")
+	flags.Int64Var(&o.Days.Cycles, "day", 0, "date every trade, in days of so many `cycles`; needs --midnight")
+	flags.IntVar(&o.Days.SettleAfter, "settle-after", 0, "`days` from each dated trade to its settlement")
 	flags.IntVar(&o.Share.Count, "shares", 0, "divide the workload into so many shares")
 	flags.IntVar(&o.Share.Number, "share", 0, "make only this share, numbered from 0")
 	flags.StringVar(&whole, "divide", "", "`folder` of a workload to divide into --shares, in place of making a new one")

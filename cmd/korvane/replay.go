@@ -124,6 +124,8 @@ and fails.`,
 	flags.Float64Var(&o.OneSided, "one-sided", 0, "`share` of the rows, from 0 to 1, of which each party sends its own side, to be matched")
 	flags.Float64Var(&o.Venues, "venues", 0, "`share` of the rows, from 0 to 1, that comes through venues; both parties sign the rest")
 	flags.Uint64Var(&o.ShapeAbove, "shape", 0, "shape the rows with more cash than so many `cents` into parts")
+	flags.BoolVar(&o.DefaultLimits, "default-limits", false, "keep the limits and totals of a real genesis, and do not raise them out of the workload's reach")
+	flags.DurationVar(&o.Lead, "lead", 0, "give the cluster so much longer to start")
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")
 	flags.BoolVar(&withConsole, "console", false, "keep an operator's console open on the cluster, as a browser would")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")

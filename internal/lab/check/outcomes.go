@@ -74,7 +74,11 @@ func (c *rowChecker) checkOutcomes() {
 	}
 	c.divideShaped(identities)
 	for i := range c.obligations {
-		c.place(&c.obligations[i])
+		if c.w.Days.Dated() {
+			c.placeDated(&c.obligations[i])
+		} else {
+			c.place(&c.obligations[i])
+		}
 	}
 }
 
@@ -179,10 +183,15 @@ func (c *rowChecker) place(ob *obligation) {
 		due = min(due, o.Cycle-carry) // It has had all its tries.
 	}
 	if o.Fate == workload.Rejected || firstTried < o.Cycle {
-		c.summary.LeftOut = append(c.summary.LeftOut, leftOut{
-			Row: o.Row, Part: ob.part, Buyer: ob.Buyer, Seller: ob.Seller, ISIN: ob.ISIN, Quantity: ob.Quantity, Cash: ob.Cash,
-			Earliest: firstTried, Due: due, Ended: o.Cycle,
-			Rejected: o.Fate == workload.Rejected, Blamed: o.Reason == nettingBudget,
-		})
+		c.summary.LeftOut = append(c.summary.LeftOut, ob.leftOut(firstTried, due, o.Cycle))
+	}
+}
+
+func (ob *obligation) leftOut(earliest, due, ended int64) leftOut {
+	o := ob.outcome
+	return leftOut{
+		Row: o.Row, Part: ob.part, Buyer: ob.Buyer, Seller: ob.Seller, ISIN: ob.ISIN, Quantity: ob.Quantity, Cash: ob.Cash,
+		Earliest: earliest, Due: due, Ended: ended,
+		Rejected: o.Fate == workload.Rejected, Blamed: o.Reason == nettingBudget,
 	}
 }

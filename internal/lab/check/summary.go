@@ -115,7 +115,7 @@ func Summarize(w *workload.Workload, rec *workload.Record, o Options) *Summary {
 func namedCycles(rec *workload.Record) []int64 {
 	named := map[int64]bool{}
 	for i := range rec.Outcomes {
-		if o := &rec.Outcomes[i]; o.Fate != workload.NoFate && !named[o.Cycle] {
+		if o := &rec.Outcomes[i]; o.Fate != workload.NoFate && o.Fate != workload.Open && !named[o.Cycle] {
 			named[o.Cycle] = true
 		}
 	}

@@ -69,6 +69,8 @@ type Options struct {
 	Seed        uint64
 	Faults      Faults
 	FaultGapMs  int64 // The mean time from one random fault to the next, or 0 for one cycle.
+	// Days may give the workload a midnight, and date its trades. No deposit cures a dated trade that is short.
+	Days workload.Days
 	// Share picks one share of a divided workload, which then has its part of Obligations. See shares.go.
 	Share workload.Share
 	// Progress is where progress is shown, if anywhere.
@@ -100,6 +102,10 @@ func (o Options) validate() error {
 		return errors.New("members must be from 10 to a million")
 	case o.Securities < 2 || o.Securities > 1e7:
 		return errors.New("securities must be from 2 to ten million")
+	case o.Days.Check() != nil:
+		return o.Days.Check()
+	case o.Days.Dated() && (o.Shape != Brief || o.Late > 0):
+		return errors.New("only the shape brief can have dates, and then no late funding")
 	case o.Share.Check() != nil:
 		return o.Share.Check()
 	case o.Obligations < 1 || o.Cycles < 1 || o.ownObligations() > 1e9/o.Cycles:
@@ -127,7 +133,7 @@ func Workload(o Options) (*workload.Workload, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	spec := workload.Spec{Name: string(o.Shape), CycleMs: o.CycleMs, CarryCycles: o.CarryCycles, Exclusion: o.Exclusion, Share: o.Share}
+	spec := workload.Spec{Name: string(o.Shape), CycleMs: o.CycleMs, CarryCycles: o.CarryCycles, Exclusion: o.Exclusion, Share: o.Share, Days: o.Days}
 	for i := range o.Members {
 		spec.Members = append(spec.Members, fmt.Sprintf("M%04d", i+1))
 	}
@@ -151,6 +157,9 @@ func Workload(o Options) (*workload.Workload, error) {
 		m.fundTightly()
 	}
 	m.listBalances()
+	if o.Days.Dated() {
+		w.Events = nil
+	}
 	slices.SortStableFunc(w.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtMs, b.AtMs) })
 	w.Faults = schedule(o)
 	return w, nil

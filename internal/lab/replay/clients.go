@@ -17,7 +17,7 @@ type sender struct {
 // connectSenders gives client n to member n, and goes round again if there are more clients than members.
 func (r *replay) connectSenders() {
 	for number := range r.Clients {
-		c := client.New(r.Network.Apart(), client.ProofsOnDemand())
+		c := r.newClient(r.Network.Apart())
 		member := number % len(r.members)
 		r.senders = append(r.senders, sender{client: c, member: c.As(r.w.Members[member], r.memberKeys[member])})
 	}

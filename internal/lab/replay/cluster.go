@@ -23,12 +23,17 @@ import (
 
 // SetRules gives a genesis the rules, members and securities of a workload that has up to so many rows.
 func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
+	describe(g, spec)
+	// A workload names no limits, so it gets some that it cannot reach, however its rows fall among the shards.
+	g.RaiseLimits(max(2*rows, 1_000_000))
+}
+
+// describe is SetRules, but leaves the limits as they are.
+func describe(g *protocol.Genesis, spec workload.Spec) {
 	g.CycleMS = spec.CycleMs
 	g.CarryCycles = spec.CarryCycles
 	g.Exclusion = spec.Exclusion
 	g.Securities = spec.Securities
-	// A workload names no limits, so it gets some that it cannot reach, however its rows fall among the shards.
-	g.RaiseLimits(max(2*rows, 1_000_000))
 	g.Members = nil
 	for _, name := range spec.Members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
@@ -38,7 +43,11 @@ func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
 // createCluster lays out a local cluster for the workload, and calls crashed if a node ever does.
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
-	SetRules(&g, r.w.Spec, int64(len(r.w.Trades)))
+	if r.DefaultLimits {
+		describe(&g, r.w.Spec)
+	} else {
+		SetRules(&g, r.w.Spec, int64(len(r.w.Trades)))
+	}
 	if r.Venues > 0 {
 		AdmitVenues(&g)
 	}
@@ -154,7 +163,7 @@ func (r *replay) setOrigin() error {
 	for _, s := range r.Slow {
 		lead += 5*time.Second + 20*(s.Stutter+s.Sync) + 5*s.Far
 	}
-	if err := r.Local.SetOrigin(time.Now().Add(lead)); err != nil {
+	if err := r.Local.SetOrigin(r.placeMidnight(time.Now().Add(lead))); err != nil {
 		return err
 	}
 	r.Network = r.Local.Network()
@@ -174,7 +183,7 @@ func (r *replay) startCluster(ctx context.Context) error {
 }
 
 func (r *replay) connect() {
-	r.client = client.New(r.Network, client.ProofsOnDemand())
+	r.client = r.newClient(r.Network)
 	for i, name := range r.w.Members {
 		r.members = append(r.members, r.client.As(name, r.memberKeys[i]))
 	}
@@ -280,10 +289,10 @@ func (r *replay) warmUp(ctx context.Context) error {
 
 // setClock puts time 0 on the origin, or failing that on the first cut-off that is still a margin ahead.
 func (r *replay) setClock(margin time.Duration) {
-	if soon := time.Now().Add(margin); soon.After(r.Network.Cutoff(0)) {
-		r.CyclesBefore = r.Network.Due(soon) + 1
+	if soon := time.Now().Add(margin); soon.After(r.cutoff(0)) {
+		r.CyclesBefore = r.Network.Due(soon.Add(r.shift)) + 1
 	}
-	r.clock = clockFrom(r.Network.Cutoff(r.CyclesBefore))
+	r.clock = clockFrom(r.cutoff(r.CyclesBefore))
 }
 
 // awaitZero waits for time 0. If that is a real cut-off it also waits until the council has made the

@@ -48,6 +48,9 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 	if r.lastIntake <= r.CyclesBefore {
 		return nil
 	}
+	if r.w.Days.Dated() {
+		return r.awaitStandstill(ctx)
+	}
 	last := r.lastIntake + uint64(r.w.CarryCycles)
 	s := r.step("Settling", int(r.recordCycle(last)))
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
@@ -62,7 +65,7 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 			if err := await(number - 1); err != nil {
 				return err
 			}
-			if lull := r.Network.Cutoff(number).Add(-quietBeforeCutoff); time.Until(lull) > 0 {
+			if lull := r.cutoff(number).Add(-quietBeforeCutoff); time.Until(lull) > 0 {
 				// What fails here is asked again at the end.
 				brief, cancel := context.WithDeadline(ctx, lull)
 				_ = r.askUnknown(brief, new(step))
@@ -228,6 +231,8 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 			o.Fate = workload.Rejected
 			o.Cycle = int32(r.recordCycle(status.Cycle))
 			r.noteReason(rows[j], rejectionReason(status))
+		case r.w.Days.Dated() && (status.State == client.Waiting || status.State == client.Carried):
+			o.Fate = workload.Open
 		default:
 			open = append(open, rows[j])
 		}

@@ -65,6 +65,10 @@ type Options struct {
 	Workers int
 	// Effort is the netting effort of a cluster that the replay makes. Empty means the default.
 	Effort string
+	// DefaultLimits leaves a local cluster the limits and totals of a real genesis. Otherwise it gets some that the workload cannot reach.
+	DefaultLimits bool
+	// Lead is added to the time that a local cluster is given to start.
+	Lead time.Duration
 	// Adjust may change a local cluster before it is made, such as its programs, clocks or relays.
 	Adjust func(*protocol.Genesis, *localnet.Options)
 
@@ -76,6 +80,8 @@ type Options struct {
 	Venues float64
 	// OneSided is the share of the rows, from 0 to 1, of which each party sends its own side. It takes none that come through venues.
 	OneSided float64
+	// PartnersAfter holds back each seller's side for so long.
+	PartnersAfter time.Duration
 	// ShapeAbove, unless it is zero, has the rows with more cash than that shaped into parts.
 	ShapeAbove uint64
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
@@ -99,6 +105,7 @@ type Stage struct {
 
 	w          *workload.Workload
 	tradeDate  protocol.Date
+	shift      time.Duration // how far the nodes' clocks are ahead of this host's
 	venueShare float64
 	clock      clock
 	members    []*client.Handle
@@ -281,7 +288,7 @@ func (o *Options) check(w *workload.Workload) error {
 	case o.Cluster == "" && o.Drivers.Count > 1:
 		return errors.New("several drivers need a cluster that is already running")
 	}
-	return cmp.Or(o.Drivers.check(), checkFaults(w.Faults))
+	return cmp.Or(o.Drivers.check(), checkFaults(w.Faults), o.checkDays(w))
 }
 
 func (r *replay) step(name string, total int) *step {
@@ -336,6 +343,9 @@ func (r *replay) prepare(ctx context.Context) error {
 		return r.startTogether(ctx)
 	}
 	r.setClock(50 * time.Millisecond)
+	if r.CyclesBefore > 0 && r.w.Days.Midnight > 0 {
+		return ErrLateStart
+	}
 	return nil
 }
 

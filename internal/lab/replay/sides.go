@@ -87,6 +87,11 @@ func (r *replay) sendSides(ctx context.Context, rows []signed, call int, answere
 	for i, from := range parties {
 		for _, c := range r.consign(rows, call+i, from) {
 			calls.Go(func() error {
+				if from == protocol.SellerParty && r.PartnersAfter > 0 {
+					if err := idle.For(ctx, time.Until(r.clock.at(r.w.Trades[rows[0].index].AtMs).Add(r.PartnersAfter))); err != nil {
+						return err
+					}
+				}
 				draft := newDraft(len(c.rows))
 				defer drafts.Put(draft)
 				sides := *draft

@@ -50,7 +50,7 @@ func (r *replay) obligation(row *signed) (protocol.Obligation, bool) {
 	quantity, quantityFits := wireAmount(r.w, t.Quantity)
 	cash, cashFits := wireAmount(r.w, t.Cash)
 	return protocol.Obligation{
-		Identity: r.Identity(t), Terms: shape(protocol.Terms{ISIN: r.w.AssetName(t.ISIN), Quantity: quantity, Cash: cash}, r.ShapeAbove),
+		Identity: r.Identity(t), Terms: shape(protocol.Terms{ISIN: r.w.AssetName(t.ISIN), Quantity: quantity, Cash: cash, Timing: r.timing(t)}, r.ShapeAbove),
 		BuyerSignature: row.buyer, SellerSignature: row.seller,
 	}, quantityFits && cashFits
 }

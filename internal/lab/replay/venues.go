@@ -76,7 +76,7 @@ func (r *replay) readVenueKeys(read keyReader) error {
 // connectVenues gives each venue an SDK client of its own.
 func (r *replay) connectVenues() {
 	for i, key := range r.venueKeys {
-		c := client.New(r.Network, client.ProofsOnDemand())
+		c := r.newClient(r.Network)
 		r.venues = append(r.venues, sender{client: c, member: c.As(r.Network.Venues[i].Name, key)})
 	}
 }

@@ -120,6 +120,8 @@ func loadSpec(path string) (Spec, error) {
 		problem = "members must all differ"
 	case !distinct(append([]string{CashName}, spec.Securities...)):
 		problem = "securities must differ from each other and from CASH"
+	case spec.Days.Check() != nil:
+		problem = spec.Days.Check().Error()
 	case spec.Share.Check() != nil:
 		problem = spec.Share.Check().Error()
 	default:

@@ -44,6 +44,8 @@ const (
 	Rejected
 	// Shaped is the fate of a row that was divided. Each of its parts has a fate of its own.
 	Shaped
+	// Open is the fate of a dated obligation that still waits, or still fails, when the replay ends.
+	Open
 )
 
 // Result is how an event ended.
@@ -68,7 +70,7 @@ const (
 
 var (
 	answerWords  = []string{"", "acknowledged", "refused"}
-	fateWords    = []string{"", "settled", "rejected", "shaped"}
+	fateWords    = []string{"", "settled", "rejected", "shaped", "open"}
 	resultWords  = []string{"", "applied", "refused"}
 	verdictWords = []string{"", "commit", "abort"}
 )

@@ -34,12 +34,13 @@ type Spec struct {
 	Members     []string `json:"members"`
 	Securities  []string `json:"securities"`
 	Share       Share    `json:"share,omitzero"`
+	Days        Days     `json:"days,omitzero"`
 }
 
 // SameMarket reports whether two descriptions differ in nothing but the number of their share.
 func (s *Spec) SameMarket(other *Spec) bool {
 	return s.Name == other.Name && s.CycleMs == other.CycleMs && s.CarryCycles == other.CarryCycles && s.Exclusion == other.Exclusion &&
-		s.Share.Count == other.Share.Count && slices.Equal(s.Members, other.Members) && slices.Equal(s.Securities, other.Securities)
+		s.Days == other.Days && s.Share.Count == other.Share.Count && slices.Equal(s.Members, other.Members) && slices.Equal(s.Securities, other.Securities)
 }
 
 // Workload is a workload folder, which may be one share of a larger workload. It must not be copied. Once built, it is safe for concurrent reading.
