@@ -7,9 +7,11 @@
 //	market saved WORKLOAD RECORD FROM-TO...
 //	market reads [flags] GENESIS
 //	market capacity [flags] KORVANE signed|sides|venues [FLAG OF REPLAY...]
+//	market rehearse [flags] KORVANE SCENE
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -27,7 +29,7 @@ func main() {
 	debug.SetGCPercent(20)
 	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
 		"market reads [flags] GENESIS | market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
-		capacityUsage)
+		capacityUsage + " |\n" + rehearseUsage)
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {
@@ -41,6 +43,9 @@ func main() {
 		err = printSaved(args[1], args[2], args[3:])
 	} else if len(args) > 1 && args[0] == "capacity" {
 		err = findCapacity(args[1:])
+	} else if len(args) > 1 && args[0] == "rehearse" {
+		debug.SetGCPercent(100)
+		err = rehearse(context.Background(), os.Stdout, args[1:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
