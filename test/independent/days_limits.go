@@ -28,7 +28,7 @@ func (c *calendar) league() {
 		saved := make([][]*pb.Obligation, len(pairs))
 		for i, pair := range pairs {
 			var rows []*pb.Obligation
-			for inShard := make([]int, c.net.Shards); slices.Min(inShard) <= datedLimit/c.net.Shards; {
+			for inShard := make([]int, c.net.Shards); slices.Min(inShard) <= datedLimit/len(inShard); {
 				o := c.timed(c.obligation(pair[0], pair[1], securities[0], 1, 1), func(o *pb.Obligation) { o.SettlementDate = c.day(20) })
 				inShard[c.net.shard(identityOf(o))]++
 				rows = append(rows, o)
