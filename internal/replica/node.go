@@ -31,6 +31,7 @@ import (
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/replica/lateness"
 	"korvane.example/korvane/protocol"
 )
 
@@ -68,6 +69,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		return nil, err
 	}
 	links := logLinks{Self: n.Self, hosting: &n.Registrar.hosting}
+	n.Lateness = lateness.New(n.ID)
 	log, err := consensus.Open(consensus.Config{
 		Dir:        filepath.Join(o.Config.DataDir, "log"),
 		Chain:      fmt.Sprintf("%s-%x", n.Group, n.Net().ID[:16]),
@@ -84,6 +86,9 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Closes:     machine.IsCut,
 		CanWait:    n.forwarders.canWait,
 		Vet:        n.screen,
+		Slow:       func(peer int) bool { return n.Lateness.Slow(n.Group.Node(peer)) },
+		Synced:     n.Lateness.Synced,
+		Closed:     n.Orderer.cutOrdered,
 		Fatal:      n.Fatal,
 		Log:        n.Log,
 
@@ -103,6 +108,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.shortLog = log.Short
 	n.Registrar.consensusLog = log
 	n.Registrar.OnPeerReplaced(log.Replaced)
+	n.watchLateness()
 	n.Links.Handle(TopicLog, links.hear(log))
 	n.Links.Serve(TopicLog, links.serve(log))
 	n.Links.Serve(TopicReadiness, n.serveReadiness)

@@ -87,6 +87,37 @@ type hold struct {
 	mu      sync.Mutex
 	awaited []protocol.Slot
 	limit   *time.Timer
+	// Once the log has ordered this cut, it is held for afterCut.
+	cut      protocol.Slot
+	afterCut time.Duration
+}
+
+// nettingSlot stands in a hold for the council's first word on a cut. No entry has it.
+var nettingSlot = protocol.Slot{Kind: protocol.Cut}
+
+// HoldAfterCut has this node begin no block for a while after the one with a cycle's cut. The council is netting
+// then, and by the time that it asks for receipts, a block would be under way that outlasts them.
+func (o *Orderer) HoldAfterCut(cut protocol.Slot, limit time.Duration) {
+	o.hold.mu.Lock()
+	defer o.hold.mu.Unlock()
+	o.hold.cut = cut
+	o.hold.afterCut = limit
+}
+
+// cutOrdered begins that hold, only once, since a Byzantine proposer can order a cut again and again.
+func (o *Orderer) cutOrdered(entry []byte) {
+	e, _ := machine.ParseEntry(entry) // The log has admitted it.
+	h := &o.hold
+	h.mu.Lock()
+	limit := h.afterCut
+	expected := h.cut == e.Claim.Slot
+	if expected {
+		h.afterCut = 0
+	}
+	h.mu.Unlock()
+	if expected && limit > 0 {
+		o.holdFor(limit, []protocol.Slot{nettingSlot}, func(protocol.Slot) bool { return false })
+	}
 }
 
 // holdFor replaces the hold. Attested says which of the slots have come already.

@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/heads"
+	"korvane.example/korvane/internal/replica/lateness"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -45,6 +46,8 @@ type Self struct {
 	Group protocol.Group
 	// Folder is set when the node is opened.
 	Folder *DataFolder
+	// Lateness is nil if the node has a mirror.
+	Lateness *lateness.Meter
 
 	switching atomic.Pointer[protocol.SetVersion] // see ExpectSwitch
 

@@ -48,6 +48,7 @@ func (*memoryLinks) Lingers(int, [32]byte) bool { return false }
 func (*memoryLinks) Start() error               { return nil }
 func (*memoryLinks) Post([]byte)                {}
 func (*memoryLinks) Rest(bool)                  {}
+func (*memoryLinks) Watch(transport.Watcher)    {}
 func (*memoryLinks) Greets(int) bool            { return false }
 func (*memoryLinks) Link(int, transport.Peer)   {}
 

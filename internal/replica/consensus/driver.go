@@ -201,6 +201,9 @@ func (d *driver) review() {
 }
 
 func (d *driver) tick() {
+	if d.ticks%statusEvery == 0 && d.cfg.Slow(d.cfg.Self) {
+		d.pool.dropAddedBefore(time.Now().Add(-keptWhileSlow))
+	}
 	if due := d.pool.tick(time.Now(), d.at.Round > 0); len(due) > 0 {
 		d.broadcast(frame(kindEntries, due...))
 	}

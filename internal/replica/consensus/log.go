@@ -99,6 +99,12 @@ type Config struct {
 	SignedIn func(epoch uint32, entry []byte) bool
 	// Closes, if set, picks out entries that go at the end of their block.
 	Closes func(entry []byte) bool
+	// Closed, if set, is given each such entry as it is ordered, before the next block can begin. It must not wait.
+	Closed func(entry []byte)
+	// Slow, if set, reports whether a node, which may be this one, is to lose its turns (passover.go).
+	Slow func(node int) bool
+	// Synced, if set, is told how long each vote took to sign and sync.
+	Synced func(took time.Duration)
 	// CanWait, if set, picks out entries that need not begin a block at once while blocks are following each other closely.
 	CanWait func(entry []byte) bool
 	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
@@ -196,6 +202,9 @@ func Open(cfg Config) (*Log, error) {
 	}
 	if cfg.Replacing == nil {
 		cfg.Replacing = func(int) bool { return false }
+	}
+	if cfg.Slow == nil {
+		cfg.Slow = func(int) bool { return false }
 	}
 	chain, err := newChain(cfg.Chain, cfg.Validators)
 	if err != nil {
@@ -494,6 +503,9 @@ func (l *Log) purge(entries [][]byte) {
 			return
 		}
 		l.pool.ordered(key)
+		if l.cfg.Closed != nil && l.cfg.Closes(entry) {
+			l.cfg.Closed(entry)
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ type pending struct {
 	pressing  bool      // It begins a block at once.
 	forwardAt time.Time // Only for this node's own entries.
 	resends   int
+	addedAt   time.Time
 	own       *list.Element // Its place in pool.own, if it has one.
 }
 
@@ -75,7 +76,7 @@ func newPool(self, nodes int) *pool {
 
 // add queues an entry, unless its key is waiting or was ordered a moment ago.
 func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent bool) (added, full bool) {
-	e := &pending{entry: entry, source: source, class: 1, forwardAt: time.Now().Add(forwardAfter + transferTime(len(entry)))}
+	e := &pending{entry: entry, source: source, class: 1, addedAt: time.Now(), forwardAt: time.Now().Add(forwardAfter + transferTime(len(entry)))}
 	if urgent {
 		e.class = 0
 	}
@@ -189,6 +190,16 @@ func (p *pool) withdraw(key [32]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.remove(key)
+}
+
+func (p *pool) dropAddedBefore(t time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for key, element := range p.byKey {
+		if element.Value.(*pending).addedAt.Before(t) {
+			p.remove(key)
+		}
+	}
 }
 
 func (p *pool) all() (entries [][]byte) {

@@ -214,7 +214,7 @@ func (in *inbound) handleFrame(r *bufio.Reader) error {
 	case f.kind == kindMessage:
 		in.deliver(f.topic, f.body)
 	default:
-		in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() {})
+		in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() { in.peer.onHeartbeat(f.body) })
 	}
 	return err
 }

@@ -195,7 +195,7 @@ func (o *outbound) silent() bool { return o.silence.Load() >= o.timeout() }
 func (o *outbound) tick() {
 	silence := o.silence.Add(1)
 	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
-		_ = o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
+		_ = o.push(o.peer.heartbeat(), recordSize) // A longer backlog draws echoes just as well.
 	}
 	if o.lane == Bulk && silence == heartbeatTicks[Bulk] {
 		o.peer.transport.goroutines.Go(o.ping)

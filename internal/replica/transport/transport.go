@@ -105,6 +105,8 @@ type Network interface {
 	// Rest says whether healthy links are to be tested only once a second, which spares an idle
 	// node's processor. Alive then turns false up to a second later.
 	Rest(resting bool)
+	// Watch has the round trips to other nodes timed, before Start.
+	Watch(w Watcher)
 	// Link sets a peer's key and address, at any time. If either changes, the old
 	// connections end. With no address, the peer is neither dialled nor accepted. It does not wait for handlers.
 	Link(peer int, to Peer)
@@ -158,6 +160,9 @@ type Transport struct {
 	servers  [256]func(from int, request []byte) ([]byte, error)
 	late     func(from int, key [32]byte)
 
+	watcher      Watcher // It may be nil.
+	watchedSince time.Time
+
 	quotas  quotas
 	budgets [256]*budgets // By node. They outlast its connections, and need linking.
 	rooms   [256]*room    // The same.
@@ -189,6 +194,7 @@ type peer struct {
 	budgets   *budgets
 	room      *room
 
+	stopwatch stopwatch
 	greetedAt atomic.Pointer[time.Time] // When its address last greeted a dial of ours.
 
 	silence   atomic.Int32         // Ticks since anything came from it.

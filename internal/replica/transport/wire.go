@@ -42,7 +42,7 @@ type hello struct {
 type kind uint8
 
 const (
-	kindHeartbeat kind = iota
+	kindHeartbeat kind = iota // Its body is empty, or as in stopwatch.go.
 	kindMessage
 	kinds
 )

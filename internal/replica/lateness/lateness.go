@@ -1,0 +1,219 @@
+// Package lateness measures how far away and how late a node's peers are, and agrees with them on who is slow.
+//
+// A node times each peer itself, so no third node has a say in a figure. It suspects a peer that is far later than
+// a quorum needs to be, and tells the others. Only a node that a whole quorum suspects is slow. Nothing that is
+// replicated depends on that: it decides who is waited for, and so costs time at worst (journal/72-slow-nodes.md).
+package lateness
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// A peer is judged by its last keptTrips round trips, once there are leastTrips.
+	keptTrips, leastTrips = 32, 6
+	// A disk is judged by the quickest of its last keptSyncs, so that a hiccup does not count.
+	keptSyncs = 4
+	// lifetime is how long what a peer has shown or said counts after its last heartbeat.
+	lifetime = 3 * time.Second
+	// A peer is suspected once it is later than twice the quorum and this margin, since passing it over costs about a round trip.
+	// It is cleared when it is back within half as much again and half the margin.
+	margin = 30 * time.Millisecond
+	// syncsPerBlock is how many syncs stand between a node and its next proposal.
+	syncsPerBlock = 3
+	// MaxDistance is the most that [Meter.Distance] returns.
+	MaxDistance = 500 * time.Millisecond
+	// Operators are told of a node that has stayed slow for namedAfter, and is later than the quorum by namedFrom.
+	namedAfter, namedFrom = 10 * time.Second, 100 * time.Millisecond
+	// reviewEvery is how long a judgement is used.
+	reviewEvery = 50 * time.Millisecond
+
+	unknown = time.Duration(math.MaxInt64)
+)
+
+// A Meter is one node's view. It is safe for concurrent use. A nil one knows of no distance, and of no slow node.
+type Meter struct {
+	self protocol.NodeID
+
+	mu       sync.Mutex
+	peers    [protocol.Nodes]peer // With this node.
+	syncs    []time.Duration      // This node's last few.
+	reviewed time.Time
+}
+
+type peer struct {
+	trips   []time.Duration // Oldest first.
+	heardAt time.Time
+	// quickest and usual are the least of the trips, and their upper quartile. One pause does not move the latter, and stuttering or loss does.
+	quickest, usual time.Duration
+	note
+	slowSince time.Time // Zero unless it is slow.
+	glaring bool // It is later than the quorum by namedFrom.
+}
+
+// A note is what a node says in each heartbeat.
+type note struct {
+	syncTime time.Duration
+	suspects uint64 // A bit for each place in its group.
+}
+
+// New returns the meter of a node.
+func New(self protocol.NodeID) *Meter { return &Meter{self: self} }
+
+// Synced takes how long this node needed to sign and sync a vote.
+func (m *Meter) Synced(took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.syncs = keepLast(keptSyncs, m.syncs, took)
+}
+
+func keepLast(most int, times []time.Duration, next time.Duration) []time.Duration {
+	return append(slices.Delete(times, 0, max(0, len(times)+1-most)), next)
+}
+
+// Note returns what this node has to tell its peers.
+func (m *Meter) Note() []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.review()
+	own := m.peers[m.self]
+	return wire.AppendUint(wire.AppendUint(nil, uint64(own.syncTime.Microseconds())), own.suspects)
+}
+
+// Heard takes a round trip to a peer, and that peer's note.
+func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
+	said, err := wire.Parse(encoded, readNote)
+	if err != nil || from < 0 || from >= protocol.Nodes || from == int(m.self) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := &m.peers[from]
+	p.note = said
+	p.heardAt = time.Now()
+	p.trips = keepLast(keptTrips, p.trips, roundTrip)
+	sorted := append(make([]time.Duration, 0, keptTrips), p.trips...)
+	slices.Sort(sorted)
+	p.quickest = sorted[0]
+	p.usual = sorted[len(sorted)*3/4]
+}
+
+func readNote(r *wire.Reader) (n note) {
+	n.syncTime = time.Duration(min(r.Uint(), math.MaxUint32)) * time.Microsecond
+	n.suspects = r.Uint()
+	return n
+}
+
+// Forget drops all that is known of a seat's last holder.
+func (m *Meter) Forget(id protocol.NodeID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peers[id] = peer{}
+}
+
+// Distance returns the round trip within which a quorum of a group has lately answered, or zero if none has.
+// While a quorum is honest and up, liars cannot make that longer than the way to an honest node.
+func (m *Meter) Distance(g protocol.Group) time.Duration {
+	if m == nil {
+		return 0
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, quorum := m.figures(g, func(p *peer) time.Duration { return p.quickest }); quorum != unknown {
+		return min(quorum, MaxDistance)
+	}
+	return 0
+}
+
+// Slow reports whether a node of this group, which may be this one, is to be passed over.
+func (m *Meter) Slow(id protocol.NodeID) bool { return !m.judged(id).slowSince.IsZero() }
+
+// Named reports whether a peer has been so slow, for so long, that the operator should hear of it.
+func (m *Meter) Named(id protocol.NodeID) bool {
+	p := m.judged(id)
+	return p.glaring && !p.slowSince.IsZero() && time.Since(p.slowSince) >= namedAfter
+}
+
+func (m *Meter) judged(id protocol.NodeID) peer {
+	if m == nil {
+		return peer{}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.review()
+	return m.peers[id]
+}
+
+// current reports whether what is known of a node counts. It needs m.mu.
+func (m *Meter) current(id protocol.NodeID) bool {
+	return id == m.self || time.Since(m.peers[id].heardAt) < lifetime
+}
+
+// figures returns a figure for each place in a group, and the highest among the best quorum. Any may be unknown. It needs m.mu.
+func (m *Meter) figures(g protocol.Group, figure func(*peer) time.Duration) (all [protocol.Authorities]time.Duration, quorum time.Duration) {
+	for i := range g.Size() {
+		id := g.Node(i)
+		all[i] = unknown
+		if id == m.self || m.current(id) && len(m.peers[id].trips) >= leastTrips {
+			all[i] = figure(&m.peers[id])
+		}
+	}
+	sorted := all
+	slices.Sort(sorted[:g.Size()])
+	return all, sorted[g.Quorum()-1]
+}
+
+// review decides whom this node suspects, and who is slow. It needs m.mu.
+func (m *Meter) review() {
+	if time.Since(m.reviewed) < reviewEvery {
+		return
+	}
+	m.reviewed = time.Now()
+	m.suspect()
+	g, slow := m.self.Group(), 0
+	for i := range g.Size() {
+		accusers := 0
+		for j := range g.Size() {
+			if id := g.Node(j); j != i && m.current(id) && m.peers[id].suspects&(1<<i) != 0 {
+				accusers++
+			}
+		}
+		p := &m.peers[g.Node(i)]
+		if accusers < g.Quorum() || slow == g.Faults() {
+			p.slowSince = time.Time{}
+			continue
+		}
+		slow++
+		if p.slowSince.IsZero() {
+			p.slowSince = m.reviewed
+		}
+	}
+}
+
+// suspect writes this node's note. It needs m.mu.
+func (m *Meter) suspect() {
+	g, own := m.self.Group(), &m.peers[m.self]
+	before := own.suspects
+	own.note = note{}
+	if len(m.syncs) > 1 {
+		own.syncTime = slices.Min(m.syncs)
+	}
+	late, quorum := m.figures(g, func(p *peer) time.Duration { return p.usual + syncsPerBlock*p.syncTime })
+	for i := range g.Size() {
+		known := quorum != unknown && late[i] != unknown
+		m.peers[g.Node(i)].glaring = known && late[i]-quorum >= namedFrom
+		excess := quorum + margin
+		if before&(1<<i) != 0 {
+			excess /= 2
+		}
+		if known && late[i]-quorum > excess {
+			own.suspects |= 1 << i
+		}
+	}
+}
