@@ -125,7 +125,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 	}
 	if awaited := c.Awaited(); len(awaited) > 0 && awaited[0] != a.held {
 		a.held = awaited[0]
-		a.node.HoldFor(maxHold, awaited...)
+		a.node.HoldFor(maxHold+tripsToReceipts*a.clock.distance(), awaited...)
 	}
 	a.clock.observe(c)
 	a.shards.Scheduler.Settled(c.Reported())

@@ -23,7 +23,10 @@ const (
 	// usualLead is the least in a cycle ten times as long, so that a busy host seldom makes the answers late.
 	usualLead = 150 * time.Millisecond
 	// maxHold is the longest that intake gives way, to an attempt's receipts. It gives way to a cut for half as long again.
+	// Both grow with the distance, by five round trips at most.
 	maxHold = 100 * time.Millisecond
+	// tripsToReceipts allows for the way to a ledger and back, and for a block among replicas that are as far apart.
+	tripsToReceipts = 3
 	// A vote round lasts at most maxRound, unless a cut is overdue. Any authority can ask to end it sooner, and
 	// minRound bounds what a Byzantine one adds to the history by asking again and again.
 	minRound, maxRound = time.Second, time.Minute
@@ -176,7 +179,15 @@ func (c *clock) blockTime() time.Duration {
 	if len(c.took) == 0 {
 		return 0
 	}
-	return min(slices.Min(c.took)/2, maxHold*3/5)
+	return min(slices.Min(c.took)/2, maxHold*3/5+c.distance()*5/4)
+}
+
+// distance is the round trip to the furthest quorum. Holds must leave intake most of a cycle, so in a short one it counts for less.
+func (c *clock) distance() (furthest time.Duration) {
+	for _, g := range protocol.Groups {
+		furthest = max(furthest, c.node.Lateness.Distance(g))
+	}
+	return min(furthest, time.Duration(c.node.Net().CycleMS)*time.Millisecond/12)
 }
 
 func (c *clock) run(ctx context.Context) error {
@@ -284,6 +295,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Attester.Heard(cut) < protocol.Council.Quorum() {
 			// To wait for late closing balances costs much less than the attempt that they save.
 			c.closings.HoldForCut(next.Sub(now)+minLead+c.blockTime(), cut.Slot)
+			c.node.Orderer.HoldAfterCut(cut.Slot, min(maxHold, 2*c.distance()))
 		}
 	}
 	return say, next
