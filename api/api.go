@@ -49,6 +49,9 @@ const ReservationsPerPage = 1024
 // came, unless that is 0.
 const ConfigVersionHeader = "Korvane-Edition"
 
+// SlowHeader is in each response of a node that its group finds slow. Ask it, and its workers, after the others.
+const SlowHeader = "Korvane-Slow"
+
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
 	code, ok := map[protocol.Reason]connect.Code{

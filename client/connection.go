@@ -119,6 +119,7 @@ func (d direct) Do(r *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
+	d.noteSlowness(response)
 	if !wary.IsStream(r) {
 		response.Body = http.MaxBytesReader(nil, response.Body, int64(d.maxBytes()))
 	}

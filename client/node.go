@@ -65,6 +65,7 @@ type node struct {
 
 	mu              sync.Mutex
 	probeAt         time.Time // zero while it answers
+	recheckAt       time.Time // zero unless it has said that it is slow
 	distrustedUntil time.Time
 }
 
@@ -148,20 +149,25 @@ func (n *node) distrust() {
 const (
 	dueForProbe = iota
 	healthy
+	passedOver
 	failing
 	disgraced
 )
 
 // standing gives dueForProbe to only one caller in each interval, and only if it mayProbe.
 func (n *node) standing(now time.Time, mayProbe bool) int {
-	if n.owner != nil && n.owner.standing(now, false) == disgraced {
-		return disgraced
+	if n.owner != nil {
+		if s := n.owner.standing(now, false); s == disgraced || s == passedOver {
+			return s
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
 	case now.Before(n.distrustedUntil):
 		return disgraced
+	case n.stillSlow(now):
+		return passedOver
 	case n.probeAt.IsZero():
 		return healthy
 	case now.Before(n.probeAt) || !mayProbe:
@@ -189,7 +195,7 @@ func rank(nodes []*node, turns uint64) []*node {
 	if len(good) > 0 {
 		turn = int(turns % uint64(len(good)))
 	}
-	return slices.Concat(byStanding[dueForProbe], good[turn:], good[:turn], byStanding[failing], byStanding[disgraced])
+	return slices.Concat(byStanding[dueForProbe], good[turn:], good[:turn], byStanding[passedOver], byStanding[failing], byStanding[disgraced])
 }
 
 // A pace is a moving average of how long one kind of call takes.
@@ -273,6 +279,8 @@ type Info struct {
 	Hears [protocol.Nodes]bool
 	// JunkProposers says, by NodeID, which nodes of its group it has seen propose junk since it started.
 	JunkProposers [protocol.Nodes]bool
+	// SlowNodes says, by NodeID, which of its peers have long been passed over as slow.
+	SlowNodes [protocol.Nodes]bool
 	// An authority has so many workers, of which those listed are silent. No process of its answers for an unserved shard.
 	Workers                       uint32
 	SilentWorkers, UnservedShards []uint32
@@ -322,19 +330,19 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
 		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
-	}
-	for _, name := range m.Hears {
-		if other, err := protocol.ParseNodeID(name); err == nil {
-			info.Hears[other] = true
-		}
-	}
-	for _, name := range m.JunkProposers {
-		if other, err := protocol.ParseNodeID(name); err == nil {
-			info.JunkProposers[other] = true
-		}
+		Hears: namedNodes(m.Hears), JunkProposers: namedNodes(m.JunkProposers), SlowNodes: namedNodes(m.SlowNodes),
 	}
 	copy(info.GenesisHash[:], m.GenesisHash)
 	return info, nil
+}
+
+func namedNodes(names []string) (named [protocol.Nodes]bool) {
+	for _, name := range names {
+		if id, err := protocol.ParseNodeID(name); err == nil {
+			named[id] = true
+		}
+	}
+	return named
 }
 
 // versionIn reads a protocol version, which the first release does not give.

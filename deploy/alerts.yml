@@ -88,6 +88,14 @@ groups:
           summary: "{{ $labels.instance }} is behind, hears no quorum, or is not past a handover."
           action: Its /readyz says which. Destroy no key, and give up no disk, in its group.
 
+      - alert: KorvaneNodeSlow
+        expr: korvane_slow_node == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.peer }} is far slower than its group, and is passed over."
+          action: Its operator should look at its host, its disk and its links.
+
       - alert: KorvaneArchiveIncomplete
         expr: korvane_archive_missing_dates > 0
         for: 10m

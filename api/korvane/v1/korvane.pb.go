@@ -3545,6 +3545,8 @@ type GetInfoResponse struct {
 	OpenedMs int64 `protobuf:"varint,42,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
 	// The nodes of its group that it has seen propose junk since it started. Believe only more nodes than may be Byzantine.
 	JunkProposers []string `protobuf:"bytes,50,rep,name=junk_proposers,json=junkProposers,proto3" json:"junk_proposers,omitempty"`
+	// Its peers that have long been passed over as slow. Believe only more nodes than may be Byzantine.
+	SlowNodes []string `protobuf:"bytes,51,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
 	Signing bool `protobuf:"varint,60,opt,name=signing,proto3" json:"signing,omitempty"`
 	// Whether it signs, and is two cycles behind its peers, or long behind them or its own log in applying blocks.
@@ -3722,6 +3724,13 @@ func (x *GetInfoResponse) GetOpenedMs() int64 {
 func (x *GetInfoResponse) GetJunkProposers() []string {
 	if x != nil {
 		return x.JunkProposers
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetSlowNodes() []string {
+	if x != nil {
+		return x.SlowNodes
 	}
 	return nil
 }
@@ -4335,7 +4344,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xad\a\n" +
+	"\x0eGetInfoRequest\"\xcc\a\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4354,7 +4363,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06now_ms\x18( \x01(\x03R\x05nowMs\x12\"\n" +
 	"\rclock_jump_ms\x18) \x01(\x03R\vclockJumpMs\x12\x1b\n" +
 	"\topened_ms\x18* \x01(\x03R\bopenedMs\x12%\n" +
-	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x18\n" +
+	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x183 \x03(\tR\tslowNodes\x12\x18\n" +
 	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +

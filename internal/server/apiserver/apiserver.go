@@ -80,7 +80,7 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 			return err
 		}
 		server := &http.Server{
-			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), s),
+			Handler:           newAdmissionFilter(withVersions(n.Net, withSlowness(n, mux)), anyAuthToken(n), s),
 			Protocols:         bothProtocols(),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -191,6 +191,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	for _, id := range n.Proposers.OfJunk() {
 		info.JunkProposers = append(info.JunkProposers, id.String())
 	}
+	info.SlowNodes = slowNodes(n)
 	for _, id := range n.Health.Hears() {
 		info.Hears = append(info.Hears, id.String())
 	}

@@ -160,7 +160,7 @@ func (s *observations) judge() Report {
 	r.addClocks(s)
 	ahead, tooEarly := s.scheduleAhead()
 	r.addIntake(s)
-	r.addJunk(s)
+	r.addAccused(s)
 	r.addVersions(s)
 
 	late := s.at.Sub(r.Due)
