@@ -166,6 +166,16 @@ func (at *Attester) Say(s protocol.Claim, to ...protocol.NodeID) {
 // SayToAll signs a claim, and sends the share to the whole group.
 func (at *Attester) SayToAll(s protocol.Claim) { at.Say(s, append(at.Peers(at.Group), at.ID)...) }
 
+// Vouch tells a batch's origin that this node has stored it. Across distance it tells the whole group,
+// so that the next proposer has the certificate one delay before the origin could forward it.
+func (at *Attester) Vouch(s protocol.Claim, origin protocol.NodeID) {
+	if at.Dispersed() {
+		at.SayToAll(s)
+	} else {
+		at.Say(s, origin)
+	}
+}
+
 // AnnounceClosing sends a ledger's closing balances to every authority.
 func (at *Attester) AnnounceClosing(b machine.Bulletin) {
 	at.trace("announced", b.Claim.Slot)
@@ -256,7 +266,8 @@ func (at *Attester) count(share protocol.Attestation) {
 	}
 	completed, evidence := at.tally.Add(s, share.Shares[0])
 	a, attested := at.tally.Attested(s)
-	if done := at.waiting[s]; completed && done != nil {
+	done := at.waiting[s]
+	if completed && done != nil {
 		close(done)
 		delete(at.waiting, s)
 	}
@@ -270,6 +281,8 @@ func (at *Attester) count(share protocol.Attestation) {
 	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.BalanceCheckDue || s.Kind == protocol.RetentionCutoff || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
 		// Also when this node repeats itself, which it does until the log has it.
 		at.orderer.submitCommon(machine.Entry{Attestation: a})
+	case completed && s.Kind == protocol.BatchStored && done == nil && at.Dispersed() && at.Ready() && !at.role.Spent(s):
+		_ = at.orderer.log.Overheard(machine.Entry{Attestation: a}.Encode()) // The origin submits it until it is ordered.
 	case completed && s.Kind == protocol.EntryStored:
 		for _, inbox := range at.inboxes {
 			inbox.pump()

@@ -28,6 +28,7 @@ type ownLog interface {
 	Log
 	StartVoting()
 	Resubmit(entry []byte) error
+	Overheard(entry []byte) error
 	Requeue(key [32]byte)
 	Withdraw(key [32]byte)
 	Hold(held bool)
@@ -44,6 +45,7 @@ func (m mirroredLog) Resubmit(entry []byte) error { return m.Submit(entry, true)
 
 func (m mirroredLog) Proposed() (uint64, bool) { return m.Height(), false }
 
+func (mirroredLog) Overheard([]byte) error   { return nil }
 func (mirroredLog) UrgentOnlyFrom(time.Time) {}
 func (mirroredLog) Requeue([32]byte)         {}
 func (mirroredLog) Withdraw([32]byte)        {}

@@ -319,7 +319,12 @@ func (l *Log) Replaced(peer int) {
 // to the peers at once; without, only if it is still waiting a moment later, which
 // suits entries that every node builds for itself. The pool is not durable, so
 // submit again until the entry has had its effect.
-func (l *Log) Submit(entry []byte, forward bool) error {
+func (l *Log) Submit(entry []byte, forward bool) error { return l.submit(entry, forward, forward) }
+
+// Overheard is Submit for an entry that a peer is about to forward, so that this node need not do so for a good while.
+func (l *Log) Overheard(entry []byte) error { return l.submit(entry, false, true) }
+
+func (l *Log) submit(entry []byte, forward, sent bool) error {
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
 	}
@@ -330,7 +335,7 @@ func (l *Log) Submit(entry []byte, forward bool) error {
 	if !ok {
 		return ErrRefused
 	}
-	added, full := l.pool.add(l.cfg.Self, key, urgent, entry, forward)
+	added, full := l.pool.add(l.cfg.Self, key, urgent, entry, sent)
 	if full {
 		return ErrBusy
 	}

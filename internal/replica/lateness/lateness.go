@@ -54,7 +54,7 @@ type peer struct {
 	quickest, usual time.Duration
 	note
 	slowSince time.Time // Zero unless it is slow.
-	glaring bool // It is later than the quorum by namedFrom.
+	glaring   bool      // It is later than the quorum by namedFrom.
 }
 
 // A note is what a node says in each heartbeat.

@@ -274,7 +274,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	if err := n.Fetcher.Blobs.PutHashed(hash, data); err != nil {
 		return err
 	}
-	n.Attester.Say(claim, n.ID)
+	n.Attester.Vouch(claim, n.ID)
 	if prepared, err := intake.Prepare(n.Net(), data); err == nil { // The peers are checking it meanwhile.
 		d.shelf.put(hash, prepared, len(data), n.Net().Shards)
 		prepared.Foresee(d.closed.Load() + 1)

@@ -243,7 +243,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return err
 	}
 	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
-	n.Attester.Say(claim, w.origin)
+	n.Attester.Vouch(claim, w.origin)
 	batch.Foresee(d.closed.Load() + 1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
