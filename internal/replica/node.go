@@ -85,6 +85,8 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		SignedIn:   func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
 		Closes:     machine.IsCut,
 		CanWait:    n.forwarders.canWait,
+		IsBatch:    machine.IsBatch,
+		Distance:   func() time.Duration { return n.Lateness.Distance(n.Group) },
 		Vet:        n.screen,
 		Slow:       func(peer int) bool { return n.Lateness.Slow(n.Group.Node(peer)) },
 		Synced:     n.Lateness.Synced,

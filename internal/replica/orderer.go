@@ -32,6 +32,7 @@ type ownLog interface {
 	Requeue(key [32]byte)
 	Withdraw(key [32]byte)
 	Hold(held bool)
+	BatchPeriod() time.Duration
 	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
@@ -44,6 +45,9 @@ type mirroredLog struct{ Log }
 func (m mirroredLog) Resubmit(entry []byte) error { return m.Submit(entry, true) }
 
 func (m mirroredLog) Proposed() (uint64, bool) { return m.Height(), false }
+
+// BatchPeriod takes the hosts to be busy, since that is what workers are for.
+func (mirroredLog) BatchPeriod() time.Duration { return consensus.MaxBatchPeriod }
 
 func (mirroredLog) Overheard([]byte) error   { return nil }
 func (mirroredLog) UrgentOnlyFrom(time.Time) {}
@@ -70,6 +74,9 @@ func (o *Orderer) Submit(e machine.Entry) error { return o.log.Submit(e.Encode()
 
 // UrgentOnlyFrom has this node propose only what a cycle waits for from a time on, or everything again if that is zero.
 func (o *Orderer) UrgentOnlyFrom(t time.Time) { o.log.UrgentOnlyFrom(t) }
+
+// BatchPeriod is [consensus.Log.BatchPeriod].
+func (o *Orderer) BatchPeriod() time.Duration { return o.log.BatchPeriod() }
 
 // Proposed is [consensus.Log.Proposed].
 func (o *Orderer) Proposed() (height uint64, imminent bool) { return o.log.Proposed() }

@@ -61,6 +61,11 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
+// IsBatch reports whether an encoded entry is a batch's availability certificate.
+func IsBatch(data []byte) bool {
+	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.BatchStored
+}
+
 // IsFromMembers reports whether an encoded entry holds members' transactions or requests.
 func IsFromMembers(data []byte) bool { return len(data) > 0 && data[0] == fromMembers }
 

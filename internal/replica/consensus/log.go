@@ -107,6 +107,10 @@ type Config struct {
 	Synced func(took time.Duration)
 	// CanWait, if set, picks out entries that need not begin a block at once while blocks are following each other closely.
 	CanWait func(entry []byte) bool
+	// IsBatch, if set, picks out those of them that wait less while the hosts are not busy (tempo.go).
+	IsBatch func(entry []byte) bool
+	// Distance gives the round trip to a quorum, if IsBatch is set.
+	Distance func() time.Duration
 	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
 	// It is asked about an epoch only after it has said yes for the one before. All
 	// nodes must get the same answer, and it must be safe for concurrent use.
@@ -235,6 +239,7 @@ func Open(cfg Config) (*Log, error) {
 		stopped:  make(chan struct{}),
 	}
 	l.pool.canWait = cfg.CanWait
+	l.pool.isBatch = cfg.IsBatch
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(func() error {
 		l.stop(ErrClosed)
@@ -499,6 +504,9 @@ func (l *Log) reportDamage(height uint64) {
 
 // purge takes the entries of a decided block out of the pool.
 func (l *Log) purge(entries [][]byte) {
+	if l.cfg.IsBatch != nil {
+		l.pool.tempo.decided(l.cfg.Distance())
+	}
 	for _, entry := range entries {
 		// A forged entry must not be able to push out the real one with its key. Nor may
 		// a block full of them hold up the consensus: the rest can be ordered again.

@@ -30,8 +30,9 @@ const (
 type pending struct {
 	entry     []byte
 	source    int
-	class     int       // 0 is urgent.
-	pressing  bool      // It begins a block at once.
+	class     int  // 0 is urgent.
+	pressing  bool // It begins a block at once.
+	batch     bool
 	forwardAt time.Time // Only for this node's own entries.
 	resends   int
 	addedAt   time.Time
@@ -45,6 +46,8 @@ type pool struct {
 	self    int
 	arrived chan struct{}
 	canWait func(entry []byte) bool // It may be nil.
+	isBatch func(entry []byte) bool // Likewise.
+	tempo   tempo
 
 	mu        sync.Mutex
 	queues    [2]list.List
@@ -59,6 +62,7 @@ type pool struct {
 	// From urgentFrom on, unless that is zero, other entries wait and begin no block.
 	urgentFrom time.Time
 	pressing   int // So many of the entries are.
+	batches    int // Likewise.
 	// nextBlockAt is when entries that can wait may next begin a block, and alarm goes off then if any are waiting.
 	nextBlockAt time.Time
 	alarm       *time.Timer
@@ -81,6 +85,7 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 		e.class = 0
 	}
 	e.pressing = p.canWait == nil || !p.canWait(entry)
+	e.batch = p.isBatch != nil && p.isBatch(entry)
 	if sent {
 		e.forwardAt = time.Now().Add(resendAfter + transferTime(len(entry)))
 	}
@@ -100,6 +105,9 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	if e.pressing {
 		p.pressing++
 	}
+	if e.batch {
+		p.batches++
+	}
 	p.wake()
 	return true, false
 }
@@ -111,6 +119,10 @@ func (p *pool) due() bool {
 		return false
 	}
 	wait := time.Until(p.nextBlockAt)
+	if waiting && p.batches > 0 {
+		_, at := p.tempo.next()
+		wait = min(wait, time.Until(at))
+	}
 	switch {
 	case waiting && p.pressing > 0 || wait <= 0:
 		return true
@@ -118,9 +130,10 @@ func (p *pool) due() bool {
 		p.alarm = time.AfterFunc(wait, func() {
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			p.alarm = nil
 			p.wake()
 		})
+	default:
+		p.alarm.Reset(wait)
 	}
 	return false
 }
@@ -221,6 +234,9 @@ func (p *pool) remove(key [32]byte) {
 		p.shares[e.source][e.class] -= e.weight()
 		if e.pressing {
 			p.pressing--
+		}
+		if e.batch {
+			p.batches--
 		}
 		delete(p.byKey, key)
 	}

@@ -24,9 +24,6 @@ import (
 const (
 	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
 	batchInterval = 10 * time.Millisecond
-	// streamInterval takes its place while the shard gets more than a trickle of rows. The log then
-	// begins a block about this often, so a shorter wait here would only be a longer one there.
-	streamInterval = 30 * time.Millisecond
 	// batchesPerSecond is about the most that all shards and origins together give the log.
 	// Every authority checks five signatures on each, in the one process that cannot be divided.
 	batchesPerSecond = 400
@@ -185,7 +182,7 @@ func (d *batcher) interval() time.Duration {
 	}
 	least := batchInterval
 	if !d.trickle.trickling(d.node.Now()) {
-		least = streamInterval
+		least = d.node.Orderer.BatchPeriod() * 3 / 4 // A shorter wait here would only be a longer one in the log.
 	}
 	return min(max(least, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
 }
