@@ -155,6 +155,13 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	}, "KorvaneJunkProposed", `instance="reserve/3",proposer="reserve/0"`)
 	c.says(7, "reserve/0 has proposed junk")
 
+	raises(func() {
+		c.Configure(reserve[0], localnet.NodeOptions{Env: []string{vfs.SyncDelayVariable + "=500ms"}})
+		c.each(c.Kill, reserve[0])
+		c.each(c.StartNode, reserve[0])
+	}, "KorvaneNodeSlow", `peer="reserve/0"`)
+	c.says(7, "reserve/0 is slow")
+
 	// This authority starts a minute slow, and then its host's clock is corrected under it.
 	clocks, slow := clockshift.Clocks(t.TempDir()), protocol.Council.Node(6)
 	raises(func() {

@@ -23,7 +23,7 @@ const (
 	// lifetime is how long what a peer has shown or said counts after its last heartbeat.
 	lifetime = 3 * time.Second
 	// A peer is suspected once it is later than twice the quorum and this margin, since passing it over costs about a round trip.
-	// It is cleared when it is back within half as much again and half the margin.
+	// To be cleared, it must come within half the margin.
 	margin = 30 * time.Millisecond
 	// syncsPerBlock is how many syncs stand between a node and its next proposal.
 	syncsPerBlock = 3
@@ -50,8 +50,9 @@ type Meter struct {
 type peer struct {
 	trips   []time.Duration // Oldest first.
 	heardAt time.Time
-	// quickest and usual are the least of the trips, and their upper quartile. One pause does not move the latter, and stuttering or loss does.
-	quickest, usual time.Duration
+	// quickest is the least of the trips. All but an eighth take usual at most, so one pause does not move that, and stuttering or loss does.
+	// All but one take rare at most. A suspect is judged by that, so that a lucky spell on a lossy link does not clear it.
+	quickest, usual, rare time.Duration
 	note
 	slowSince time.Time // Zero unless it is slow.
 	glaring   bool      // It is later than the quorum by namedFrom.
@@ -101,7 +102,8 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	sorted := append(make([]time.Duration, 0, keptTrips), p.trips...)
 	slices.Sort(sorted)
 	p.quickest = sorted[0]
-	p.usual = sorted[len(sorted)*3/4]
+	p.usual = sorted[(len(sorted)-1)*7/8]
+	p.rare = sorted[max(len(sorted)-2, 0)]
 }
 
 func readNote(r *wire.Reader) (n note) {
@@ -206,13 +208,18 @@ func (m *Meter) suspect() {
 	}
 	late, quorum := m.figures(g, func(p *peer) time.Duration { return p.usual + syncsPerBlock*p.syncTime })
 	for i := range g.Size() {
-		known := quorum != unknown && late[i] != unknown
-		m.peers[g.Node(i)].glaring = known && late[i]-quorum >= namedFrom
-		excess := quorum + margin
-		if before&(1<<i) != 0 {
-			excess /= 2
+		p := &m.peers[g.Node(i)]
+		p.glaring = false
+		if quorum == unknown || late[i] == unknown {
+			continue
 		}
-		if known && late[i]-quorum > excess {
+		excess, allowed := late[i]-quorum, quorum+margin
+		if before&(1<<i) != 0 {
+			excess += p.rare - p.usual
+			allowed -= margin / 2
+		}
+		p.glaring = excess >= namedFrom
+		if excess > allowed {
 			own.suspects |= 1 << i
 		}
 	}
