@@ -94,3 +94,18 @@ func TestTheCutWaitsForBothLedgersClosingBalances(t *testing.T) {
 		t.Errorf("after both were heard, held is %v and the log has %d entries", log.held, log.entries)
 	}
 }
+
+func TestOnlyTheExpectedCutHoldsTheLogAndOnlyOnce(t *testing.T) {
+	in, log, _ := closingsAt(t)
+	o, c := in.orderer, cast.New()
+	cut := func(cycle uint64) protocol.Slot { return protocol.Slot{Kind: protocol.Cut, Number: cycle} }
+	holds := func(cycle uint64) bool {
+		defer o.arrived(nettingSlot)
+		o.cutOrdered(machine.Entry{Attestation: c.Attest(protocol.Claim{Slot: cut(cycle)}, 0)}.Encode())
+		return log.held
+	}
+	o.HoldAfterCut(cut(2), time.Hour)
+	if old, due, again := holds(1), holds(2), holds(2); old || !due || again {
+		t.Errorf("the log is held after an old cut: %v, the due one: %v, and its copy: %v", old, due, again)
+	}
+}

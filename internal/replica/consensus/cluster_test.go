@@ -42,6 +42,8 @@ type cluster struct {
 	counter atomic.Int64
 	// unheard, if it is set before any node starts, has every peer seem silent, although its messages arrive.
 	unheard bool
+	// slow, if it is set before any node starts, says whom each takes for slow.
+	slow func(judge, node int) bool
 	// maxBacklog is as in Config.
 	maxBacklog int64
 	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
@@ -258,6 +260,7 @@ func (n *node) open() *Log {
 	l, err := Open(Config{
 		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: n.key, Net: n, Admit: admit,
 		Handover: c.handover, Retired: c.retired, MaxBacklog: c.maxBacklog, Founding: !n.founded,
+		Slow: func(node int) bool { return c.slow != nil && c.slow(n.index, node) },
 		Fatal: func(err error) {
 			if fatal != nil {
 				fatal <- err

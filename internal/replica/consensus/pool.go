@@ -151,6 +151,7 @@ func (p *pool) began(t time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.summoned = false
+	p.tempo.began(t)
 	credit := min(max(t.Sub(p.nextBlockAt), 0), promptBlocks*blockPeriod)
 	p.nextBlockAt = t.Add(blockPeriod - credit)
 }
