@@ -123,7 +123,16 @@ func (p *plotter) step() int {
 // nodes. From then on every message arrives, and the Byzantine nodes carry on.
 func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 	t.Parallel()
-	const limit = 60 * time.Second
+	playSchedules(t, 60*time.Second, false)
+}
+
+// The same, but every message between honest nodes arrives, with a round trip of 30 ms.
+func TestByzantineSchedulesOnATimelyNetworkEndInSeconds(t *testing.T) {
+	t.Parallel()
+	playSchedules(t, 5*time.Second, true)
+}
+
+func playSchedules(t *testing.T, limit time.Duration, timely bool) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -132,6 +141,9 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 				p := &plotter{cluster: newCluster(t, []int{7, 7, 4}[seed%3]), random: random, sloth: random.IntN(5)}
 				p.delay = []time.Duration{0, 5, 15, 75}[random.IntN(4)] * time.Millisecond
 				p.byzantine = random.Perm(p.chain.size)[:p.chain.faults]
+				if first := p.chain.proposer(1, 0); timely && !slices.Contains(p.byzantine, first) {
+					p.byzantine[0] = first // An honest one would decide at once.
+				}
 				for _, n := range p.nodes {
 					if !slices.Contains(p.byzantine, n.index) {
 						p.honest = append(p.honest, n)
@@ -141,6 +153,10 @@ func TestRandomByzantineSchedulesEndWellWithinACycle(t *testing.T) {
 				for round := range int32(2 + random.IntN(2*p.chain.size)) {
 					others := slices.DeleteFunc(p.some(len(p.honest)), func(n *node) bool { return n.index == p.chain.proposer(1, round) })
 					missed = append(missed, others[:p.chain.faults])
+				}
+				if timely {
+					p.delay = 15 * time.Millisecond
+					missed = nil
 				}
 				var lossy atomic.Bool
 				lossy.Store(true)
