@@ -1,0 +1,27 @@
+# 71: distance
+
+## The problem
+
+Finality needs ten one-way delays, and under load it took nearly fourteen: 1,030 ms at a round trip of 150. Without distance, acknowledgements waited 70 ms for nothing but pacing.
+
+## Holds
+
+The log is kept free for a cut and for its receipts. Those holds ended after 100 to 150 ms, which is before the receipts come. They now grow with the round trip to the furthest quorum
+([72](72-slow-nodes.md) says how that is measured). The least of 32 trips counts, so a busy host is not taken for a distant one.
+
+A longer hold was not enough. It began when the council had netted, and by then the next block was under way. So the log now holds itself as it orders the cut.
+Rows that just miss the cut wait for the receipts' block, and are acknowledged after eleven delays. That is the price, and it shows in a p99 only when cycles are seconds long.
+
+## Shares to all
+
+If every authority hears the availability shares, the next proposer has the certificate one delay sooner. That is 42 messages for a batch in place of 6, so it is done only from a round trip of 10 ms.
+49ec826 counts such shares and does nothing with them, and the origin still forwards the certificate.
+
+## Pacing
+
+Batches alone begin a block after twice what a block has lately taken, without its time on the way, and between 15 and 40 ms. A shard's batches leave at three quarters of that.
+
+## Syncs
+
+All three syncs of a block stay. Those of the two votes keep a node from voting twice and from losing a lock. That of the block stands behind the rule that a node signs only what its disk holds.
+The write-ahead log has the block by then, but not the votes that decided it, and 49ec826 must be able to open the folder. This is reasoned, and was not built.
