@@ -13,6 +13,9 @@ import (
 const (
 	// searchSteps is when the search of a large book stops improving its choice.
 	searchSteps = 1 << 29
+	// The priced search may take books of pricedFactor times Limits.Crowded, and pricedSteps for each obligation.
+	pricedFactor = 10
+	pricedSteps  = 96
 	// A member is busy if it is party to more opened obligations than Limits.Contested over busyDivisor.
 	busyDivisor = 32
 	// Busy members are looked for only if at most mostOverflow times Limits.Contested were opened.
@@ -35,12 +38,13 @@ func (f *fitting) contest() (complete bool) {
 	level := func(a protocol.Account) Sum { return f.standings[f.numberOf(a)].level }
 
 	// The closed obligations are not the best to keep if so much is contested. A book of this size can afford better.
-	if f.length <= f.limits.Crowded && 4*count >= f.size {
+	crowded := f.crowded(count)
+	if crowded {
 		f.openAll()
 		aside = f.struck
 		ranks = contested.ranks(aside)
 		count = f.size
-	} else if count > f.limits.Contested {
+	} else if count > f.limits.Contested && !f.priceable() {
 		if count/mostOverflow >= f.limits.Contested {
 			return false
 		}
@@ -70,13 +74,18 @@ func (f *fitting) contest() (complete bool) {
 	for member, cash := range f.assets[protocol.Cash].accounts {
 		purchases[member] = cash.outflow.Capped()
 	}
+	steps := int64(searchSteps)
+	if f.priceable() {
+		steps = max(steps, pricedSteps*int64(count))
+	}
 	fit := search.Open(obligations).Fit(search.Request{
 		Rule:      ByObligation,
 		Effort:    f.Effort,
 		Priced:    f.Priced,
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:     searchSteps,
+		Steps:     steps,
+		Crowded:   crowded,
 		Purchases: purchases,
 		Rough:     true,
 	})
@@ -88,7 +97,18 @@ func (f *fitting) contest() (complete bool) {
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)
 	f.searched = true
+	f.finished = f.priceable() && crowded && fit.Finished
 	return complete
+}
+
+// priceable reports whether the book may go whole to the priced search.
+func (f *fitting) priceable() bool {
+	return f.Priced && f.Effort == search.Deep && (f.length-1)/pricedFactor < f.limits.Crowded
+}
+
+// crowded reports whether so many opened obligations send the book whole to the search.
+func (f *fitting) crowded(opened int) bool {
+	return (f.length <= f.limits.Crowded || f.priceable()) && 4*opened >= f.size
 }
 
 // eachOpened visits the obligations that are out and not aside, in parts that run side by side. No two parts share a word of a bitmap.

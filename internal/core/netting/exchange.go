@@ -38,6 +38,11 @@ const (
 func (r *waitingRoom) exchange() {
 	limit := r.steps + min(exchangeShare*int64(r.size)+exchangeSpare, maxExchangeSteps)
 	ownShare := min(exchangeShare, maxExchangeSteps/int64(r.size))
+	if r.priceable() {
+		// Within the steps of a smaller book, honest dealers would be named.
+		limit = r.steps + exchangeShare*int64(r.size) + exchangeSpare
+		ownShare = exchangeShare
+	}
 	var passedOver []uint32
 	for exchanged := true; exchanged; {
 		queues := r.changed
@@ -224,6 +229,9 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		return false
 	}
 	x.share = pairShare*(len(x.waiting)+len(x.kept)) + pairSpare
+	if x.priceable() {
+		x.share *= pricedFactor
+	}
 	pairsBefore := len(x.pairs)
 	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })
 	others, carried := x.waiting[:firstCarried], x.waiting[firstCarried:]
@@ -237,7 +245,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		x.pairUp(others, sameSecuritiesCredited, true)
 		x.pairUp(others, unrelated, true)
 	}
-	if len(x.pairs) > pairsBefore || x.share <= 0 || x.looked == maxDebits {
+	if len(x.pairs) > pairsBefore || x.share <= 0 || x.looked == x.mostDebits() {
 		debtor := x.waiting[0].Seller
 		if x.side == payment {
 			debtor = x.waiting[0].Buyer
@@ -245,6 +253,13 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		x.owed = append(x.owed, debtor)
 	}
 	return true
+}
+
+func (x *examiner) mostDebits() int {
+	if x.priceable() {
+		return pricedFactor * maxDebits
+	}
+	return maxDebits
 }
 
 // gather lists the debits back to a position that the account cannot cover, and the newer ones that are kept.
@@ -257,7 +272,8 @@ func (x *examiner) gather(oldest uint32) {
 	}
 	var d debit
 	newer, looked := 0, 0
-	for next := newest; next > oldest && looked < maxDebits; looked++ {
+	most := x.mostDebits()
+	for next := newest; next > oldest && looked < most; looked++ {
 		d.position = next - 1
 		packed := x.at(d.position)
 		next = packed.older[x.side]

@@ -24,6 +24,8 @@ type fitting struct {
 	steps int64
 	// searched says that the search has chosen among the obligations that were opened, or some of them.
 	searched bool
+	// finished says that it had the whole book, and has left nothing to put back or to exchange.
+	finished bool
 	// gaveUp and panics are the search's Unsearched and Panic.
 	gaveUp bool
 	panics string
@@ -74,6 +76,9 @@ func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	complete := !f.WithoutSearch && f.contest()
 	if f.gaveUp {
 		return nil, Sum{}
+	}
+	if f.finished {
+		return f.blame(f.lackingAccount)
 	}
 	if !complete {
 		room.sweep()

@@ -112,7 +112,16 @@ func (p *peeler) peel(short []shortAccount) {
 			}
 		}
 	})
-	p.run()
+	// Once the book is known to go whole to the search, the rest of the peel would make no difference.
+	for look := p.steps; p.active[delivery]|p.active[payment] != 0; {
+		p.round()
+		if p.priceable() && !p.WithoutSearch && p.steps > look+int64(p.length/8) {
+			look = p.steps
+			if ranks := p.out.ranks(p.aside); p.crowded(ranks[len(ranks)-1]) {
+				return
+			}
+		}
+	}
 }
 
 // workerOf returns the side of the worker that mends an account, and its number.
@@ -131,9 +140,13 @@ func (p *peeler) schedule(t turn) {
 
 func (p *peeler) run() {
 	for p.active[delivery]|p.active[payment] != 0 {
-		p.half(delivery)
-		p.half(payment)
+		p.round()
 	}
+}
+
+func (p *peeler) round() {
+	p.half(delivery)
+	p.half(payment)
 }
 
 // half runs one side's workers, and then passes on what they have left for others.

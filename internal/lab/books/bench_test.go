@@ -73,6 +73,20 @@ func BenchmarkSteadyState(b *testing.B) {
 			b.Run(s.name+"/"+name, func(b *testing.B) { compare(b, sync.OnceValues(markets[name]), s.cycles) })
 		}
 	}
+	// A day's dated trades fall due at once, and ordinary cycles follow beside their failures.
+	b.Run("11M/due", func(b *testing.B) {
+		stream, fund := Short(11_500_000, 600, 3000)
+		day := Refunded(stream, fund, *seed+1)
+		stream.Rows = 40_000
+		later := Refunded(stream, fund, *seed)
+		market := func(cycle int, left func() []protocol.Leg) (Stream, netting.Funds) {
+			if cycle == 0 {
+				return day(cycle, left)
+			}
+			return later(cycle, left)
+		}
+		compare(b, func() (Market, error) { return market, nil }, 4)
+	})
 }
 
 func compare(b *testing.B, open func() (Market, error), cycles int) {

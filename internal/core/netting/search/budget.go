@@ -39,6 +39,10 @@ const (
 	// and roughFairShare takes the place of fairShare.
 	roughShare     = 4
 	roughFairShare = 16
+	// In version 2 that is pricedFairShare, which honest books of tens of millions need. A book
+	// of a few hostile accounts, with more than ordinaryPostings entries for each, does not get it.
+	pricedFairShare  = 64
+	ordinaryPostings = 256
 
 	// fairShare is the steps, for each entry, that all accounts share in giveWay. leastFairSteps is added.
 	fairShare      = 128

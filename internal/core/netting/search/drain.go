@@ -5,6 +5,8 @@ import "math"
 const (
 	// drainWindow is how many of its debits, and of its credits, an account weighs at first for one bid.
 	drainWindow = 32
+	// widestWindow is how far it looks for a cheap flip. A dealer in a large book has millions of entries.
+	widestWindow = 8192
 	// drainShare is the most steps, for each entry, that draining takes. At most three entries count for each account.
 	drainShare = 128
 )
@@ -67,7 +69,7 @@ func (d *drainer) turn(a int32) int32 {
 	// It looks further for as long as every flip that it sees costs more than its price. A short account always has a debit that is kept.
 	own, face := &d.standings[a], d.units[a]*par
 	i, paid := d.bid(a, drainWindow)
-	for width := drainWindow; paid > own.price && width < max(len(d.debits(a)), len(d.credits(a))); {
+	for width := drainWindow; i < 0 || paid > own.price && width < min(widestWindow, max(len(d.debits(a)), len(d.credits(a)))); {
 		width *= 4
 		i, paid = d.bid(a, width)
 	}

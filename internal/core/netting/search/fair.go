@@ -14,8 +14,9 @@ import (
 //
 // The accounts first share one lot of steps, which is nearly always enough. If it is not, each goes on with steps of its own.
 // An account that is still owed an exchange after that makes its member a spender, unless the caller will finish the choice.
-func (s *solver) giveWay(request Request) {
-	common := usher{solver: s, marks: s.marksByEntry(request.Marks), marked: int32(len(request.Marks))}
+// It reports whether the shared steps were enough.
+func (s *solver) giveWay(request Request) (finished bool) {
+	common := usher{solver: s, marks: s.marksByEntry(request.Marks), marked: int32(len(request.Marks)), banded: request.Priced}
 	cash, ushers := common, make([]usher, len(s.lanes))
 	cash.filing = span{end: int32(len(s.accounts))}
 	cash.copies = map[int32][]entry{}
@@ -26,7 +27,7 @@ func (s *solver) giveWay(request Request) {
 	s.watch = &watch{calm: make([]bool, len(s.accounts)), noted: make([]bool, len(s.accounts))}
 	defer func() { s.watch = nil }()
 	if s.exchangeOnSharedSteps(&cash, ushers) {
-		return
+		return true
 	}
 	if !s.rough {
 		cash.exchangeOnOwnSteps()
@@ -35,6 +36,7 @@ func (s *solver) giveWay(request Request) {
 	if !request.Rough {
 		cash.nameTheUnfair()
 	}
+	return false
 }
 
 // exchangeOnSharedSteps reports false if the steps ran out before the exchanges did, for the book or for one account in a round.
@@ -42,6 +44,9 @@ func (s *solver) exchangeOnSharedSteps(cash *usher, ushers []usher) (finished bo
 	perEntry := int64(fairShare)
 	if s.rough {
 		perEntry = roughFairShare
+		if cash.banded && len(s.accounts) > len(s.entries)/ordinaryPostings {
+			perEntry = pricedFairShare
+		}
 	}
 	share := min(s.limit, s.steps()+leastFairSteps+perEntry*int64(len(s.entries)))
 	// Each side goes on until it is quiet, and only then is the other looked at again.
@@ -272,6 +277,8 @@ type usher struct {
 	marks []Mark // by entry
 	// marked is an age from which on no entry has a mark.
 	marked int32
+	// banded sorts the deliveries of one quantity by their cash as well. See band.
+	banded bool
 	// filing is the accounts under which it may file a place.
 	filing span
 	// copies has, for each cash account with many debits, their entries in the order of its postings. A dealer's
@@ -328,7 +335,7 @@ type hope struct {
 // A place is a kept debit that might have to give way. It is filed under an account that it credits, where
 // only a claimant that credits the same account will look, or under anybody if no account relies on it.
 type place struct {
-	amount int64
+	amount, band int64
 	// leastRelied is the least that a claimant must credit to the file's account, to take this place or a later one of the file.
 	leastRelied  int64
 	filed, entry int32
@@ -347,6 +354,8 @@ type file struct {
 	// least is the smallest amount that would do for a claimant with a mark, among those read so far. It is zero if there is none.
 	least  int64
 	places span
+	// bandBits is the logarithm of the cash that one of its bands spans.
+	bandBits uint8
 }
 
 // drawer returns where a file is in files and largest.
@@ -360,6 +369,9 @@ func comparePlaces(a, b place) int {
 	}
 	if a.amount != b.amount {
 		return cmp.Compare(a.amount, b.amount)
+	}
+	if a.band != b.band {
+		return cmp.Compare(a.band, b.band)
 	}
 	return cmp.Compare(b.age, a.age)
 }
@@ -454,7 +466,8 @@ func (u *usher) placeFor(a int32, claimant debit, stale bool) int32 {
 		if own.len() == 0 || u.places[own.end-1].amount < least {
 			continue
 		}
-		for n := u.remaining.root(u.firstPlace(*own, least), &u.work); n < own.end; n = u.remaining.root(n+1, &u.work) {
+		lowest, highest := u.bandsFor(e, filed)
+		for n := u.remaining.root(u.firstPlace(*own, least, 0), &u.work); n < own.end; n = u.remaining.root(n+1, &u.work) {
 			u.work.look(2)
 			if u.places[n].amount > most || u.places[n].leastRelied > credit {
 				break
@@ -474,16 +487,17 @@ func (u *usher) placeFor(a int32, claimant debit, stale bool) int32 {
 			if stale && misses >= maxMisses {
 				break
 			}
+			n = u.lastOutOfReach(span{start: n, end: own.end}, lowest, highest)
 		}
 	}
 	return -1
 }
 
-// firstPlace returns where a file's places of at least some amount begin.
-func (u *usher) firstPlace(places span, amount int64) int32 {
+// firstPlace returns where a file's places begin that have a larger amount, or the same and at least some band.
+func (u *usher) firstPlace(places span, amount, band int64) int32 {
 	u.work.search(int(places.len()))
 	own := u.places[places.start:places.end]
-	return places.start + int32(sort.Search(len(own), func(n int) bool { return own[n].amount >= amount }))
+	return places.start + int32(sort.Search(len(own), func(n int) bool { return own[n].amount > amount || own[n].amount == amount && own[n].band >= band }))
 }
 
 // goesAhead reports whether fairness prefers an entry to a newer one.

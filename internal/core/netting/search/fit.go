@@ -63,6 +63,8 @@ type Request struct {
 	Rough bool
 	// Priced gives a contested book the priced search, at the Deep effort. Version 1 of the protocol does without it.
 	Priced bool
+	// Crowded says that the caller has found much of the book to be contested.
+	Crowded bool
 }
 
 // A Fit is the part of a book that members' funds can settle.
@@ -91,6 +93,8 @@ type Fit struct {
 	Lost, LeastLost Sum
 	// Reordered says that package netting has moved obligations for the sake of urgent ones. Exchanges by age may then be left unmade.
 	Reordered bool
+	// Finished says that a Rough request has left its caller nothing to put back or to exchange after all.
+	Finished bool
 
 	// The rest is set only if netting has a bug. Unsearched says that the search was given up. [Book.Fit] then
 	// makes no choice at all, and package netting makes one without it.

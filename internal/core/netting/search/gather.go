@@ -14,6 +14,7 @@ func (u *usher) gather(a int32) bool {
 	if len(u.places) == 0 {
 		return false
 	}
+	u.band(a)
 	u.work.sort(len(u.places))
 	u.work.look(2 * len(u.places))
 	slices.SortFunc(u.places, comparePlaces)

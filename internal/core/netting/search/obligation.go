@@ -19,14 +19,18 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	p.least = d.findFloor(short, &s.meter)
 	p.turnover, p.buyers = s.turnover(request.Purchases)
 	if request.Priced && request.Effort == Deep {
-		fit.LeastLost = s.chooseByPrices(&p, len(request.Marks))
+		fit.LeastLost = s.chooseByPrices(&p, request)
 	} else {
 		fit.LeastLost = s.choose(&p, request.Effort)
 	}
-	s.favourOlder()
+	// In a large book that would take a sixth of the time, to break ties that no promise is about.
+	if !request.Priced || !s.rough {
+		s.favourOlder()
+	}
 	s.putBack()
-	s.giveWay(request)
+	fair := s.giveWay(request)
 	fit.Excluded = s.blame(short)
+	fit.Finished = request.Rough && fair && !slices.ContainsFunc(fit.Excluded, func(s Shortfall) bool { return s.ShortfallAmount == 0 })
 	fit.Lost = s.lost()
 	fit.Spenders = s.spenders()
 	fit.Steps = s.steps()

@@ -16,10 +16,11 @@ const (
 // chooseByPrices is choose for version 2. A book that is plainly contested gets the priced search at once.
 // Any other gets the quick search, and the priced one too if that takes long, or leaves value to win, or starves carried entries.
 // The deep search is left for the books that the priced search cannot mend. journal/69-priced-netting.md has the figures.
-func (s *solver) chooseByPrices(p *problem, carried int) (leastLost Sum) {
+func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
+	carried := len(request.Marks)
 	s.worth = newSeniority(s.Book, p, carried)
 	leastLost = p.least.lost
-	chosen := len(p.contested) > 0 || !s.plainlyContested(p)
+	chosen := len(p.contested) > 0 || !request.Crowded && !s.plainlyContested(p)
 	if chosen {
 		s.patience = s.steps() + leastSteps + quickPatience*int64(len(s.entries))
 		isBest := s.chooseQuickly(p)

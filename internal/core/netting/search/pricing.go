@@ -194,6 +194,7 @@ func (p *pricer) prices() (prices, units []int64) {
 func (p *pricer) adopt() {
 	p.eachSection(func(c *section) {
 		c.stakes = nil
+		c.keepOldest()
 		for i := c.own.entries.start; i < c.own.entries.end; i++ {
 			if c.fates[i] == outFate {
 				p.out[i] = true

@@ -1,9 +1,22 @@
 package search
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // impliedPostings is the most entries that an account may have, for a decision's consequences to be followed through it.
 const impliedPostings = 128
+
+// leastRedealt is the fewest like deliveries whose fates are dealt again. A buyer with fewer may be too small to bear the difference in cash.
+const leastRedealt = 4
+
+// The prices leave no doubt about a stake that gains or loses sureProfit for a cent. It is slight
+// in an account whose open stakes come to slightPart times its size.
+const (
+	sureProfit = one / 2
+	slightPart = 128
+)
 
 // A fate is what the priced search has decided about an entry.
 type fate uint8
@@ -14,7 +27,7 @@ const (
 	outFate
 )
 
-// round decides the stakes of at least some size, keeps those whose sources cannot be short, and closes all that are decided.
+// round decides the stakes of at least some size, and those whose fates are plain, and closes all that are decided.
 // A section that has spent its share rounds all its stakes, and follows no consequences.
 func (c *section) round(least int64) {
 	share := leastSteps + roundingShare*int64(c.own.entries.len())
@@ -42,9 +55,11 @@ func (c *section) round(least int64) {
 	c.largest = 0
 	for n := range c.stakes {
 		k := &c.stakes[n]
-		if c.fates[k.entry] == undecided && c.gauges[k.payer].inverse|c.gauges[k.source].inverse == 0 {
-			c.fates[k.entry] = keptFate
-			c.lower(k.entry, 1)
+		if c.fates[k.entry] == undecided {
+			if f := c.foregone(k); f != undecided {
+				c.fates[k.entry] = f
+				c.lower(k.entry, 1)
+			}
 		}
 		if c.fates[k.entry] != undecided {
 			c.post(k, -1)
@@ -55,6 +70,27 @@ func (c *section) round(least int64) {
 		open++
 	}
 	c.stakes = c.stakes[:open]
+}
+
+// foregone returns the fate of a stake that need not wait for its tier. Either its sources cannot be short,
+// or the prices leave no doubt about it, and all its accounts have plenty of other stakes to make up for a rounding.
+func (c *section) foregone(k *stake) fate {
+	payer, payee := &c.gauges[k.payer], &c.gauges[k.payee]
+	source, target := &c.gauges[k.source], &c.gauges[k.target]
+	if payer.inverse|source.inverse == 0 {
+		return keptFate
+	}
+	slight := func(g *gauge) bool { return g.inverse == 0 || g.open > slightPart*k.size }
+	if c.awake == nil || !slight(source) || !slight(target) || !slight(payer) || !slight(payee) {
+		return undecided
+	}
+	switch profit := k.profit(payee.price()-payer.price(), source.price(), target.price()); {
+	case k.fraction == one && profit > sureProfit:
+		return keptFate
+	case k.fraction == 0 && profit < -sureProfit:
+		return outFate
+	}
+	return undecided
 }
 
 // lowered returns the account in a transfer that can reach less because of its entry's fate.
@@ -121,6 +157,52 @@ func (c *section) imply(a int32, g *gauge) {
 		for _, i := range list {
 			if i >= c.own.entries.start && i < c.own.entries.end && c.fates[i] == undecided && c.entries[i][side].amount > g.most {
 				c.assign(i, fate(f))
+			}
+		}
+	}
+}
+
+// keepOldest deals the fates again among deliveries of one quantity between the same two accounts, so that the oldest are kept.
+// That moves no securities, and little cash. The exchanges by age would come to the same, but only as fast as dealers
+// who have nothing to spare could pass the differences round, and each of their rounds reads the whole book.
+func (c *section) keepOldest() {
+	var classes []int32 // by debit, oldest first
+	var kept, sizes []int32
+	for a := c.own.accounts.start; a < c.own.accounts.end; a++ {
+		debits := c.debits(a)
+		if len(debits) < manyDebits || !slices.ContainsFunc(debits, func(i int32) bool { return c.fates[i] == outFate }) {
+			continue
+		}
+		c.step(len(debits))
+		numbers, unit := map[transfer]int32{}, c.gaugeOf(a).unit
+		classes = classes[:0]
+		kept = append(kept[:0], 0)
+		sizes = append(sizes[:0], 0)
+		for _, i := range slices.Backward(debits) {
+			e, class := &c.entries[i], int32(0)
+			// One at an odd price is in class 0, and keeps its fate.
+			if usual := product(unit, e[delivery].amount).Capped(); max(usual-e.value(), e.value()-usual) <= usual/32 {
+				class = numbers[e[delivery]]
+				if class == 0 {
+					class = int32(len(kept))
+					numbers[e[delivery]] = class
+					kept = append(kept, 0)
+					sizes = append(sizes, 0)
+				}
+				sizes[class]++
+			}
+			classes = append(classes, class)
+			if c.fates[i] == keptFate {
+				kept[class]++
+			}
+		}
+		for n, class := range classes {
+			if i := debits[len(debits)-1-n]; sizes[class] >= leastRedealt {
+				c.fates[i] = outFate
+				if kept[class] > 0 {
+					c.fates[i] = keptFate
+				}
+				kept[class]--
 			}
 		}
 	}

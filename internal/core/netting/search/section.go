@@ -17,7 +17,7 @@ type section struct {
 	gauges []gauge // first the cash accounts, and then its own
 	live   []int32 // the gauges of its own accounts that may yet be short
 	stakes []stake // in the book's order
-	awake  []int32 // the stakes that have been close to moving since the last full sweep
+	awake  []int32 // the stakes that have been close to moving since the last full sweep; nil before the first
 	fates  []fate  // by entry, shared with the other sections
 	trail  []int32 // the entries that the present decision has decided
 	// largest is the size of the largest stake.
