@@ -86,7 +86,7 @@ func TestStrayFramesCannotFillAMembersLog(t *testing.T) {
 	w := newWorld(t)
 	link := seed("link", 0)
 	for _, kind := range []http2.FrameType{0xee, http2.FramePriority} {
-		listener, err := tls.Listen("tcp", "127.0.0.1:0", tlspin.Server(ed25519.NewKeyFromSeed(link[:])))
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""))
 		w.must(err)
 		var serving sync.WaitGroup
 		serving.Go(func() {

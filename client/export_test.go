@@ -100,7 +100,7 @@ func clientOfArchivists(t *testing.T, w *world, history *auditlog.Log, archivist
 		rpc.RegisterRosterServiceHandler(services, fakeRoster{w.fakes[a.id]})
 		connecthttp.Mount(mux, services)
 		link := seed("link", int(a.id))
-		server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
+		server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: log.New(io.Discard, "", 0)}
 		go server.ServeTLS(l, "", "")
 		t.Cleanup(func() { server.Close() })
 	}

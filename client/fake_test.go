@@ -167,7 +167,7 @@ func (w *world) serve(id protocol.NodeID, l net.Listener, link [32]byte) *fake {
 	rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
 	rpc.RegisterProofServiceHandler(services, fakeProofs{node: f})
 	connecthttp.Mount(mux, services)
-	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
+	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: log.New(io.Discard, "", 0)}
 	go f.server.ServeTLS(l, "", "")
 	w.Cleanup(func() { f.server.Close() })
 	return f

@@ -81,7 +81,7 @@ func (w *world) serveHeir(seat protocol.NodeID) (address string) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
 	link, old := seed("heir link", int(seat)), w.fakes[seat].server
-	server := &http.Server{Handler: old.Handler, TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: old.ErrorLog}
+	server := &http.Server{Handler: old.Handler, TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: old.ErrorLog}
 	go server.ServeTLS(l, "", "")
 	w.Cleanup(func() { server.Close() })
 	return l.Addr().String()

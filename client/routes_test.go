@@ -28,7 +28,7 @@ func (w *world) hire() (calls *atomic.Int64, dismiss func()) {
 	for _, f := range w.fakes[:protocol.Authorities] {
 		l := listen(w)
 		link := seed("link", int(f.id))
-		server := &http.Server{TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: f.server.ErrorLog, Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		server := &http.Server{TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: f.server.ErrorLog, Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			calls.Add(1)
 			f.server.Handler.ServeHTTP(rw, r)
 		})}

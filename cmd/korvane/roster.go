@@ -15,7 +15,7 @@ import (
 
 func rosterCommand() *cobra.Command {
 	var v voter
-	var save string
+	var save, certificates string
 	cmd := &cobra.Command{
 		Use:   "roster",
 		Short: "List who holds each seat now",
@@ -24,12 +24,17 @@ hold the seats. It needs no key.
 
 With --save it also writes the genesis with those handovers in it. That file has the same
 hash. Whoever starts from it needs none of the first nodes to be alive, and cannot be
-misled by keys that were retired before it was written. Keep it up to date.`,
+misled by keys that were retired before it was written. Keep it up to date.
+
+With --certificates it fetches each node's TLS certificate, checks it against the roster,
+and writes it to a file such as authority-0.pem. A stock client that trusts one file alone
+reaches that node and no other. Fetch them again after a handover.`,
 		Example: "  korvane roster --save genesis.json",
 		Args:    cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&save, "save", "", "write the genesis with all handovers to this `file`")
-	return v.bindReader(cmd, func(context.Context, []string) (err error) {
+	cmd.Flags().StringVar(&certificates, "certificates", "", "write each node's TLS certificate to this `folder`")
+	return v.bindReader(cmd, func(ctx context.Context, _ []string) (err error) {
 		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		if save != "" {
 			if err := deploy.SaveGenesis(net, save); err != nil {
@@ -51,6 +56,9 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%x\n", id, roster.Since(id), node.PeerAddress, node.APIAddress, node.AttestKey)
 			}
 		}
-		return errors.Join(err, out.Flush())
+		if err = errors.Join(err, out.Flush()); err != nil || certificates == "" {
+			return err
+		}
+		return saveCertificates(ctx, roster, certificates)
 	})
 }

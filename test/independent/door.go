@@ -53,7 +53,7 @@ func (r *run) openDoor(name string) (*door, error) {
 		proxy.Transport = r.client(holder.Address, ed25519.PublicKey(holder.Link)).Transport
 		proxy.ErrorLog = log.New(io.Discard, "", 0)
 		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-		server := &http.Server{TLSConfig: tlspin.Server(keys.Link), ErrorLog: proxy.ErrorLog}
+		server := &http.Server{TLSConfig: tlspin.Server(keys.Link, ""), ErrorLog: proxy.ErrorLog}
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
 			switch method := path.Base(q.URL.Path); {
 			case method == "GetRoutes": // A route to a worker would lead round the door.

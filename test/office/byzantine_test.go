@@ -66,7 +66,7 @@ func (m *market) tamperingProxy(id protocol.NodeID, procedure string, tamper tam
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	m.must(err)
-	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(nodeKeys.Link)}
+	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(nodeKeys.Link, "")}
 	go server.ServeTLS(listener, "", "")
 	m.Cleanup(func() { server.Close() })
 	return listener.Addr().String()

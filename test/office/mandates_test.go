@@ -66,7 +66,7 @@ func (m *market) adaLosingMandateAnswers(lost *atomic.Bool) *client.Handle {
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: node.APIAddress})
 		proxy.Transport = transport
 		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-		server := &http.Server{TLSConfig: tlspin.Server(nodeKeys.Link), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := &http.Server{TLSConfig: tlspin.Server(nodeKeys.Link, ""), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == rpc.MandateServiceSubmitMandatesProcedure && lost.Load() {
 				proxy.ServeHTTP(httptest.NewRecorder(), r)
 				panic(http.ErrAbortHandler)

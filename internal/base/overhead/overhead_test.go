@@ -114,7 +114,7 @@ func TestPlainTextIsNotChargedBelowTLS(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	var cost time.Duration
-	server := Server(near, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), func(d time.Duration) error {
+	server := Server(near, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""), func(d time.Duration) error {
 		cost += d
 		return nil
 	})

@@ -1,30 +1,25 @@
 // Package tlspin makes TLS 1.3 configurations that trust Ed25519 keys listed in
-// genesis instead of a certificate authority. A certificate here is only the
-// envelope that TLS demands for a key: its names, dates and issuer mean nothing,
-// and the handshake itself proves that the other side holds the key.
+// genesis instead of a certificate authority. To them a certificate is only the
+// envelope that TLS demands for a key, and the handshake itself proves that the other
+// side holds the key. Its name is for stock clients, which cannot do without one.
 package tlspin
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"math/big"
-	"time"
 )
 
 // ErrWrongKey means that the other side is not who the roster says it should be.
 var ErrWrongKey = errors.New("the other side's TLS key is not the one in the roster")
 
 // Server is for the public API. It offers HTTP/2 and HTTP/1.1, and asks for no
-// client certificate, because members sign their requests.
-func Server(key ed25519.PrivateKey) *tls.Config {
+// client certificate, because members sign their requests. Its own names the host of the address.
+func Server(key ed25519.PrivateKey, address string) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{envelope(key)},
+		Certificates:           []tls.Certificate{envelope(key, address)},
 		NextProtos:             []string{"h2", "http/1.1"},
 		SessionTicketsDisabled: true,
 	}
@@ -49,7 +44,7 @@ func Anyone() *tls.Config {
 
 // MutualServer accepts only clients that hold a key for which known is true.
 func MutualServer(key ed25519.PrivateKey, known func(client [32]byte) bool) *tls.Config {
-	c := Server(key)
+	c := Server(key, "")
 	c.NextProtos = nil
 	c.ClientAuth = tls.RequireAnyClientCert
 	c.VerifyConnection = require(known)
@@ -59,7 +54,7 @@ func MutualServer(key ed25519.PrivateKey, known func(client [32]byte) bool) *tls
 // MutualClient is like [Client], and also proves that it holds key.
 func MutualClient(key ed25519.PrivateKey, server [32]byte) *tls.Config {
 	c := Client(server)
-	c.Certificates = []tls.Certificate{envelope(key)}
+	c.Certificates = []tls.Certificate{envelope(key, "")}
 	return c
 }
 
@@ -104,19 +99,4 @@ func require(known func([32]byte) bool) func(tls.ConnectionState) error {
 		}
 		return nil
 	}
-}
-
-func envelope(key ed25519.PrivateKey) tls.Certificate {
-	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: "korvane"},
-		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never".
-		KeyUsage:     x509.KeyUsageDigitalSignature,
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		panic(fmt.Sprintf("tlspin: malformed private key: %v", err))
-	}
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
 }

@@ -43,13 +43,13 @@ func TestOnlyPinnedKeysConnect(t *testing.T) {
 	stranger, _ := keyPair(3)
 	mutual := MutualServer(server, func(k [32]byte) bool { return k == clientPublic })
 
-	if err := handshake(t, Server(server), Client(serverPublic)); err != nil {
+	if err := handshake(t, Server(server, ""), Client(serverPublic)); err != nil {
 		t.Errorf("pinned server: %v", err)
 	}
 	if err := handshake(t, mutual, MutualClient(client, serverPublic)); err != nil {
 		t.Errorf("pinned client: %v", err)
 	}
-	if err := handshake(t, Server(stranger), Client(serverPublic)); !errors.Is(err, ErrWrongKey) {
+	if err := handshake(t, Server(stranger, ""), Client(serverPublic)); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("strange server: %v", err)
 	}
 	if err := handshake(t, mutual, MutualClient(stranger, serverPublic)); !errors.Is(err, ErrWrongKey) {
@@ -59,7 +59,7 @@ func TestOnlyPinnedKeysConnect(t *testing.T) {
 		t.Error("a client without a key was accepted")
 	}
 
-	thiefServer, thiefClient := Server(server), MutualClient(client, serverPublic)
+	thiefServer, thiefClient := Server(server, ""), MutualClient(client, serverPublic)
 	thiefServer.Certificates[0].PrivateKey = stranger
 	thiefClient.Certificates[0].PrivateKey = stranger
 	if handshake(t, thiefServer, Client(serverPublic)) == nil || handshake(t, mutual, thiefClient) == nil {
@@ -68,7 +68,7 @@ func TestOnlyPinnedKeysConnect(t *testing.T) {
 
 	old := Client(serverPublic)
 	old.MinVersion, old.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-	if handshake(t, Server(server), old) == nil {
+	if handshake(t, Server(server, ""), old) == nil {
 		t.Error("TLS 1.2 was accepted")
 	}
 }

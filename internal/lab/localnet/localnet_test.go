@@ -55,7 +55,7 @@ func playNode(path string) error {
 	if err := links.Start(); err != nil {
 		return err
 	}
-	listener, err := tls.Listen("tcp", n.APIListen, tlspin.Server(n.Keys.Link))
+	listener, err := tls.Listen("tcp", n.APIListen, tlspin.Server(n.Keys.Link, ""))
 	if err != nil {
 		return err
 	}

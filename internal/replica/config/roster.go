@@ -17,6 +17,20 @@ func (n *Node) HoldsSeat() (until uint32, listed bool) {
 	return 0, listed
 }
 
+// PublicAddress returns where members reach this process, or nothing if no known roster has its keys.
+func (n *Node) PublicAddress() (address string) {
+	if n.Worker != 0 {
+		return n.APIAddress
+	}
+	for epoch := range n.Network.Epoch() + 1 {
+		roster, _ := n.Network.RosterOf(epoch)
+		if holder := roster.Node(n.ID); n.Keys.Info(holder.PeerAddress, holder.APIAddress) == holder {
+			address = holder.APIAddress
+		}
+	}
+	return address
+}
+
 // Dials returns where to reach the present holder of a seat. An address under [peers]
 // stands for the seat, whoever holds it.
 func (n *Node) Dials(id protocol.NodeID) string {

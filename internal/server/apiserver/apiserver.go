@@ -89,7 +89,7 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.Serve(newSecureListener(port, tlspin.Server(n.Config.Keys.Link))); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(newSecureListener(port, tlspin.Server(n.Config.Keys.Link, n.Config.PublicAddress()))); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

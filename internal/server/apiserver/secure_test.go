@@ -25,7 +25,7 @@ func securePort(t *testing.T) (*overhead.Turnstile, func() *tls.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := newSecureListener(port, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+	l := newSecureListener(port, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""))
 	server := &http.Server{Handler: http.NotFoundHandler(), Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute}
 	go server.Serve(l)
 	t.Cleanup(func() { server.Close() })
@@ -103,7 +103,7 @@ func TestAMemberCannotHaveTheCouncilsConnectionToAWorkerClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	l := newSecureListener(port, tlspin.Server(key))
+	l := newSecureListener(port, tlspin.Server(key, ""))
 	l.members = eviction.NewPool(2)
 	served := make(chan *connection, 1)
 	server := &http.Server{ConnContext: withConnection, Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}

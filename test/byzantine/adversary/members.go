@@ -59,7 +59,7 @@ func deceiveMembers(l *adversary) {
 	rpc.RegisterProofServiceHandler(services, falseHistory{l})
 	connecthttp.Mount(mux, services)
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
-	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(l.Keys.Link)}
+	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(l.Keys.Link, "")}
 	go func() {
 		if err := server.ServeTLS(listener, "", ""); !l.dead.Load() {
 			panic(err)
