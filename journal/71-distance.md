@@ -25,3 +25,10 @@ Batches alone begin a block after twice what a block has lately taken, without i
 
 All three syncs of a block stay. Those of the two votes keep a node from voting twice and from losing a lock. That of the block stands behind the rule that a node signs only what its disk holds.
 The write-ahead log has the block by then, but not the votes that decided it, and 49ec826 must be able to open the folder. This is reasoned, and was not built.
+
+## The Byzantine stall
+
+The [lone lock](bugs/log-lone-lock-doubles-the-wait.md)'s schedules reach 53 s, but they lose proposals between honest nodes for up to 15 rounds. Its case of 90 s has 2 s each way. Neither is a timely network, and neither has changed.
+`TestByzantineSchedulesOnATimelyNetworkEndInSeconds` plays the same adversary at a round trip of 30 ms with nothing lost, and with a Byzantine first proposer. Of 90 schedules on a fake clock, the median took 0.17 s and the worst 0.85.
+
+The guess was that a node should send its lock's prevotes at once, before a repair does. That is commit c60484a4. The median and the four worst were the same with it, so it was removed. No bound is proved.

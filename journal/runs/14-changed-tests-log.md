@@ -1,0 +1,7 @@
+# Tests that were changed for slow nodes
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| watch: `TestEveryAlertIsRaisedByItsFault` | It also raises `KorvaneNodeSlow`, by a slow disk. | A step is added, and no other is changed. |
+| consensus: `TestRandomByzantineSchedulesEndWellWithinACycle` | Its body is shared with a new test of a timely network. | Its seeds, draws and limit are the same. |
+| consensus and replica: the fake networks | They gain a method that does nothing, and a setting that is off. | No assertion is changed. |
