@@ -33,7 +33,7 @@ kill $!
 wait
 
 "$korvane" generate --workload "$work/workload" --seed $RANDOM --cycles 1 --carry 0 --cycle-ms $((cycle * 1000)) --obligations $((cycle * 400 / 3)) >"$work/log" 2>&1
-"$korvane" replay --workload "$work/workload" --record "$work/record" ${CLIENTS:+--clients $CLIENTS} >"$work/figures" 2>"$work/log" &
+"$korvane" replay --workload "$work/workload" --record "$work/record" --default-limits ${CLIENTS:+--clients $CLIENTS} >"$work/figures" 2>"$work/log" &
 until grep -q '^Opening accounts' "$work/log"; do
 	kill -0 $!
 	sleep 0.2

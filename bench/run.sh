@@ -59,9 +59,11 @@ for case in "$@"; do
 	[[ $case != *-rtt ]] || rtt=30ms
 	watchers=()
 	[[ $case != watched ]] || watchers=(--console --feeds)
+	limits=(--default-limits)
+	[[ $case != large && $case != intake ]] || limits=()
 	history=
 	[[ $case != audit ]] || history=$work/history
-	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt "${watchers[@]}" --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
+	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt "${limits[@]}" "${watchers[@]}" --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
 	"$korvane" check --workload "$work/workload" --record "$work/record" >"$work/log" || { cat "$work/log"; exit 1; }
 
 	echo "== $case, seed $seed: the record keeps every promise"

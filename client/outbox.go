@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"math"
@@ -23,9 +24,12 @@ const (
 
 // An outbox holds a handle's rows until they are answered. Its lock guards all its lanes, flights and submissions.
 type outbox struct {
-	mu        sync.Mutex
-	lanes     []*lane // by shard
-	busyUntil [protocol.Authorities]time.Time
+	mu    sync.Mutex
+	lanes []*lane // by shard
+	// open has the submissions that wait for answers, oldest first, and unanswered counts their rows that do.
+	open       list.List
+	unanswered int
+	busyUntil  [protocol.Authorities]time.Time
 }
 
 // A lane sends one shard's rows, oldest first, inside a window.
@@ -50,6 +54,8 @@ type submission struct {
 	answers     []Answer
 	began       time.Time
 	unanswered  int
+	outbox      *outbox
+	entry       *list.Element // among its open ones
 	flights     []*flight
 	// err is the first failure of a flight that had rows of this submission still unanswered.
 	err error
@@ -102,6 +108,9 @@ func (h *Handle) send(ctx context.Context, s *submission, byShard [][]int) error
 			h.pump(l)
 		}
 	}
+	o.unanswered += s.unanswered
+	s.outbox = o
+	s.entry = o.open.PushBack(s)
 	if s.unanswered == 0 {
 		s.end()
 	}
@@ -119,6 +128,8 @@ func (h *Handle) withdraw(ctx context.Context, s *submission) error {
 	o := &h.outbox
 	o.mu.Lock()
 	s.end()
+	o.unanswered -= s.unanswered
+	o.open.Remove(s.entry)
 	if s.unanswered > 0 {
 		for _, l := range o.lanes {
 			l.remove(s)
@@ -240,6 +251,7 @@ func (b berth) deliver(answer *Answer) {
 	}
 	s.answers[b.row] = *answer
 	s.unanswered--
+	s.outbox.unanswered--
 	if s.unanswered == 0 {
 		s.end()
 	}
@@ -328,17 +340,17 @@ func (o *outbox) busy(id protocol.NodeID) time.Time {
 	return o.busyUntil[id.Index()]
 }
 
-// backlog returns how many rows have yet to be sent, and how long the oldest in any window has waited.
+// backlog returns how many rows have yet to be sent or have been put off, and how long the oldest has waited.
 func (o *outbox) backlog() (rows, ms uint32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	var waiting int
-	var oldest time.Duration
+	waiting := o.unanswered
 	for _, l := range o.lanes {
-		waiting += l.waiting
-		if len(l.flights) > 0 {
-			oldest = max(oldest, time.Since(l.flights[0].segments[0].submission.began))
-		}
+		waiting -= l.window.rows
 	}
-	return uint32(min(waiting, math.MaxInt32)), uint32(min(oldest.Milliseconds(), math.MaxInt32))
+	var oldest time.Duration
+	if first := o.open.Front(); first != nil {
+		oldest = time.Since(first.Value.(*submission).began)
+	}
+	return uint32(min(max(waiting, 0), math.MaxInt32)), uint32(min(oldest.Milliseconds(), math.MaxInt32))
 }

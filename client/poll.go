@@ -304,6 +304,7 @@ func (p *poll[V]) record(r reply[V]) error {
 		v.take(r.rows, r.ballots, p.rows)
 		if i := slices.IndexFunc(r.ballots, func(b ballot[V]) bool { return b.putOff != protocol.OK }); i >= 0 {
 			p.last = fmt.Errorf("%s: %w", v.id, &RefusedError{Reason: r.ballots[i].putOff})
+			v.rest = now.Add(max(v.rest.Sub(now), awaitRoom(p.client, r.ballots)))
 		}
 		return nil
 	}

@@ -120,6 +120,22 @@ groups:
           summary: "{{ $labels.instance }} has held back several members' obligations for {{ $value | humanizeDuration }}, for lack of room."
           action: Members wait, and may miss the cut-off. korvane status shows their backlog and its oldest wait. Bring back any authority or worker that is down, or add workers.
 
+      - alert: KorvaneTotalNearlyFull
+        expr: max_over_time(korvane_common_part_used_ratio[10m]) >= 0.8 or label_replace(korvane_book_used_ratio >= 0.8, "total", "book_total", "", "")
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.total }} is used at {{ $labels.instance }}."
+          action: From 100%, members have only their own shares. Raise the total by motion if the hosts allow it, or suspend whoever fills it.
+
+      - alert: KorvaneBacklog
+        expr: korvane_intake_reported_rows > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Members tell {{ $labels.instance }} that {{ $value | humanize }} of their rows wait for room."
+          action: If korvane status shows no total that is full and no overload, a member or a venue has reached a limit of its own.
+
       - alert: KorvaneDown
         expr: up{job="korvane"} == 0
         for: 1m

@@ -144,7 +144,7 @@ var advice = map[Reason]string{
 	ModificationLimit: "You have held, released or marked as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
 	Held:              "A party was still holding it when its carries or its days ran out." + rebooking,
 
-	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations or cancellations for this cycle, or its portion of the network's total; send it again after the cut-off.",
+	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations or cancellations for this cycle, or its share of a total; send it again after the cut-off. If a dated trade is put off again, it lacks a place: those come free at midnight UTC, and by cancellation.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
 	Shortfall:           "Too little is available; fund the account, or have a reservation released. A ledger transaction or a request then needs a new id." + rebooking,
@@ -165,7 +165,7 @@ var advice = map[Reason]string{
 
 	UnknownVenue:     "That is not a venue of this network; check the name against the network's list of venues.",
 	VenueSuspended:   "The venue has been suspended by the authorities, who can reinstate it." + revivable + rebooking,
-	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle, or its portion of the network's total; send it again after the cut-off.",
+	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle, its share of a total, or the pace of a mandate after an outage; send it again after the cut-off. Places for dated trades come free at midnight UTC.",
 	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one." + revivable,
 	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised." + rebooking,
 	BadMandateNumber: "The member's last mandate for this venue has this number or a later one, so this one cannot come into force, though it may have been in force before; read the last one before you sign another.",
@@ -199,6 +199,9 @@ func (r Reason) Lasting() bool {
 	}
 	return false
 }
+
+// AwaitsRoom reports whether a limit has put a row off, so that it is worth sending again after a cut-off.
+func (r Reason) AwaitsRoom() bool { return r == ObligationLimit || r == VenueLimit }
 
 // Kept reports whether a one-sided row was kept to wait for the counterparty's. That it was kept stays
 // true for good, but it may have stopped waiting since.

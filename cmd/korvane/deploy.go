@@ -98,6 +98,8 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.Int64Var(&g.ObligationTotal, "obligation-total", g.ObligationTotal, "how many new obligations all members can save in one cycle; see docs/SIZING.md")
 	flags.Int64Var(&g.DatedTotal, "dated-total", g.DatedTotal, "how many obligations with dates all members can have open")
 	flags.Int64Var(&g.SideTotal, "side-total", g.SideTotal, "how many unmatched sides all members can have")
+	flags.Int64Var(&g.BookTotal, "book-total", 0, "how many obligations a cycle tries before an excess takes turns (default 13000000)")
+	flags.StringToInt64Var(&g.Weights, "weights", nil, "members' parts of what stays open, by their size, as in `M1=500,M2=40`; the others have 1")
 	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
 	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
 	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")

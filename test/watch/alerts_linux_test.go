@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -186,6 +187,17 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 			check(t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(free-smallSize/8)))
 		}, "KorvaneDiskLow", `instance="titlenet/3"`)
 	}
+
+	// Ada and Bob have one place for a dated trade, and a second waits for it.
+	check(t, c.Enact(t.Context(), c.sdk, protocol.SetTotal{Total: protocol.DatedTotal, Count: 2}))
+	var second sync.WaitGroup
+	raises(func() {
+		c.buyUntilTomorrow(ada, "takes the place", 1)
+		second.Go(func() { c.buyUntilTomorrow(ada, "waits for a place", 1) })
+	}, "KorvaneTotalNearlyFull", `instance="authority/0/1",total="dated_total"`, "KorvaneBacklog", `instance="authority/0/1"`)
+	c.says(7, "dated_total is 100% used", "dated 100%", "hold back 1 more rows")
+	check(t, c.Enact(t.Context(), c.sdk, protocol.SetTotal{Total: protocol.DatedTotal, Count: 4}))
+	second.Wait()
 
 	// No day is archived in this cluster's life. TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert raises that alert.
 	const missingDays = "korvane_archive_missing_dates"

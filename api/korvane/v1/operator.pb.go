@@ -84,7 +84,9 @@ type GetOverviewResponse struct {
 	// Reservations, draws and releases that await a ledger.
 	OpenRequests uint64 `protobuf:"varint,8,opt,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
 	// Obligations whose settlement dates have not come.
-	Waiting       uint64 `protobuf:"varint,9,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting uint64 `protobuf:"varint,9,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// From protocol version 2.
+	Used          *TotalsUsed `protobuf:"bytes,10,opt,name=used,proto3" json:"used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,82 @@ func (x *GetOverviewResponse) GetWaiting() uint64 {
 	return 0
 }
 
+func (x *GetOverviewResponse) GetUsed() *TotalsUsed {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+// How much of the common part of each total is used, in percent, in the fullest shard. The book's is of its whole total.
+type TotalsUsed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Obligations   uint32                 `protobuf:"varint,1,opt,name=obligations,proto3" json:"obligations,omitempty"`
+	Dated         uint32                 `protobuf:"varint,2,opt,name=dated,proto3" json:"dated,omitempty"`
+	Sides         uint32                 `protobuf:"varint,3,opt,name=sides,proto3" json:"sides,omitempty"`
+	Book          uint32                 `protobuf:"varint,4,opt,name=book,proto3" json:"book,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalsUsed) Reset() {
+	*x = TotalsUsed{}
+	mi := &file_korvane_v1_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalsUsed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalsUsed) ProtoMessage() {}
+
+func (x *TotalsUsed) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalsUsed.ProtoReflect.Descriptor instead.
+func (*TotalsUsed) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TotalsUsed) GetObligations() uint32 {
+	if x != nil {
+		return x.Obligations
+	}
+	return 0
+}
+
+func (x *TotalsUsed) GetDated() uint32 {
+	if x != nil {
+		return x.Dated
+	}
+	return 0
+}
+
+func (x *TotalsUsed) GetSides() uint32 {
+	if x != nil {
+		return x.Sides
+	}
+	return 0
+}
+
+func (x *TotalsUsed) GetBook() uint32 {
+	if x != nil {
+		return x.Book
+	}
+	return 0
+}
+
 type ListTimelinesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -193,7 +271,7 @@ type ListTimelinesRequest struct {
 
 func (x *ListTimelinesRequest) Reset() {
 	*x = ListTimelinesRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[2]
+	mi := &file_korvane_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +283,7 @@ func (x *ListTimelinesRequest) String() string {
 func (*ListTimelinesRequest) ProtoMessage() {}
 
 func (x *ListTimelinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[2]
+	mi := &file_korvane_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +296,7 @@ func (x *ListTimelinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTimelinesRequest.ProtoReflect.Descriptor instead.
 func (*ListTimelinesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListTimelinesRequest) GetPass() *Pass {
@@ -252,7 +330,7 @@ type ListTimelinesResponse struct {
 
 func (x *ListTimelinesResponse) Reset() {
 	*x = ListTimelinesResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[3]
+	mi := &file_korvane_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +342,7 @@ func (x *ListTimelinesResponse) String() string {
 func (*ListTimelinesResponse) ProtoMessage() {}
 
 func (x *ListTimelinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[3]
+	mi := &file_korvane_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +355,7 @@ func (x *ListTimelinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTimelinesResponse.ProtoReflect.Descriptor instead.
 func (*ListTimelinesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListTimelinesResponse) GetTimelines() []*Timeline {
@@ -310,7 +388,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[4]
+	mi := &file_korvane_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +400,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[4]
+	mi := &file_korvane_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +413,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timeline) GetCycle() uint64 {
@@ -433,7 +511,7 @@ type AttemptTimeline struct {
 
 func (x *AttemptTimeline) Reset() {
 	*x = AttemptTimeline{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[5]
+	mi := &file_korvane_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +523,7 @@ func (x *AttemptTimeline) String() string {
 func (*AttemptTimeline) ProtoMessage() {}
 
 func (x *AttemptTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[5]
+	mi := &file_korvane_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +536,7 @@ func (x *AttemptTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptTimeline.ProtoReflect.Descriptor instead.
 func (*AttemptTimeline) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AttemptTimeline) GetDigest() []byte {
@@ -537,7 +615,7 @@ type LedgerTimeline struct {
 
 func (x *LedgerTimeline) Reset() {
 	*x = LedgerTimeline{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[6]
+	mi := &file_korvane_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +627,7 @@ func (x *LedgerTimeline) String() string {
 func (*LedgerTimeline) ProtoMessage() {}
 
 func (x *LedgerTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[6]
+	mi := &file_korvane_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +640,7 @@ func (x *LedgerTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTimeline.ProtoReflect.Descriptor instead.
 func (*LedgerTimeline) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerTimeline) GetAnsweredMs() float64 {
@@ -595,7 +673,7 @@ type GetExposureRequest struct {
 
 func (x *GetExposureRequest) Reset() {
 	*x = GetExposureRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[7]
+	mi := &file_korvane_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +685,7 @@ func (x *GetExposureRequest) String() string {
 func (*GetExposureRequest) ProtoMessage() {}
 
 func (x *GetExposureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[7]
+	mi := &file_korvane_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +698,7 @@ func (x *GetExposureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExposureRequest.ProtoReflect.Descriptor instead.
 func (*GetExposureRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetExposureRequest) GetPass() *Pass {
@@ -646,7 +724,7 @@ type GetExposureResponse struct {
 
 func (x *GetExposureResponse) Reset() {
 	*x = GetExposureResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[8]
+	mi := &file_korvane_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +736,7 @@ func (x *GetExposureResponse) String() string {
 func (*GetExposureResponse) ProtoMessage() {}
 
 func (x *GetExposureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[8]
+	mi := &file_korvane_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +749,7 @@ func (x *GetExposureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExposureResponse.ProtoReflect.Descriptor instead.
 func (*GetExposureResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetExposureResponse) GetLocks() []*OpenLock {
@@ -725,7 +803,7 @@ type OpenMotion struct {
 
 func (x *OpenMotion) Reset() {
 	*x = OpenMotion{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[9]
+	mi := &file_korvane_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +815,7 @@ func (x *OpenMotion) String() string {
 func (*OpenMotion) ProtoMessage() {}
 
 func (x *OpenMotion) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[9]
+	mi := &file_korvane_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +828,7 @@ func (x *OpenMotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMotion.ProtoReflect.Descriptor instead.
 func (*OpenMotion) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenMotion) GetDigest() []byte {
@@ -811,7 +889,7 @@ type OpenLock struct {
 
 func (x *OpenLock) Reset() {
 	*x = OpenLock{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	mi := &file_korvane_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +901,7 @@ func (x *OpenLock) String() string {
 func (*OpenLock) ProtoMessage() {}
 
 func (x *OpenLock) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	mi := &file_korvane_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +914,7 @@ func (x *OpenLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLock.ProtoReflect.Descriptor instead.
 func (*OpenLock) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenLock) GetLedger() string {
@@ -896,7 +974,7 @@ type HeldReservation struct {
 
 func (x *HeldReservation) Reset() {
 	*x = HeldReservation{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	mi := &file_korvane_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +986,7 @@ func (x *HeldReservation) String() string {
 func (*HeldReservation) ProtoMessage() {}
 
 func (x *HeldReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	mi := &file_korvane_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +999,7 @@ func (x *HeldReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldReservation.ProtoReflect.Descriptor instead.
 func (*HeldReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldReservation) GetMember() string {
@@ -976,7 +1054,7 @@ type ListShortfallsRequest struct {
 
 func (x *ListShortfallsRequest) Reset() {
 	*x = ListShortfallsRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[12]
+	mi := &file_korvane_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1066,7 @@ func (x *ListShortfallsRequest) String() string {
 func (*ListShortfallsRequest) ProtoMessage() {}
 
 func (x *ListShortfallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[12]
+	mi := &file_korvane_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1079,7 @@ func (x *ListShortfallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShortfallsRequest.ProtoReflect.Descriptor instead.
 func (*ListShortfallsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListShortfallsRequest) GetPass() *Pass {
@@ -1030,7 +1108,7 @@ type ListShortfallsResponse struct {
 
 func (x *ListShortfallsResponse) Reset() {
 	*x = ListShortfallsResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[13]
+	mi := &file_korvane_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1120,7 @@ func (x *ListShortfallsResponse) String() string {
 func (*ListShortfallsResponse) ProtoMessage() {}
 
 func (x *ListShortfallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[13]
+	mi := &file_korvane_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1133,7 @@ func (x *ListShortfallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShortfallsResponse.ProtoReflect.Descriptor instead.
 func (*ListShortfallsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListShortfallsResponse) GetAccounts() []*ShortAccount {
@@ -1090,7 +1168,7 @@ type ShortAccount struct {
 
 func (x *ShortAccount) Reset() {
 	*x = ShortAccount{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[14]
+	mi := &file_korvane_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1180,7 @@ func (x *ShortAccount) String() string {
 func (*ShortAccount) ProtoMessage() {}
 
 func (x *ShortAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[14]
+	mi := &file_korvane_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1193,7 @@ func (x *ShortAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortAccount.ProtoReflect.Descriptor instead.
 func (*ShortAccount) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShortAccount) GetMember() string {
@@ -1177,7 +1255,7 @@ type FindObligationRequest struct {
 
 func (x *FindObligationRequest) Reset() {
 	*x = FindObligationRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[15]
+	mi := &file_korvane_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1267,7 @@ func (x *FindObligationRequest) String() string {
 func (*FindObligationRequest) ProtoMessage() {}
 
 func (x *FindObligationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[15]
+	mi := &file_korvane_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1280,7 @@ func (x *FindObligationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObligationRequest.ProtoReflect.Descriptor instead.
 func (*FindObligationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindObligationRequest) GetPass() *Pass {
@@ -1228,7 +1306,7 @@ type FindObligationResponse struct {
 
 func (x *FindObligationResponse) Reset() {
 	*x = FindObligationResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[16]
+	mi := &file_korvane_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1318,7 @@ func (x *FindObligationResponse) String() string {
 func (*FindObligationResponse) ProtoMessage() {}
 
 func (x *FindObligationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[16]
+	mi := &file_korvane_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1331,7 @@ func (x *FindObligationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObligationResponse.ProtoReflect.Descriptor instead.
 func (*FindObligationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindObligationResponse) GetStatus() *Status {
@@ -1270,7 +1348,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x19korvane/v1/operator.proto\x12\n" +
 	"korvane.v1\x1a\x18korvane/v1/korvane.proto\":\n" +
 	"\x12GetOverviewRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xae\x02\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xda\x02\n" +
 	"\x13GetOverviewResponse\x12!\n" +
 	"\fclosed_cycle\x18\x01 \x01(\x04R\vclosedCycle\x12#\n" +
 	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\x12\x18\n" +
@@ -1280,7 +1358,15 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\acarried\x18\x06 \x01(\x04R\acarried\x12\"\n" +
 	"\freservations\x18\a \x01(\x04R\freservations\x12#\n" +
 	"\ropen_requests\x18\b \x01(\x04R\fopenRequests\x12\x18\n" +
-	"\awaiting\x18\t \x01(\x04R\awaiting\"s\n" +
+	"\awaiting\x18\t \x01(\x04R\awaiting\x12*\n" +
+	"\x04used\x18\n" +
+	" \x01(\v2\x16.korvane.v1.TotalsUsedR\x04used\"n\n" +
+	"\n" +
+	"TotalsUsed\x12 \n" +
+	"\vobligations\x18\x01 \x01(\rR\vobligations\x12\x14\n" +
+	"\x05dated\x18\x02 \x01(\rR\x05dated\x12\x14\n" +
+	"\x05sides\x18\x03 \x01(\rR\x05sides\x12\x12\n" +
+	"\x04book\x18\x04 \x01(\rR\x04book\"s\n" +
 	"\x14ListTimelinesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -1389,62 +1475,64 @@ func file_korvane_v1_operator_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_operator_proto_rawDescData
 }
 
-var file_korvane_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_korvane_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_korvane_v1_operator_proto_goTypes = []any{
 	(*GetOverviewRequest)(nil),     // 0: korvane.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),    // 1: korvane.v1.GetOverviewResponse
-	(*ListTimelinesRequest)(nil),   // 2: korvane.v1.ListTimelinesRequest
-	(*ListTimelinesResponse)(nil),  // 3: korvane.v1.ListTimelinesResponse
-	(*Timeline)(nil),               // 4: korvane.v1.Timeline
-	(*AttemptTimeline)(nil),        // 5: korvane.v1.AttemptTimeline
-	(*LedgerTimeline)(nil),         // 6: korvane.v1.LedgerTimeline
-	(*GetExposureRequest)(nil),     // 7: korvane.v1.GetExposureRequest
-	(*GetExposureResponse)(nil),    // 8: korvane.v1.GetExposureResponse
-	(*OpenMotion)(nil),             // 9: korvane.v1.OpenMotion
-	(*OpenLock)(nil),               // 10: korvane.v1.OpenLock
-	(*HeldReservation)(nil),        // 11: korvane.v1.HeldReservation
-	(*ListShortfallsRequest)(nil),  // 12: korvane.v1.ListShortfallsRequest
-	(*ListShortfallsResponse)(nil), // 13: korvane.v1.ListShortfallsResponse
-	(*ShortAccount)(nil),           // 14: korvane.v1.ShortAccount
-	(*FindObligationRequest)(nil),  // 15: korvane.v1.FindObligationRequest
-	(*FindObligationResponse)(nil), // 16: korvane.v1.FindObligationResponse
-	(*Pass)(nil),                   // 17: korvane.v1.Pass
-	(Verdict)(0),                   // 18: korvane.v1.Verdict
-	(*Identity)(nil),               // 19: korvane.v1.Identity
-	(*Status)(nil),                 // 20: korvane.v1.Status
+	(*TotalsUsed)(nil),             // 2: korvane.v1.TotalsUsed
+	(*ListTimelinesRequest)(nil),   // 3: korvane.v1.ListTimelinesRequest
+	(*ListTimelinesResponse)(nil),  // 4: korvane.v1.ListTimelinesResponse
+	(*Timeline)(nil),               // 5: korvane.v1.Timeline
+	(*AttemptTimeline)(nil),        // 6: korvane.v1.AttemptTimeline
+	(*LedgerTimeline)(nil),         // 7: korvane.v1.LedgerTimeline
+	(*GetExposureRequest)(nil),     // 8: korvane.v1.GetExposureRequest
+	(*GetExposureResponse)(nil),    // 9: korvane.v1.GetExposureResponse
+	(*OpenMotion)(nil),             // 10: korvane.v1.OpenMotion
+	(*OpenLock)(nil),               // 11: korvane.v1.OpenLock
+	(*HeldReservation)(nil),        // 12: korvane.v1.HeldReservation
+	(*ListShortfallsRequest)(nil),  // 13: korvane.v1.ListShortfallsRequest
+	(*ListShortfallsResponse)(nil), // 14: korvane.v1.ListShortfallsResponse
+	(*ShortAccount)(nil),           // 15: korvane.v1.ShortAccount
+	(*FindObligationRequest)(nil),  // 16: korvane.v1.FindObligationRequest
+	(*FindObligationResponse)(nil), // 17: korvane.v1.FindObligationResponse
+	(*Pass)(nil),                   // 18: korvane.v1.Pass
+	(Verdict)(0),                   // 19: korvane.v1.Verdict
+	(*Identity)(nil),               // 20: korvane.v1.Identity
+	(*Status)(nil),                 // 21: korvane.v1.Status
 }
 var file_korvane_v1_operator_proto_depIdxs = []int32{
-	17, // 0: korvane.v1.GetOverviewRequest.pass:type_name -> korvane.v1.Pass
-	17, // 1: korvane.v1.ListTimelinesRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 2: korvane.v1.ListTimelinesResponse.timelines:type_name -> korvane.v1.Timeline
-	5,  // 3: korvane.v1.Timeline.attempts:type_name -> korvane.v1.AttemptTimeline
-	18, // 4: korvane.v1.AttemptTimeline.verdict:type_name -> korvane.v1.Verdict
-	6,  // 5: korvane.v1.AttemptTimeline.titlenet:type_name -> korvane.v1.LedgerTimeline
-	6,  // 6: korvane.v1.AttemptTimeline.reserve:type_name -> korvane.v1.LedgerTimeline
-	17, // 7: korvane.v1.GetExposureRequest.pass:type_name -> korvane.v1.Pass
-	10, // 8: korvane.v1.GetExposureResponse.locks:type_name -> korvane.v1.OpenLock
-	11, // 9: korvane.v1.GetExposureResponse.reservations:type_name -> korvane.v1.HeldReservation
-	9,  // 10: korvane.v1.GetExposureResponse.motions:type_name -> korvane.v1.OpenMotion
-	17, // 11: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
-	14, // 12: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
-	17, // 13: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
-	19, // 14: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
-	20, // 15: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
-	0,  // 16: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
-	2,  // 17: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
-	7,  // 18: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
-	12, // 19: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
-	15, // 20: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
-	1,  // 21: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
-	3,  // 22: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
-	8,  // 23: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
-	13, // 24: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
-	16, // 25: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 0: korvane.v1.GetOverviewRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 1: korvane.v1.GetOverviewResponse.used:type_name -> korvane.v1.TotalsUsed
+	18, // 2: korvane.v1.ListTimelinesRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 3: korvane.v1.ListTimelinesResponse.timelines:type_name -> korvane.v1.Timeline
+	6,  // 4: korvane.v1.Timeline.attempts:type_name -> korvane.v1.AttemptTimeline
+	19, // 5: korvane.v1.AttemptTimeline.verdict:type_name -> korvane.v1.Verdict
+	7,  // 6: korvane.v1.AttemptTimeline.titlenet:type_name -> korvane.v1.LedgerTimeline
+	7,  // 7: korvane.v1.AttemptTimeline.reserve:type_name -> korvane.v1.LedgerTimeline
+	18, // 8: korvane.v1.GetExposureRequest.pass:type_name -> korvane.v1.Pass
+	11, // 9: korvane.v1.GetExposureResponse.locks:type_name -> korvane.v1.OpenLock
+	12, // 10: korvane.v1.GetExposureResponse.reservations:type_name -> korvane.v1.HeldReservation
+	10, // 11: korvane.v1.GetExposureResponse.motions:type_name -> korvane.v1.OpenMotion
+	18, // 12: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
+	15, // 13: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
+	18, // 14: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
+	20, // 15: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
+	21, // 16: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
+	0,  // 17: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
+	3,  // 18: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
+	8,  // 19: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
+	13, // 20: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
+	16, // 21: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
+	1,  // 22: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
+	4,  // 23: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
+	9,  // 24: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
+	14, // 25: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
+	17, // 26: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_operator_proto_init() }
@@ -1459,7 +1547,7 @@ func file_korvane_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_operator_proto_rawDesc), len(file_korvane_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,10 +22,11 @@ type Backlog struct {
 	// wait at the member, where no node can count them, so this stands in for their wait.
 	// One member alone does not count: it may only be sending more than its share.
 	Overloaded time.Duration
-	// ReportedRows is how many rows the members that are refused or delayed say they are holding back, and
-	// ReportedWait the longest wait that any of them reports. Any member can make these up, so they raise no alarm.
+	// ReportedRows is how many rows the members that are refused, delayed or put off say they are holding back, and
+	// ReportedWait the longest wait that any of them reports. Any member can make these up, so they page nobody.
 	ReportedRows uint64
 	ReportedWait time.Duration
+	Fill         Fill
 }
 
 // Join returns the backlog of two processes together. The same members may be refused at both.
@@ -38,6 +39,7 @@ func (b Backlog) Join(other Backlog) Backlog {
 		Overloaded:     max(b.Overloaded, other.Overloaded),
 		ReportedRows:   max(b.ReportedRows, other.ReportedRows),
 		ReportedWait:   max(b.ReportedWait, other.ReportedWait),
+		Fill:           fuller(b.Fill, other.Fill),
 	}
 }
 
@@ -48,6 +50,8 @@ type IntakeMeter struct {
 	rows     uint64
 	waiting  list.List // when each call was let in, oldest first
 	refusals map[string]refusalRun
+	putOff   map[string]refusalRun
+	fills    func() []Fill
 }
 
 // A refusalRun is one member's refusals and delays, with less than refusalGap between any two.
@@ -132,11 +136,13 @@ func (m *IntakeMeter) Backlog() Backlog {
 		b.Overloaded = max(b.Overloaded, min(longest, length))
 		longest = max(longest, length)
 	}
+	m.addLimits(&b, now)
 	return b
 }
 
 // ExportIntake exports this process's backlog.
 func (m *Monitor) ExportIntake() {
+	m.exportFill()
 	m.Gauge("intake_waiting_rows", "Obligations that this process has let in, and has not answered yet.", func() float64 {
 		return float64(m.Intake.Backlog().Rows)
 	})
@@ -149,7 +155,7 @@ func (m *Monitor) ExportIntake() {
 	m.Gauge("intake_overload_seconds", "How long two or more members have been refused or delayed without a pause.", func() float64 {
 		return m.Intake.Backlog().Overloaded.Seconds()
 	})
-	m.Gauge("intake_reported_rows", "Obligations that refused or delayed members say they are holding back.", func() float64 {
+	m.Gauge("intake_reported_rows", "Obligations that members who are refused, delayed or put off by a limit say they are holding back.", func() float64 {
 		return float64(m.Intake.Backlog().ReportedRows)
 	})
 	m.Gauge("intake_reported_wait_seconds", "The longest wait that any of those members reports.", func() float64 {

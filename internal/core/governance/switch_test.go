@@ -56,6 +56,8 @@ func TestAnythingShortOfASwitchIsAForgery(t *testing.T) {
 	entries := map[string][]byte{
 		"a lone approval":       w.Ballots(m, 0)[0],
 		"an unknown change":     w.Ballots(w.Motion(protocol.UnknownChange{Tag: 99, Body: "new"}), 0)[0],
+		"a weight":              w.Ballots(w.Motion(protocol.SetWeight{Member: "ada", Weight: 2}), 0)[0],
+		"the book's total":      w.Ballots(w.Motion(protocol.SetTotal{Total: protocol.BookTotal, Count: 2}), 0)[0],
 		"four approvals":        changed(func(s *protocol.Switch) { s.Approvals = s.Approvals[:4] }),
 		"a forged approval":     changed(func(s *protocol.Switch) { s.Approvals[4].Signature[0]++ }),
 		"an approval twice":     changed(func(s *protocol.Switch) { s.Approvals[4] = s.Approvals[3] }),

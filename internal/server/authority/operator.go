@@ -35,6 +35,11 @@ func newOperatorService(s *service) operatorService {
 	return operatorService{service: s, prompt: s.shards.Scheduler.Limiter(apiserver.Overviews)}
 }
 
+// bookUsed returns how much of the book's total is taken by what the last cycle carried, or had no turn for.
+func bookUsed(net *protocol.Network, o council.Overview) float64 {
+	return float64(o.Carried+o.Deferred) / float64(net.BookLimit())
+}
+
 func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
 	leave, err := s.prompt.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
@@ -45,6 +50,10 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 	response := &pb.GetOverviewResponse{
 		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt,
 		Carried: uint64(o.Carried), Waiting: uint64(o.Waiting), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
+	}
+	if net := s.node.Net(); net.HoldsTheMarket() {
+		fill := s.node.Monitor.Intake.Backlog().Join(s.scheduler.staffing().Backlog).Fill
+		response.Used = &pb.TotalsUsed{Obligations: fill.Obligations, Dated: fill.Dated, Sides: fill.Sides, Book: uint32(100 * bookUsed(net, o))}
 	}
 	if !lockedSince.IsZero() {
 		response.LockAgeMs = s.node.Now().Sub(lockedSince).Seconds() * 1000

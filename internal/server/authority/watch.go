@@ -36,6 +36,10 @@ func newWatch(n *replica.Node, records machine.Records) *watch {
 	gauge("unsettled_cycles", "Cycles that are cut and not committed.", func(o council.Overview) int { return int(o.Closed - o.Settled) })
 	gauge("waiting_obligations", "Obligations that wait for their settlement dates or their turns.", func(o council.Overview) int { return o.Waiting })
 	gauge("deferred_obligations", "Obligations that were due in the last cycle, and had no turn.", func(o council.Overview) int { return o.Deferred })
+	n.Monitor.Gauge("book_used_ratio", "How much of book_total is taken by what the last cycle carried, or had no turn for.", func() float64 {
+		o, _, _ := w.Now()
+		return bookUsed(n.Net(), o)
+	})
 	gauge("carried_obligations", "Obligations that every cycle so far has left out.", func(o council.Overview) int { return o.Carried })
 	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
 	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })

@@ -30,12 +30,30 @@ type Backlog struct {
 	Overloaded     time.Duration
 	ReportedRows   uint64
 	ReportedWait   time.Duration
+	Fill           fill
+}
+
+// A fill ends a report, unless it is zero, as it always is in the first protocol version.
+type fill = struct{ Obligations, Dated, Sides uint32 }
+
+func readFill(r *wire.Reader) (f fill) {
+	if r.Len() > 0 {
+		f.Obligations = r.Uint32()
+		f.Dated = r.Uint32()
+		f.Sides = r.Uint32()
+		r.Require(f != fill{})
+	}
+	return f
 }
 
 func (k Backlog) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, k.Rows), uint64(k.OldestWait))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.RefusedMembers), k.RefusedCalls), uint64(k.Overloaded))
-	return wire.AppendUint(wire.AppendUint(b, k.ReportedRows), uint64(k.ReportedWait))
+	b = wire.AppendUint(wire.AppendUint(b, k.ReportedRows), uint64(k.ReportedWait))
+	if k.Fill == (fill{}) {
+		return b
+	}
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.Fill.Obligations), k.Fill.Dated), k.Fill.Sides)
 }
 
 func readBacklog(r *wire.Reader) Backlog {
@@ -47,6 +65,7 @@ func readBacklog(r *wire.Reader) Backlog {
 		Overloaded:     time.Duration(r.UpTo(math.MaxInt64)),
 		ReportedRows:   r.Uint(),
 		ReportedWait:   time.Duration(r.UpTo(math.MaxInt64)),
+		Fill:           readFill(r),
 	}
 }
 

@@ -137,7 +137,7 @@ func TestBothEndsOfALinkWantIt(t *testing.T) {
 
 func TestMessagesSurviveTheWire(t *testing.T) {
 	sent := report(3, ShardProgress{Shard: 2, CaughtUp: true, Applied: 7, Floor: 5, Closed: 4, MissingDays: 6})
-	sent.Backlog = Backlog{Rows: 1, OldestWait: 2, RefusedMembers: 3, RefusedCalls: 4, Overloaded: 5, ReportedRows: 6, ReportedWait: 7}
+	sent.Backlog = Backlog{Rows: 1, OldestWait: 2, RefusedMembers: 3, RefusedCalls: 4, Overloaded: 5, ReportedRows: 6, ReportedWait: 7, Fill: fill{Obligations: 8, Dated: 9, Sides: 10}}
 	sent.Seen, sent.Ordered = 9, []protocol.Hash{{1}}
 	if got, err := wire.Parse(sent.Append(nil), ReadReport); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)

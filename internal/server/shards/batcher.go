@@ -50,9 +50,10 @@ type batcher struct {
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
-	standsInFor    atomic.Int64                       // the worker that holds the shard while this process stands by, or else 0
-	emitted        atomic.Bool                        // the shard has been restored, so the next three are its own figures
-	closed         atomic.Uint64                      // the last cycle that the shard has cut
+	standsInFor    atomic.Int64  // the worker that holds the shard while this process stands by, or else 0
+	emitted        atomic.Bool   // the shard has been restored, so the next three are its own figures
+	closed         atomic.Uint64 // the last cycle that the shard has cut
+	fill           atomic.Pointer[intake.Fill]
 	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
 	exemptions     exemptions
@@ -309,6 +310,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	closed := shard.Open() - 1
 	d.closed.Store(closed)
+	d.fill.Store(new(shard.Fill()))
 	d.limitReached.Store(shard.LimitReached())
 	for origin := range d.noOpRowsLeft {
 		d.noOpRowsLeft[origin].Store(shard.NoOpRowsLeft(origin))

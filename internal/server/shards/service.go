@@ -148,6 +148,8 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		}
 	}
 
+	s.set.notePutOff(request, response.Answers)
+
 	// The room stays taken until the batches are through, or hanging up would lift the limit.
 	finish := func() error {
 		defer turn.Leave()

@@ -81,6 +81,7 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		set.batchers[shard] = d
 	}
 	set.verifyBatches()
+	n.Monitor.Intake.MeasureFill(set.fills)
 	n.Monitor.ExportIntake()
 	return set, nil
 }

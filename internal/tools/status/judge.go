@@ -286,6 +286,7 @@ func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 		Reservations:   o.Reservations,
 		OpenRequests:   o.OpenRequests,
 	}
+	r.addTotals(o)
 	return o
 }
 

@@ -84,6 +84,7 @@ func (r Report) String() string {
 		}
 		fmt.Fprintf(&b, "By %s, %s.\nObligations carried: %d. Reservations held: %d, with %d requests open. Obligations waiting for their dates: %d.\n",
 			c.Source, locks, c.Carried, c.Reservations, c.OpenRequests, c.Waiting)
+		b.WriteString(c.Totals.line())
 	}
 	return b.String()
 }

@@ -114,6 +114,8 @@ type Council struct {
 	Waiting        uint64  `json:"waiting"`
 	Reservations   uint64  `json:"reservations"`
 	OpenRequests   uint64  `json:"open_requests"`
+	// Totals is nil in the first protocol version.
+	Totals *Totals `json:"totals_used_percent,omitempty"`
 }
 
 // An observations value holds the answers from which a report is made.
