@@ -72,6 +72,7 @@ The commit is the one that brought the choice in.
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |
+| [68 Limits for the real market](68-limits-for-the-real-market.md) | Shards count dated places until the last day; missed cycles hand on their room; a mandate judges twice | Attested counts; a bucket that quiet cycles fill; carrying what is over a mandate |
 
 ## Bugs
 
@@ -95,6 +96,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [Tests that were changed with the fixes](runs/changed-tests-correctness.md) | The same for the changes since bfd13bc |
+| [Tests that were changed with the limits](runs/14-changed-tests-limits.md) | The same for the limits of version 2 |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
 | [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
 | [Review: Byzantine nodes](runs/review-byzantine-nodes.md) | An attempt to exhaust honest nodes from the position of their peers |

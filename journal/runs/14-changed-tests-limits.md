@@ -1,0 +1,12 @@
+# Tests that were changed with the limits of version 2
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| council: `TestAMemberHasOnlySoManyDatedObligationsOpen`, `TestNewRulesForDatesLeaveSavedObligationsAlone`, `TestAVenueCannotFillEveryMembersDatedLimit`, and three of the dated total; audit: both in `dates_test.go`; office: two of funding | They run at version 1. | Only that version rejects as `DATED_LIMIT`. intake's `room_test.go` has version 2's push-back. |
+| intake: `TestALeagueTakesOnlyTheCommonHalfOfACycle` | It runs at both versions. | Version 1 is as before. Version 2 has a smaller portion. |
+| council: the test of mandates behind a halt or an absent ledger | It runs at both versions. | Version 1 is as before. In version 2 the trades must settle. |
+| council: `TestAnOutlookForetellsWhatTheLimitsReject` | It runs at both versions. | Version 1 is as before. Version 2 may doubt a trade behind a cycle that waits, and must still miss none. |
+| sim: the model of mandates | It judges a second time, by the lowest limits. | It still predicts every outcome exactly. |
+| independent: the league of the run of days | It expects push-back, and fills each shard. | The limit must still be met exactly, and nothing acknowledged may be rejected. |
+| council: `TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` | It covers only undated obligations, and is renamed. | **It is weaker.** The dated half of its claim [no longer holds](../68-limits-for-the-real-market.md#what-it-costs). |
+| protocol's vectors, the cast, and hostile's test of every total | They state the former limits. | They are unchanged in effect. |
