@@ -346,7 +346,9 @@ func (o *outbox) backlog() (rows, ms uint32) {
 	defer o.mu.Unlock()
 	waiting := o.unanswered
 	for _, l := range o.lanes {
-		waiting -= l.window.rows
+		for _, f := range l.flights {
+			waiting -= f.rows
+		}
 	}
 	var oldest time.Duration
 	if first := o.open.Front(); first != nil {

@@ -128,6 +128,7 @@ func TestARowThatIsPutOffHoldsUpNeitherItsCallNorTheWindow(t *testing.T) {
 		t.Errorf("the other row gets %+v, and the window is %+v", answers, got)
 	}
 	w.alice.outbox.mu.Unlock()
+	waitFor(1) // The backlog still has the row that is put off.
 	giveUp()
 	stuck.Wait()
 }
