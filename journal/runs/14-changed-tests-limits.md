@@ -10,3 +10,4 @@
 | independent: the league of the run of days | It expects push-back, and fills each shard. | The limit must still be met exactly, and nothing acknowledged may be rejected. |
 | council: `TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` | It covers only undated obligations, and is renamed. | **It is weaker.** The dated half of its claim [no longer holds](../68-limits-for-the-real-market.md#what-it-costs). |
 | protocol's vectors, the cast, and hostile's test of every total | They state the former limits. | They are unchanged in effect. |
+| layout: `TestNoMetricHasALabelForAMember` | It lists the label `total`. | Its values are the names of three rules. |
