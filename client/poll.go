@@ -164,7 +164,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			}
 			// As many as may be faulty get the same timeout. Beyond that the whole group is slow.
 			v.calls++
-			v.due = now.Add(p.pace.timeout() << min(max(p.hedges-1, 0), 4))
+			v.due = p.overdueAt(now, p.pace.timeout()<<min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
 				p.client.refresh(p.client.seat(v.id), routesEvery)
 				// The shard may have moved since the last try. But an heir must not take over a retired node's ballots.

@@ -95,17 +95,19 @@ func floodRows() (calm, flooded []cycle, err error) {
 }
 
 func floodCalls(call call) (calm, flooded []cycle, err error) {
-	var answered atomic.Int64
+	var answered, lastMs atomic.Int64
 	flood := func(ctx context.Context, s *replay.Stage) error {
 		if err := idle.For(ctx, time.Until(s.At(float64(*cycleMs)*(float64(*cycles)+1.25)))); err != nil {
 			return err
 		}
+		began := time.Now()
 		var members sync.WaitGroup
 		for i := range *callers * *each {
 			from, to := s.Member(workload.Member(i%*callers)), s.Member(workload.Member((i+1)%*callers))
 			members.Go(func() {
 				for n := 0; ctx.Err() == nil; n++ {
 					answered.Add(int64(call(ctx, from, to.Name(), fmt.Sprint("flood-", i, "-", n, "-"))))
+					lastMs.Store(time.Since(began).Milliseconds())
 				}
 			})
 		}
@@ -116,7 +118,7 @@ func floodCalls(call call) (calm, flooded []cycle, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	fmt.Printf("the flood had %d rows a second answered\n", answered.Load()*1000/(int64(*cycles)**cycleMs))
+	fmt.Printf("the flood had %d rows a second answered\n", answered.Load()*1000/max(lastMs.Load(), 1))
 	return all[:*cycles], all[*cycles:], nil
 }
 

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A room for rows on their way through a log shrinks to leastLogRoom at the least.
-	leastLogRoom = 256
+	// A room for rows on their way through a log starts at firstLogRoom, so that the first cut-off in a flood does not find it at its largest.
+	leastLogRoom, firstLogRoom = 256, 4 << 10
 	// It shrinks while its calls take longer than logStages times the quickest, and logBacklog more.
 	// A request that the council refuses goes through one log, and one that it passes on through three.
 	logStages, logBacklog = 3, 100 * time.Millisecond
@@ -54,7 +54,9 @@ type logSpace struct {
 }
 
 func newLogSpace(r *rightOfWay, q *quota) *logSpace {
-	return &logSpace{rightOfWay: r, quota: q, most: q.size, window: float64(q.size), pace: callPace{quickest: maxTarget}}
+	most := q.size
+	q.resize(min(most, firstLogRoom))
+	return &logSpace{rightOfWay: r, quota: q, most: most, window: float64(q.size), pace: callPace{quickest: maxTarget}}
 }
 
 // await takes room for a call in its turn, and then waits while settlement has the right of way. It returns what gives the room back, or nil.

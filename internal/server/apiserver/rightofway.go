@@ -6,15 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/protocol"
 )
 
 const (
-	// Members give way for at most maxYield after a cut-off, and for no more than this part of a cycle.
-	maxYield, yieldPart = 750 * time.Millisecond, 6
-	// Their rows keep out of the log for at most maxLead before it, and for no more than this part.
-	maxLead, leadPart = 600 * time.Millisecond, 8
+	// Members' rows may be kept out of the log from a lead before a cut-off, as [api.GivingWay] says.
 	// All their other work stops this part of that lead before it, so that the cores are clear when it comes.
 	clearingPart = 16
 	// A process is busy if, in the second or two before that, its callers' work and their waits for the log came to more than this part of its cores.
@@ -25,7 +23,7 @@ const (
 
 // A rightOfWay stops members' work at a busy process, from just before a cut-off until that cycle is settled.
 //
-// Settlement is some forty short steps, one after another, on many nodes. Neither Go nor the kernel knows to put them first, so each would
+// Settlement is dozens of short steps, one after another, on many nodes. Neither Go nor the kernel knows to put them first, so each would
 // wait behind all the calls that are ready to run. And a state machine takes a cut only after all the rows that were ordered before it.
 // A process that is not busy stops nobody.
 type rightOfWay struct {
@@ -42,17 +40,18 @@ type rightOfWay struct {
 // A yielding is members' giving way to one cycle.
 type yielding struct {
 	cycle uint64
-	// stop is when all their work stops, and over is closed when it may go on.
-	stop time.Time
-	over chan struct{}
+	// All their work stops from stop until over is closed, which is at limit if not before.
+	stop, limit time.Time
+	over        chan struct{}
 }
 
 // run has members give way at each cut-off that finds the process busy.
 func (r *rightOfWay) run(ctx context.Context, network func() *protocol.Network, now func() time.Time) {
 	for ctx.Err() == nil {
 		net := network()
-		cycle, length := net.Due(now())+1, time.Duration(net.CycleMS)*time.Millisecond
-		cutoff, lead := net.Cutoff(cycle), min(maxLead, length/leadPart)
+		cycle := net.Due(now()) + 1
+		cutoff := net.Cutoff(cycle)
+		lead, limit := api.GivingWay(net.CycleMS)
 		wait := cutoff.Sub(now()) - lead
 		if wait > 2*idle.RestPeriod { // An amendment may move the cut-off, so it is worked out afresh until it is near.
 			idle.For(ctx, idle.RestPeriod)
@@ -60,7 +59,7 @@ func (r *rightOfWay) run(ctx context.Context, network func() *protocol.Network, 
 		}
 		if r.busyFor(ctx, max(wait, lead/2)) && !network().Halted {
 			at := time.Now().Add(cutoff.Sub(now()))
-			r.yield(ctx, cycle, at.Add(-lead/clearingPart), at.Add(min(maxYield, length/yieldPart)))
+			r.yield(ctx, cycle, at.Add(-lead/clearingPart), at.Add(limit))
 		}
 	}
 }
@@ -74,7 +73,7 @@ func (r *rightOfWay) busyFor(ctx context.Context, wait time.Duration) bool {
 
 // yield has members give way until a cycle is settled or the limit has come, and returns then.
 func (r *rightOfWay) yield(ctx context.Context, cycle uint64, stop, limit time.Time) {
-	y := &yielding{cycle: cycle, stop: stop, over: make(chan struct{})}
+	y := &yielding{cycle: cycle, stop: stop, limit: limit, over: make(chan struct{})}
 	r.current.Store(y)
 	y.wait(ctx, time.Until(stop))
 
@@ -134,7 +133,7 @@ func (r *rightOfWay) pass(ctx context.Context, load, takes time.Duration) time.D
 		return 0
 	}
 	began := time.Now()
-	y.wait(ctx, maxLead+maxYield)
+	y.wait(ctx, time.Until(y.limit))
 	return time.Since(began)
 }
 

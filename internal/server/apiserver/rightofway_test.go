@@ -34,7 +34,7 @@ func TestMembersGiveWayOnlyAtABusyProcessAndOnlyBriefly(t *testing.T) {
 	}{
 		"not at a quiet process":      {settledAfter: 200 * ms},
 		"until the cycle is settled":  {busyCores: 1, settledAfter: 200 * ms, want: 200 * ms},
-		"no longer than the limit":    {busyCores: 1, settledAfter: time.Minute, want: maxYield},
+		"no longer than the limit":    {busyCores: 1, settledAfter: time.Minute, want: 750 * ms},
 		"not if it is settled before": {busyCores: 1, settledAfter: -2 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
