@@ -19,6 +19,8 @@ type carried struct {
 	notes  []note
 	// oldestPlain is the first cycle of the oldest one without dates, or zero.
 	oldestPlain uint64
+	// trails spares a cycle reads of the disk after its cut. It may lack any page, and is not part of a snapshot.
+	trails []trailLength
 }
 
 func newCarried(count int) carried {
@@ -427,7 +429,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	c := cycleOutcomes{carried: newCarried(count)}
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
-		s := strandOutcomes{pages: pager{cycle: d.cycle, terse: d.takesTurns}, trails: trailWriter{history: d.history, cycle: d.cycle}, lots: lots.Writer{Cycle: d.cycle}}
+		s := strandOutcomes{pages: pager{cycle: d.cycle, terse: d.takesTurns}, trails: trailWriter{history: d.history, cycle: d.cycle, known: d.carried.trails}, lots: lots.Writer{Cycle: d.cycle}}
 		d.rulings(&d.strands[n], shortfalls, carry, func(r *ruling) {
 			e := entry{ref: r.Ref, note: r.note}
 			if !r.Final() || r.ShortfallAmount.Amount > 0 {
@@ -456,6 +458,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	pagers := make([]pager, len(strands))
 	writers := make([]lots.Writer, len(strands))
 	var open []intake.Ref
+	var grown []trailLength
 	for n := range strands {
 		s := &strands[n]
 		c.summary.Carried += s.summary.Carried
@@ -465,9 +468,11 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		pagers[n] = s.pages
 		writers[n] = s.lots
 		open = append(open, s.open...)
+		grown = append(grown, s.trails.grown...)
 	}
 	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
+	c.carried.trails = overlay(d.carried.trails, grown, compareTrails)
 	var lotRecords []record
 	c.waiting, lotRecords = d.stillWaiting(writers)
 	c.records = slices.Concat(c.records, lotRecords, openRecords(d.cycle, append(open, c.waiting.lots.LastPages()...)), pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
@@ -80,12 +81,51 @@ func latestOn(records machine.Records, page intake.Ref, cycle uint64) Outcomes {
 	return followTrail(records, page, stepsUpTo(records, page, cycle), nil)
 }
 
+// A trailLength is how many steps a page's trail has.
+type trailLength struct {
+	page  intake.Ref
+	steps int
+}
+
+func compareTrails(a, b trailLength) int { return a.page.Compare(b.page) }
+
+// stepsBefore returns how many steps a page's trail has before a cycle. It reads the records only if the page is not among some that are known.
+func stepsBefore(records machine.Records, known []trailLength, page intake.Ref, cycle uint64) int {
+	if page.Cycle == cycle {
+		return 0
+	}
+	if i, found := slices.BinarySearchFunc(known, trailLength{page: page}, compareTrails); found {
+		return known[i].steps
+	}
+	return stepsUpTo(records, page, cycle-1)
+}
+
+// measureTrails returns, in order, the lengths of the trails to which a cycle may add for its carried obligations.
+func (c *carried) measureTrails(records machine.Records, known []trailLength, cycle uint64, shards int) (trails []trailLength) {
+	last := make([]intake.Ref, shards)
+	for i, ref := range c.refs {
+		if page := ref.Page(); page != last[ref.Shard] && c.notes[i].dated() {
+			last[ref.Shard] = page
+			trails = append(trails, trailLength{page: page})
+		}
+	}
+	slices.SortFunc(trails, compareTrails)
+	parallel.Stretches(len(trails), leastStretch, func(start, end int) {
+		for i := start; i < end; i++ {
+			trails[i].steps = stepsBefore(records, known, trails[i].page, cycle)
+		}
+	})
+	return trails
+}
+
 // A trailWriter turns a strand's exceptions of dated obligations, oldest first, into the next steps of their trails.
 type trailWriter struct {
 	history machine.Records
 	cycle   uint64
+	known   []trailLength
 	page    Outcomes
 	records []record
+	grown   []trailLength
 }
 
 func (t *trailWriter) add(o *Outcome) {
@@ -100,10 +140,8 @@ func (t *trailWriter) turn() {
 		return
 	}
 	page, outcomes := t.page[0].Ref.Page(), t.page
-	step := 0
-	if page.Cycle < t.cycle {
-		step = stepsUpTo(t.history, page, t.cycle-1)
-	}
+	step := stepsBefore(t.history, t.known, page, t.cycle)
+	t.grown = append(t.grown, trailLength{page: page, steps: step + 1})
 	if step%fullSteps == 0 {
 		outcomes = followTrail(t.history, page, step, outcomes)
 	}

@@ -93,6 +93,12 @@ func (b *Backlog) Open(records machine.Records) Opening {
 	if len(b.carried.refs)+b.waiting.size == 0 {
 		return Opening{}
 	}
+	o := b.draw(records)
+	o.carried.trails = o.carried.measureTrails(records, b.carried.trails, b.cycle, b.net.Shards)
+	return o
+}
+
+func (b *Backlog) draw(records machine.Records) Opening {
 	o, book := b.Opening, drawing{before: b.carried, day: b.rules.Day(b.cycle)}
 	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules), &book)
 	if book.after == nil {
