@@ -1,0 +1,7 @@
+# Tests that changed when lots went to disk
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| The three tests of internal/core/council/hostmemory_test.go | They name the former default limits. The two that count on `DATED_LIMIT` run version 1. | Their sizes and their bound are the same. They no longer speak for the default rules. `TestMemoryGoesByTheBookAndNotByWhatWaits` is new, for version 2. |
+| The simulator's plant in which a carried trade loses its venue | It is planted in the new line. | It is the same bug. |
+| `BenchmarkDates`, in the council and in test/faults | 35 million wait, and the council's has its records on disk. That one had stopped at an invariant, since it never issued its commits. | They assert nothing. |
