@@ -29,26 +29,20 @@ type Sealed struct {
 	series *Series
 }
 
-// An entry locates a record in a table. It has no pointers, and sorts mostly without a look at the table.
-type entry struct {
-	prefix        index.Prefix
-	chunk, offset uint32
-}
-
 // Volumes encodes the lasting records, and apart from them the kept hashes and the
 // serial records. The bytes depend only on what was put and kept, not on the order.
 // It may run beside any other call.
 func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 	kept := slices.Clone(s.table.kept)
 	slices.SortFunc(kept, compareHashes)
-	var few []entry
-	many := make([]entry, 0, s.table.count)
+	var few []index.Tag
+	many := make([]index.Tag, 0, s.table.count)
 	for number, chunk := range s.table.chunks {
 		for rest := chunk; len(rest) > 0; {
-			e := entry{chunk: uint32(number), offset: uint32(len(chunk) - len(rest))}
+			e := index.Tag{Place: uint64(number)<<32 | uint64(len(chunk)-len(rest))}
 			var key []byte
 			key, _, rest, _ = index.Cut(rest)
-			e.prefix = index.PrefixOf(key)
+			e.Prefix = index.PrefixOf(key)
 			if s.series.serial(key) {
 				many = append(many, e)
 			} else {
@@ -59,23 +53,19 @@ func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 	return s.table.bind(nil, few), s.table.bind(slices.Compact(kept), many)
 }
 
-// cut returns an entry's record, and the size that it has before it is packed.
-func (t *table) cut(e entry) (key, value []byte, size int) {
-	from := t.chunks[e.chunk][e.offset:]
+// cut returns the record at a place, which is a chunk's number and an offset, and the size that it has before it is packed.
+func (t *table) cut(place uint64) (key, value []byte, size int) {
+	from := t.chunks[place>>32][uint32(place):]
 	key, value, rest, _ := index.Cut(from)
 	return key, value, len(from) - len(rest)
 }
 
 // bind encodes hashes and then records, in order, starting another volume whenever one
 // would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
-func (t *table) bind(kept []Hash, entries []entry) [][]byte {
-	slices.SortFunc(entries, func(a, b entry) int {
-		if order := a.prefix.Compare(b.prefix); order != 0 {
-			return order
-		}
-		first, _, _ := t.cut(a)
-		second, _, _ := t.cut(b)
-		return bytes.Compare(first, second)
+func (t *table) bind(kept []Hash, entries []index.Tag) [][]byte {
+	index.Sort(entries, make([]index.Tag, len(entries)), func(place uint64) []byte {
+		key, _, _ := t.cut(place)
+		return key
 	})
 	var volumes [][]byte
 	for len(kept)+len(entries) > 0 {
@@ -88,7 +78,7 @@ func (t *table) bind(kept []Hash, entries []entry) [][]byte {
 		kept = kept[hashes:]
 		var packer index.Packer
 		for size := len(volume); len(kept) == 0 && len(entries) > 0; entries = entries[1:] {
-			key, value, more := t.cut(entries[0])
+			key, value, more := t.cut(entries[0].Place)
 			if size+more > volumeSize && size > headerSize {
 				break
 			}

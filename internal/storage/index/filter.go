@@ -37,13 +37,13 @@ func (p *probe) set(filter []byte) {
 	}
 }
 
+// in has no branch, since half of a line's bits are set, and no processor could guess which.
 func (p *probe) in(line []byte) bool {
-	for _, bit := range p.bits {
-		if line[bit/8]&(1<<(bit%8)) == 0 {
-			return false
-		}
+	all := byte(1)
+	for _, bit := range &p.bits {
+		all &= line[bit/8] >> (bit % 8)
 	}
-	return true
+	return all != 0
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

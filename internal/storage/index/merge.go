@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"container/heap"
 	"fmt"
 )
 
@@ -18,7 +17,9 @@ func merge(sources []source, emit func(key, value []byte) error) error {
 			waiting = append(waiting, c)
 		}
 	}
-	heap.Init(&waiting)
+	for i := len(waiting)/2 - 1; i >= 0; i-- {
+		waiting.sink(i)
+	}
 	for len(waiting) > 0 {
 		c := waiting[0]
 		if err := emit(c.key, c.value); err != nil {
@@ -27,11 +28,11 @@ func merge(sources []source, emit func(key, value []byte) error) error {
 		switch more, err := c.advance(); {
 		case err != nil:
 			return err
-		case more:
-			heap.Fix(&waiting, 0)
-		default:
-			heap.Pop(&waiting)
+		case !more:
+			waiting[0] = waiting[len(waiting)-1]
+			waiting = waiting[:len(waiting)-1]
 		}
+		waiting.sink(0)
 	}
 	return nil
 }
@@ -61,23 +62,26 @@ func (c *cursor) advance() (more bool, err error) {
 	return true, nil
 }
 
-// cursors implements heap.Interface.
-type cursors []*cursor
-
-func (h cursors) Len() int      { return len(h) }
-func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
-
-func (h cursors) Less(i, j int) bool {
-	order := h[i].prefix.Compare(h[j].prefix)
+func (c *cursor) before(other *cursor) bool {
+	order := c.prefix.Compare(other.prefix)
 	if order == 0 {
-		order = bytes.Compare(h[i].key, h[j].key)
+		order = bytes.Compare(c.key, other.key)
 	}
-	return order < 0 || (order == 0 && h[i].rank > h[j].rank)
+	return order < 0 || (order == 0 && c.rank > other.rank)
 }
 
-func (h *cursors) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// cursors is a heap. It is mended for every record, which container/heap would do through an interface.
+type cursors []*cursor
+
+func (h cursors) sink(i int) {
+	for child := 2*i + 1; child < len(h); child = 2*i + 1 {
+		if child+1 < len(h) && h[child+1].before(h[child]) {
+			child++
+		}
+		if !h[child].before(h[i]) {
+			return
+		}
+		h[i], h[child] = h[child], h[i]
+		i = child
+	}
 }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"runtime/debug"
 	"slices"
 	"sort"
@@ -10,42 +9,40 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A question is one of many keys that are asked about together.
-type question struct {
-	prefix Prefix
-	probe  probe
-	number int32 // among the keys
-	line   int   // where its line is in the filters of the run at hand
+// questions are many keys that are asked about together. A tag's place is its key's number.
+type questions struct {
+	keys        []byte
+	keySize     int
+	tags, spare []Tag
+	// These are in the order of the tags. Lines says where each key's line is in the filters of the run at hand.
+	probes []probe
+	lines  []int
 }
 
-var questionPool = sync.Pool{New: func() any { return new([]question) }}
+func (q *questions) key(number uint64) []byte { return q.keys[int(number)*q.keySize:][:q.keySize] }
+
+var questionPool = sync.Pool{New: func() any { return new(questions) }}
 
 // MayHave sets maybe[i] unless the index surely lacks the key with that number. The keys all have one size, and lie end to end.
 // It asks only the filters, one run at a time, so that many lines are on their way from memory at once.
 func (x *Index) MayHave(keys []byte, keySize int, maybe []bool) error {
-	pooled := questionPool.Get().(*[]question)
-	defer questionPool.Put(pooled)
-	keyOf := func(q *question) []byte { return keys[int(q.number)*keySize:][:keySize] }
-	questions := (*pooled)[:0]
+	q := questionPool.Get().(*questions)
+	defer questionPool.Put(q)
+	*q = questions{keys: keys, keySize: keySize, tags: q.tags[:0], spare: slices.Grow(q.spare, len(maybe)), probes: q.probes[:0], lines: q.lines}
 	for i := range maybe {
-		if q := (question{number: int32(i)}); !maybe[i] {
-			q.prefix = PrefixOf(keyOf(&q))
-			q.probe = newProbe(xxhash.Sum64(keyOf(&q)))
-			questions = append(questions, q)
+		if !maybe[i] {
+			q.tags = append(q.tags, Tag{Prefix: PrefixOf(q.key(uint64(i))), Place: uint64(i)})
 		}
 	}
-	*pooled = questions
-	slices.SortFunc(questions, func(a, b question) int {
-		if order := a.prefix.Compare(b.prefix); order != 0 {
-			return order
-		}
-		return bytes.Compare(keyOf(&a), keyOf(&b))
-	})
+	Sort(q.tags, q.spare[:len(maybe)], q.key)
+	for _, tag := range q.tags {
+		q.probes = append(q.probes, newProbe(xxhash.Sum64(q.key(tag.Place))))
+	}
 
 	x.mu.RLock()
 	err := x.err
 	for i := 0; i < len(x.runs) && err == nil; i++ {
-		err = x.runs[i].screen(questions, keyOf, maybe)
+		err = x.runs[i].screen(q, maybe)
 	}
 	x.mu.RUnlock()
 	if err != nil {
@@ -57,37 +54,36 @@ func (x *Index) MayHave(keys []byte, keySize int, maybe []bool) error {
 }
 
 // screen asks the run's filters about keys that are in order.
-func (r *run) screen(questions []question, keyOf func(*question) []byte, maybe []bool) (err error) {
+func (r *run) screen(q *questions, maybe []bool) (err error) {
+	q.lines = q.lines[:0]
 	g := 0
-	for i := range questions {
-		q := &questions[i]
-		if g < len(r.groups) && r.groups[g].endsBefore(q.prefix, keyOf(q)) {
-			later := r.groups[g+1:]
-			g += 1 + sort.Search(len(later), func(j int) bool { return !later[j].endsBefore(q.prefix, keyOf(q)) })
+	for i, tag := range q.tags {
+		if g < len(r.groups) && r.groups[g].prefix.Compare(tag.Prefix) <= 0 {
+			later := r.groups[g:]
+			g += sort.Search(len(later), func(j int) bool { return !later[j].endsBefore(tag.Prefix, q.key(tag.Place)) })
 		}
 		if g == len(r.groups) {
-			questions = questions[:i]
 			break
 		}
-		q.line = g*filterSize + q.probe.line
+		q.lines = append(q.lines, g*filterSize+q.probes[i].line)
 	}
 
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer r.catchFault(&err)
 	const atOnce = 32
 	var lines [atOnce][lineSize]byte
-	for some := range slices.Chunk(questions, atOnce) {
-		for i := range some {
-			lines[i] = [lineSize]byte(r.filters.Bytes[some[i].line:])
+	for first := 0; first < len(q.lines); first += atOnce {
+		some := q.lines[first:min(first+atOnce, len(q.lines))]
+		for i, offset := range some {
+			lines[i] = [lineSize]byte(r.filters.Bytes[offset:])
 		}
-		for i := range some {
-			q := &some[i]
-			line, err := r.verifyLine(q.line, lines[i][:])
+		for i, offset := range some {
+			line, err := r.verifyLine(offset, lines[i][:])
 			if err != nil {
 				return err
 			}
-			if q.probe.in(line) {
-				maybe[q.number] = true
+			if q.probes[first+i].in(line) {
+				maybe[q.tags[first+i].Place] = true
 			}
 		}
 	}
