@@ -71,7 +71,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	maybeSaved := s.records.MayHave(a.batch.keys, shortKeySize)
-	s.screenSides(a.batch.Rows)
+	s.screenSides(a.batch.sides)
 	for i := range count {
 		if a.batch.Rows[i].OneSided() {
 			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i, maybeSaved[i])

@@ -19,6 +19,7 @@ type Prepared struct {
 	net      *protocol.Network // any that has all the batch's names
 	keys     []byte            // each row's short key, end to end
 	pageSums []protocol.Hash
+	sides    sideHashes
 
 	bundleLeaves func() [][]protocol.Hash // works them out at its first call
 
@@ -50,6 +51,7 @@ func Prepare(net *protocol.Network, data []byte) (*Prepared, error) {
 		key := shortKeyOf(p.Rows[row].TradeDate, hash)
 		p.keys = append(p.keys, key[:]...)
 	}
+	p.sides = hashSides(p.Rows)
 	p.pageSums = make([]protocol.Hash, len(p.pageOffsets)-1)
 	hashes.Sum(p.pageSums, nil, func(page int) []byte { return data[p.pageOffsets[page]:p.pageOffsets[page+1]] })
 	p.bundleLeaves = sync.OnceValue(func() [][]protocol.Hash { return p.leavesOf(net, p.Bundles) })

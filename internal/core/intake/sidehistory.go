@@ -62,59 +62,70 @@ func trailOf(row *Row) *sideTrail {
 	return &sideTrail{short: shortSideKey(row.TradeDate, id), slot: slotOf(row)}
 }
 
-// screenedSides has the trails of the one-sided rows of the batch that is being answered. Its buffers serve the next batch too.
+// sideHashes has what can be worked out of a batch's one-sided rows before it is ordered.
+type sideHashes struct {
+	slots []place
+	keys  []byte // their short keys, end to end
+}
+
+func hashSides(rows []Row) (h sideHashes) {
+	var sides []*Row
+	for i := range rows {
+		if rows[i].OneSided() {
+			sides = append(slices.Grow(sides, len(rows)-i), &rows[i])
+		}
+	}
+	if len(sides) == 0 {
+		return h
+	}
+	var text []byte
+	sums := make([]protocol.Hash, 2*len(sides))
+	hashes.Sum(sums, nil, func(i int) []byte {
+		text = sides[i/2].appendIdentity(text[:0])
+		if i%2 == 1 {
+			text = sides[i/2].appendOwnName(text)
+		}
+		return text
+	})
+	h = sideHashes{slots: make([]place, len(sides)), keys: make([]byte, 0, len(sides)*shortKeySize)}
+	for i, side := range sides {
+		key := shortSideKey(side.TradeDate, sums[2*i+1])
+		h.slots[i] = place(sums[2*i][:])
+		h.keys = append(h.keys, key[:]...)
+	}
+	return h
+}
+
+// screenedSides is what is known of the one-sided rows of the batch that is being answered.
 type screenedSides struct {
-	trails []sideTrail
-	next   int
+	sideHashes
+	maybeSeen []bool
+	next      int
+	trail     sideTrail
 	// indexed has the short keys that this batch has put in the index.
 	indexed map[shortKey]struct{}
 	// relied says that the batch is the only copy of a side.
-	relied bool
-
-	text, keys, scratch []byte
-	messages            [][]byte
-	sums                []protocol.Hash
+	relied  bool
+	scratch []byte
 }
 
-// screenSides hashes a batch's one-sided rows together, and asks the records about them all at once.
-func (s *Shard) screenSides(rows []Row) {
+// screenSides asks the records about all of a batch's one-sided rows at once.
+func (s *Shard) screenSides(h sideHashes) {
 	c := &s.matching.screened
-	*c = screenedSides{trails: c.trails[:0], indexed: c.indexed, text: c.text[:0], keys: c.keys[:0], scratch: c.scratch, messages: c.messages[:0], sums: c.sums[:0]}
-	for i := range rows {
-		if row := &rows[i]; row.OneSided() {
-			start := len(c.text)
-			identity := row.appendIdentity(c.text)
-			c.text = row.appendOwnName(identity)
-			c.messages = append(c.messages, identity[start:], c.text[start:])
-		}
-	}
-	if len(c.messages) == 0 {
-		return
-	}
-	clear(c.indexed)
-	c.sums = slices.Grow(c.sums, len(c.messages))[:len(c.messages)]
-	hashes.SumAll(c.sums, c.messages)
-	for i := range rows {
-		if rows[i].OneSided() {
-			sums := c.sums[2*len(c.trails):]
-			trail := sideTrail{slot: place(sums[0][:]), short: shortSideKey(rows[i].TradeDate, sums[1])}
-			c.trails = append(c.trails, trail)
-			c.keys = append(c.keys, trail.short[:]...)
-		}
-	}
-	for i, maybe := range s.records.MayHave(c.keys, shortKeySize) {
-		c.trails[i].unseen = !maybe
+	*c = screenedSides{sideHashes: h, indexed: c.indexed, scratch: c.scratch}
+	if len(h.slots) > 0 {
+		clear(c.indexed)
+		c.maybeSeen = s.records.MayHave(h.keys, shortKeySize)
 	}
 }
 
 // nextTrail returns the trail of the batch's next one-sided row.
 func (c *screenedSides) nextTrail(unsaved bool) *sideTrail {
-	trail := &c.trails[c.next]
+	short := shortKey(c.keys[c.next*shortKeySize:])
+	_, indexed := c.indexed[short]
+	c.trail = sideTrail{short: short, slot: c.slots[c.next], unseen: !c.maybeSeen[c.next] && !indexed, unsaved: unsaved}
 	c.next++
-	_, indexed := c.indexed[trail.short]
-	trail.unseen = trail.unseen && !indexed
-	trail.unsaved = unsaved
-	return trail
+	return &c.trail
 }
 
 // A sideHistory is what the records have of a side.

@@ -306,3 +306,15 @@ func TestCancellationsAndModificationsHaveTotals(t *testing.T) {
 		story.Want(t, "the outcome", w.Status(o).Reason, protocol.Cancelled)
 	}
 }
+
+func TestTheDefaultTotalOfSidesHoldsSixMillionAndEverybodysPortion(t *testing.T) {
+	net := newMarket().net
+	d := net.SideDivision(0)
+	story.Want(t, "that there is room for the last, from a sender of half", min(d.Room(6_000_000, 3_000_000), net.SideLimit()-3_000_000) > 0, true)
+	story.Want(t, "that all can have no more than the total", d.Common+marketMembers*d.Portion <= net.SideTotal, true)
+
+	net = newMarket(func(g *protocol.Genesis) { g.Weights = map[string]int64{g.Members[0].Name: marketMembers} }).net
+	league := d.Common + 12*net.SideDivision(1).Portion
+	story.Want(t, "that a league leaves the largest member a million", net.SideDivision(0).Room(league, 0) > 1_000_000, true)
+	story.Want(t, "that it leaves any other a thousand", net.SideDivision(13).Room(league, 0) > 1_000, true)
+}
