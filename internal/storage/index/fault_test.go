@@ -48,7 +48,7 @@ func TestABugInReadingAFilterIsNotCalledDamage(t *testing.T) {
 	for name, bug := range map[string]func() error{
 		"a group that is not there": func() error { _, err := x.runs[0].mayHold(1<<20, new(probe)); return err },
 		"a line that is not there": func() error {
-			return x.runs[0].screen([]question{{probe: probe{line: 1 << 20}}}, func(*question) []byte { return nil }, nil)
+			return x.runs[0].screen(&questions{tags: make([]Tag, 1), probes: []probe{{line: 1 << 20}}}, nil)
 		},
 	} {
 		func() {
