@@ -32,3 +32,26 @@ The [lone lock](bugs/log-lone-lock-doubles-the-wait.md)'s schedules reach 53 s, 
 `TestByzantineSchedulesOnATimelyNetworkEndInSeconds` plays the same adversary at a round trip of 30 ms with nothing lost, and with a Byzantine first proposer. Of 90 schedules on a fake clock, the median took 0.17 s and the worst 0.85.
 
 The guess was that a node should send its lock's prevotes at once, before a repair does. That is commit c60484a4. The median and the four worst were the same with it, so it was removed. No bound is proved.
+
+## Figures
+
+These are from `bench/distance.sh` on 32 cores, with 6 or 7 cycles of 2 s, in milliseconds. Every record passed `check`.
+By a mistake, the build that was measured never started the tempo's clock, so its batches were not paced at all. It shows the most that pacing can gain, and its price.
+
+| 40,000 a cycle | before | after |
+| --- | --- | --- |
+| no distance, three runs: acknowledgement median; p99 | 70–78; 141–165 | 32–35; 95–110 |
+| the same: worst finality; an authority's µs an obligation | 46–51; 41–45 | 41–52; 58–62 |
+| round trip of 30, one run beside the next: worst finality; acknowledgement p99 | 225; 300 (49ec826) | 224; 285 |
+| round trip of 150, one run: the same | 1,030; 1,400 (49ec826) | 836; 1,549 |
+| a margin storm at 30, one run: worst finality | 630 (49ec826) | 290 |
+
+Each change alone was measured by turning it off, with 600 obligations a cycle at a round trip of 150. Eleven clusters ran at once, which filled the host, so trust only the differences within a run.
+
+| three runs | median finality | acknowledgement median |
+| --- | --- | --- |
+| all changes | 1,057, 1,051, 970 | 935, 955, 823 |
+| without the longer holds | 1,218, 1,206, 1,053 | 876, 849, 805 |
+| without shares to all | 1,144, 1,045, 971 | 1,045, 1,028, 937 |
+
+At a round trip of 30 the holds showed no gain above the noise, and shares to all saved 11 to 21 ms.

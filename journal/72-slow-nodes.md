@@ -32,6 +32,20 @@ It now judges by the highest eighth, and clears a suspect only by its second wor
 
 It holds only in the group's first turn at a height, so a wrong judgement cannot stop the log. A node that never proposes would keep stale entries for ever, so it drops them after 5 s.
 
+## Figures
+
+Two authorities and a replica of each ledger were slow, at a round trip of 30 ms, with 600 obligations a cycle (`bench/distance.sh`). Each figure is a multiple of the same run's control, in three runs.
+Many clusters shared the host, which slowed the controls after the change, and the first one before it. That flatters those multiples. This is the first version, with the upper quartile.
+
+| | median finality before | after | acknowledgement p99 before | after |
+| --- | --- | --- | --- | --- |
+| stopped 180 ms in 200 | 1.1, 1.9, 1.4 | 1.0, 1.2, 1.0 | 1.2, 5.0, 3.6 | 1.1, 1.4, 1.1 |
+| syncs of 100 ms | 1.8, 2.5, 2.5 | 1.3, 1.1, 1.4 | 1.1, 6.1, 4.7 | 1.2, 1.2, 1.1 |
+| 400 ms further each way | 2.9, 3.2, 3.5 | 1.2, 1.4, 1.1 | 1.9, 9.9, 6.5 | 1.3, 1.4, 1.0 |
+| 10% loss | 2.3, 3.0, 2.0 | 1.2, 1.6, 1.2 | 1.3, 12.3, 7.8 | 3.4, 2.2, 3.9 |
+
+In one run without distance, median finality was 31 ms in the control, and 50, 43, 54 and 60 in those four cases. Acknowledgement p99 was 128 ms, and 140, 136, 141 and 1,025.
+
 ## What is left
 
 - Workers are not timed. A slow worker of a quick authority keeps its members.
