@@ -72,6 +72,7 @@ The commit is the one that brought the choice in.
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |
+| [67 Waiting on disk](67-waiting-on-disk.md) | Memory has only the names of lots; portions first, and an excess takes turns | Rewriting lots; trying only portions; rejecting what misses its last turn (all reasoned) | 35 million wait in 15 MB |
 | [68 Limits for the real market](68-limits-for-the-real-market.md) | Shards count dated places until the last day; missed cycles hand on their room; a mandate judges twice | Attested counts; a bucket that quiet cycles fill; carrying what is over a mandate |
 
 ## Bugs
