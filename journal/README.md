@@ -70,6 +70,7 @@ The commit is the one that brought the choice in.
 | [61 Founding](61-founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
 | [62 Members' files](62-members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
+| [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; a busy process holds members around a cut-off | Holding them at every cut-off; one room for all calls (both reasoned) | A flood of reservations makes finality 1.1 times as long, where it made it 13 | ce962d78 |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |
 | [67 Waiting on disk](67-waiting-on-disk.md) | Memory has only the names of lots; portions first, and an excess takes turns | Rewriting lots; trying only portions; rejecting what misses its last turn (all reasoned) | 35 million wait in 15 MB |
@@ -119,3 +120,4 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
+| [What one message can cost](runs/message-costs.md) | Estimates of processor time, memory and disk, and the tests of each limit |
