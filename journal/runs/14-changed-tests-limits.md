@@ -11,3 +11,4 @@
 | council: `TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` | It covers only undated obligations, and is renamed. | **It is weaker.** The dated half of its claim [no longer holds](../68-limits-for-the-real-market.md#what-it-costs). |
 | protocol's vectors, the cast, and hostile's test of every total | They state the former limits. | They are unchanged in effect. |
 | layout: `TestNoMetricHasALabelForAMember` | It lists the label `total`. | Its values are the names of three rules. |
+| faults: `TestManyDaysWithEveryFeature` | It failed when a mandate's pace put off a trade after missed cycles. It now allows that, only where the rule does. | Every other trade must be acknowledged, and the books are as exact. A second reader has yet to check this. |
