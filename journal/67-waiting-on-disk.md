@@ -49,7 +49,7 @@ Each change by itself:
 - A byte for each rejected row, and not eight, took a suspension of 2.5 million from 40 MiB to 24.
 - Finding the ends of trails on disk was 4.6 of about 22 processor-seconds after the cuts, in a profile with 380,000 failing. The old benchmark hid that, since its records were in a map. It is now done before the cut.
 
-The 16 s are far above the floor, which is decoding 250 MB twice. Entry 52 had 2.4 s, with lots in memory and one date to a page. The difference has not been profiled.
+The 16 s are far above the floor, which is decoding 250 MB twice. Entry 52 had 2.4 s, with lots in memory and one date to a page. In a profile at a tenth of the size, nearly all of it is the index, which takes tens of microseconds for each record, mostly in `run.directory`.
 
 ## What failed, and what is left
 
