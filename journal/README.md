@@ -70,6 +70,7 @@ The commit is the one that brought the choice in.
 | [61 Founding](61-founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
 | [62 Members' files](62-members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
+| [65 Flat sides](65-flat-sides.md) | A side stays in its batch; tables without pointers, in pages that are written once | Queues on disk; pairs without a seal; freeing all expired room at a cut (all reasoned) | A waiting side takes 93 bytes, and took 1 KB; a matched trade takes 313 on disk, and took 890 | |
 | [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; a busy process holds members around a cut-off | Holding them at every cut-off; one room for all calls (both reasoned) | A flood of reservations makes finality 1.1 times as long, where it made it 13 | ce962d78 |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |

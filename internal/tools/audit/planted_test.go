@@ -65,7 +65,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is acknowledged with terms on which its sides do not agree": {
 			{"../../core/intake/unmatched.go", "near && (best", "(near || true) && (best"},
 			{"../../core/intake/unmatched.go", "if !byCash {", "if true {"},
-			{"../../core/intake/matching.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
+			{"../../core/intake/pairs.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
 		},
 		"is rejected as cancelled, and was not": {
 			{"../../core/intake/matching.go", "case s.requested(&earlier.trade, row.Side.From.Other()):", "case true:"},
