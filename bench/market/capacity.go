@@ -149,7 +149,8 @@ func (s *capacitySearch) climb(rate float64) (f flight, err error) {
 	}
 	size, err := sizeOfFiles(filepath.Join(clusterDir, "authority-3*", "data"))
 	f.diskBytes = float64(size) / float64(result.Obligations)
-	fmt.Printf("%d rows; finality at worst %.0f ms; the driver was late by %.0f ms at p99\n", result.Rows, result.Finality.WorstMs, result.Lateness.P99Ms)
+	fmt.Printf("%d rows; finality at worst %.0f ms; the driver was late by %.0f ms at p99, and spent %.2f µs a row (0 if it does not say)\n",
+		result.Rows, result.Finality.WorstMs, result.Lateness.P99Ms, result.DriverMicrosPerRow)
 	return f, err
 }
 

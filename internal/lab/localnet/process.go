@@ -127,6 +127,12 @@ func (c *Cluster) Running() []protocol.NodeID {
 // Usage returns what a node's own process has used.
 func (c *Cluster) Usage(id protocol.NodeID) Usage { return c.own(id).usage() }
 
+// OwnCPU returns the processor time that the calling process has used.
+func OwnCPU() time.Duration {
+	cpu, _ := measure(os.Getpid())
+	return cpu
+}
+
 func (n *node) usage() Usage {
 	n.usageMu.Lock()
 	defer n.usageMu.Unlock()

@@ -379,7 +379,9 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 			reading.Go(func() { r.read(readsWanted, number) })
 		}
 	}
+	ownBefore := localnet.OwnCPU()
 	err := r.play(playing)
+	playingCPU := localnet.OwnCPU() - ownBefore
 	r.listUnknown()
 	if err == nil {
 		err = r.awaitSettlement(playing)
@@ -442,6 +444,7 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	}
 	result := r.result(rec, before, after)
 	result.Feeds = feedFigures
+	result.DriverMicrosPerRow = float64(playingCPU.Microseconds()) / float64(max(len(r.share), 1))
 	return result, err
 }
 

@@ -22,6 +22,8 @@ type Result struct {
 	// Lateness is by how much calls left later than the replay's pace had them. It is part of the wait for
 	// acknowledgements, and if it is large then the drivers were measured and not the cluster.
 	Lateness workload.Spread `json:"driver_lateness"`
+	// DriverMicrosPerRow is the processor time of the replay and its SDK while it played.
+	DriverMicrosPerRow float64 `json:"driver_cpu_us_per_row"`
 	// Feeds is nil unless feeds were attached.
 	Feeds *FeedFigures `json:"feeds,omitempty"`
 	// Processes is empty unless the cluster was local.
