@@ -31,12 +31,12 @@ type submitter interface {
 // A consignment is rows that go to the cluster in one call of the SDK.
 type consignment struct {
 	submitter submitter
-	rows      []signed
+	rows      []*signed
 }
 
 // consign divides the rows that have fallen due among those who send them. Each client sends the rows in which its members are that party.
 // Without separate clients, all the rows go together.
-func (r *replay) consign(rows []signed, call int, by protocol.Party) (consignments []consignment) {
+func (r *replay) consign(rows []*signed, call int, by protocol.Party) (consignments []consignment) {
 	if len(r.senders) == 0 && len(rows) > 0 {
 		return []consignment{{submitter: r.submitter(call), rows: rows}}
 	}

@@ -10,9 +10,9 @@ import (
 func TestEveryRowGoesThroughOneClientOfItsBuyer(t *testing.T) {
 	w := messy(t)
 	members := len(w.Members)
-	rows := make([]signed, len(w.Trades))
+	rows := make([]*signed, len(w.Trades))
 	for i := range rows {
-		rows[i].index = int32(i)
+		rows[i] = &signed{index: int32(i)}
 	}
 	for _, clients := range []int{1, 3, members, 2*members + 1} {
 		r := &replay{Stage: Stage{w: w, members: make([]*client.Handle, members)}}

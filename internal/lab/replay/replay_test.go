@@ -56,7 +56,7 @@ func TestRowsAreGoodUnlessTheWorkloadSaysOtherwise(t *testing.T) {
 	reasons := map[protocol.Reason]bool{}
 	for i := range w.Trades {
 		reason := protocol.BadAmount
-		if o, carriable := r.obligation(&rows[i]); carriable {
+		if o, carriable := r.obligation(rows[i]); carriable {
 			reason = r.Network.CheckObligations([]protocol.Obligation{o})[0]
 		}
 		reasons[reason] = true

@@ -52,17 +52,17 @@ func (r *replay) signSides(row *signed, o *protocol.Obligation) (err error) {
 }
 
 // takeApart separates the rows that go as two sides from the rest.
-func takeApart(rows []signed) (apart, rest []signed) {
+func takeApart(rows []*signed) (apart, rest []*signed) {
 	for i, row := range rows {
 		if row.apart {
 			apart = append(slices.Grow(apart, len(rows)-i), row)
 		}
 	}
-	return apart, slices.DeleteFunc(rows, func(row signed) bool { return row.apart })
+	return apart, slices.DeleteFunc(rows, func(row *signed) bool { return row.apart })
 }
 
 // submitSides sends both sides of some rows until each row has its answer, which comes with whichever side is ordered later.
-func (r *replay) submitSides(ctx context.Context, rows []signed, call int, dueMs float64, answered *step) error {
+func (r *replay) submitSides(ctx context.Context, rows []*signed, call int, dueMs float64, answered *step) error {
 	r.mu.Lock()
 	r.lateMs = append(r.lateMs, r.clock.now()-dueMs)
 	r.mu.Unlock()
@@ -70,7 +70,7 @@ func (r *replay) submitSides(ctx context.Context, rows []signed, call int, dueMs
 		if err := r.sendSides(ctx, rows, call, answered); err != nil {
 			return err
 		}
-		rows = slices.DeleteFunc(rows, func(row signed) bool { return r.rows[row.index].Answer != workload.Unanswered })
+		rows = slices.DeleteFunc(rows, func(row *signed) bool { return r.rows[row.index].Answer != workload.Unanswered })
 		if len(rows) == 0 {
 			return nil
 		}
@@ -81,7 +81,7 @@ func (r *replay) submitSides(ctx context.Context, rows []signed, call int, dueMs
 }
 
 // sendSides sends each side once. No call of the SDK has both sides of a row.
-func (r *replay) sendSides(ctx context.Context, rows []signed, call int, answered *step) error {
+func (r *replay) sendSides(ctx context.Context, rows []*signed, call int, answered *step) error {
 	var mu sync.Mutex // Both sides of a row may bring its answer.
 	var calls errgroup.Group
 	for i, from := range parties {
@@ -96,7 +96,7 @@ func (r *replay) sendSides(ctx context.Context, rows []signed, call int, answere
 				defer drafts.Put(draft)
 				sides := *draft
 				for j := range c.rows {
-					o, _ := r.obligation(&c.rows[j])
+					o, _ := r.obligation(c.rows[j])
 					sides[j] = sideOf(&o, from)
 				}
 				answers, err := c.submitter.Submit(ctx, sides...)

@@ -108,8 +108,8 @@ func (r *replay) startSigning(ctx context.Context) error {
 }
 
 // take returns the next n rows, of which there must be as many left, once they are signed.
-func (s *signer) take(ctx context.Context, n int) ([]signed, error) {
-	rows := make([]signed, 0, n)
+func (s *signer) take(ctx context.Context, n int) ([]*signed, error) {
+	rows := make([]*signed, 0, n)
 	for len(rows) < n {
 		if len(s.left) == 0 {
 			next, ok := <-s.sheets
@@ -123,7 +123,9 @@ func (s *signer) take(ctx context.Context, n int) ([]signed, error) {
 			s.left = next.rows
 		}
 		some := min(n-len(rows), len(s.left))
-		rows = append(rows, s.left[:some]...)
+		for i := range some {
+			rows = append(rows, &s.left[i])
+		}
 		s.left = s.left[some:]
 	}
 	return rows, nil

@@ -104,12 +104,12 @@ func newDraft(rows int) *[]protocol.Obligation {
 }
 
 // submit makes a call that the pace has put at dueMs.
-func (r *replay) submit(ctx context.Context, submitter submitter, rows []signed, dueMs float64, answered *step) error {
+func (r *replay) submit(ctx context.Context, submitter submitter, rows []*signed, dueMs float64, answered *step) error {
 	draft := newDraft(len(rows))
 	defer drafts.Put(draft)
 	obligations, sent := (*draft)[:0], make([]int32, 0, len(rows))
 	for i := range rows {
-		if o, carriable := r.obligation(&rows[i]); carriable {
+		if o, carriable := r.obligation(rows[i]); carriable {
 			obligations = append(obligations, o)
 			sent = append(sent, rows[i].index)
 		} else {

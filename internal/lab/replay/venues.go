@@ -120,21 +120,21 @@ func (r *replay) giveMandates(ctx context.Context) error {
 
 // consignToVenues takes the rows that come through venues out of those that have fallen due, and returns the rest too.
 // A row whose signature is to be damaged goes in a bundle by itself, since a bundle has one signature for all its rows.
-func (r *replay) consignToVenues(rows []signed) (consignments []consignment, rest []signed) {
+func (r *replay) consignToVenues(rows []*signed) (consignments []consignment, rest []*signed) {
 	if len(r.venues) == 0 {
 		return nil, rows
 	}
-	byVenue := make([][]signed, len(r.venues))
+	byVenue := make([][]*signed, len(r.venues))
 	for _, row := range rows {
 		t := &r.w.Trades[row.index]
 		switch venue := r.venueOf(t); {
 		case venue == noVenue:
 			rest = append(rest, row)
 		case t.BadSignature:
-			consignments = append(consignments, consignment{submitter: damagingVenue{venue: r.venues[venue].member}, rows: []signed{row}})
+			consignments = append(consignments, consignment{submitter: damagingVenue{venue: r.venues[venue].member}, rows: []*signed{row}})
 		default:
 			if byVenue[venue] == nil {
-				byVenue[venue] = make([]signed, 0, len(rows)/len(r.venues)*9/8)
+				byVenue[venue] = make([]*signed, 0, len(rows)/len(r.venues)*9/8)
 			}
 			byVenue[venue] = append(byVenue[venue], row)
 		}
