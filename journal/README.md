@@ -70,6 +70,7 @@ The commit is the one that brought the choice in.
 | [61 Founding](61-founding.md) | A mark that one start spends; a node is empty until it is caught up | Empty means no blocks; exiting at a fork (both reasoned) | With the volumes back, the old code stayed stalled in 6 runs of 7. | fa384b8 |
 | [62 Members' files](62-members-files.md) | One reader for text and tables; a column is honoured or refused; a status carries the saved terms | Dropping unknown columns; refusing every unended line; reading rounded numbers (all reasoned) | What is ambiguous stops with its line and cause |
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
+| [64 Packed rows](64-packed-rows.md) | Whoever checks a batch prepares it for the shard; the SDK packs rows in the same wire format | A numbered format for calls (reasoned) | The shard keeps 0.5 µs a row; the cluster missed its targets |
 | [65 Flat sides](65-flat-sides.md) | A side stays in its batch; tables without pointers, in pages that are written once | Queues on disk; pairs without a seal; freeing all expired room at a cut (all reasoned) | A waiting side takes 93 bytes, and took 1 KB; a matched trade takes 313 on disk, and took 890 | |
 | [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; a busy process holds members around a cut-off | Holding them at every cut-off; one room for all calls (both reasoned) | A flood of reservations makes finality 1.1 times as long, where it made it 13 | ce962d78 |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
@@ -100,6 +101,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [Tests that were changed with the fixes](runs/changed-tests-correctness.md) | The same for the changes since bfd13bc |
 | [Tests that were changed with the limits](runs/14-changed-tests-limits.md) | The same for the limits of version 2 |
+| [Tests that were changed with packed rows](runs/14-changed-tests-packed-rows.md) | Only their calls changed |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
 | [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
 | [Review: Byzantine nodes](runs/review-byzantine-nodes.md) | An attempt to exhaust honest nodes from the position of their peers |
