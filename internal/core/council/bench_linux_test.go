@@ -3,13 +3,12 @@ package council
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -18,13 +17,14 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/books"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/hostilebook"
 	"korvane.example/korvane/protocol"
 )
 
 // batchRows is how many obligations each shard saves in each block of a benchmark.
-const batchRows = 1000
+const batchRows = books.BatchRows
 
 // A streamedBook makes any batch of its obligations on demand, so a benchmark need not hold them.
 type streamedBook struct {
@@ -32,132 +32,12 @@ type streamedBook struct {
 	batch        func(number int) []netting.Obligation
 }
 
-// zipf returns a function that draws a number below n, of which the lowest are by far the most common.
-func zipf(n int, skew float64) func(*rand.Rand) int {
-	cumulative, total := make([]float64, n), 0.0
-	for i := range cumulative {
-		total += math.Pow(float64(i+1), -skew)
-		cumulative[i] = total
-	}
-	const buckets = 1 << 16
-	starts := make([]int32, buckets+1)
-	for b := range starts {
-		starts[b] = int32(min(n-1, sort.SearchFloat64s(cumulative, total*float64(b)/buckets)))
-	}
-	return func(dice *rand.Rand) int {
-		x := dice.Float64()
-		low, high := starts[int(x*buckets)], starts[int(x*buckets)+1]
-		return int(low) + sort.SearchFloat64s(cumulative[low:high], x*total)
-	}
+func sharded(s books.Stream, shards int) streamedBook {
+	return streamedBook{rows: s.Rows, shards: shards, batch: s.Batch}
 }
 
-// unevenBook has round lots with a long tail. Its largest dealer, and its busiest security, have about a quarter of the trades.
 func unevenBook(rows, shards, members, securities int) streamedBook {
-	member, security := zipf(members, 1.3), zipf(securities, 1.3)
-	return streamedBook{rows: rows, shards: shards, batch: func(number int) []netting.Obligation {
-		dice, terms := rand.New(rand.NewPCG(1, uint64(number))), make([]netting.Obligation, batchRows)
-		for i := range terms {
-			buyer, seller, asset := member(dice), member(dice), 1+security(dice)
-			for seller == buyer {
-				seller = member(dice)
-			}
-			quantity := 100 * int64(1+math.Exp(2+1.3*dice.NormFloat64()))
-			price := 8000 + int64(asset*7919%4000) + dice.Int64N(100)
-			terms[i] = netting.Obligation{
-				Buyer: protocol.Member(buyer), Seller: protocol.Member(seller), Security: protocol.Asset(asset), Quantity: quantity, Cash: quantity * price,
-			}
-		}
-		return terms
-	}}
-}
-
-// A stagedMarket is shaped like that of "korvane generate --short 0.03". Its ordinary accounts are funded for all that they do.
-// Of the obligations that cannot settle, most are sales from empty accounts. The others are purchases by members
-// with no cash, chains that pass on what the first seller lacks, and three sales from a holding that covers any two.
-type stagedMarket struct {
-	members, securities int
-	member, security    func(*rand.Rand) int
-}
-
-// These are the roles of an account in one of the less traded securities. Any other number means ordinary.
-const (
-	emptyRole = iota
-	chainRole
-	partHoldingRole
-	roles = 8
-)
-
-func (m stagedMarket) traders() int { return m.members - m.members/100 }
-func (m stagedMarket) liquid() int  { return m.securities / 8 }
-
-func (m stagedMarket) role(member, security int) int {
-	if security <= m.liquid() {
-		return roles
-	}
-	return (member + security) % roles
-}
-
-func (m stagedMarket) batch(number int) []netting.Obligation {
-	dice, terms := rand.New(rand.NewPCG(1, uint64(number))), make([]netting.Obligation, 0, batchRows+2)
-	lot := func() int64 { return int64(min(100*math.Pow(1-dice.Float64(), -1/1.3), 1e6)) }
-	sell := func(seller, buyer, security int, quantity int64) {
-		price := 8000 + int64(security*7919%4000) + dice.Int64N(100)
-		terms = append(terms, netting.Obligation{
-			Buyer: protocol.Member(buyer), Seller: protocol.Member(seller), Security: protocol.Asset(security), Quantity: quantity, Cash: quantity * price,
-		})
-	}
-	ordinary := func(security, except int) int {
-		for {
-			if member := m.member(dice); member != except && m.role(member, security) > partHoldingRole {
-				return member
-			}
-		}
-	}
-	staged := func(security, role int) int {
-		member := dice.IntN(m.traders() - roles)
-		if role == emptyRole && dice.IntN(2) == 0 {
-			member = min(member, m.member(dice))
-		}
-		return member + (role+roles-m.role(member, security))%roles
-	}
-	for len(terms) < batchRows {
-		security, illiquid := 1+m.security(dice), 1+m.liquid()+dice.IntN(m.securities-m.liquid())
-		switch p := dice.Float64() / 0.028; {
-		case p >= 1:
-			seller := ordinary(security, -1)
-			sell(seller, ordinary(security, seller), security, lot())
-		case p < 0.1:
-			first, second, quantity := staged(illiquid, chainRole), staged(illiquid, chainRole), lot()
-			if first != second {
-				sell(first, second, illiquid, quantity)
-			}
-			sell(second, ordinary(illiquid, -1), illiquid, quantity)
-		case p < 0.2:
-			seller := staged(illiquid, partHoldingRole)
-			for range 3 {
-				sell(seller, ordinary(illiquid, -1), illiquid, lot())
-			}
-		case p < 0.28:
-			sell(ordinary(security, -1), m.traders()+dice.IntN(m.members-m.traders()), security, lot())
-		default:
-			sell(staged(illiquid, emptyRole), ordinary(illiquid, -1), illiquid, lot())
-		}
-	}
-	return terms[:batchRows]
-}
-
-func (m stagedMarket) funds(s streamedBook) funds {
-	held := s.open().Open(nil).Outflows()
-	for i, l := range held {
-		member, asset := int(l.Account.Member()), int(l.Account.Asset())
-		switch role := m.role(member, asset); {
-		case member >= m.traders() || role < partHoldingRole:
-			held[i].Amount = 0
-		case role == partHoldingRole:
-			held[i].Amount -= 50
-		}
-	}
-	return fundsOf(slices.DeleteFunc(held, func(l protocol.Leg) bool { return l.Amount == 0 }))
+	return sharded(books.Uneven(rows, members, securities), shards)
 }
 
 // hostileBook has one group of four members after another fill their limit of obligations with a pattern.
@@ -241,55 +121,6 @@ func (s streamedBook) leftOut(held funds) (c carried) {
 		c.notes = append(c.notes, note{})
 	}
 	return c
-}
-
-// A funding says what accounts hold. Each has a percentage of its net need, and a percentage of the gap between that and its gross outflow.
-type funding struct {
-	name                         string
-	ofCashNeed, ofSecuritiesNeed int64
-	ofGap                        int64
-	// failing is the percentage of the trades whose sellers then lack the securities.
-	failing int
-}
-
-func (f funding) funds(s streamedBook) funds {
-	rows := s.open()
-	book := rows.Open(nil)
-	held := book.Outflows()
-	nets, _ := book.Whole()
-	needs, failed := make([]int64, len(held)), make([]int64, len(held))
-	for i := range held {
-		for len(nets) > 0 && nets[0].Account < held[i].Account {
-			nets = nets[1:]
-		}
-		if len(nets) > 0 && nets[0].Account == held[i].Account {
-			needs[i] = max(0, -nets[0].Amount)
-		}
-		ofNeed := f.ofSecuritiesNeed
-		if held[i].Account.Asset() == protocol.Cash {
-			ofNeed = f.ofCashNeed
-		}
-		held[i].Amount = needs[i]*ofNeed/100 + (held[i].Amount-needs[i])*f.ofGap/100
-	}
-	dice, picks := rand.New(rand.NewPCG(2, 0)), make([]protocol.Leg, batchRows)
-	for left := s.rows / 100 * f.failing; left > 0; {
-		for i := range picks {
-			picks[i].Amount = int64(dice.IntN(s.rows))
-		}
-		parallel.Each(len(picks), func(i int) {
-			o := rows.Terms(int(picks[i].Amount))
-			index, _ := find(held, protocol.AccountOf(o.Seller, o.Security))
-			picks[i] = protocol.Leg{Account: protocol.Account(index), Amount: o.Quantity}
-		})
-		for _, pick := range picks {
-			if i := pick.Account; failed[i] < needs[i] && left > 0 {
-				failed[i] += pick.Amount
-				held[i].Amount = max(0, needs[i]-failed[i])
-				left--
-			}
-		}
-	}
-	return fundsOf(slices.DeleteFunc(held, func(l protocol.Leg) bool { return l.Amount == 0 }))
 }
 
 // peakGigabytes returns the most memory that the process has had since resetPeak.
@@ -394,23 +225,16 @@ func BenchmarkCutToLock(b *testing.B) {
 				}
 			}
 			b.Run("short", func(b *testing.B) {
-				m := stagedMarket{members: size.members, securities: size.securities, security: zipf(size.securities, 1.3)}
-				m.member = zipf(m.traders(), 1.3)
-				s := streamedBook{rows: size.rows, shards: size.shards, batch: m.batch}
-				held := m.funds(s)
+				short, fund := books.Short(size.rows, size.members, size.securities)
+				s, held := sharded(short, size.shards), funds(fund(short))
 				variants(b, s, held)
 				b.Run("carried", func(b *testing.B) { cutToLock(b, s, held, netting.DefaultLimits(), s.leftOut(held)) })
 			})
-			uneven := unevenBook(size.rows, size.shards, size.members, size.securities)
-			for _, f := range []funding{
-				{name: "funded", ofCashNeed: 100, ofSecuritiesNeed: 100},
-				{name: "fails", ofCashNeed: 100, ofSecuritiesNeed: 100, ofGap: 100, failing: 3},
-				{name: "lean", ofCashNeed: 100, ofSecuritiesNeed: 100, ofGap: 10, failing: 3},
-				{name: "ninety", ofCashNeed: 90, ofSecuritiesNeed: 90},
-				{name: "cash10", ofCashNeed: 10, ofSecuritiesNeed: 100},
-				{name: "nothing"},
-			} {
-				b.Run(f.name, func(b *testing.B) { variants(b, uneven, f.funds(uneven)) })
+			uneven, fundings := books.Uneven(size.rows, size.members, size.securities), maps.Clone(books.Fundings)
+			fundings["funded"] = books.Funding{OfCashNeed: 100, OfSecuritiesNeed: 100}
+			fundings["nothing"] = books.Funding{}
+			for _, name := range slices.Sorted(maps.Keys(fundings)) {
+				b.Run(name, func(b *testing.B) { variants(b, sharded(uneven, size.shards), funds(fundings[name].Funds(uneven))) })
 			}
 			for i, p := range hostilebook.All {
 				b.Run(fmt.Sprint("hostile", i), func(b *testing.B) {

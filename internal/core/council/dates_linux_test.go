@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/books"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/protocol"
@@ -23,7 +24,8 @@ var marketDivisor = flag.Int("divisor", 1, "by `what` to divide the sizes of Ben
 type calendar struct {
 	*Council
 	history *spilledRecords
-	market  stagedMarket
+	market  books.Stream
+	fund    func(books.Stream) netting.Funds
 	batches int
 	// afterOutage is how many more obligations than usual one cycle may then have.
 	afterOutage int
@@ -68,11 +70,11 @@ func (r *spilledRecords) spill() (bytes int) {
 
 // newCalendar has the default rules.
 func newCalendar(b *testing.B) *calendar {
-	c := &calendar{history: newSpilledRecords(b), market: stagedMarket{members: 600, securities: 3000, security: zipf(3000, 1.3)}}
-	c.market.member = zipf(c.market.traders(), 1.3)
+	c := &calendar{history: newSpilledRecords(b)}
+	c.market, c.fund = books.Short(0, calendarMembers, 3000)
 	net := cast.New(func(g *protocol.Genesis) {
 		g.Origin = cast.Today.Midnight().UnixMilli() - 1
-		for len(g.Members) < c.market.members {
+		for len(g.Members) < calendarMembers {
 			name := fmt.Sprint(len(g.Members))
 			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: cast.Key(name)})
 		}
@@ -84,10 +86,12 @@ func newCalendar(b *testing.B) *calendar {
 	return c
 }
 
+const calendarMembers = 600
+
 // rows returns the market's next obligations.
 func (c *calendar) rows(count int) (terms []netting.Obligation) {
 	for range count / batchRows {
-		terms = append(terms, c.market.batch(c.batches)...)
+		terms = append(terms, c.market.Batch(c.batches)...)
 		c.batches++
 	}
 	return terms
@@ -96,7 +100,7 @@ func (c *calendar) rows(count int) (terms []netting.Obligation) {
 // fundsFor funds the ordinary accounts for so many of the market's next obligations.
 func (c *calendar) fundsFor(count int) funds {
 	first := c.batches
-	return c.market.funds(streamedBook{rows: count, shards: 1, batch: func(number int) []netting.Obligation { return c.market.batch(first + number) }})
+	return funds(c.fund(books.Stream{Rows: count, Batch: func(number int) []netting.Obligation { return c.market.Batch(first + number) }}))
 }
 
 // settle plays a cycle that saves some obligations that take turns at some timings, and then some without.
@@ -225,8 +229,8 @@ func BenchmarkFullestBook(b *testing.B) {
 	for c.settled < cyclesPerDay-uint64(c.net.CarryCycles) {
 		c.settle(nil, nil, nil, nil)
 	}
-	for i := range c.market.members * protocol.MaxReservations / *marketDivisor {
-		maker := protocol.Member(i % c.market.members)
+	for i := range calendarMembers * protocol.MaxReservations / *marketDivisor {
+		maker := protocol.Member(i % calendarMembers)
 		id := fmt.Sprintf("%064d", i)
 		c.held.add(protocol.Leaf([]byte(id)), &Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
 	}
