@@ -2,7 +2,7 @@ package search
 
 import "math/bits"
 
-// A seniority says what settling an entry is worth: its cash, and more if it has waited.
+// A seniority says what settling an entry is worth: its cash, and more if it has waited long.
 //
 // An entry's wait is measured by how often the backlog must be halved to leave only it and those that are older. In a
 // backlog that is being worked off, that grows with each cycle of waiting, so the last tries count most. In one that is not,
@@ -15,8 +15,11 @@ type seniority struct {
 }
 
 const (
-	// agePercent of an entry's cash, times the square of its wait, is added to its worth.
-	agePercent = 10
+	// agePercent of an entry's cash, times the square of its wait beyond shortWait, is added to its worth.
+	agePercent = 20
+	shortWait  = 3 * one
+	// discountPercent is taken off first. Otherwise every tie would make a new obligation late, for one that is late already.
+	discountPercent = 5
 	// mostWorth bounds an entry's worth over its cash, in 1/one.
 	mostWorth = 7 * one
 )
@@ -35,7 +38,8 @@ func (y seniority) factor(i int32) int64 {
 	whole := bits.Len64(ratio) - 1 - oneBits
 	halvings := int64(whole-1)*one + int64(ratio>>whole)
 	smallness := min(one, y.modest*one/y.entries[i].value())
-	return min(mostWorth, one+(agePercent*halvings/100+smallness)*halvings/one)
+	long := max(0, halvings-shortWait)
+	return min(mostWorth, one-one*discountPercent/100+(agePercent*long*long/100+smallness*halvings)/one)
 }
 
 // of returns an entry's worth. It stops at the ceiling.
