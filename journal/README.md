@@ -73,6 +73,7 @@ The commit is the one that brought the choice in.
 | [64 Packed rows](64-packed-rows.md) | Whoever checks a batch prepares it for the shard; the SDK packs rows in the same wire format | A numbered format for calls (reasoned) | The shard keeps 0.5 µs a row; the cluster missed its targets |
 | [65 Flat sides](65-flat-sides.md) | A side stays in its batch; tables without pointers, in pages that are written once | Queues on disk; pairs without a seal; freeing all expired room at a cut (all reasoned) | A waiting side takes 93 bytes, and took 1 KB; a matched trade takes 313 on disk, and took 890 | |
 | [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; a busy process holds members around a cut-off | Holding them at every cut-off; one room for all calls (both reasoned) | A flood of reservations makes finality 1.1 times as long, where it made it 13 | ce962d78 |
+| [69 Priced netting](69-priced-netting.md) | Prices, rounding by tiers and a short auction; age by the logarithm of rank | Mending by the old auction; sweeps by age; a bonus by rank | Scarce cash takes a tenth of the steps | edefa5dd |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |
 | [67 Waiting on disk](67-waiting-on-disk.md) | Memory has only the names of lots; portions first, and an excess takes turns | Rewriting lots; trying only portions; rejecting what misses its last turn (all reasoned) | 35 million wait in 15 MB |
