@@ -85,3 +85,10 @@ func (k *PublicKey) Bytes() [32]byte { return k.encoded }
 func (k *PublicKey) Verify(digest [32]byte, sig Signature) bool {
 	return VerifyAll([]SignedDigest{{Key: k, Digest: digest, Signature: sig}})[0]
 }
+
+// VerifyOnce is [ParsePublicKey] and [PublicKey.Verify] for a key that the caller does not keep.
+// It uses the library on every processor, since a key's tables for the lanes cost several checks.
+func VerifyOnce(key, digest [32]byte, sig Signature) bool {
+	k, err := ParsePublicKey(key[:])
+	return err == nil && verifyOn(lanes.Portable, []SignedDigest{{Key: k, Digest: digest, Signature: sig}})[0]
+}

@@ -93,3 +93,28 @@ func FuzzPaths(f *testing.F) {
 		checkPaths(t, batch)
 	})
 }
+
+func TestAKeyThatIsUsedOnceJudgesAlike(t *testing.T) {
+	for i, c := range craftedBatch(t, rand.New(rand.NewPCG(9, 10)), 200, 0.5) {
+		if c.Key != nil && VerifyOnce(c.Key.encoded, c.Digest, c.Signature) != zip215(c) {
+			t.Errorf("claim %d is judged wrongly: %x", i, c.Signature)
+		}
+	}
+	if VerifyOnce([32]byte{1}, [32]byte{}, Signature{1}) {
+		t.Error("a key of small order was accepted")
+	}
+}
+
+func BenchmarkFreshKey(b *testing.B) {
+	c := market(b, 1)[0]
+	b.Run("kept", func(b *testing.B) {
+		for b.Loop() {
+			mustParse(b, c.Key.encoded).Verify(c.Digest, c.Signature)
+		}
+	})
+	b.Run("once", func(b *testing.B) {
+		for b.Loop() {
+			VerifyOnce(c.Key.encoded, c.Digest, c.Signature)
+		}
+	})
+}

@@ -178,8 +178,7 @@ func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendmen
 func (c *StateMachine) everApproved(b protocol.Ballot) bool {
 	digest := c.net.MotionDigest(b.Motion)
 	signedBy := func(key protocol.Key) bool {
-		public, err := edsig.ParsePublicKey(key[:])
-		return err == nil && edsig.VerifyAll([]edsig.SignedDigest{{Key: public, Digest: digest, Signature: b.Approval.Signature}})[0]
+		return edsig.VerifyOnce(key, digest, b.Approval.Signature)
 	}
 	for _, a := range c.net.Amendments() {
 		for _, change := range a.Motion.Changes {
