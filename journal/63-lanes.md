@@ -15,7 +15,7 @@ differences under 10% mean nothing. Signers are Zipf 1.1 among 600 (`BenchmarkVe
 
 | batch | 49ec826 | IFMA | AVX2 |
 | --- | --- | --- | --- |
-| 1 | 40 | 19 | 27* (69 on a busy core) |
+| 1 | 40 | 19 | 32 |
 | 5 | | 6.8 | 11* |
 | 8 | 27 | 4.5 | 9.9 |
 | 128 | 15 | 2.6 | 6.2 |
@@ -63,3 +63,15 @@ All paths are compared with a library's ZIP-215 on crafted batches, and in a clu
 which has neither AVX-512 nor the SHA extensions. Existing tests changed in one place: edsig's `checkAgreement` now also runs every path.
 
 The log's votes, its blocks' makers and the notices between nodes sign longer messages, some by another rule. They keep their libraries.
+
+## The attempt to break it
+
+A reviewer who wrote none of this read the generator and the code in Go, and found no wrong verdict. The kernels regenerate byte for byte.
+
+- **Fuzzing:** 10,488 more batches on all paths, and 160,510 sets of hashes.
+- **Rounding and signals:** eight threads, one for each rounding mode with and without flushing to zero, shared keys under the profiler's signals and constant
+  collections. On 3,283 crafted batches of up to 16,384 rows (3.4 million, drawn from 6,000), both kernels agreed with the library. The test needs assembly of its own, and was not kept.
+- **A lone signature**, five alternate runs on a busy host, in µs: 49ec826 40 to 56, AVX2 32 to 48 (median 36 against 48), IFMA 21 to 24. An earlier 69 for AVX2 did not recur.
+- **Found: a key that is not kept pays for its tables at every check.** Governance parses an operator's former keys anew for each ballot that it ignores, which a Byzantine proposer can send.
+  With AVX2 that took 517 to 808 µs and 28 KB a key. `VerifyOnce` uses the library, in 48 to 103 µs and 1.7 KB (`BenchmarkFreshKey`). No other caller drops a key that it has checked with.
+- **Not reached:** a real Intel processor. The generated assembly was tested, and not read.
