@@ -58,6 +58,7 @@ const (
 
 	Shortfall           Reason = "SHORTFALL"
 	NettingBudget       Reason = "NETTING_BUDGET"
+	LastDayOver         Reason = "LAST_DAY_OVER"
 	DatedLimit          Reason = "DATED_LIMIT"
 	SupplyLimit         Reason = "SUPPLY_LIMIT"
 	IDReused            Reason = "ID_REUSED"
@@ -149,6 +150,7 @@ var advice = map[Reason]string{
 
 	Shortfall:           "Too little is available; fund the account, or have a reservation released. A ledger transaction or a request then needs a new id." + rebooking,
 	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle." + rebooking,
+	LastDayOver:         "More was due than a cycle tries, so it took turns, and it had not settled in them when its last day ended; fund it by the start of that day." + rebooking,
 	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle, or cancel some." + rebooking,
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",

@@ -84,9 +84,7 @@ func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
 	}
 	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
 	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], t.cycle)
-	d := newDue(t, bars)
-	d.nextDay = c.nextDay()
-	return d
+	return newDue(t, bars, c.nextDay())
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -97,8 +95,8 @@ func (c *Council) unfinished() uint64 {
 	return c.settled + 1
 }
 
-func newDue(t *Tally, bars lastBars) *due {
-	d := &due{Tally: t, strands: t.strands(), bars: bars}
+func newDue(t *Tally, bars lastBars, nextDay protocol.Date) *due {
+	d := &due{Tally: t, strands: t.strands(), bars: bars, nextDay: nextDay}
 	leaves := make([]protocol.Hash, len(t.shards))
 	var notDue []intake.Ref
 	for shard, in := range t.shards {

@@ -55,16 +55,44 @@ func TestWhatIsWithinPortionsIsNettedTogetherAndTheExcessTakesTurns(t *testing.T
 	story.Want(t, "tried after three turns", countIn(w, league, council.Carried), 50)
 }
 
-func TestTheExcessLosesNoTry(t *testing.T) {
+func TestNothingSettlesAfterItsLastDay(t *testing.T) {
 	w := exchange(t, fourADay, smallBook)
 	trades := tradesWith(w, until(tomorrow), "cyd", "dee", 50)
 	w.SettleUntil(tomorrow + 1)
-	story.Want(t, "rejected on the last day", countIn(w, trades, council.Rejected), 20)
+	last := w.Council.Settled()
 	w.Deposit("cyd", protocol.CashName, 25)
 	w.Deposit("dee", "GILT", 25)
 	w.Settle()
 	w.Settle()
-	story.Want(t, "settled and rejected", []int{countIn(w, trades, council.Settled), countIn(w, trades, council.Rejected)}, []int{25, 25})
+	story.Want(t, "settled", countIn(w, trades, council.Settled), 0)
+	reasons := map[protocol.Reason]int{}
+	for _, o := range trades {
+		proven, err := w.Net.VerifyOutcome(proofIn(t, w, o, last))
+		story.Want(t, "the proof", []any{proven.Reason, err}, []any{w.Status(o).Reason, nil})
+		reasons[proven.Reason]++
+	}
+	story.Want(t, "reasons", reasons, map[protocol.Reason]int{protocol.Shortfall: 20, protocol.LastDayOver: 30})
+}
+
+// A league's older trades would take every turn of the day. The others need all four of its cycles.
+func TestWhatIsOnItsLastDayHasItsTurnFirst(t *testing.T) {
+	w := exchange(t, fourADay, smallBook)
+	tradesWith(w, protocol.Timing{SettlementDate: tomorrow, LastDay: tomorrow + 1}, "cyd", "dee", 80)
+	trades := tradesWith(w, protocol.Timing{SettlementDate: tomorrow, LastDay: tomorrow}, "ada", "bob", 64)
+	w.Deposit("ada", protocol.CashName, 64)
+	w.Deposit("bob", "GILT", 64)
+	w.SettleUntil(tomorrow + 1)
+	story.Want(t, "settled", countIn(w, trades, council.Settled), 64)
+}
+
+func TestALeagueOnItsLastDayGoesFirstOnlyOnce(t *testing.T) {
+	w := exchange(t, fourADay, smallBook)
+	trades := tradesWith(w, protocol.Timing{SettlementDate: tomorrow, LastDay: tomorrow + 1}, "ada", "bob", 24)
+	tradesWith(w, protocol.Timing{SettlementDate: tomorrow, LastDay: tomorrow}, "cyd", "dee", 28)
+	w.Deposit("ada", protocol.CashName, 24)
+	w.Deposit("bob", "GILT", 24)
+	w.SettleUntil(tomorrow + 1)
+	story.Want(t, "settled", countIn(w, trades, council.Settled), 24)
 }
 
 func TestWhatHasNoTurnCanBeHeldCancelledAndBarred(t *testing.T) {

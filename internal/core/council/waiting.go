@@ -141,23 +141,33 @@ func (d *drawing) Keep(place, position int)    { d.after.set(place, new(d.before
 func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(r))) }
 
 // endings has, by [lots.Cause], the reasons for which an obligation is rejected while it waits.
-var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended}
+var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
 
-// withdraw finds the waiting obligations that the cycle rejects: those that are
-// cancelled or barred. It reads only the lots that a cancellation names, unless there is a bar.
+// withdraw finds the waiting obligations that the cycle rejects: those that are cancelled or barred, and those that have
+// no turn as their last day ends. Unless there is a bar or such an end, it reads only the lots that a cancellation names.
 func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(cancelled, intake.Ref.Compare)
 	d.waiting = d.dates.waiting
-	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && d.bars.members == nil {
+	w := lots.Withdrawal{Named: cancelled}
+	dayEnds := d.waiting.deferred > 0 && d.dates.day < d.nextDay
+	switch {
+	case d.bars.members != nil:
+		w.DueBefore = math.MaxUint32
+	case dayEnds:
+		w.DueBefore = d.nextDay
+	}
+	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && w.DueBefore == 0 {
 		return
 	}
 	d.waiting.loads = d.waiting.loads.clone()
 	x := &Exposures{net: d.backlog.net}
-	w := lots.Withdrawal{Named: cancelled, Everywhere: d.bars.members != nil}
 	w.Judge = func(r *lots.Row, cancelled bool) lots.Cause {
 		reason := protocol.Cancelled
 		if !cancelled {
 			reason = d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
+		}
+		if reason == protocol.OK && dayEnds && r.Last < d.nextDay {
+			reason = protocol.LastDayOver
 		}
 		return lots.Cause(slices.Index(endings[:], reason))
 	}

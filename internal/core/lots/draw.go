@@ -58,10 +58,10 @@ type draw struct {
 func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room Room, book Book) (rest Set, deferred int) {
 	d := draw{records: records, book: book, day: day}
 	fallen := d.gather(s)
-	turn := s.turn
-	s.turn = intake.Ref{}
+	before := s.turns
+	s.turns = turns{}
 	if int64(fallen+len(book.Carried())) > room.Total {
-		d.deferred, s.turn = d.takeTurns(room, turn)
+		d.deferred, s.turns = d.takeTurns(cycle, room, before)
 	}
 	deferred = d.deferred.len()
 	if fallen+deferred == 0 {

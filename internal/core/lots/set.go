@@ -15,8 +15,7 @@ import (
 // A Set is all the lots. Its zero value is empty.
 type Set struct {
 	groups []*group // by cycle
-	// turn is the first obligation of the excess that the last cycle tried, or zero if that tried all that was due.
-	turn intake.Ref
+	turns  turns
 }
 
 // A group is the lots of the obligations that were saved for one cycle. It never changes.

@@ -11,7 +11,7 @@ import (
 
 // Append encodes a set that a commit has left. It only names the lots.
 func (s Set) Append(b []byte) []byte {
-	b = s.appendCount(s.turn.Append(b))
+	b = s.appendCount(s.turns.append(b))
 	for _, g := range s.groups {
 		b = append(b, g.packed...)
 	}
@@ -20,8 +20,19 @@ func (s Set) Append(b []byte) []byte {
 
 // Read undoes Append. It reads no record.
 func Read(r *wire.Reader) Set {
-	s := Set{turn: protocol.ReadPosition(r)}
-	return s.readLots(r, readLot)
+	return Set{turns: readTurns(r)}.readLots(r, readLot)
+}
+
+func (t turns) append(b []byte) []byte {
+	return t.call.upTo.Append(wire.AppendUint(wire.AppendUint(t.began.Append(b), t.call.day), t.call.cycle))
+}
+
+func readTurns(r *wire.Reader) (t turns) {
+	t.began = protocol.ReadPosition(r)
+	t.call.day = protocol.Date(r.Uint32())
+	t.call.cycle = r.Uint()
+	t.call.upTo = protocol.ReadPosition(r)
+	return t
 }
 
 // AppendFirstVersion is Append for protocol version 1, which lists the conditions apart, and has no other marks.

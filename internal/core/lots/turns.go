@@ -25,10 +25,11 @@ type places struct {
 	left [protocol.MaxVenues + 1][]int64
 }
 
-// A claim says whose portions an obligation may use.
+// A claim says whose portions an obligation may use, and until when.
 type claim struct {
 	buyer, seller protocol.Member
 	venue         protocol.Venue
+	last          protocol.Date
 }
 
 // take reports whether a claim finds a place in a portion, and takes it if so.
@@ -48,51 +49,91 @@ func (p *places) take(c claim) bool {
 	return true
 }
 
-// takeTurns returns the obligations that the cycle does not try, and the first of the excess that it does, given the last cycle's.
-//
-// The first turn goes to the oldest. Each later one goes to those just before the last turn, and from the oldest round to
-// the newest. Turns that moved towards the newest might never come round, if the excess grew as fast as they moved.
-func (d *draw) takeTurns(whole Room, lastTurn intake.Ref) (deferred pageSets, turn intake.Ref) {
+// turns is how far the excess has come with its turns. It is zero if the last cycle tried all that was due.
+type turns struct {
+	// began is the first obligation of the last ordinary turn.
+	began intake.Ref
+	call  lastCall
+}
+
+// A lastCall goes once through the excess that is on its last day, oldest first, ahead of the ordinary turns. It goes
+// only once, and leaves out what is new since it began, so that a league cannot keep the ordinary turns from coming.
+type lastCall struct {
+	day   protocol.Date
+	cycle uint64     // in which it began
+	upTo  intake.Ref // the last that it has reached
+}
+
+func (c lastCall) owes(ref intake.Ref, last protocol.Date) bool {
+	return last <= c.day && ref.Cycle < c.cycle && ref.Compare(c.upTo) > 0
+}
+
+// takeTurns returns the obligations that a cycle does not try, and how far it takes the turns.
+func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred pageSets, _ turns) {
+	if t.call.day != d.day {
+		t.call = lastCall{day: d.day, cycle: cycle}
+	}
 	room := places{Room: whole}
 	room.left[0] = slices.Clone(whole.Signed)
-	var excess, beforeLastTurn int64
+	var owed pageSets
 	for i := range d.cohorts {
 		for ref, c := range d.claims(&d.cohorts[i]) {
 			if room.take(c) {
 				continue
 			}
 			deferred.add(ref)
-			excess++
-			if ref.Compare(lastTurn) < 0 {
-				beforeLastTurn++
+			if t.call.owes(ref, c.last) {
+				owed.add(ref)
 			}
 		}
 	}
-	if excess <= room.Total {
-		return nil, turn
+	if int64(deferred.len()) <= room.Total {
+		return nil, turns{}
 	}
+	for ref := range owed.all() {
+		if room.Total == 0 {
+			break
+		}
+		room.Total--
+		deferred.remove(ref)
+		t.call.upTo = ref
+	}
+	if room.Total > 0 {
+		t.began = deferred.removeTurn(room.Total, t.began)
+	}
+	return deferred, t
+}
+
+// removeTurn takes the next ordinary turn out of an excess that is larger, and returns where it begins, given where the last one did.
+//
+// The first turn goes to the oldest. Each later one goes to those just before the last turn, and from the oldest round to
+// the newest. Turns that moved towards the newest might never come round, if the excess grew as fast as they moved.
+func (s pageSets) removeTurn(size int64, last intake.Ref) (began intake.Ref) {
+	excess := int64(s.len())
 	var first int64
-	if lastTurn != (intake.Ref{}) {
-		first = (beforeLastTurn + excess - room.Total) % excess
+	if last != (intake.Ref{}) {
+		for ref := range s.all() {
+			if ref.Compare(last) >= 0 {
+				break
+			}
+			first++
+		}
+		first = (first + excess - size) % excess
 	}
 	sinceFirst := (excess - first) % excess
-	for i := range deferred {
-		p := &deferred[i]
-		for offset := range p.all() {
-			if sinceFirst == 0 {
-				turn = p.page
-				turn.Index += offset
-			}
-			if sinceFirst < room.Total {
-				p.remove(offset)
-			}
-			sinceFirst++
-			if sinceFirst == excess {
-				sinceFirst = 0
-			}
+	for ref := range s.all() {
+		if sinceFirst == 0 {
+			began = ref
+		}
+		if sinceFirst < size {
+			s.remove(ref)
+		}
+		sinceFirst++
+		if sinceFirst == excess {
+			sinceFirst = 0
 		}
 	}
-	return deferred, turn
+	return began
 }
 
 // claims yields those of a cohort's obligations that count against the room, in the order of their Refs.
@@ -111,7 +152,7 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 			var present pageSet
 			note := func(r *Row) {
 				present.add(offsetOf(r.Ref))
-				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue}
+				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue, last: r.Last}
 			}
 			for ; len(carried) > 0 && refs[carried[0]].Page() == page; carried = carried[1:] {
 				if i := int(carried[0]); d.book.MayWait(i) {
@@ -170,11 +211,36 @@ func (s *pageSets) add(ref intake.Ref) {
 	(*s)[len(*s)-1].add(offsetOf(ref))
 }
 
+func (s pageSets) find(page intake.Ref) (index int, found bool) {
+	return slices.BinarySearchFunc(s, page, func(p placedPageSet, page intake.Ref) int { return p.page.Compare(page) })
+}
+
 func (s pageSets) on(page intake.Ref) (set pageSet) {
-	if i, found := slices.BinarySearchFunc(s, page, func(p placedPageSet, page intake.Ref) int { return p.page.Compare(page) }); found {
+	if i, found := s.find(page); found {
 		set = s[i].pageSet
 	}
 	return set
+}
+
+func (s pageSets) remove(ref intake.Ref) {
+	if i, found := s.find(ref.Page()); found {
+		s[i].remove(offsetOf(ref))
+	}
+}
+
+// all yields the obligations in order. The one that it has just yielded may be removed.
+func (s pageSets) all() iter.Seq[intake.Ref] {
+	return func(yield func(intake.Ref) bool) {
+		for i := range s {
+			for offset := range s[i].all() {
+				ref := s[i].page
+				ref.Index += offset
+				if !yield(ref) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s pageSets) has(ref intake.Ref) bool {

@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
 )
 
 // A Cause is the caller's number, below 8, for why an obligation ends. Zero says that it does not.
@@ -18,9 +19,9 @@ const causeBits = 3
 
 // A Withdrawal says which obligations a cycle ends while they are in lots.
 type Withdrawal struct {
-	// Named is sorted. Unless Everywhere is set, only the lots on the pages of those obligations are read.
-	Named      []intake.Ref
-	Everywhere bool
+	// Named is sorted. The lots on the pages of those obligations are read, and so are all that are due before the day DueBefore.
+	Named     []intake.Ref
+	DueBefore protocol.Date
 	// Judge is called from several goroutines at once.
 	Judge func(r *Row, named bool) Cause
 	// Ended is given the obligations that end, a few at a time and in no order, on one goroutine at a time.
@@ -60,7 +61,7 @@ func (s Set) Withdraw(records machine.Records, w Withdrawal) (Set, []Endings) {
 	itself := func(ref intake.Ref) intake.Ref { return ref }
 	endings := make([][]Endings, len(s.groups))
 	var telling sync.Mutex
-	rest := s.change(func(g *group) bool { return w.Everywhere || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
+	rest := s.change(func(g *group) bool { return g.firstDue < w.DueBefore || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
 		var list []ending
 		var rows []Row
 		for i := range lots {
@@ -69,7 +70,7 @@ func (s Set) Withdraw(records machine.Records, w Withdrawal) (Set, []Endings) {
 			for _, ref := range onPage(w.Named, itself, l.page) {
 				named.add(offsetOf(ref))
 			}
-			if !w.Everywhere && named == (pageSet{}) {
+			if l.due >= w.DueBefore && named == (pageSet{}) {
 				continue
 			}
 			data := l.read(records)

@@ -328,7 +328,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		}
 		// Version 1 must count those that wait against its limits.
 		waits := status.State == council.Waiting && c.dates.day < d.timing.SettlementDate && c.dates.rules.TakesTurns()
-		if (waits || d.deferred) && !changed && !cancelled[d.ref] {
+		if (waits || d.deferred && d.lastDay >= c.dates.nextDay) && !changed && !cancelled[d.ref] {
 			if d.venue != 0 {
 				c.limits.try(c.Network(), d.trade, false)
 			}

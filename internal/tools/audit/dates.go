@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/protocol"
 )
 
@@ -18,8 +17,7 @@ type dateBook struct {
 	rules        *protocol.Network // the cycle's
 	cycle        uint64
 	day, nextDay protocol.Date
-	// turn is the first obligation of the excess that was last tried, or zero.
-	turn intake.Ref
+	turns        turnBook
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
 	open  map[datedParty]int64
 	grown map[datedParty]bool
@@ -70,7 +68,7 @@ func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	if b.placedFrom == 0 && rules.HoldsTheMarket() {
 		b.placedFrom = cycle
 	}
-	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turn: b.turn}
+	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turns: b.turns}
 }
 
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
@@ -89,10 +87,12 @@ func (b *dateBook) take(d *due, status council.Status) error {
 		}
 	}
 	d.told = status
-	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held
+	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held || status.Reason == protocol.LastDayOver
 	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
 	case early && (failed || status.State == council.Settled || status.State == council.Carried):
 		return errors.New("is tried before its settlement date")
+	case d.lastDay < b.day && status.State == council.Settled && b.rules.TakesTurns():
+		return errors.New("settles after its last day")
 	case !early && status.State == council.Waiting:
 		return errors.New("is not tried, though its settlement date has come")
 	case failed && !ends:
