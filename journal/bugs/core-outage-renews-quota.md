@@ -7,7 +7,7 @@ A ledger renews quotas at any second balance check without a commit, and does no
 
 From version 2 a balance check renews quotas only in a halt (`KeepsQuotasSpentInOutages`). Version 1 keeps its rule, which is replicated.
 
-The price is that a member who has spent its whole quota makes no transfer for as long as the other ledger is away. We chose that over changing the promise:
+The price is that a member who has spent its whole quota makes no transfer for as long as the other ledger is away, and an issuer likewise. We chose that over changing the promise:
 every answered transfer is stored for good, and a ten-hour outage gave each member 120 quotas while nothing settled.
 
 `TestAnOutageRenewsNoQuota` failed before the change.
