@@ -25,7 +25,7 @@ being denied a quarter or more of its cores. Trust only the ratios, and the last
 | flat tables and short records, with hashes in lanes and packed rows, which came in between | 5.8 | 8.7 | 14.5 | 82 | 29 |
 | and the index's radix sort, filters without branches, and a heap without an interface | 5.4 | 8.2 | 13.7 | 74 | 28 |
 
-The estimated floor of judging, matching and the index together is under 0.1 µs, and the target 4.5. The profile is now flat: no function has a tenth.
+The estimated floor of judging, matching and the index together is under 0.1 µs, and the target 4.5. The profile is now flat.
 
 On 15 processes and four such cores, overloaded at 6,570 trades a second, an authority spent 48 µs on each (115 before, on four cores on another day).
 The disk had **313 bytes a trade**: 238 in blobs, 52 in the shard's folder, and 23 in the log and the council's. That run had 400,000 trades, and three checkpoints are part of it.

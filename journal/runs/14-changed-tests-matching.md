@@ -4,6 +4,6 @@
 | --- | --- | --- |
 | intake: `TestASendersUnmatchedSidesAreLimited` | It sets the total at which a sender's limit is 32,768. | The rows and answers are the same. |
 | intake: `TestAllMembersCannotMakeAShardOutgrowItsHostWithUnmatchedSides` | It also scales its million sides to the whole total, which must fit 1 GiB. | The old bound stays. |
-| audit: `TestBugsThatAllNodesShareAreCaught` | Two planted lines follow the code. | They plant the same bugs. |
+| audit: `TestBugsThatAllNodesShareAreCaught` | Three planted lines follow the code. | They plant the same bugs. |
 | index: `TestABugInReadingAFilterIsNotCalledDamage` | It follows the new arguments of `screen`. | It asks for the same missing line. |
 | layout: `TestTheStateMachinesHaveNoEngineClockDiskOrSocket` | State machines may import `hash/crc32` and `base/scatter`. | It is looser by those two. The second is a secret hash, such as every Go map has, and picks only a bucket. |

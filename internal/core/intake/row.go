@@ -76,8 +76,7 @@ func (r *Row) member(party protocol.Party) protocol.Member {
 	return r.Seller
 }
 
-func (r *Row) sender() protocol.Member       { return r.member(r.Side.From) }
-func (r *Row) counterparty() protocol.Member { return r.member(r.Side.From.Other()) }
+func (r *Row) sender() protocol.Member { return r.member(r.Side.From) }
 
 // RowOf numbers the names of an obligation, and leaves out its signatures. It reports whether the network has all the names.
 func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
