@@ -25,7 +25,7 @@ Only the chosen options were built, except where a figure is given.
 | Which way do turns move? | Towards the newest | No. They never come round if the excess grows as fast. |
 | | From the oldest, then backwards from the newest | Chosen |
 | What if there is no turn in the last cycle of the last day? | Reject it | No. That is a rejection for our own capacity. |
-| | One more try, after that day | Chosen, though it may then settle a few cycles after a signed last day. |
+| | One more try, after that day | Chosen at first, and withdrawn: see the last section. |
 | Do undated obligations take turns? | Yes | No. A status takes a cycle's silence about one for its settlement. Intake bounds them. |
 
 The choice is made before the cut, from the earlier cycles alone. An obligation's place in the book is the rank of its age in a bitmap, so nothing is sorted.
@@ -59,3 +59,23 @@ The 16 s are far above the floor, which is decoding 250 MB twice. Entry 52 had 2
   Their columns add up to about 6 GB if all fail, so **8 GB for a whole authority is not shown, and is doubtful**. Two thirds of that is three copies of the carried columns. Packing those as a snapshot does is the next step.
 - While there is an excess, each cycle reads all of it before the cut, and writes anew what leaves the book, at about 28 bytes each. Marks could keep a failing row in its lot instead.
 - The audit still keeps every open obligation in memory.
+
+## The attempt to break it
+
+**The try after the last day [broke the parties' terms](bugs/settled-after-last-day.md).** A last day from `fail_days` is now kept as strictly as a signed one: a lot does not say which it has, and a place in the totals ends with either.
+
+| Who goes first? | verdict |
+| --- | --- |
+| All that is on its last day, all day | No. A league would keep every other excess from its turns until that one's last day. |
+| As many as the day's remaining cycles call for | No. A repair of the schedule changes that count without making a new tally, so a restarted authority would draw another book. |
+| One pass through what is on its last day, oldest first | Chosen. The defaults give an excess 936 million places a day, and at most 800 million are open. |
+
+The price is that one which is funded after its last turn is rejected without another try.
+
+**8 GB is missed by four times.** The fullest book at a sixteenth of its size (1.49 million, all failing, beside 1.06 million without a turn, quick effort) had a live heap that scales to 6.8 GB, in one run. That is 285 bytes a row, where the manual said 250.
+What waits is worse. One dated row for each of 30 dates, in a page that is otherwise undated, took 12 bytes each in cycle 1, and would take 16 with longer cycle numbers. The manual said under 4.
+A month of that is 324 million lots, and every checkpoint copies their names twice. A suspension would read each of them. `council.WorstMemory` has the sum, and a test holds it as a known bug.
+The cure for that part is to keep a group's names and marks in a record, with only its key in the snapshot. It was not built, and nor was packing the book.
+
+Reading found nothing in the tally's reads during a state sync, in version 1's snapshots, or in retention: a lot is written anew a day before its cycle can be archived.
+Not reached: turns on whole nodes, since the independent judge does not model them; and so wipes, workers and damaged records while there is an excess.

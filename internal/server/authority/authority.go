@@ -6,6 +6,7 @@ package authority
 import (
 	"context"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ func (a *authority) convene() (err error) {
 	if err != nil {
 		return err
 	}
+	n.Log.Info("the council's memory if members use up every total", "worst_gb", council.WorstMemory(n.Net())/1e9, "limit_gb", debug.SetMemoryLimit(-1)/1e9)
 	a.gatherer.history = a.council.History()
 	a.clock = newClock(n, a.shards.PauseChecks)
 	a.lookahead = newLookahead(n, a.council, a.clock)

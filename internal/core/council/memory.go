@@ -1,0 +1,42 @@
+package council
+
+import "korvane.example/korvane/protocol"
+
+// What one of each thing takes at the worst, in bytes of live memory. docs/SIZING.md explains them.
+const (
+	bookRowBytes     = 290
+	reservationBytes = 370
+	lotNameBytes     = 16
+	markBytes        = 2
+	// A snapshot has a row of the book, and a reservation, in so many.
+	savedRowBytes, savedReservationBytes = 32, 110
+)
+
+// fullestBook returns the most obligations that one cycle can have to try.
+func fullestBook(rules *protocol.Network) int64 {
+	book := int64(rules.CarryCycles+1) * rules.ObligationTotal * senderKinds(rules)
+	if rules.SparesLateCycles() {
+		book += rules.ObligationTotal * senderKinds(rules)
+	}
+	if rules.HoldsTheMarket() {
+		book += rules.CatchUpTotal()
+	}
+	return book + min(RoomOf(rules).Total, rules.DatedTotal*senderKinds(rules))
+}
+
+// senderKinds returns 2 if there are venues, which have totals of their own, and otherwise 1.
+func senderKinds(rules *protocol.Network) int64 { return int64(1 + min(1, len(rules.Venues))) }
+
+// WorstMemory estimates the most live bytes that some rules let members and venues make a council hold.
+// That includes the two copies of a snapshot that a checkpoint makes.
+func WorstMemory(rules *protocol.Network) int64 {
+	const dates = protocol.MaxDays + 1
+	waiting := rules.DatedTotal * senderKinds(rules)
+	// Each page may have a lot for every date, and those wait for half of the longest time on average.
+	pagesInDay := float64(rules.ObligationTotal*senderKinds(rules)) / protocol.PagePositions * dayMS / float64(rules.CycleMS)
+	lots := int64(min(float64(waiting), pagesInDay*dates*dates/2))
+	reservations := int64(len(rules.Members)) * protocol.MaxReservations
+	book, names := fullestBook(rules), lots*lotNameBytes+waiting*markBytes
+	snapshot := book*savedRowBytes + reservations*savedReservationBytes + names
+	return book*bookRowBytes + reservations*reservationBytes + names + 2*snapshot
+}
