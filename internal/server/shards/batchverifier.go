@@ -231,6 +231,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		if checkFirst {
 			w.storageQuota.markCopied(a.hash) // It was never stored, so there is nothing to copy.
 		}
+		d.shelf.take(a.hash) // Overlong trade ids would take twice the room that they are charged.
 		w.sentBadRow.Store(true)
 		w.complain("a peer sent a batch with a bad row")
 		return nil

@@ -19,11 +19,12 @@ const (
 )
 
 // A shelf keeps a shard's batches, parsed and hashed, from when they are checked until they are ordered. It only saves work.
-// When it is full it takes no more, because a shard that is behind needs the oldest first.
+// When it is full, the origin with the most there loses its newest, because a shard that is behind needs the oldest first.
 type shelf struct {
 	mu      sync.Mutex
 	batches []shelved // oldest first
 	bytes   int
+	bytesOf [protocol.Authorities]int // by origin
 }
 
 type shelved struct {
@@ -39,10 +40,20 @@ func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves in
 	defer s.mu.Unlock()
 	s.dropStale()
 	size += preparedBatchBytes + len(batch.Rows)*preparedRowBytes
-	if s.bytes+size <= shelvedBytes/shelves {
-		s.batches = append(s.batches, shelved{hash: hash, batch: batch, bytes: size, since: time.Now()})
-		s.bytes += size
+	for s.bytes+size > shelvedBytes/shelves {
+		most := slices.Max(s.bytesOf[:])
+		if most <= s.bytesOf[batch.Origin]+size {
+			return
+		}
+		newest := len(s.batches) - 1
+		for s.bytesOf[s.batches[newest].batch.Origin] != most {
+			newest--
+		}
+		s.remove(newest)
 	}
+	s.batches = append(s.batches, shelved{hash: hash, batch: batch, bytes: size, since: time.Now()})
+	s.bytes += size
+	s.bytesOf[batch.Origin] += size
 }
 
 // take removes a batch and returns it, or nil if it is not there.
@@ -66,6 +77,8 @@ func (s *shelf) dropStale() {
 }
 
 func (s *shelf) remove(i int) {
-	s.bytes -= s.batches[i].bytes
+	b := s.batches[i]
+	s.bytes -= b.bytes
+	s.bytesOf[b.batch.Origin] -= b.bytes
 	s.batches = slices.Delete(s.batches, i, i+1)
 }

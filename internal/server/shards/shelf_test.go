@@ -26,3 +26,30 @@ func TestAFullShelfKeepsItsOldestBatchesUntilTheyAreStale(t *testing.T) {
 		story.Want(t, "the bytes on an empty shelf", s.bytes, 0)
 	})
 }
+
+// A batch of one row is enough, since its origin need never have it ordered.
+func TestOneOriginCannotKeepTheOthersOffAShelf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 12
+		var s shelf
+		put := func(origin, count int) {
+			for i := range count {
+				batch := &intake.Prepared{Batch: intake.Batch{Header: intake.Header{Origin: origin}}}
+				s.put(protocol.Hash{byte(origin), byte(i)}, batch, shelvedBytes/room-preparedBatchBytes, 1)
+			}
+		}
+		kept := func(origin byte) (numbers []int) {
+			for i := range 2 * room {
+				if s.take(protocol.Hash{origin, byte(i)}) != nil {
+					numbers = append(numbers, i)
+				}
+			}
+			return numbers
+		}
+		put(6, 2*room)
+		put(0, 2)
+		put(1, 2*room)
+		story.Want(t, "what each origin has there", [][]int{kept(6), kept(0), kept(1)}, [][]int{{0, 1, 2, 3, 4}, {0, 1}, {0, 1, 2, 3, 4}})
+		story.Want(t, "the bytes on an empty shelf", s.bytes, 0)
+	})
+}
