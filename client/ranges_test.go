@@ -127,3 +127,42 @@ func FuzzDecodeAnswers(f *testing.F) {
 		}
 	})
 }
+
+// A Byzantine authority has true answers to three rows, and may do anything to their bytes but sign for others.
+func FuzzOnlyProvedAnswersAreBelieved(f *testing.F) {
+	f.Add([]byte{}, uint8(0), true)
+	f.Add([]byte{}, uint8(1), true)
+	f.Add([]byte{0, 3, 1}, uint8(0), false)
+	f.Add([]byte{0, 5, 1}, uint8(0), true)
+	f.Fuzz(func(t *testing.T, edits []byte, swap uint8, onDemand bool) {
+		w := newWorld(t)
+		w.alice.client.proofsOnDemand = onDemand
+		sent := cargo{rows: []*protocol.Obligation{new(w.obligation("a")), new(w.obligation("b")), new(w.obligation("c"))}}
+		w.fakes[0].submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			other := int(swap) % len(r.Obligations)
+			r.Obligations[0], r.Obligations[other] = r.Obligations[other], r.Obligations[0]
+			data, _ := proto.Marshal(w.fakes[0].answerInRange(r, firstAnswers))
+			for e := edits; len(e) >= 3; e = e[3:] {
+				data[(int(e[0])<<8|int(e[1]))%len(data)] ^= e[2]
+			}
+			response := new(pb.SubmitResponse)
+			response.ProtoReflect().SetUnknown(data)
+			return response
+		}
+		ballots, err := w.alice.submitSigned(w.ctx, w.seat(0), &sent, new(try))
+		if len(edits) == 0 && swap == 0 {
+			w.must(err)
+		}
+		for i, b := range ballots {
+			a := b.value
+			if proof := a.BuildProof(); proof != nil {
+				w.must(w.Network().VerifyAnswer(sent.rows[i], a.Answer, proof))
+				if a.Answer != (protocol.Answer{Cycle: 3}) {
+					t.Errorf("row %d is proved to have the answer %+v", i, a.Answer)
+				}
+			} else if a.Answered && (!a.Refused() || b.need < believed(protocol.Council)) {
+				t.Errorf("one authority's word gives row %d the answer %+v", i, a.Answer)
+			}
+		}
+	})
+}
