@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
@@ -52,5 +53,30 @@ func TestNoAnswerDependsOnWhatWasForeseen(t *testing.T) {
 				t.Errorf("the %s batch is answered otherwise once cycle %d was foreseen", name, cycle)
 			}
 		}
+	}
+}
+
+// Whoever prepared a batch may still be checking its rows while the shard answers them, and after a key has been replaced.
+func TestABatchPreparedBeforeAMotionIsAnsweredAlikeAndLeftUnchanged(t *testing.T) {
+	for _, replaced := range []string{"ada", "cyd"} {
+		answer := func(handed bool) intake.Answered {
+			w := story.New(t)
+			batch := intake.Batch{Header: intake.Header{Cycle: 2}, Rows: intake.SignedRows(w.Net,
+				w.Side(bargain("", 103), seller, "B1", 0), w.Side(bargain("", 100), buyer, "A1", 3), w.Obligation(bargain("T", 100)))}
+			prepared, err := intake.Prepare(w.Net, batch.Encode())
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.Enact(protocol.ReplaceKey{Member: replaced, Key: cast.Key("a second")})
+			if handed {
+				w.Shards[0].TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return prepared })
+			}
+			w.Block(protocol.Council, w.Store(&batch))
+			story.Want(t, "the prepared rows", prepared.Encode(), batch.Encode())
+			return w.Answered[len(w.Answered)-1]
+		}
+		want := answer(false)
+		story.Want(t, "that the sides are matched", want.Answers[1].Match.Cash == 103, replaced == "cyd")
+		story.Want(t, "the answers to the prepared batch", answer(true), want)
 	}
 }
