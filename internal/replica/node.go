@@ -89,6 +89,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Distance:   func() time.Duration { return n.Lateness.Distance(n.Group) },
 		Vet:        n.screen,
 		Slow:       func(peer int) bool { return n.Lateness.Slow(n.Group.Node(peer)) },
+		Backed:     n.Lateness.Backed,
 		Synced:     n.Lateness.Synced,
 		Closed:     n.Orderer.cutOrdered,
 		Fatal:      n.Fatal,

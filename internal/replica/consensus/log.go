@@ -105,6 +105,8 @@ type Config struct {
 	Slow func(node int) bool
 	// Synced, if set, is told how long each vote took to sign and sync.
 	Synced func(took time.Duration)
+	// Backed, if set, is told how long a quorum took to prevote for each new block of this node's.
+	Backed func(took time.Duration)
 	// CanWait, if set, picks out entries that need not begin a block at once while blocks are following each other closely.
 	CanWait func(entry []byte) bool
 	// IsBatch, if set, picks out those of them that wait less while the hosts are not busy (tempo.go).
@@ -327,7 +329,13 @@ func (l *Log) Replaced(peer int) {
 func (l *Log) Submit(entry []byte, forward bool) error { return l.submit(entry, forward, forward) }
 
 // Overheard is Submit for an entry that a peer is about to forward, so that this node need not do so for a good while.
-func (l *Log) Overheard(entry []byte) error { return l.submit(entry, false, true) }
+// A Byzantine peer chooses how many of those there are, so they leave most of this node's share of the pool to its own.
+func (l *Log) Overheard(entry []byte) error {
+	if l.pool.ownWeight() > maxShare/4 {
+		return ErrBusy
+	}
+	return l.submit(entry, false, true)
+}
 
 func (l *Log) submit(entry []byte, forward, sent bool) error {
 	if l.ctx.Err() != nil {

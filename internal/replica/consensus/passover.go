@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"time"
+
+	"github.com/cometbft/cometbft/types"
 )
 
 // A slow proposer's round is given up at once, by votes for no block that any node may cast. So no rule changes,
@@ -24,4 +26,22 @@ func (l *Log) passedOver(height int64, round int32) bool {
 func (l *Log) givenUp(height int64, round int32) bool {
 	v := l.view.Load()
 	return v != nil && v.proposal == nil && l.passedOver(height, round)
+}
+
+// A turn is this node's proposal, until a quorum has prevoted for it.
+type turn struct {
+	proposal *types.Proposal
+	sentAt   time.Time
+}
+
+// timeTurn tells [Config.Backed] how long that took. A block of an earlier round does not count, since a liar could vote for it in advance.
+func (e *engine) timeTurn() {
+	p := e.turn.proposal
+	if p == nil || p.POLRound >= 0 || p.Height != e.cs.Height || e.log.cfg.Backed == nil {
+		return
+	}
+	if id, backed := e.cs.Votes.Prevotes(p.Round).TwoThirdsMajority(); backed && id.Equals(p.BlockID) {
+		e.log.cfg.Backed(time.Since(e.turn.sentAt))
+		e.turn = turn{}
+	}
 }

@@ -2,6 +2,9 @@ package consensus
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +61,49 @@ func TestBlocksAreDecidedWhoeverIsTakenForSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEachTurnIsTimedUntilAQuorumHasBackedIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		c.delay = 15 * time.Millisecond
+		var turns atomic.Int64
+		c.backed = func(took time.Duration) {
+			turns.Add(1)
+			if took != 2*c.delay {
+				t.Errorf("a turn took %v on the fake clock, which is not the round trip", took)
+			}
+		}
+		c.startAll().longestBlock()
+		if got := int(turns.Load()); got < len(c.nodes) {
+			t.Errorf("only %d turns were timed", got)
+		}
+	})
+}
+
+// The Byzantine nodes tell each judge something else, and change their word all the time.
+func TestByzantineSchedulesEndInSecondsWhileViewsOfWhoIsSlowDiffer(t *testing.T) {
+	t.Parallel()
+	playSchedules(t, 5*time.Second, true, func(p *plotter) {
+		spell := time.Duration(1+p.random.IntN(200)) * time.Millisecond
+		p.slow = func(judge, node int) bool {
+			suspect := slices.Contains(p.honest[:p.chain.faults], p.nodes[node])
+			return suspect && rand.NewPCG(uint64(time.Now().UnixNano()/int64(spell)), uint64(judge*p.chain.size+node)).Uint64()%2 == 0
+		}
+	})
+}
+
+func TestOverheardEntriesLeaveRoomForANodesOwn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		l := c.nodes[0].open()
+		for range maxShare / entryWeight {
+			_ = l.Overheard(c.entry(100)) // It may refuse them.
+		}
+		c.check(l.Submit(c.entry(100), true))
+	})
 }
 
 func TestBatchesWaitLongerOnlyAsBlocksTakeLonger(t *testing.T) {

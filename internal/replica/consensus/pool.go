@@ -251,6 +251,13 @@ func (p *pool) forget(key [32]byte) {
 	delete(p.recent[1], key)
 }
 
+// ownWeight is that of this node's entries which are not urgent.
+func (p *pool) ownWeight() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shares[p.self][1]
+}
+
 func (p *pool) empty() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -132,7 +132,7 @@ func TestByzantineSchedulesOnATimelyNetworkEndInSeconds(t *testing.T) {
 	playSchedules(t, 5*time.Second, true)
 }
 
-func playSchedules(t *testing.T, limit time.Duration, timely bool) {
+func playSchedules(t *testing.T, limit time.Duration, timely bool, twists ...func(*plotter)) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -157,6 +157,9 @@ func playSchedules(t *testing.T, limit time.Duration, timely bool) {
 				if timely {
 					p.delay = 15 * time.Millisecond
 					missed = nil
+				}
+				for _, twist := range twists {
+					twist(p)
 				}
 				var lossy atomic.Bool
 				lossy.Store(true)

@@ -20,6 +20,8 @@ const (
 	keptTrips, leastTrips = 32, 6
 	// A disk is judged by the quickest of its last keptSyncs, so that a hiccup does not count.
 	keptSyncs = 4
+	// So is the time that a quorum takes to back this node's proposal, by the quickest of its last keptTurns.
+	keptTurns = 4
 	// lifetime is how long what a peer has shown or said counts after its last heartbeat.
 	lifetime = 3 * time.Second
 	// A peer is suspected once it is later than twice the quorum and this margin, since passing it over costs about a round trip.
@@ -29,8 +31,8 @@ const (
 	syncsPerBlock = 3
 	// MaxDistance is the most that [Meter.Distance] returns.
 	MaxDistance = 500 * time.Millisecond
-	// Operators are told of a node that has stayed slow for namedAfter, and is later than the quorum by namedFrom.
-	namedAfter, namedFrom = 10 * time.Second, 100 * time.Millisecond
+	// Operators are told of a node that is later than the quorum by namedFrom, and has shown it afresh after being slow for namedAfter.
+	namedAfter, namedFrom = 30 * time.Second, 100 * time.Millisecond
 	// reviewEvery is how long a judgement is used.
 	reviewEvery = 50 * time.Millisecond
 
@@ -44,6 +46,8 @@ type Meter struct {
 	mu       sync.Mutex
 	peers    [protocol.Nodes]peer // With this node.
 	syncs    []time.Duration      // This node's last few.
+	synced   uint64               // How many there have been.
+	turns    []time.Duration      // See [Meter.Backed].
 	reviewed time.Time
 }
 
@@ -54,13 +58,32 @@ type peer struct {
 	// All but one take rare at most. A suspect is judged by that, so that a lucky spell on a lossy link does not clear it.
 	quickest, usual, rare time.Duration
 	note
-	slowSince time.Time // Zero unless it is slow.
-	glaring   bool      // It is later than the quorum by namedFrom.
+	// tripAt is when a trip last took as long as rare, and syncAt when it last told of a new sync.
+	// On an idle network the figures outlast the spell that they were taken in, a disk's by a whole cycle.
+	tripAt, syncAt time.Time
+	slowSince      time.Time // Zero unless it is slow.
+	glaredAt       time.Time // When it last showed itself later than the quorum by namedFrom, if it still seems so.
+}
+
+// shownAt returns when the greater part of a peer's lateness was last seen.
+func (p *peer) shownAt() time.Time {
+	if syncsPerBlock*p.syncTime > p.rare {
+		return p.syncAt
+	}
+	return p.tripAt
+}
+
+func (p *peer) says(n note) {
+	if n.synced != p.synced {
+		p.syncAt = time.Now()
+	}
+	p.note = n
 }
 
 // A note is what a node says in each heartbeat.
 type note struct {
 	syncTime time.Duration
+	synced   uint64
 	suspects uint64 // A bit for each place in its group.
 }
 
@@ -72,6 +95,15 @@ func (m *Meter) Synced(took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.syncs = keepLast(keptSyncs, m.syncs, took)
+	m.synced++
+}
+
+// Backed takes how long a quorum needed to vote for a new block of this node's. A liar can shorten
+// a heartbeat's trip, but cannot vote for a block before it has come. So the quorum is taken to be no nearer than this.
+func (m *Meter) Backed(took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.turns = keepLast(keptTurns, m.turns, took)
 }
 
 func keepLast(most int, times []time.Duration, next time.Duration) []time.Duration {
@@ -84,7 +116,8 @@ func (m *Meter) Note() []byte {
 	defer m.mu.Unlock()
 	m.review()
 	own := m.peers[m.self]
-	return wire.AppendUint(wire.AppendUint(nil, uint64(own.syncTime.Microseconds())), own.suspects)
+	b := wire.AppendUint(nil, uint64(own.syncTime.Microseconds()))
+	return wire.AppendUint(wire.AppendUint(b, own.synced), own.suspects)
 }
 
 // Heard takes a round trip to a peer, and that peer's note.
@@ -96,7 +129,7 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := &m.peers[from]
-	p.note = said
+	p.says(said)
 	p.heardAt = time.Now()
 	p.trips = keepLast(keptTrips, p.trips, roundTrip)
 	sorted := append(make([]time.Duration, 0, keptTrips), p.trips...)
@@ -104,10 +137,14 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	p.quickest = sorted[0]
 	p.usual = sorted[(len(sorted)-1)*7/8]
 	p.rare = sorted[max(len(sorted)-2, 0)]
+	if roundTrip >= p.rare {
+		p.tripAt = p.heardAt
+	}
 }
 
 func readNote(r *wire.Reader) (n note) {
 	n.syncTime = time.Duration(min(r.Uint(), math.MaxUint32)) * time.Microsecond
+	n.synced = r.Uint()
 	n.suspects = r.Uint()
 	return n
 }
@@ -139,7 +176,7 @@ func (m *Meter) Slow(id protocol.NodeID) bool { return !m.judged(id).slowSince.I
 // Named reports whether a peer has been so slow, for so long, that the operator should hear of it.
 func (m *Meter) Named(id protocol.NodeID) bool {
 	p := m.judged(id)
-	return p.glaring && !p.slowSince.IsZero() && time.Since(p.slowSince) >= namedAfter
+	return !p.slowSince.IsZero() && p.glaredAt.Sub(p.slowSince) >= namedAfter
 }
 
 func (m *Meter) judged(id protocol.NodeID) peer {
@@ -202,14 +239,17 @@ func (m *Meter) review() {
 func (m *Meter) suspect() {
 	g, own := m.self.Group(), &m.peers[m.self]
 	before := own.suspects
-	own.note = note{}
+	own.says(note{synced: m.synced})
 	if len(m.syncs) > 1 {
 		own.syncTime = slices.Min(m.syncs)
 	}
 	late, quorum := m.figures(g, func(p *peer) time.Duration { return p.usual + syncsPerBlock*p.syncTime })
+	if len(m.turns) > 0 {
+		quorum = max(quorum, slices.Min(m.turns))
+	}
 	for i := range g.Size() {
 		p := &m.peers[g.Node(i)]
-		p.glaring = false
+		p.glaredAt = time.Time{}
 		if quorum == unknown || late[i] == unknown {
 			continue
 		}
@@ -218,7 +258,9 @@ func (m *Meter) suspect() {
 			excess += p.rare - p.usual
 			allowed -= margin / 2
 		}
-		p.glaring = excess >= namedFrom
+		if excess >= namedFrom {
+			p.glaredAt = p.shownAt()
+		}
 		if excess > allowed {
 			own.suspects |= 1 << i
 		}

@@ -11,7 +11,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const usualTrip = 30 * time.Millisecond
+const usualTrip, beatEvery = 30 * time.Millisecond, 100 * time.Millisecond
 
 // A council exchanges heartbeats. Trip gives each round trip, or a negative one if it is lost.
 type council struct {
@@ -30,11 +30,11 @@ func newCouncil(trip func(from, to, beat int) time.Duration, liars ...int) *coun
 
 func (c *council) run(beats int) {
 	for beat := range beats {
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(beatEvery)
 		for from, sender := range c.meters {
 			said := sender.Note()
 			if slices.Contains(c.liars, from) {
-				said = wire.AppendUint(wire.AppendUint(nil, 0), uint64(math.MaxUint64))
+				said = wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, 0), 0), uint64(math.MaxUint64))
 			}
 			for to, m := range c.meters {
 				if trip := c.trip(from, to, beat); trip >= 0 {
@@ -75,7 +75,7 @@ func TestSlowNodesArePassedOverNamedAndCleared(t *testing.T) {
 				if !c.meters[1].Slow(1) || c.meters[0].Distance(protocol.Council) != usualTrip {
 					t.Error("a slow node does not know it, or has changed the distance")
 				}
-				c.run(100)
+				c.run(int(namedAfter / beatEvery))
 				c.want(t, (*Meter).Named, 1, 4)
 				c.trip = linksOf(0, 1)
 				c.run(keptTrips + 2)
@@ -130,5 +130,48 @@ func TestASlowNodeThatAQuorumNeedsIsNotPassedOver(t *testing.T) {
 		}
 		c.run(keptTrips)
 		c.want(t, (*Meter).Slow)
+	})
+}
+
+// Three honest nodes are at one site, and two at another with the liars, whose heartbeats say that they are next door to everybody.
+func TestLiarsWhoPoseAsNearCannotHaveDistantNodesPassedOver(t *testing.T) {
+	const ocean = 150 * time.Millisecond
+	for backedAfter, slow := range map[time.Duration][]int{ocean: nil, 2 * time.Millisecond: {3, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCouncil(func(from, to, _ int) time.Duration {
+				if max(from, to) >= 5 || (from < 3) == (to < 3) {
+					return time.Millisecond
+				}
+				return ocean
+			}, 5, 6)
+			for _, m := range c.meters {
+				m.Backed(backedAfter) // Only if they really are near does a quorum do without the other site.
+			}
+			c.run(keptTrips)
+			c.want(t, (*Meter).Slow, slow...)
+		})
+	}
+}
+
+func TestABadSpellThatIsOverNamesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCouncil(linksOf(usualTrip, 1))
+		c.run(keptTrips)
+		for range keptSyncs {
+			c.meters[2].Synced(100 * time.Millisecond)
+		}
+		c.trip = linksOf(time.Second, 1, 5)
+		c.run(keptTrips / 4)
+		c.trip = linksOf(usualTrip, 1)
+		c.run(2)
+		c.want(t, (*Meter).Slow, 2, 5)
+		// An idle network has no votes, and a heartbeat only now and then.
+		for began := time.Now(); time.Since(began) < 5*time.Minute && !t.Failed(); c.run(1) {
+			c.want(t, (*Meter).Named)
+			time.Sleep(lifetime / 2)
+		}
+		c.meters[2].Synced(100 * time.Millisecond)
+		c.run(2)
+		c.want(t, (*Meter).Named, 2)
 	})
 }
