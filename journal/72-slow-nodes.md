@@ -50,3 +50,18 @@ In one run without distance, median finality was 31 ms in the control, and 50, 4
 
 - Workers are not timed. A slow worker of a quick authority keeps its members.
 - Nodes of 49ec826 are not timed and suspect nobody, so nobody is passed over until a quorum beside it has this release.
+
+## The attempt to break it
+
+Each of these had a failing test first.
+
+- **Liars who posed as near had distant honest nodes passed over.** A heartbeat says for how long its echo was held, so a liar can seem next door to everybody. With a ledger at two sites, one liar was enough.
+  It was wrong that nothing tells this from being near: nobody can vote for a new block before it has come. A node now times its own proposals until a quorum has prevoted, and takes the quorum to be no nearer than the quickest of the last four.
+  It goes by heartbeats alone only until its first turn. Byzantine nodes that really are near, and vote at once, still count, as honest ones in their place must.
+- **A spell that was over named a node.** An idle network has no votes, so four slow syncs stood for a whole cycle, with `status` at 7. A few bad trips stood for half a minute.
+  A node is now named only if it shows the lateness afresh, 30 s after it was first passed over. The wait was 10 s.
+- **Overheard batches could fill a node's own share of its pool**, and keep its members' entries out. A Byzantine origin may have 50,000 small batches stored, and the share holds under 6,000. They now stop at a quarter of it.
+
+Split views did no harm. With each judge's view of the suspects changing at random, the worst of 45 Byzantine schedules took 0.82 s.
+By reading: what a slow node drops from its pool is submitted again, or is built by its peers too; a worker ignores what it overhears; the holds add 4.5 round trips at a cut and 3 at receipts, within promise 9.
+A Byzantine origin can begin a block every 15 ms only while a block takes under half of that. Not run: nodes of 49ec826 across distance.
