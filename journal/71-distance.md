@@ -55,3 +55,9 @@ Each change alone was measured by turning it off, with 600 obligations a cycle a
 | without shares to all | 1,144, 1,045, 971 | 1,045, 1,028, 937 |
 
 At a round trip of 30 the holds showed no gain above the noise, and shares to all saved 11 to 21 ms.
+
+## The attempt to break it
+
+[72](72-slow-nodes.md#the-attempt-to-break-it) has the findings. The p99 of 1,549 ms at a round trip of 150 is only partly explained.
+A model of the ideal schedule, with cycles of 2 s and no time for work, gives 1,030 ms from the holds alone, so 800 is out of reach with these holds and such cycles.
+The guess for the rest was the SDK's limit of four small calls. In that model, with steady arrivals, it added only 50 ms.
