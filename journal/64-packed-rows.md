@@ -49,3 +49,18 @@ Folders had 151, 35 and 174 bytes a row before, and 163, 39 and 171 after. The f
 - With 600 clients the calls cost more than the rows, and at first the handshakes. Spacing out small calls while a crowd slows them is the next thing to measure.
 - The driver fell 3.8 s behind in the run from venues. Its one sending goroutine copied each row twice. It no longer does, and that gain is not measured.
 - A retry or a status parses half a page of rows. Retries come in order, so a bookmark would serve most.
+
+## The attempt to break it
+
+- **One origin could keep all others off the shelf.** A batch of one row is charged 64 KiB, so about 1,500 that are never ordered filled
+  every shelf, and the shards then parsed and hashed for themselves. No answer changed. Now the origin with the most there loses its newest.
+  A batch with a bad row is also taken off at once, since overlong trade ids are held twice and charged once. That was found by reading, and has no test.
+- **No answer was found to depend on the shelf.** A batch of matching sides that is prepared before a key is replaced gets the same answers, and its rows stay as they were.
+- The walk over whole subtrees agrees with the walk by leaves, on random bundles with stray omissions.
+- `FuzzOnlyProvedAnswersAreBelieved` swaps rows and changes bytes of a true response, with and without proofs on demand.
+- Both callers of `PutHashed` hash the very bytes that they store, and `Get` checks the hash.
+- **The disk does not grow.** The same 8,192 signed rows, in batches of 2,048, give 1,145,830 bytes of batches and 201,643 of records, both here and at 49ec826.
+  That is 140 and 25 a row, and a folder has only the records that have been written out. One pair of overloaded clusters, with the same 100,000 rows, left 224 bytes a row before and 195 after.
+- The race detector found nothing in the short tests of intake, shards and the SDK.
+- **The rolling upgrade failed in its one run,** on four shared cores of a host whose load was near 300. Finality took up to 12 s in cycles of 4 s, and
+  the replay's patience ran out after the switch, during the test's last calls. So the SDK was served by nodes of 49ec826, but that record was not checked.
