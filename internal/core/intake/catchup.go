@@ -11,8 +11,17 @@ const maxMissed = 288
 // A catchUp is the room that missed cycles have handed on. A cycle is missed if one cut both opens and closes it, as after an
 // outage of the council. Members have queued its trades, and the ordinary limits would take as long again to let those in.
 type catchUp struct {
-	// cycles is how many times its limit each member and venue may have in addition, and rows is how many all may have together.
+	// cycles is how many times its limit each member may have in addition, and rows is how many members and venues may have together.
 	cycles, rows int64
+	// venues has the same as cycles for each venue. Their limits differ, so a small one's queue must not spend the others' room.
+	venues []int64
+}
+
+func (c *catchUp) cyclesOf(venue protocol.Venue) int64 {
+	if venue == 0 || int(venue) > len(c.venues) {
+		return 0
+	}
+	return c.venues[venue-1]
 }
 
 // commonIntake returns this shard's part of the half of a cycle's total that goes to whoever comes.
@@ -33,15 +42,20 @@ func (s *Shard) handOn(missed uint64) {
 		return
 	}
 	c := &s.catchUp
-	spent := max(1, (max(s.usage.signed.most, s.matching.mostWritten)-1)/s.partOf(s.net.ObligationLimit))
-	for i := range s.net.Venues {
-		venue := protocol.Venue(i + 1)
-		spent = max(spent, (s.usage.byVenue[venue]-1)/s.venuePart(venue))
-	}
 	gained := int64(min(missed, maxMissed))
+	after := func(cycles, used, limit int64) int64 {
+		return min(max(0, cycles-max(1, (used-1)/limit))+gained, maxMissed)
+	}
+	c.cycles = after(c.cycles, max(s.usage.signed.most, s.matching.mostWritten), s.partOf(s.net.ObligationLimit))
+	most, venues := c.cycles, make([]int64, len(s.net.Venues))
+	for i := range venues {
+		venue := protocol.Venue(i + 1)
+		venues[i] = after(c.cyclesOf(venue), s.usage.byVenue[venue], s.venuePart(venue))
+		most = max(most, venues[i])
+	}
+	c.venues = venues
 	left := max(0, s.handedOn(s.usage.bundled)-max(0, s.usage.signed.all-s.commonIntake()))
-	c.cycles = min(max(0, c.cycles-spent)+gained, maxMissed)
-	c.rows = min(left+gained*s.commonIntake(), c.cycles*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+	c.rows = min(left+gained*s.commonIntake(), most*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
 }
 
 // A room is all that a shard counts against the limits from one cycle to the next.
@@ -56,13 +70,15 @@ func (s *Shard) appendRoom(b []byte) []byte {
 	if !s.net.HoldsTheMarket() {
 		return b
 	}
-	return s.pace.append(s.places.append(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows)))
+	b = wire.AppendList(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows), s.catchUp.venues, appendCount)
+	return s.pace.append(s.places.append(b))
 }
 
 func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 	if net.HoldsTheMarket() {
 		counts.catchUp.cycles = r.Int()
 		counts.catchUp.rows = r.Int()
+		counts.catchUp.venues = wire.List(r, 1, (*wire.Reader).Int)
 		counts.places = readPlaces(r, net)
 		counts.pace = readPace(r)
 	}

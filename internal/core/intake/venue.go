@@ -15,7 +15,7 @@ func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
 	own := s.usage.byVenue[venue]
 	// The venues have a total of their own, for the same reason.
 	total := protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Plus(s.handedOn(s.usage.signed.all))
-	return min(s.venuePart(venue)*(1+s.catchUp.cycles)-own, total.Room(s.usage.bundled, own))
+	return min(s.venuePart(venue)*(1+s.catchUp.cyclesOf(venue))-own, total.Room(s.usage.bundled, own))
 }
 
 // venuePart is rounded down, so that all shards together keep to the venue's limit. No shard may be closed to it for good.

@@ -1,0 +1,93 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
+)
+
+// queuedAtVenue returns trades of which Ada's mandate has room for ten.
+func queuedAtVenue(w *story.World, count int) (trades []protocol.Obligation) {
+	for range count {
+		trades = append(trades, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 100))
+	}
+	return trades
+}
+
+// Each has a limit of two, and five cycles are missed. Whoever comes a cycle late has lost only the one limit that lapses.
+func TestMembersAndVenuesSpendOnlyTheirOwnMissedLimits(t *testing.T) {
+	members := func(w *story.World) int { return countOf(w.Submit(between(w, "ada", "bob", 20)...), protocol.OK) }
+	venue := func(w *story.World) int { return countOf(w.SubmitBundle(queuedAtVenue(w, 20)...), protocol.OK) }
+	for _, senders := range [][]func(*story.World) int{{venue, members, venue, members}, {members, venue, members, venue}} {
+		w := mandated(t, func(g *protocol.Genesis) { g.ObligationLimit, g.Venues[0].Limit = 2, 2 })
+		w.Give(w.NextMandate("ada", xams, protocol.NoLimit, 0), w.NextMandate("bob", xams, protocol.NoLimit, protocol.NoLimit))
+		miss(w, 5)
+		var saved []int
+		for _, send := range senders {
+			restart(t, w)
+			saved = append(saved, send(w))
+			w.Cut()
+		}
+		story.Want(t, "what each saves in turn", saved, []int{12, 10, 2, 2})
+	}
+}
+
+// Ten missed cycles hand on 400 rows. Two members have queued three in each, and get three cycles to save them.
+func TestALeagueLeavesOthersTheRoomOfMissedCycles(t *testing.T) {
+	knownbug.Expect(t, "outage-league-takes-room", `still queued`, func(t *testing.T) {
+		w := story.New(t, func(g *protocol.Genesis) { g.ObligationTotal = 80 })
+		miss(w, 10)
+		queue := between(w, "ada", "bob", 30)
+		for range 3 {
+			w.Submit(between(w, "cyd", "dee", 500)...)
+			queue = queue[countOf(w.Submit(queue...), protocol.OK):]
+			w.Cut()
+		}
+		story.Want(t, "still queued", len(queue), 0)
+	})
+}
+
+// afterAnOutage has a funded venue's business go on for 60 cycles, after six that were missed. Some of the mandate is open throughout.
+func afterAnOutage(t *testing.T, open, inACycle int) (queued, rejected int) {
+	w := mandated(t)
+	w.Deposit("ada", protocol.CashName, 1_000_000)
+	w.Deposit("bob", "GILT", 1000)
+	for _, o := range queuedAtVenue(w, open) {
+		o.Timing = protocol.Timing{SettlementDate: cast.Today.AddDays(2)}
+		w.SubmitBundle(o)
+	}
+	w.Settle()
+	miss(w, 6)
+	queue := queuedAtVenue(w, 6*inACycle)
+	for range 60 {
+		queue = append(queue, queuedAtVenue(w, inACycle)...)
+		saved := countOf(w.SubmitBundle(slices.Clone(queue)...), protocol.OK)
+		w.Settle()
+		for _, o := range queue[:saved] {
+			if w.Status(o).State == council.Rejected {
+				rejected++
+			}
+		}
+		queue = queue[saved:]
+	}
+	return len(queue), rejected
+}
+
+func TestAnOutageRejectsNothingUnderAMandateThatIsHalfOpen(t *testing.T) {
+	knownbug.Expect(t, "outage-mandate-pace", `trades rejected`, func(t *testing.T) {
+		_, rejected := afterAnOutage(t, 5, 3)
+		story.Want(t, "trades rejected", rejected, 0)
+	})
+}
+
+func TestAQueueClearsUnderAMandateThatIsMostlyUsedInEachCycle(t *testing.T) {
+	knownbug.Expect(t, "outage-mandate-pace", `still queued`, func(t *testing.T) {
+		queued, _ := afterAnOutage(t, 0, 8)
+		story.Want(t, "still queued", queued, 0)
+	})
+}
