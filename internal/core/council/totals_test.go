@@ -6,6 +6,7 @@ import (
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // forwards has so many trades for tomorrow saved.
@@ -94,4 +95,13 @@ func TestTwoMembersCannotHaveALargerUndatedBookThanTheHostileOnesThatAreMeasured
 	if book := int64(g.CarryCycles+1) * g.ObligationLimit; book > 200_000 {
 		t.Errorf("two members can have %d obligations due in one cycle", book)
 	}
+}
+
+func TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
+	knownbug.Expect(t, "dated-pair-delays-finality", `obligations due in one cycle`, func(t *testing.T) {
+		g := protocol.DefaultGenesis("defaults")
+		if book := int64(g.CarryCycles+1)*g.ObligationLimit + min(g.DatedLimit, g.BookLimit()); book > 200_000 {
+			t.Errorf("two members can have %d obligations due in one cycle", book)
+		}
+	})
 }

@@ -1,0 +1,20 @@
+# dated-pair-delays-finality: two members can have millions of trades due in one cycle
+
+**This bug is open. Every member's finality can be late until the two are suspended, and nothing is lost.**
+
+## How it showed
+
+The test of [known-inventory-pair-costs-an-attempt](known-inventory-pair-costs-an-attempt.md) failed under [the new default limits](../68-limits-for-the-real-market.md#what-it-costs).
+A pair's book of 8 million once took an attempt 22 s. That has not been measured again.
+
+## Cause
+
+The defaults must hold a member that is a party to half of 11.5 million, and no limit counts by pair. So two members can fill most of `book_total`.
+
+## Fix
+
+None yet. A pair's excess could take turns, even in a book that has room.
+
+## Tests
+
+`TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` is expected to fail. It checks the rules' arithmetic, and times nothing.
