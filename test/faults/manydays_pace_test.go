@@ -10,6 +10,23 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// resendPutOff begins a cycle's business. A trade that was put off is held to the same rule as a new one, unless its own time has passed.
+func (a *almanac) resendPutOff() {
+	if a.open() == a.lastVenueCycle {
+		return
+	}
+	queue := a.putOff
+	a.putOff = nil
+	for _, o := range queue {
+		if a.acceptable(&o) {
+			a.note("sent again after it was put off", o.Identity)
+			a.sendFromVenue(o)
+		} else if got := a.send(a.venue(), o); got.Reason == protocol.OK {
+			a.failf("%+v was put off until its time had passed, and then got %+v", o.Identity, got.Answer)
+		}
+	}
+}
+
 // sendFromVenue sends a venue's trade, which must be acknowledged unless its mandate's pace may put it off. That needs missed
 // cycles, and an earlier trade of a party in this cycle with which it passes a shard's part of three quarters of the mandate.
 func (a *almanac) sendFromVenue(o protocol.Obligation) {
@@ -47,6 +64,8 @@ func (a *almanac) sendFromVenue(o protocol.Obligation) {
 			a.enter(o, answers[0])
 			return
 		case strings.Contains(err.Error(), string(protocol.VenueLimit)):
+			a.note("put off by a mandate's pace", o.Identity)
+			a.putOff = append(a.putOff, o)
 			return // The books show it if the trade is saved all the same.
 		}
 		a.must(a.ctx.Err())
