@@ -135,14 +135,7 @@ func (j *judge) motions() {
 			}
 		}
 	}
-	// One cut may close several overdue cycles. These are known to have been the last of a cut.
-	cuts := map[uint64]bool{}
-	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
-		cuts[x.r.ClosedCycle] = true
-	}
-	for _, t := range j.trades {
-		cuts[max(1, t.first)-1] = true
-	}
+	cuts := j.knownCuts()
 	for digest, v := range all {
 		ed := j.net.enacting(digest)
 		_, impossible := j.net.after(j.net.latest(), v.motion, j.net.latest().since+1)
@@ -240,4 +233,16 @@ func (j *judge) barredRows() {
 			j.saw(ownConfigVersion, "a request refused as "+o.reason(), isBar(o.reason()) && o.transaction == nil)
 		}
 	}
+}
+
+// knownCuts returns the cycles that are known to have been the last of a cut, which may close several that are overdue.
+func (j *judge) knownCuts() map[uint64]bool {
+	cuts := map[uint64]bool{}
+	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
+		cuts[x.r.ClosedCycle] = true
+	}
+	for _, t := range j.trades {
+		cuts[max(1, t.first)-1] = true
+	}
+	return cuts
 }

@@ -334,7 +334,7 @@ func (j *judge) mandateLimits() {
 	}
 }
 
-// venueLimits checks that no shard saves more than its part of a venue's limit.
+// venueLimits checks that no shard saves more than its part of a venue's limit, with what missed cycles have left it.
 func (j *judge) venueLimits() {
 	type part struct {
 		venue        string
@@ -346,10 +346,23 @@ func (j *judge) venueLimits() {
 			saved[part{venue: id.venue, shard: j.net.shard(id), cycle: t.first}]++
 		}
 	}
+	limitOf := func(p part) uint64 { return j.net.configVersionOf(p.cycle).venueLimits[p.venue] / uint64(j.net.Shards) }
+	cuts := j.knownCuts()
 	for p, count := range saved {
-		limit := j.net.configVersionOf(p.cycle).venueLimits[p.venue] / uint64(j.net.Shards)
+		var handedOn uint64
+		for before := (part{venue: p.venue, shard: p.shard, cycle: 2}); before.cycle < p.cycle && j.net.protocolVersion(p.cycle) > 1; before.cycle++ {
+			switch {
+			case !cuts[before.cycle-1]: // Nobody saw it open.
+				handedOn++
+			case j.net.protocolVersion(before.cycle) == 1:
+				handedOn = 0
+			default:
+				handedOn -= min(handedOn, max(1, (max(1, saved[before])-1)/max(1, limitOf(before))))
+			}
+		}
+		limit := limitOf(p) * (1 + handedOn)
 		j.hold(venuesGoverned, "a shard saves at most its part of a venue's limit in a cycle", count <= limit, p, count, "of", limit)
-		j.saw(venuesGoverned, "a venue's limit was reached", count == limit)
+		j.saw(venuesGoverned, "a venue's limit was reached", count == limit || count == limitOf(p))
 	}
 }
 
