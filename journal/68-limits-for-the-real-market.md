@@ -55,3 +55,12 @@ No limit can both stop that and hold a member that is a party to half of 11.5 mi
 
 A replay crosses one midnight, by setting the nodes' clocks back. Several would need a restart for each, because a node does not follow a jump of its clock.
 Earlier days are played on one date, which builds up the same waiting trades.
+
+## The attempt to break it
+
+- Fixed: [a small venue's queue ended everybody's catching up](bugs/outage-venue-spends-all-room.md).
+- Open, with tests: [the pace of mandates](bugs/outage-mandate-pace.md), [a league after an outage](bugs/outage-league-takes-room.md), and [a pair's dated book](bugs/dated-pair-delays-finality.md).
+- By reading only: both SDKs take a put-off as no answer and never as a refusal. The market's 81 million places fit the common 200 million, and its largest member's 40 million fit its 50.
+  At 11.5 million a day, that member's limit is full once places are held for nine days.
+- Six seeds of the whole-node simulation passed, and six planted bugs of mandates were caught.
+- Not reached: weights, the alerts and the runbook's motion on a cluster, a mandate that waits across the switch, and anything at full size.

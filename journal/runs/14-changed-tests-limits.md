@@ -11,4 +11,13 @@
 | council: `TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` | It covers only undated obligations, and is renamed. | **It is weaker.** The dated half of its claim [no longer holds](../68-limits-for-the-real-market.md#what-it-costs). |
 | protocol's vectors, the cast, and hostile's test of every total | They state the former limits. | They are unchanged in effect. |
 | layout: `TestNoMetricHasALabelForAMember` | It lists the label `total`. | Its values are the names of three rules. |
-| faults: `TestManyDaysWithEveryFeature` | It failed when a mandate's pace put off a trade after missed cycles. It now allows that, only where the rule does. | Every other trade must be acknowledged, and the books are as exact. A second reader has yet to check this. |
+| faults: `TestManyDaysWithEveryFeature` | It failed when a mandate's pace put off a trade after missed cycles. It now allows that, only where the rule does. | Every other trade must be acknowledged, and the books are as exact. |
+
+## The second reader's verdict
+
+- **Many days:** the old test was wrong to expect every first answer to be an acknowledgement, since pushing back is the rule. But its replacement dropped the trade, and so was weaker.
+  The venue now sends it again in the next cycle, where it must be acknowledged under the same rule and end as the books say.
+- **Two members' book:** weaker. The whole claim is back, as the test of [an open bug](../bugs/dated-pair-delays-finality.md).
+- **The league, the model of mandates, and the tests at version 1:** as strict for what they cover. Hostile's test of every total now covers version 1 alone, and so does not hold version 2's defaults to 8 GB.
+- **The judge's limit of a venue** was changed by this reader, and needs another. In seed 5004551 the closed cycle went from 1 to 4, and a shard then saved 26 under a limit of 20, as the rule allows.
+  The judge now adds a limit for each cycle that nobody saw open, and takes back what was drawn or has lapsed.
