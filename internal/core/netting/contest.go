@@ -13,9 +13,6 @@ import (
 const (
 	// searchSteps is when the search of a large book stops improving its choice.
 	searchSteps = 1 << 29
-	// The priced search may take books of pricedFactor times Limits.Crowded, and pricedSteps for each obligation.
-	pricedFactor = 10
-	pricedSteps  = 96
 	// A member is busy if it is party to more opened obligations than Limits.Contested over busyDivisor.
 	busyDivisor = 32
 	// Busy members are looked for only if at most mostOverflow times Limits.Contested were opened.
@@ -44,7 +41,7 @@ func (f *fitting) contest() (complete bool) {
 		aside = f.struck
 		ranks = contested.ranks(aside)
 		count = f.size
-	} else if count > f.limits.Contested && !f.priceable() {
+	} else if count > f.limits.Contested {
 		if count/mostOverflow >= f.limits.Contested {
 			return false
 		}
@@ -74,17 +71,13 @@ func (f *fitting) contest() (complete bool) {
 	for member, cash := range f.assets[protocol.Cash].accounts {
 		purchases[member] = cash.outflow.Capped()
 	}
-	steps := int64(searchSteps)
-	if f.priceable() {
-		steps = max(steps, pricedSteps*int64(count))
-	}
 	fit := search.Open(obligations).Fit(search.Request{
 		Rule:      ByObligation,
 		Effort:    f.Effort,
-		Priced:    f.Priced,
+		Priced:    f.priceable(),
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:     steps,
+		Steps:     searchSteps,
 		Crowded:   crowded,
 		Purchases: purchases,
 		Rough:     true,
@@ -101,14 +94,15 @@ func (f *fitting) contest() (complete bool) {
 	return complete
 }
 
-// priceable reports whether the book may go whole to the priced search.
+// priceable reports whether the book may have the priced search. A larger one is fitted as in version 1, since
+// pricing 30 million has not been shown to be as quick. See journal/69-priced-netting.md.
 func (f *fitting) priceable() bool {
-	return f.Priced && f.Effort == search.Deep && (f.length-1)/pricedFactor < f.limits.Crowded
+	return f.Priced && f.Effort == search.Deep && f.length <= f.limits.Contested
 }
 
 // crowded reports whether so many opened obligations send the book whole to the search.
 func (f *fitting) crowded(opened int) bool {
-	return (f.length <= f.limits.Crowded || f.priceable()) && 4*opened >= f.size
+	return f.length <= f.limits.Crowded && 4*opened >= f.size
 }
 
 // eachOpened visits the obligations that are out and not aside, in parts that run side by side. No two parts share a word of a bitmap.

@@ -92,7 +92,7 @@ func TestManyCyclesOfCarriedObligations(t *testing.T) {
 			s := newSeason(seed)
 			var carried []Obligation
 			held := map[protocol.Account]int64{}
-			for range 6 {
+			for cycle := range 6 {
 				m := s.next(carried, held)
 				request := m.request(ByObligation)
 				if s.IntN(40) == 0 {
@@ -103,6 +103,9 @@ func TestManyCyclesOfCarriedObligations(t *testing.T) {
 				end, _ := m.check(t, book, fit)
 				if s.IntN(4) == 0 && !reflect.DeepEqual(fit, m.open(s.limits).Fit(request)) {
 					t.Fatal("an authority that tallied other lists has another fit")
+				}
+				if cycle == int(seed%6) {
+					m.checkFairToOthers(t, book, book.Fit(m.priced()))
 				}
 				carried = nil
 				for _, short := range fit.Excluded {

@@ -22,6 +22,8 @@ const (
 	// weigh for each debit that was looked at, and how many more.
 	pairShare = 8
 	pairSpare = 16
+	// In a book that may be priced, that share is pricedFactor times as large. Honest dealers need it.
+	pricedFactor = 10
 	// examinerQueues is how many accounts one core takes at a time.
 	examinerQueues = 64
 )
@@ -245,7 +247,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		x.pairUp(others, sameSecuritiesCredited, true)
 		x.pairUp(others, unrelated, true)
 	}
-	if len(x.pairs) > pairsBefore || x.share <= 0 || x.looked == x.mostDebits() {
+	if len(x.pairs) > pairsBefore || x.share <= 0 || x.looked == maxDebits {
 		debtor := x.waiting[0].Seller
 		if x.side == payment {
 			debtor = x.waiting[0].Buyer
@@ -253,13 +255,6 @@ func (x *examiner) examine(q *queue) (contested bool) {
 		x.owed = append(x.owed, debtor)
 	}
 	return true
-}
-
-func (x *examiner) mostDebits() int {
-	if x.priceable() {
-		return pricedFactor * maxDebits
-	}
-	return maxDebits
 }
 
 // gather lists the debits back to a position that the account cannot cover, and the newer ones that are kept.
@@ -272,8 +267,7 @@ func (x *examiner) gather(oldest uint32) {
 	}
 	var d debit
 	newer, looked := 0, 0
-	most := x.mostDebits()
-	for next := newest; next > oldest && looked < most; looked++ {
+	for next := newest; next > oldest && looked < maxDebits; looked++ {
 		d.position = next - 1
 		packed := x.at(d.position)
 		next = packed.older[x.side]

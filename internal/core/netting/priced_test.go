@@ -2,6 +2,7 @@ package netting
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -43,6 +44,17 @@ func TestAPricedBookKeepsEveryPromiseAndNeedsOnlyTheCover(t *testing.T) {
 				m.checkFair(t, book, book.Fit(m.priced()))
 			}
 		})
+	}
+}
+
+func TestABookTooLargeToPriceIsFittedAsInVersion1(t *testing.T) {
+	t.Parallel()
+	m := drawMarket(3000, 90)
+	book, request := m.open(Limits{Crowded: 2000, Contested: 2999, Waits: 1 << 24}), m.priced()
+	second := book.Fit(request)
+	request.Priced = false
+	if !reflect.DeepEqual(book.Fit(request), second) {
+		t.Error("the two versions differ")
 	}
 }
 

@@ -90,7 +90,7 @@ type solver struct {
 	// patience, unless it is zero, is the step at which the auction gives up, with accounts still short. gaveUp says that it has.
 	patience int64
 	gaveUp   bool
-	worth    seniority // zero in version 1
+	worth    seniority // zero in version 1, and in the first quick search
 	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
 	moved    int
 	left     []int32 // what leftOut returned, until that changes

@@ -5,12 +5,14 @@ const (
 	// Each counts for at most a part in plainMemberPart, so it takes more than eight of them.
 	plainPart       = 25
 	plainMemberPart = 200
+	// A lack of securities counts for a part in securitiesPart. It spreads less, and the quick search deals well with it.
+	securitiesPart = 3
 	// quickPatience is the steps, for each entry, after which the auction has shown that a book is contested.
 	// More than fewShort accounts must then be short, or a few hostile members would only have their book searched twice.
 	quickPatience = 4
 	fewShort      = 16
-	// A book is priced for the sake of age if the quick search leaves out more than one in starvingPart of its entries again.
-	starvingPart = 4096
+	// A book is priced for the sake of age if the quick search leaves out more than one in starvingPart of its entries again, for lack of cash.
+	starvingPart = 1024
 )
 
 // chooseByPrices is choose for version 2. A book that is plainly contested gets the priced search at once.
@@ -18,7 +20,6 @@ const (
 // The deep search is left for the books that the priced search cannot mend. journal/69-priced-netting.md has the figures.
 func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 	carried := len(request.Marks)
-	s.worth = newSeniority(s.Book, p, carried)
 	leastLost = p.least.lost
 	chosen := len(p.contested) > 0 || !request.Crowded && !s.plainlyContested(p)
 	if chosen {
@@ -32,6 +33,7 @@ func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 			return leastLost
 		}
 	}
+	s.worth = newSeniority(s.Book, p, carried)
 	rival := s.rival()
 	bound, mended := rival.searchByPrices(p)
 	s.meter = rival.meter
@@ -80,17 +82,20 @@ func (s *solver) plainlyContested(p *problem) bool {
 		own := &counted[s.accounts[need.from].Member()]
 		amount := min(need.amount, p.turnover/plainMemberPart-*own)
 		*own += amount
+		if s.side(need.from) == delivery {
+			amount /= securitiesPart
+		}
 		total = cappedAdd(total, amount)
 	}
 	s.step(len(p.least.needs))
 	return total > p.turnover/plainPart
 }
 
-// starves reports whether more than a few carried entries are left out that are not proved impossible.
+// starves reports whether more than a few carried entries lack only cash, and are not proved impossible.
 func (s *solver) starves(p *problem, carried int) bool {
 	count := 0
 	for _, i := range s.excluded() {
-		if int(s.index[i]) < carried && !p.least.impossible[i] {
+		if int(s.index[i]) < carried && !p.least.impossible[i] && s.covered(s.entries[i][delivery]) {
 			count++
 		}
 	}

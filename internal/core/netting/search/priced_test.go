@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"slices"
@@ -43,6 +44,15 @@ func TestThePricedSearchKeepsTheDeepSearchsValueInFarFewerSteps(t *testing.T) {
 		if m.percentKept(priced) < m.percentKept(deep)-0.5 || priced.Steps > deep.Steps/4 {
 			t.Error("want at most half a point less, in a quarter of the steps")
 		}
+	}
+}
+
+func TestFailedDeliveriesAreNotWorthPricing(t *testing.T) {
+	t.Parallel()
+	m := generate(lotsTier, func(r *rand.Rand, due []Obligation) market { return fails(r, due, 100) }, 1)
+	m.marks = slices.Repeat([]Mark{Carried}, len(m.due)/10)
+	if before, now := m.fit(ByObligation).Steps, m.byPrices().fit(ByObligation).Steps; now > before*11/10 {
+		t.Errorf("it takes %d steps, and %d in version 1", now, before)
 	}
 }
 

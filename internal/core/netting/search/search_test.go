@@ -38,6 +38,9 @@ const (
 // loopTurns counts every turn of every loop, in the copy of the package that TestStepsCountEveryLoop compiles.
 var loopTurns atomic.Int64
 
+// deepAndPriced stands, in net and climb, for the Deep effort of version 2.
+const deepAndPriced = Quick + 1
+
 // A bill is what one book cost.
 type bill struct{ rows, steps, budget, turns int64 }
 
@@ -47,14 +50,18 @@ func net(t *testing.T, p hostilebook.Pattern, rows int, effort Effort) (cost bil
 	t.Helper()
 	m, _ := market{}.beside(p, hostilebook.Strangers(0, 1), rows, false)
 	m.effort = effort
+	if effort == deepAndPriced {
+		m.effort = Deep
+		m.priced = true
+	}
 	m.marks = slices.Repeat([]Mark{Carried}, len(m.due)%2*len(m.due)/2)
 	book := Open(m.due)
 	for _, rule := range []Rule{ByMember, ByObligation} {
 		before := loopTurns.Load()
 		fit := book.Fit(m.request(rule))
 		cost = bill{rows: int64(len(m.due)), steps: fit.Steps, budget: m.budget(book), turns: loopTurns.Load() - before}
-		if cost.steps > cost.budget || cost.turns > turnsPerStep*(cost.steps+100) {
-			t.Fatalf("under rule %d this cost %+v:\n%#v", rule, cost, p)
+		if fit.Panic != "" || cost.steps > cost.budget || cost.turns > turnsPerStep*(cost.steps+100) {
+			t.Fatalf("under rule %d this cost %+v:\n%#v\n%s", rule, cost, p, fit.Panic)
 		}
 	}
 	return cost
@@ -120,7 +127,7 @@ func climb(t *testing.T, effort Effort, what string, score func(bill) float64) {
 	r := rand.New(rand.NewPCG(*searchSeed, 0))
 	var record float64
 	books := *searchBooks
-	if effort == Deep {
+	if effort != Quick {
 		books /= 16
 	}
 	for tried := 0; tried < books; {
@@ -155,7 +162,7 @@ func climb(t *testing.T, effort Effort, what string, score func(bill) float64) {
 
 func TestSearchForExpensiveBooks(t *testing.T) {
 	t.Parallel()
-	for _, effort := range []Effort{Quick, Deep} {
+	for _, effort := range []Effort{Quick, Deep, deepAndPriced} {
 		climb(t, effort, "steps for each row", func(b bill) float64 { return float64(b.steps) / float64(b.rows) })
 	}
 }
@@ -175,6 +182,7 @@ func FuzzBudget(f *testing.F) {
 		net(t, p, int(rows), Deep)
 		m, _ := market{}.beside(p, strangers, int(rows), false)
 		m.checkHostile(t, ByObligation, m.fit(ByObligation))
+		m.checkHostile(t, ByObligation, m.byPrices().fit(ByObligation))
 		m.effort = Quick
 		m.checkHostile(t, ByObligation, m.fit(ByObligation))
 	})
@@ -188,8 +196,9 @@ func TestStepsCountEveryLoop(t *testing.T) {
 		for _, p := range hostilebook.All {
 			net(t, p, confirmRows, Quick)
 			net(t, p, confirmRows, Deep)
+			net(t, p, confirmRows, deepAndPriced)
 		}
-		for _, effort := range []Effort{Quick, Deep} {
+		for _, effort := range []Effort{Quick, Deep, deepAndPriced} {
 			climb(t, effort, "turns for each step", func(b bill) float64 { return float64(b.turns) / float64(b.steps+100) })
 		}
 		return

@@ -56,7 +56,7 @@ func (s *solver) lostWorth() (lost Sum) {
 	return lost
 }
 
-// worthOf returns what an entry counts for in an exchange. In version 1 that is its cash.
+// worthOf returns what an entry counts for in an exchange. Without a seniority that is its cash.
 func (s *solver) worthOf(i int32) int64 {
 	if s.worth.carried == 0 {
 		return s.entries[i].value()
