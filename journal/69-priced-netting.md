@@ -58,9 +58,35 @@ No draft was built for carried failures. The peel already sets the hopeless asid
 ## What is left
 
 - `cash10` makes 1.2 points more of its value late than version 1, where the target is 0.5.
-- One market can reject a few more than the greedy clearer. Of eight small squeezes one did, 7 against 5, and together they had 56 against 71. So the test compares four markets together.
-  It began with one, and failed on that one.
+- One market can reject a few more than the greedy clearer. Of eight small squeezes one did, 7 against 5, and together they had 56 against 71. That target is [missed](bugs/netting-behind-greedy.md).
 - Where a dealer or a broker holds nothing, and on some `cash1` books, the drain fails and the deep search follows. That takes up to a third more steps than version 1.
-- Books that version 1 gave only the quick search, such as `dealer` and `fails`, are slower for the sake of age.
-- Hostile books took up to 2.6 times version 1's steps. We then bounded the drain by the accounts, and did not measure again.
+- Books that version 1 gave only the quick search, such as `dealer`, are slower for the sake of age.
+- Hostile books took up to 2.6 times version 1's steps. We then bounded the drain by the accounts. The review below measured again.
 - The exchanges still take 20 to 30 rounds over the whole of a large book, so large contested books are not shown to take a tenth of the time. 30 million was not played to its steady state.
+
+## The attempt to break it
+
+**It found no panic, overdraft, missed exchange or dependence on the cores.** Netting has no floating point. 14,477 random books of a few hundred rows, some with huge amounts, were held to the
+promises, and each that said `Finished` to every exchange. Six books of 250,000 with amounts near 2^63 fitted alike on one core and five. They took 0.9 to 2.9 times version 1's steps, and at most 206.
+The hostile patterns at 300,000 took at most 1.4 times, and 607 steps of a budget of over 1,293.
+
+**The search ran where it gained nothing.** These are the steps of the worst cycle at 40,000, on fresh seeds from 911 to 943. We tuned on 911, 931 and 932. Processor time followed the steps, with much noise.
+
+| book | version 1 | as reviewed | now | what version 2 buys |
+| --- | --- | --- | --- | --- |
+| `fails` | 8 to 9 | 24 | 8 | the same results |
+| `lean` | 12 to 14 | 32 | 13 to 14 | the same results |
+| `dealer` | 37, in 108 ms | | **64**, in 165 ms | 10,446 rejections against 31,401 |
+| `tight` | 39 to 42 | 48 | **47 to 50** | 5% fewer rejections; from 0.36 points worse in the end to 0.22 better |
+| `cash50` | 25 | **46** | not run again | 0.4 points, and 2,229 rejections against 3,472 |
+| `issue` | 164 | 25 | not run again | speed, at **4,903 rejections against 3,702** and 0.02 points |
+| `cash10` | 437 | 58 | not run again | speed, with **1.0 points more late**, where 0.5 is the target, and 0.36 more lost |
+
+Raising the bar for a plainly contested book to a tenth lost: `fails` then had both searches, in 31 steps. Counting a lack of securities for a third, and starvation only by cash, gave 11.
+Taking age out of the first quick search gave 8. A bar for starvation four times as high took `lean` from 41 to 14. The twelve small squeezes kept their rejections through those last two changes.
+
+**Books of over 6.3 million are fitted as in version 1 again.** On four busy cores, version 1 fitted the first cycle of 30 million `ninety` in 136 s and 3.0 GB. The priced run held 5.5 GB and had not ended
+when we stopped it at 200 s, which included making the book. That shows no gain, so the targets for 30 million contested are missed, and honest members are still named there: 61 in that cycle.
+Commit 64d0c9be prices up to 42 million whole, and deserves a trial on a quiet host.
+
+We did not reach another architecture, a cluster, or hostile books of millions.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/test/knownbug"
 )
 
 var small = size{rows: 8000, members: 150, securities: 600, cycles: 12}
@@ -29,7 +30,17 @@ func play(t *testing.T, name string, seed uint64, cycles int, clearer Clearer) S
 
 func TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer(t *testing.T) {
 	t.Parallel()
-	// A few rejections come from the path that balances happen to take, so the two are compared over several markets.
+	knownbug.Expect(t, "netting-behind-greedy", `want no more rejections`, func(t *testing.T) {
+		greedy, ours := play(t, "squeeze", 1, small.cycles, Greedy), play(t, "squeeze", 1, small.cycles, version2)
+		t.Logf("the greedy clearer has %+v, and version 2 %+v", greedy, ours)
+		if greedy.Rejected == 0 || ours.Rejected > greedy.Rejected || ours.End < greedy.End || ours.First < greedy.First || ours.Spenders > 0 {
+			t.Error("want no more rejections, no less value and no spender")
+		}
+	})
+}
+
+func TestFourShortagesTogetherCostLessThanUnderTheGreedyClearer(t *testing.T) {
+	t.Parallel()
 	spared, gained := 0, 0.0
 	for seed := uint64(1); seed <= 4; seed++ {
 		greedy, ours := play(t, "squeeze", seed, small.cycles, Greedy), play(t, "squeeze", seed, small.cycles, version2)
