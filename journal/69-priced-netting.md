@@ -84,6 +84,8 @@ The hostile patterns at 300,000 took at most 1.4 times, and 607 steps of a budge
 
 Raising the bar for a plainly contested book to a tenth lost: `fails` then had both searches, in 31 steps. Counting a lack of securities for a third, and starvation only by cash, gave 11.
 Taking age out of the first quick search gave 8. A bar for starvation four times as high took `lean` from 41 to 14. The twelve small squeezes kept their rejections through those last two changes.
+At 3 million, `fails` took 12 steps against 7, for 0.06 points: the quick search's patience counted only the opened obligations. It now counts the cycle's, and steps and results are version 1's.
+We did not run `cash10` or `ninety` again at that size.
 
 **Books of over 6.3 million are fitted as in version 1 again.** On four busy cores, version 1 fitted the first cycle of 30 million `ninety` in 136 s and 3.0 GB. The priced run held 5.5 GB and had not ended
 when we stopped it at 200 s, which included making the book. That shows no gain, so the targets for 30 million contested are missed, and honest members are still named there: 61 in that cycle.

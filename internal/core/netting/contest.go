@@ -79,6 +79,7 @@ func (f *fitting) contest() (complete bool) {
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
 		Steps:     searchSteps,
 		Crowded:   crowded,
+		Others:    f.size - count,
 		Purchases: purchases,
 		Rough:     true,
 	})

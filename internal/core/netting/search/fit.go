@@ -65,6 +65,8 @@ type Request struct {
 	Priced bool
 	// Crowded says that the caller has found much of the book to be contested.
 	Crowded bool
+	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.
+	Others int
 }
 
 // A Fit is the part of a book that members' funds can settle.

@@ -23,7 +23,7 @@ func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 	leastLost = p.least.lost
 	chosen := len(p.contested) > 0 || !request.Crowded && !s.plainlyContested(p)
 	if chosen {
-		s.patience = s.steps() + leastSteps + quickPatience*int64(len(s.entries))
+		s.patience = s.steps() + leastSteps + quickPatience*int64(len(s.entries)+request.Others)
 		isBest := s.chooseQuickly(p)
 		chosen = !s.gaveUp
 		if isBest {
