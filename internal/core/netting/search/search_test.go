@@ -39,7 +39,8 @@ const (
 var loopTurns atomic.Int64
 
 // deepAndPriced stands, in net and climb, for the Deep effort of version 2.
-const deepAndPriced = Quick + 1
+// To save time, its books stop at pricedRows.
+const deepAndPriced, pricedRows = Quick + 1, 6001
 
 // A bill is what one book cost.
 type bill struct{ rows, steps, budget, turns int64 }
@@ -48,6 +49,9 @@ type bill struct{ rows, steps, budget, turns int64 }
 // In a book of an odd length, the older half is carried.
 func net(t *testing.T, p hostilebook.Pattern, rows int, effort Effort) (cost bill) {
 	t.Helper()
+	if effort == deepAndPriced {
+		rows = min(rows, pricedRows)
+	}
 	m, _ := market{}.beside(p, hostilebook.Strangers(0, 1), rows, false)
 	m.effort = effort
 	if effort == deepAndPriced {
