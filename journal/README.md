@@ -102,6 +102,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [Tests that were changed with the fixes](runs/changed-tests-correctness.md) | The same for the changes since bfd13bc |
 | [Tests that were changed with the limits](runs/14-changed-tests-limits.md) | The same for the limits of version 2 |
+| [Tests that were changed with the priced search](runs/14-changed-tests-netting.md) | One was weaker, and is restored |
 | [Tests that were changed with packed rows](runs/14-changed-tests-packed-rows.md) | Only their calls changed |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
 | [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
