@@ -72,6 +72,7 @@ type visit struct {
 	size            int
 	known           bool
 	member          string
+	procedure       string
 	admissions      []*admission
 	// yielded is how long it has given way to settlement.
 	yielded time.Duration
@@ -91,7 +92,7 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 
 func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	v := &visit{admissionFilter: d, connection: r.Context().Value(connectionKey{}).(*connection)}
+	v := &visit{admissionFilter: d, procedure: r.URL.Path, connection: r.Context().Value(connectionKey{}).(*connection)}
 	v.place.Evict = func() {
 		past := time.Unix(1, 0)
 		// These fail only if the connection has gone.
@@ -148,11 +149,21 @@ func streams(procedure string) bool {
 	return procedure == korvanev1connect.LedgerServiceWatchVerdictsProcedure || procedure == korvanev1connect.HistoryServiceReadTapeProcedure
 }
 
-// giveWay holds a member's call while settlement has the right of way.
+// giveWay holds a call that has just come, if it is part of a flood and settlement has the right of way.
 func (v *visit) giveWay(ctx context.Context, caller string) {
-	if caller != protocol.Watcher && !isSteward(caller) {
-		v.yielded += v.admissionFilter.scheduler.rightOfWay.pass(ctx, callTime, 0)
+	r := v.admissionFilter.scheduler.rightOfWay
+	if y := r.holds(caller, v.procedure, 0); y != nil {
+		v.waitOut(ctx, y, time.Now())
 	}
+	if !writes(v.procedure) {
+		r.floods.read(caller, callTime)
+	}
+}
+
+// waitOut gives way to a cycle. All the time since the call began to wait comes off its patience.
+func (v *visit) waitOut(ctx context.Context, y *yielding, since time.Time) {
+	y.wait(ctx)
+	v.yielded += time.Since(since)
 }
 
 // begin reads the head of a request and finds room for it all. It returns the whole body.
@@ -229,6 +240,8 @@ func (v *visit) identify(member string) bool {
 		v.admissionFilter.unauthenticated.Leave(&v.place)
 		v.asMember.Evict = v.place.Evict
 		v.admissionFilter.members.Join(&v.asMember, member, callBytes+v.size)
+	} else {
+		v.admissionFilter.scheduler.rightOfWay.floods.exceeded(member, v.procedure)
 	}
 	return v.known
 }

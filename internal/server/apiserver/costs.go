@@ -28,16 +28,18 @@ var classes = [classCount]struct {
 	work string
 	// share is the most that it may have of the cores. It can always have one.
 	share float64
-	// settles says that a cycle may be waiting for it. It then waits for no other class, and is never paused.
+	// settles says that a cycle may be waiting for it. It then waits for no other class.
 	settles bool
+	// reads says that its time counts towards a flood of reads.
+	reads bool
 }{
 	ServingTerms:   {work: "encoding a cycle's terms for other authorities", share: 0.25, settles: true},
 	Checking:       {work: "checking the signatures of members' rows and peers' batches", share: 1},
 	Decoding:       {work: "decoding requests of over 32 KiB", share: 0.5},
-	Reading:        {work: "reading a state machine, and making proofs", share: 0.5},
-	Paging:         {work: "reading pages of feeds and statements", share: 0.25},
-	Indexing:       {work: "indexing cycles for feeds", share: 0.25},
-	Recalling:      {work: "reading archived days for members"},
+	Reading:        {work: "reading a state machine, and making proofs", share: 0.5, reads: true},
+	Paging:         {work: "reading pages of feeds and statements", share: 0.25, reads: true},
+	Indexing:       {work: "indexing cycles for feeds", share: 0.25, reads: true},
+	Recalling:      {work: "reading archived days for members", reads: true},
 	RecallingTerms: {work: "reading archived cycles for other authorities", settles: true},
 }
 

@@ -181,6 +181,17 @@ func (q *fairQueue) refuses(f *flow, rows int) bool {
 	return q.end(f)+float64(rows)/f.weight >= q.end(q.last())
 }
 
+// exceeds reports whether so many rows more would take a member past its part of the window, and past what a light caller has.
+func (q *fairQueue) exceeds(f *flow, rows int) bool {
+	weights := f.weight
+	for _, other := range q.backlogged {
+		if other != f {
+			weights += other.weight
+		}
+	}
+	return f.inProgress+f.waiting+rows > max(lightRows, int(q.window*f.weight/weights))
+}
+
 func (q *fairQueue) retryAfter(f *flow, now time.Time) time.Duration {
 	if len(f.calls) == 0 {
 		f = q.last()
@@ -293,15 +304,35 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 	close(c.decided)
 }
 
-// finish ends a call that has begun. Only the rows that went through the log adapt the window,
-// or a member could swell it with rows that are refused at no cost.
-func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
+// vacate frees the room of a call that has begun.
+func (q *fairQueue) vacate(c *queuedCall) {
 	c.flow.inProgress -= c.rows
 	q.inProgress -= c.rows
 	if c.wentAhead {
 		q.ahead -= c.rows
 	}
 	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
+}
+
+// refill gives the room that a call has vacated to those who wait.
+func (q *fairQueue) refill(c *queuedCall, now time.Time) {
+	q.serve(now)
+	if c.wentAhead {
+		q.serveLight(now)
+	}
+}
+
+// withdraw takes back a turn that was not used.
+func (q *fairQueue) withdraw(c *queuedCall, now time.Time) {
+	q.vacate(c)
+	c.flow.position -= float64(c.rows) / c.flow.weight
+	q.refill(c, now)
+}
+
+// finish ends a call that has begun. Only the rows that went through the log adapt the window,
+// or a member could swell it with rows that are refused at no cost.
+func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
+	q.vacate(c)
 	took := now.Sub(c.began)
 	if ordered > 0 {
 		q.pace.observe(took)
@@ -313,8 +344,5 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 		q.slowUntil = now.Add(slowFor)
 	}
 	q.window = min(max(q.window+float64(ordered)*windowStep(took, q.target(), c.filled), minWindow), float64(q.most))
-	q.serve(now)
-	if c.wentAhead {
-		q.serveLight(now)
-	}
+	q.refill(c, now)
 }

@@ -17,16 +17,17 @@ const minCost = 4
 // A Limiter lets in the calls of one kind, up to a number of rows in progress that it shares fairly
 // between callers. A caller with less than an equal part waits a moment for its turn. The rest get a prompt "retry later".
 type Limiter struct {
-	node  *replica.Node
-	quota *quota
-	log   *logSpace // nil unless its rows go through a log
-	check func(*pb.Pass) protocol.Reason
+	node   *replica.Node
+	quota  *quota
+	floods *floods
+	log    *logSpace // nil unless its rows go through a log
+	check  func(*pb.Pass) protocol.Reason
 }
 
 // Limiter returns the limiter of a room. A process asks for each only once.
 func (s *Scheduler) Limiter(room Room) *Limiter {
 	r := rooms[room]
-	g := &Limiter{node: s.node, quota: newQuota(r.size, r.share), check: r.audience.check(s.node)}
+	g := &Limiter{node: s.node, floods: s.rightOfWay.floods, quota: newQuota(r.size, r.share), check: r.audience.check(s.node)}
 	if r.ofLog {
 		g.log = newLogSpace(s.rightOfWay, g.quota)
 	}
@@ -109,6 +110,9 @@ func (g *Limiter) admit(ctx context.Context, v *visit, caller string, cost int) 
 		release = func() { g.quota.give(caller, cost) }
 	}
 	if release == nil {
+		if g.quota.exceeds(caller, cost) {
+			g.floods.exceeded(caller, v.procedure)
+		}
 		return nil, api.Error(protocol.RetryLater)
 	}
 	return g.note(v, caller, cost, release).workDone, nil

@@ -25,7 +25,7 @@ func (p *callPace) observe(took time.Duration) {
 	p.usual += (took - p.usual) / 8
 }
 
-// lead is how long before members' work stops for a cut-off the last of these calls should begin. One
+// lead is how long before floods stop for a cut-off the last of these calls should begin. One
 // that began later would hardly make the cut, and settlement would wait behind it.
 func (p *callPace) lead() time.Duration { return p.usual * 5 / 4 }
 
@@ -59,21 +59,29 @@ func newLogSpace(r *rightOfWay, q *quota) *logSpace {
 	return &logSpace{rightOfWay: r, quota: q, most: most, window: float64(q.size), pace: callPace{quickest: maxTarget}}
 }
 
-// await takes room for a call in its turn, and then waits while settlement has the right of way. It returns what gives the room back, or nil.
+// await takes room for a call in its turn. It returns what gives the room back, or nil.
+// A flood's call whose turn comes too late for a cut-off leaves the room to others, and asks again afterwards.
 func (l *logSpace) await(ctx context.Context, v *visit, caller string, rows int) (release func()) {
-	arrived := l.rightOfWay.now()
+	arrived := time.Now()
 	if !l.quota.await(ctx, caller, rows, v.patience()) {
-		l.rightOfWay.processor.load.Add(int64(l.rightOfWay.now().Sub(arrived)))
 		return nil
+	}
+	if time.Since(arrived) >= longQueueing && l.quota.exceeds(caller, 0) {
+		l.rightOfWay.floods.exceeded(caller, v.procedure)
 	}
 	l.mu.Lock()
 	lead := l.pace.lead()
 	l.mu.Unlock()
-	l.rightOfWay.pass(ctx, l.rightOfWay.now().Sub(arrived), lead)
-	began, filled := l.rightOfWay.now(), l.quota.crowded()
+	if y := l.rightOfWay.holds(caller, v.procedure, lead); y != nil {
+		l.quota.give(caller, rows)
+		if v.waitOut(ctx, y, arrived); ctx.Err() != nil || !l.quota.await(ctx, caller, rows, v.patience()) {
+			return nil
+		}
+	}
+	began, filled := time.Now(), l.quota.crowded()
 	return func() {
 		if v.ordered.Load() { // Otherwise a member could swell the room with rows that are refused at no cost.
-			l.adapt(rows, l.rightOfWay.now().Sub(began), filled)
+			l.adapt(rows, time.Since(began), filled)
 		}
 		l.quota.give(caller, rows)
 	}

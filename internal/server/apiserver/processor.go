@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,10 +16,9 @@ const minCharge, maxCharge = 10 * time.Microsecond, 250 * time.Millisecond
 // A core that comes free goes to the class that has the fewest, and there to the caller that has had the least time, by
 // start-time fair queueing. So a caller whose work is dear, as bad signatures are, gets fewer turns and no more time.
 type processor struct {
-	// cores is how many the process has, and slots how many all classes share. A class that has none may take one more.
-	cores, slots int
-	// load is the time that callers have worked, or waited for the log, in nanoseconds.
-	load atomic.Int64
+	// slots is how many cores all classes share. A class that has none may take one more.
+	slots  int
+	floods *floods
 
 	mu      sync.Mutex
 	running int
@@ -29,9 +27,9 @@ type processor struct {
 
 // Cores is one class's way to the processor.
 type Cores struct {
-	processor *processor
-	most      int
-	settles   bool
+	processor      *processor
+	most           int
+	settles, reads bool
 
 	running, pauses int
 	// virtualTime is the furthest position from which a turn has begun.
@@ -49,15 +47,16 @@ type coreUser struct {
 
 // A coreTurn is one core, held by one caller.
 type coreTurn struct {
-	user  *coreUser
-	began time.Time
+	caller string
+	user   *coreUser
+	began  time.Time
 }
 
 func newProcessor(cores int) *processor {
-	p := &processor{cores: cores, slots: max(1, cores-max(1, cores/8))}
+	p := &processor{floods: newFloods(cores), slots: max(1, cores-max(1, cores/8))}
 	for i, class := range classes {
 		most := min(max(1, int(class.share*float64(cores))), p.slots)
-		p.classes[i] = Cores{processor: p, most: most, settles: class.settles, users: map[string]*coreUser{}}
+		p.classes[i] = Cores{processor: p, most: most, settles: class.settles, reads: class.reads, users: map[string]*coreUser{}}
 	}
 	return p
 }
@@ -115,7 +114,7 @@ func (c *Cores) take(ctx context.Context, caller string) (coreTurn, error) {
 			}
 		}
 	}
-	return coreTurn{user: u, began: time.Now()}, nil
+	return coreTurn{caller: caller, user: u, began: time.Now()}, nil
 }
 
 // join begins a turn, or else returns a channel that is closed when it has begun.
@@ -154,8 +153,8 @@ func (c *Cores) giveUp(u *coreUser, begun chan struct{}) bool {
 // give ends a turn.
 func (c *Cores) give(t coreTurn) {
 	p, took := c.processor, min(time.Since(t.began), maxCharge)
-	if !c.settles {
-		p.load.Add(int64(took))
+	if c.reads {
+		p.floods.read(t.caller, took)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -171,13 +170,4 @@ func (c *Cores) addPauses(change int) {
 	defer c.processor.mu.Unlock()
 	c.pauses += change
 	c.processor.serve()
-}
-
-// addPauses does so for all the classes that no cycle waits for.
-func (p *processor) addPauses(change int) {
-	for i := range p.classes {
-		if c := &p.classes[i]; !c.settles {
-			c.addPauses(change)
-		}
-	}
 }

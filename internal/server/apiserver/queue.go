@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
@@ -21,6 +22,8 @@ const (
 	// bytesPerRow turns the length of a request that has not been read into rows. Most rows are shorter,
 	// so a call that is refused by this count would have been refused by the true one.
 	bytesPerRow = 256
+
+	submitProcedure = korvanev1connect.ClearingServiceSubmitProcedure
 )
 
 // A Queue lets in calls of Submit. It is a [Limiter] whose callers wait for their turn in a [fairQueue].
@@ -69,8 +72,11 @@ func (q *Queue) refuseUnread(member string, bytes int) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f := q.fair.flowOf(member)
-	if q.fair.refuses(f, min(max(bytes/bytesPerRow, minCost), api.MaxRows)) {
-		return api.RetryLater(q.fair.retryAfter(f, q.rightOfWay.now()))
+	if rows := min(max(bytes/bytesPerRow, minCost), api.MaxRows); q.fair.refuses(f, rows) {
+		if q.fair.exceeds(f, rows) {
+			q.rightOfWay.floods.exceeded(member, submitProcedure)
+		}
+		return api.RetryLater(q.fair.retryAfter(f, time.Now()))
 	}
 	return nil
 }
@@ -89,30 +95,27 @@ func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenu
 	defer q.meter.Report(member, request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 
 	q.mu.Lock()
-	now := q.rightOfWay.now()
+	now := time.Now()
 	if request.OnlyIfPrompt && q.fair.slow(now) {
 		q.mu.Unlock()
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)
 	}
 	q.fair.weigh(member, isVenue)
-	c := q.fair.join(member, rows, now)
 	q.mu.Unlock()
-	select {
-	case <-c.decided:
-	default:
-		q.wait(ctx, c)
+	c := q.takeTurn(ctx, member, rows)
+	if c.retryAfter == 0 {
+		c = q.giveWay(ctx, member, c)
 	}
 	if c.retryAfter > 0 {
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(c.retryAfter)
 	}
 
-	turn := &Turn{Queued: c.began.Sub(c.arrived)}
+	turn := &Turn{Queued: c.began.Sub(now)}
 	if turn.Queued >= longQueueing {
 		q.meter.Delay(member)
 	}
-	q.giveWay(ctx, c)
 	addUnsent := func(rows int) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -121,22 +124,44 @@ func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenu
 	release := func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.fair.finish(c, turn.Ordered, q.rightOfWay.now())
+		q.fair.finish(c, turn.Ordered, time.Now())
 	}
 	turn.admission = visitOf(ctx).admit(&admission{caller: member, cost: rows, addUnsent: addUnsent, release: release})
 	return turn, nil
 }
 
-// giveWay holds a call whose turn has come, if it is too late for a cut-off that has the right of way.
-func (q *Queue) giveWay(ctx context.Context, c *queuedCall) {
+// takeTurn returns a call once it has begun or is refused.
+func (q *Queue) takeTurn(ctx context.Context, member string, rows int) *queuedCall {
 	q.mu.Lock()
-	lead := q.fair.pace.lead()
+	exceeds := q.fair.exceeds(q.fair.flowOf(member), rows)
+	c := q.fair.join(member, rows, time.Now())
 	q.mu.Unlock()
-	if q.rightOfWay.pass(ctx, c.began.Sub(c.arrived), lead) > 0 {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		c.began = q.rightOfWay.now()
+	select {
+	case <-c.decided:
+	default:
+		q.wait(ctx, c)
 	}
+	if exceeds && (c.retryAfter > 0 || c.began.Sub(c.arrived) >= longQueueing) {
+		q.rightOfWay.floods.exceeded(member, submitProcedure)
+	}
+	return c
+}
+
+// giveWay has a flood's call, whose turn has come too late for a cut-off, leave it to others and ask again afterwards.
+// It returns the call as it then stands.
+func (q *Queue) giveWay(ctx context.Context, member string, c *queuedCall) *queuedCall {
+	q.mu.Lock()
+	y := q.rightOfWay.holds(member, submitProcedure, q.fair.pace.lead())
+	if y == nil {
+		q.mu.Unlock()
+		return c
+	}
+	q.fair.withdraw(c, time.Now())
+	q.mu.Unlock()
+	if visitOf(ctx).waitOut(ctx, y, c.arrived); ctx.Err() != nil {
+		return &queuedCall{retryAfter: minRetryAfter}
+	}
+	return q.takeTurn(ctx, member, c.rows)
 }
 
 // wait returns once the call has begun or is refused.
@@ -152,6 +177,6 @@ func (q *Queue) wait(ctx context.Context, c *queuedCall) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.fair.refuse(c, q.rightOfWay.now())
-	q.fair.serve(q.rightOfWay.now()) // It may have stood in the way of a smaller call.
+	q.fair.refuse(c, time.Now())
+	q.fair.serve(time.Now()) // It may have stood in the way of a smaller call.
 }

@@ -120,6 +120,17 @@ func (r *quota) join(caller string, rows int, now time.Time) (_ *waiter, taken b
 	return w, false
 }
 
+// exceeds reports whether so many rows more would take a caller past its share, and past what a light caller has.
+func (r *quota) exceeds(caller string, rows int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	has := r.held[caller] + r.unsent[caller]
+	if place := slices.IndexFunc(r.line, func(w *waiter) bool { return w.caller == caller }); place >= 0 {
+		has += r.line[place].rows
+	}
+	return has+rows > max(lightRows, min(r.share, r.size/(len(r.held)+len(r.line)+1)))
+}
+
 // giveUp takes a call out of the line. It reports false if the call has been let in meanwhile.
 func (r *quota) giveUp(w *waiter, now time.Time) bool {
 	r.mu.Lock()

@@ -11,41 +11,34 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	// Members' rows may be kept out of the log from a lead before a cut-off, as [api.GivingWay] says.
-	// All their other work stops this part of that lead before it, so that the cores are clear when it comes.
-	clearingPart = 16
-	// A process is busy if, in the second or two before that, its callers' work and their waits for the log came to more than this part of its cores.
-	busyPart = 8
-	// callTime is about what a call takes outside the processor's turns, for TLS, HTTP and its auth token.
-	callTime = 200 * time.Microsecond
-)
+// A flood's rows may be kept out of the log from a lead before a cut-off, as [api.GivingWay] says.
+// All its calls stop this part of that lead before it, so that the cores are clear when it comes.
+const clearingPart = 16
 
-// A rightOfWay stops members' work at a busy process, from just before a cut-off until that cycle is settled.
+// A rightOfWay stops floods, from just before a cut-off until that cycle is settled.
 //
 // Settlement is dozens of short steps, one after another, on many nodes. Neither Go nor the kernel knows to put them first, so each would
 // wait behind all the calls that are ready to run. And a state machine takes a cut only after all the rows that were ordered before it.
-// A process that is not busy stops nobody.
+//
+// It holds only the calls that [floods] names. A call that is held has no room and no core, so nobody waits behind it.
 type rightOfWay struct {
-	processor *processor
-	// current is nil unless members are giving way, or are about to.
+	floods *floods
+	// current is nil unless floods are giving way, or are about to.
 	current atomic.Pointer[yielding]
 
 	mu          sync.Mutex
 	lastSettled uint64
-	stopped     time.Time     // when all work did; zero while it goes on
-	yielded     time.Duration // for how long it has been stopped in all, before that
 }
 
-// A yielding is members' giving way to one cycle.
+// A yielding is floods' giving way to one cycle.
 type yielding struct {
 	cycle uint64
-	// All their work stops from stop until over is closed, which is at limit if not before.
+	// All their calls stop from stop until over is closed, which is at limit if not before.
 	stop, limit time.Time
 	over        chan struct{}
 }
 
-// run has members give way at each cut-off that finds the process busy.
+// run has floods give way at each cut-off.
 func (r *rightOfWay) run(ctx context.Context, network func() *protocol.Network, now func() time.Time) {
 	for ctx.Err() == nil {
 		net := network()
@@ -57,44 +50,30 @@ func (r *rightOfWay) run(ctx context.Context, network func() *protocol.Network, 
 			idle.For(ctx, idle.RestPeriod)
 			continue
 		}
-		if r.busyFor(ctx, max(wait, lead/2)) && !network().Halted {
-			at := time.Now().Add(cutoff.Sub(now()))
-			r.yield(ctx, cycle, at.Add(-lead/clearingPart), at.Add(limit))
+		r.floods.watchReaders(ctx, max(wait, lead/2))
+		if !network().Halted {
+			at := time.Now().Add(min(cutoff.Sub(now()), lead)) // The node's clock may have been set back meanwhile.
+			r.yield(ctx, &yielding{cycle: cycle, stop: at.Add(-lead / clearingPart), limit: at.Add(limit), over: make(chan struct{})})
 		}
 	}
 }
 
-// busyFor waits so long, and reports whether the process was busy meanwhile.
-func (r *rightOfWay) busyFor(ctx context.Context, wait time.Duration) bool {
-	began, before := time.Now(), r.processor.load.Load()
-	idle.For(ctx, wait)
-	return busyPart*time.Duration(r.processor.load.Load()-before) > time.Since(began)*time.Duration(r.processor.cores)
-}
-
-// yield has members give way until a cycle is settled or the limit has come, and returns then.
-func (r *rightOfWay) yield(ctx context.Context, cycle uint64, stop, limit time.Time) {
-	y := &yielding{cycle: cycle, stop: stop, limit: limit, over: make(chan struct{})}
-	r.current.Store(y)
-	y.wait(ctx, time.Until(stop))
-
+// yield has floods give way until a cycle is settled or the limit has come, and returns then.
+func (r *rightOfWay) yield(ctx context.Context, y *yielding) {
 	r.mu.Lock()
-	unsettled := r.lastSettled < cycle && r.current.Load() == y // This node's clock may be slow.
+	unsettled := r.lastSettled < y.cycle // This node's clock may be slow.
 	if unsettled {
-		r.stopped = time.Now()
-		r.processor.addPauses(1)
+		r.current.Store(y)
 	}
 	r.mu.Unlock()
 	if unsettled {
-		y.wait(ctx, time.Until(limit))
+		y.wait(ctx)
+		r.end(y)
 	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.resume()
 }
 
-func (y *yielding) wait(ctx context.Context, patience time.Duration) {
-	timeout := time.NewTimer(patience)
+func (y *yielding) wait(ctx context.Context) {
+	timeout := time.NewTimer(time.Until(y.limit))
 	defer timeout.Stop()
 	select {
 	case <-y.over:
@@ -103,14 +82,8 @@ func (y *yielding) wait(ctx context.Context, patience time.Duration) {
 	}
 }
 
-// resume needs the lock.
-func (r *rightOfWay) resume() {
-	if !r.stopped.IsZero() {
-		r.yielded += time.Since(r.stopped)
-		r.stopped = time.Time{}
-		r.processor.addPauses(-1)
-	}
-	if y := r.current.Swap(nil); y != nil {
+func (r *rightOfWay) end(y *yielding) {
+	if r.current.CompareAndSwap(y, nil) {
 		close(y.over)
 	}
 }
@@ -120,29 +93,15 @@ func (r *rightOfWay) settled(cycle uint64) {
 	defer r.mu.Unlock()
 	r.lastSettled = cycle
 	if y := r.current.Load(); y != nil && cycle >= y.cycle {
-		r.resume()
+		r.end(y)
 	}
 }
 
-// pass adds to the process's load, and then holds a call that takes so long, if it could not end before members' work stops.
-// It returns for how long it has held it.
-func (r *rightOfWay) pass(ctx context.Context, load, takes time.Duration) time.Duration {
-	r.processor.load.Add(int64(load))
+// holds returns what a call must wait for, if it is part of a flood and takes too long to end before floods stop. Otherwise it returns nil.
+func (r *rightOfWay) holds(caller, procedure string, takes time.Duration) *yielding {
 	y := r.current.Load()
-	if y == nil || time.Until(y.stop) > takes {
-		return 0
+	if y == nil || time.Until(y.stop) > takes || caller == protocol.Watcher || isSteward(caller) || !r.floods.includes(caller, procedure) {
+		return nil
 	}
-	began := time.Now()
-	y.wait(ctx, time.Until(y.limit))
-	return time.Since(began)
-}
-
-// now reads a clock that stands still while members' work does. Calls are timed by it, since that wait says nothing of how many fit.
-func (r *rightOfWay) now() time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.stopped.IsZero() {
-		return r.stopped.Add(-r.yielded)
-	}
-	return time.Now().Add(-r.yielded)
+	return y
 }

@@ -3,12 +3,15 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"path"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -18,7 +21,7 @@ import (
 // running returns the scheduler of a process with four cores, and a cycle whose cut-off is 20 s away.
 func running(t *testing.T) (_ *Scheduler, cycle uint64, cutoff time.Time) {
 	p, net := newProcessor(4), cast.New().Net
-	s := &Scheduler{processor: p, rightOfWay: &rightOfWay{processor: p}}
+	s := &Scheduler{processor: p, rightOfWay: &rightOfWay{floods: p.floods}}
 	cycle, cutoff = 5, time.Now().Add(20*time.Second)
 	keepCalling(t, 1, func(ctx context.Context, _ int) {
 		s.rightOfWay.run(ctx, func() *protocol.Network { return net }, func() time.Time { return net.Cutoff(cycle).Add(time.Since(cutoff)) })
@@ -26,7 +29,7 @@ func running(t *testing.T) (_ *Scheduler, cycle uint64, cutoff time.Time) {
 	return s, cycle, cutoff
 }
 
-func TestMembersGiveWayOnlyAtABusyProcessAndOnlyBriefly(t *testing.T) {
+func TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		busyCores          int
@@ -46,19 +49,19 @@ func TestMembersGiveWayOnlyAtABusyProcessAndOnlyBriefly(t *testing.T) {
 			time.Sleep(time.Until(cutoff))
 			s.Settled(cycle - 1)
 			filter := &admissionFilter{scheduler: s}
-			for _, exempt := range []string{protocol.Watcher, ""} {
+			for _, exempt := range []string{protocol.Watcher, "", "ada"} {
 				(&visit{admissionFilter: filter}).giveWay(t.Context(), exempt)
 			}
+			(&visit{admissionFilter: filter, procedure: submitProcedure}).giveWay(t.Context(), "mallory")
 			_ = s.Cores(ServingTerms).Do(t.Context(), "", func() {})
+			_ = s.Cores(Checking).Do(t.Context(), "ada", func() {})
 			if waited := time.Since(cutoff); waited > 0 {
-				t.Errorf("%s: the node's operator, an issuer or the cycle itself waited for %v", name, waited)
+				t.Errorf("%s: the node's operator, an issuer, another member, a write or the cycle itself waited for %v", name, waited)
 			}
-			checked := make(chan time.Duration, 1)
-			go func() { _ = s.Cores(Checking).Do(t.Context(), "ada", func() { checked <- time.Since(cutoff) }) }()
 			v := &visit{admissionFilter: filter}
-			v.giveWay(t.Context(), "ada")
-			if check := <-checked; check != c.want || v.yielded != c.want || v.patience() != maxQueueing-c.want {
-				t.Errorf("%s: a call waited for %v and a check for %v, want %v", name, v.yielded, check, c.want)
+			v.giveWay(t.Context(), "mallory")
+			if v.yielded != c.want || v.patience() != maxQueueing-c.want {
+				t.Errorf("%s: a call waited for %v, want %v", name, v.yielded, c.want)
 			}
 		})
 	}
@@ -79,52 +82,106 @@ func (l *slowLog) take(ctx context.Context, rows int) {
 	l.taken.Add(int64(rows))
 }
 
+// A write takes a member's rows through a log, and returns how long they waited for their turn.
+type write func(ctx context.Context, member string, rows int) (time.Duration, error)
+
+// eachWrite runs a test for each way into a log, on a fake clock.
+func eachWrite(t *testing.T, test func(t *testing.T, send write, log *slowLog, cutoff time.Time)) {
+	for procedure, room := range map[string]Room{
+		submitProcedure: roomCount, korvanev1connect.ClearingServiceReserveProcedure: CashRequests, korvanev1connect.LedgerServicePlaceOrdersProcedure: Transactions,
+	} {
+		t.Run(path.Base(procedure), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _, cutoff := running(t)
+				enter, log := entrance(s, room), &slowLog{turn: make(chan struct{}, 1)}
+				test(t, func(ctx context.Context, member string, rows int) (time.Duration, error) {
+					v, began := &visit{procedure: procedure, admissionFilter: &admissionFilter{scheduler: s}}, time.Now()
+					v.giveWay(ctx, member)
+					leave, err := enter(context.WithValue(ctx, visitKey{}, v), member, rows)
+					waited := time.Since(began)
+					if err == nil {
+						log.take(ctx, rows)
+						v.responseSent()
+						leave()
+					}
+					return waited, err
+				}, log, cutoff)
+			})
+		})
+	}
+}
+
+// entrance returns the way into a room, or for roomCount into the queue of Submit.
+func entrance(s *Scheduler, room Room) func(context.Context, string, int) (func(), error) {
+	if room != roomCount {
+		g := s.Limiter(room)
+		return func(ctx context.Context, member string, rows int) (func(), error) {
+			visitOf(ctx).ordered.Store(true)
+			return g.admit(ctx, visitOf(ctx), member, rows)
+		}
+	}
+	q := &Queue{meter: new(monitor.IntakeMeter), rightOfWay: s.rightOfWay, fair: newFairQueue()}
+	return func(ctx context.Context, member string, rows int) (func(), error) {
+		turn, err := q.awaitTurn(ctx, &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
+		if err != nil {
+			return nil, err
+		}
+		turn.Ordered = rows
+		return turn.Leave, nil
+	}
+}
+
+// flood has so many members keep so many calls of 32 rows under way, in all.
+func (send write) flood(t *testing.T, members, calls int) {
+	keepCalling(t, calls, func(ctx context.Context, call int) {
+		if _, err := send(ctx, fmt.Sprint(call%members), 32); err != nil {
+			idle.For(ctx, maxRetryAfter/2)
+		}
+	})
+}
+
 // A flood keeps the log busy until shortly before a cut-off, and has none of its rows in the way when that comes.
 func TestAFloodLeavesTheLogClearForACut(t *testing.T) {
-	const rows = 32
-	inRoom := func(room Room) func(*Scheduler) func(context.Context, string) (func(), error) {
-		return func(s *Scheduler) func(context.Context, string) (func(), error) {
-			g := s.Limiter(room)
-			return func(ctx context.Context, member string) (func(), error) {
-				visitOf(ctx).ordered.Store(true)
-				return g.admit(ctx, visitOf(ctx), member, rows)
-			}
+	eachWrite(t, func(t *testing.T, send write, log *slowLog, cutoff time.Time) {
+		send.flood(t, 600, 600)
+		time.Sleep(time.Until(cutoff))
+		if waiting, taken := log.waiting.Load(), log.taken.Load(); waiting > 0 || taken < 195_000 {
+			t.Errorf("at the cut-off %d rows wait in the log, which has taken %d in 20 s", waiting, taken)
 		}
-	}
-	inQueue := func(s *Scheduler) func(context.Context, string) (func(), error) {
-		q := &Queue{meter: new(monitor.IntakeMeter), rightOfWay: s.rightOfWay, fair: newFairQueue()}
-		return func(ctx context.Context, member string) (func(), error) {
-			turn, err := q.awaitTurn(ctx, &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
-			if err != nil {
-				return nil, err
+	})
+}
+
+func TestAFloodMakesNobodyElseMissACutOff(t *testing.T) {
+	for _, league := range []int{1, 20, 600} {
+		eachWrite(t, func(t *testing.T, send write, _ *slowLog, cutoff time.Time) {
+			send.flood(t, league, 600)
+			for time.Until(cutoff) > 2*time.Second {
+				_, _ = send(t.Context(), "ada", 1)
+				time.Sleep(100 * time.Millisecond)
 			}
-			turn.Ordered = rows
-			return turn.Leave, nil
-		}
-	}
-	for name, open := range map[string]func(*Scheduler) func(context.Context, string) (func(), error){
-		"obligations": inQueue, "reservations": inRoom(CashRequests), "transfers": inRoom(Transactions),
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			s, _, cutoff := running(t)
-			enter, log := open(s), &slowLog{turn: make(chan struct{}, 1)}
-			keepCalling(t, 600, func(ctx context.Context, member int) {
-				v := new(visit)
-				leave, err := enter(context.WithValue(ctx, visitKey{}, v), fmt.Sprint(member))
-				if err != nil {
-					idle.For(ctx, maxRetryAfter/2)
-					return
+			time.Sleep(time.Until(cutoff) - 30*time.Millisecond)
+			for _, rows := range []int{1, 100, 1000, 1} { // The last is sent after the cut-off.
+				if waited, err := send(t.Context(), "ada", rows); waited > 0 || err != nil {
+					t.Errorf("beside a league of %d, Ada's %d rows waited for %v: %v", league, rows, waited, err)
 				}
-				log.take(ctx, rows)
-				v.responseSent()
-				leave()
-			})
-			time.Sleep(time.Until(cutoff))
-			if waiting, taken := log.waiting.Load(), log.taken.Load(); waiting > 0 || taken < 195_000 {
-				t.Errorf("at the cut-off %d %s wait in the log, which has taken %d in 20 s", waiting, name, taken)
 			}
 		})
 	}
+}
+
+func TestABurstForWhichThereIsRoomIsNeverHeld(t *testing.T) {
+	eachWrite(t, func(t *testing.T, send write, _ *slowLog, cutoff time.Time) {
+		var calls sync.WaitGroup
+		for i := 0; time.Since(cutoff) < time.Second; i++ {
+			calls.Go(func() {
+				if waited, err := send(t.Context(), fmt.Sprint("venue", i%4), 950); waited > 0 || err != nil {
+					t.Errorf("%v before the cut-off a call waited for %v: %v", time.Until(cutoff), waited, err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		calls.Wait()
+	})
 }
 
 func TestARoomInTheLogGrowsBackAfterAnOutage(t *testing.T) {

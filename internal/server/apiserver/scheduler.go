@@ -19,7 +19,7 @@ type Scheduler struct {
 // NewScheduler returns the scheduler of a node that has yet to run.
 func NewScheduler(n *replica.Node) *Scheduler {
 	p := newProcessor(runtime.GOMAXPROCS(0))
-	return &Scheduler{node: n, processor: p, rightOfWay: &rightOfWay{processor: p}}
+	return &Scheduler{node: n, processor: p, rightOfWay: &rightOfWay{floods: p.floods}}
 }
 
 // Cores returns the way to the processor for one class of work.

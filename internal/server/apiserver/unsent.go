@@ -2,7 +2,9 @@ package apiserver
 
 import (
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -10,37 +12,92 @@ const (
 	allUnsentBytes = 64 << 20
 	// A member that has less than assuredBytes of them may have one more, of any length, whatever others have.
 	assuredBytes = 256 << 10
+	// mostUnsentBytes bounds them all, however many members there are.
+	mostUnsentBytes = 512 << 20
+	// A response has stalled if its member has not taken a piece of it for stalledAfter.
+	pieceBytes, stalledAfter = 64 << 10, time.Second
 )
 
 // unsent bounds the memory of responses that their members have yet to read.
 //
-// A node cannot tell a slow reader from one that never reads, so no response is ever dropped to make room for another.
-// When there are too many, a member that has its part already loses those that are made for it next.
+// When there are many, a member that has its part already loses those that are made for it next. Only a large league can fill
+// the memory even so. The response that has stalled for longest then goes, or if all are being read, one of the member that has the most.
 type unsent struct {
-	mu       sync.Mutex
-	bytes    int
-	byMember map[string]int
+	mu        sync.Mutex
+	bytes     int
+	byMember  map[string]int
+	responses map[*unsentResponse]struct{}
 }
 
-func newUnsent() *unsent { return &unsent{byMember: map[string]int{}} }
+type unsentResponse struct {
+	member string
+	bytes  int
+	// evict breaks its stream, and moved is when it was made or last read from.
+	evict func()
+	moved time.Time
+}
+
+func newUnsent() *unsent {
+	return &unsent{byMember: map[string]int{}, responses: map[*unsentResponse]struct{}{}}
+}
 
 // take reports whether a response may be kept until it is sent.
-func (u *unsent) take(member string, bytes int) bool {
+func (u *unsent) take(r *unsentResponse) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.bytes+bytes > allUnsentBytes && u.byMember[member] >= assuredBytes {
+	if u.bytes+r.bytes > allUnsentBytes && u.byMember[r.member] >= assuredBytes {
 		return false
 	}
-	u.bytes += bytes
-	u.byMember[member] += bytes
+	r.moved = time.Now()
+	u.responses[r] = struct{}{}
+	u.bytes += r.bytes
+	u.byMember[r.member] += r.bytes
+	for u.bytes > mostUnsentBytes {
+		loser := u.loser(r)
+		u.remove(loser)
+		if loser == r {
+			return false
+		}
+		loser.evict() // Its handler has not returned, because that needs the lock.
+	}
 	return true
 }
 
-func (u *unsent) give(member string, bytes int) {
+// loser returns the response that goes when the newest has overfilled the memory.
+func (u *unsent) loser(newest *unsentResponse) *unsentResponse {
+	stalest, greediest, most := newest, newest, u.byMember[newest.member]
+	for r := range u.responses {
+		if r.moved.Before(stalest.moved) {
+			stalest = r
+		}
+		if has := u.byMember[r.member]; has > most {
+			greediest, most = r, has
+		}
+	}
+	if newest.moved.Sub(stalest.moved) >= stalledAfter {
+		return stalest
+	}
+	return greediest
+}
+
+func (u *unsent) remove(r *unsentResponse) {
+	if _, kept := u.responses[r]; kept {
+		delete(u.responses, r)
+		u.bytes -= r.bytes
+		u.byMember[r.member] -= r.bytes // There are only so many members.
+	}
+}
+
+func (u *unsent) move(r *unsentResponse) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.bytes -= bytes
-	u.byMember[member] -= bytes // There are only so many members.
+	r.moved = time.Now()
+}
+
+func (u *unsent) give(r *unsentResponse) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.remove(r)
 }
 
 // A heldResponse keeps the body of a member's response until its handler has returned. All that the call has
@@ -77,13 +134,19 @@ func (h *heldResponse) Unwrap() http.ResponseWriter { return h.ResponseWriter }
 // send writes the body, or breaks the stream if it may not be kept.
 func (h *heldResponse) send(u *unsent) {
 	if len(h.body) > 0 {
-		if !u.take(h.visit.member, len(h.body)) {
+		r := &unsentResponse{member: h.visit.member, bytes: len(h.body), evict: h.visit.place.Evict}
+		if !u.take(r) {
 			panic(http.ErrAbortHandler)
 		}
-		defer u.give(h.visit.member, len(h.body))
-		_, _ = h.ResponseWriter.Write(h.body) // This fails only if the caller has gone, as does the next.
+		defer u.give(r)
+		for piece := range slices.Chunk(h.body, pieceBytes) {
+			if _, err := h.ResponseWriter.Write(piece); err != nil {
+				return // The caller has gone, or was evicted.
+			}
+			u.move(r)
+		}
 	}
 	if h.flushed {
-		_ = http.NewResponseController(h.ResponseWriter).Flush()
+		_ = http.NewResponseController(h.ResponseWriter).Flush() // It fails only if the caller has gone.
 	}
 }

@@ -108,3 +108,35 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreadResponsesAreBoundedHoweverLargeTheLeague(t *testing.T) {
+	const responseBytes = 2 << 20
+	for name, c := range map[string]struct {
+		between  time.Duration
+		adaBytes int
+		adaReads bool
+	}{
+		"a longer response that is being read":        {between: 10 * time.Millisecond, adaBytes: 5 * responseBytes, adaReads: true},
+		"a shorter one, before anybody's has stalled": {adaBytes: responseBytes - 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			u, kept := newUnsent(), c.adaBytes
+			ada := &unsentResponse{member: "ada", bytes: c.adaBytes, evict: func() { t.Errorf("%s is lost", name) }}
+			u.take(ada)
+			for member := range 6000 {
+				if u.take(&unsentResponse{member: fmt.Sprint(member), bytes: responseBytes, evict: func() { kept -= responseBytes }}) {
+					kept += responseBytes
+				}
+				if kept > mostUnsentBytes || kept != u.bytes {
+					t.Fatalf("%d bytes are kept, and %d counted", kept, u.bytes)
+				}
+				if time.Sleep(c.between); c.adaReads && member%50 == 0 {
+					u.move(ada)
+				}
+			}
+			if !u.take(&unsentResponse{member: "bob", bytes: c.adaBytes}) {
+				t.Errorf("%s finds no room", name)
+			}
+		})
+	}
+}
