@@ -17,7 +17,7 @@ func (p *poll[V]) overdueAt(sent time.Time, timeout time.Duration) time.Time {
 	return overdueAt(p.client.Network(), p.rows, sent, timeout)
 }
 
-// overdueAt returns when a write of so many rows becomes overdue. Around a cut-off all busy nodes hold their calls. A second
+// overdueAt returns when a write of so many rows becomes overdue. Around a cut-off all overloaded nodes hold such calls. A second
 // node would be no quicker, and the group would then do the work twice, when it has least to spare.
 func overdueAt(net *protocol.Network, rows int, sent time.Time, timeout time.Duration) time.Time {
 	due := sent.Add(timeout)

@@ -48,3 +48,24 @@ A turn on the processor costs 0.5 µs on a busy host (`BenchmarkATurn`), for up 
 
 A busy process can hold members for 1.35 s in a cycle, which is under half a percent of five minutes but 27% of 5 s. One flooding member can make a process busy.
 The SDK would take such a wait for a slow node, and send its rows again to another. So it gives a write of 512 rows or more longer around a cut-off (reasoned).
+
+## The attempt to break it
+
+That cost was too high, and the rule has changed. One flooder could make anybody's last trade or deposit miss its cycle, and an honest burst held itself.
+The wait reached others in three ways: at the door, behind held calls that kept their room, and through the pause of the processor, which also stopped the checking of peers' batches.
+
+| who waits | outcome |
+| --- | --- |
+| Whoever does much of a busy process's work | Reasoned: that is an honest venue in its burst. Kept only for reads, which have no deadline and fill no room. |
+| Everybody, after one free call | Reasoned: 600 calls of 32 rows are a second of a ledger's work. |
+| **Whoever keeps being refused or delayed beyond its share**, and only in that kind of write | Built. A held call gives its room back. The pause of the processor, and the clock that stood still for it, are gone. |
+
+On a fake clock, 600 flooders still leave no row in the log at the cut-off, while a member's calls of 1 to 1,000 rows around it wait for nothing, as does a burst at 95% of capacity.
+**The table above is of the old rule.** A league that stays just within its shares, or begins half a second before the cut-off, is not held, and costs what the rooms let in.
+
+Unread responses had no total: 6,000 members could pin one each, of up to 10 MB. They now end at 512 MiB. Dropping the newest would let a league keep out all long answers, and dropping the longest was the old bug.
+A response is written in pieces, so one that nobody reads can be told from one that is being read.
+
+Every figure of the old cost section was looked for in the documents. Those that are gone are estimates, products of limits that remain, and defaults that have changed.
+Reading found no lost wake-up or leak in the queues. It found that a clock set back before a cut-off, or a cycle settled early, left the right of way waiting; both are mended, without a test.
+Not reached: halts under load, and the storm of connections.

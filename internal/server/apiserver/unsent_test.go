@@ -13,7 +13,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/protocol"
 )
 
@@ -138,5 +140,23 @@ func TestUnreadResponsesAreBoundedHoweverLargeTheLeague(t *testing.T) {
 				t.Errorf("%s finds no room", name)
 			}
 		})
+	}
+}
+
+func TestALeaguesUnreadRowsPushNoResponseOutOfALimiter(t *testing.T) {
+	g := &Limiter{quota: newQuota(maxWindow, maxWindow)}
+	answer := func(member string, rows int, evict func()) {
+		leave, err := g.admit(t.Context(), &visit{place: eviction.Place{Evict: evict}}, member, rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		leave()
+	}
+	for i := range 16 {
+		answer(fmt.Sprint("before", i), api.MaxRows-1, func() {})
+	}
+	answer("ada", api.MaxRows, func() { t.Error("Ada has lost her response") })
+	for i := range 9 {
+		answer(fmt.Sprint("after", i), api.MaxRows-1, func() {})
 	}
 }
