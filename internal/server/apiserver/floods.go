@@ -103,7 +103,8 @@ func (f *floods) watchReaders(ctx context.Context, wait time.Duration) {
 	all -= f.reading[""] // Work that is done for all callers at once is no measure of any.
 	delete(f.reading, "")
 	for _, took := range slices.Sorted(maps.Values(f.reading)) {
-		if lighter += took; 2*lighter > all {
+		lighter += took
+		if 2*lighter > all {
 			f.heavy = took / 2
 			return
 		}

@@ -74,7 +74,8 @@ func (l *logSpace) await(ctx context.Context, v *visit, caller string, rows int)
 	l.mu.Unlock()
 	if y := l.rightOfWay.holds(caller, v.procedure, lead); y != nil {
 		l.quota.give(caller, rows)
-		if v.waitOut(ctx, y, arrived); ctx.Err() != nil || !l.quota.await(ctx, caller, rows, v.patience()) {
+		v.waitOut(ctx, y, arrived)
+		if ctx.Err() != nil || !l.quota.await(ctx, caller, rows, v.patience()) {
 			return nil
 		}
 	}

@@ -158,7 +158,8 @@ func (q *Queue) giveWay(ctx context.Context, member string, c *queuedCall) *queu
 	}
 	q.fair.withdraw(c, time.Now())
 	q.mu.Unlock()
-	if visitOf(ctx).waitOut(ctx, y, c.arrived); ctx.Err() != nil {
+	visitOf(ctx).waitOut(ctx, y, c.arrived)
+	if ctx.Err() != nil {
 		return &queuedCall{retryAfter: minRetryAfter}
 	}
 	return q.takeTurn(ctx, member, c.rows)

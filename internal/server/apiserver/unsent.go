@@ -65,13 +65,16 @@ func (u *unsent) take(r *unsentResponse) bool {
 
 // loser returns the response that goes when the newest has overfilled the memory.
 func (u *unsent) loser(newest *unsentResponse) *unsentResponse {
-	stalest, greediest, most := newest, newest, u.byMember[newest.member]
+	stalest := newest
+	greediest := newest
+	most := u.byMember[newest.member]
 	for r := range u.responses {
 		if r.moved.Before(stalest.moved) {
 			stalest = r
 		}
 		if has := u.byMember[r.member]; has > most {
-			greediest, most = r, has
+			greediest = r
+			most = has
 		}
 	}
 	if newest.moved.Sub(stalest.moved) >= stalledAfter {
