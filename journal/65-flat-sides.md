@@ -50,3 +50,14 @@ A million waiting sides took 141 MiB with the 48 MiB cache, and had a snapshot u
 
 Six seeds of mixed sides gave the same answers, records and snapshots in version 1 as 90878896 does.
 `TestEveryVersionTellsSidesAlikeThroughASwitchAndRestarts` holds version 2, and a switch, against version 1.
+
+## The attempt to break it
+
+- **A place had 112 bits**, so 2^56 hashes would find a trade id whose slot is also one of the sender's bands. `inSlot` takes the first side of a chain, whose order
+  depends on the secret hash and on restarts, so one replica could match where another did not. This was found by reading, and not reproduced.
+  A place now has 160 bits. A side takes 80 bytes, a million take 150 MiB, and nine million should take 920.
+- **Short keys collide** after about a million hashes. `TestSidesThatShareAShortKeyAreNeverConfused` grinds a pair, and found nothing wrong.
+- **A cut** releases at most 4,096 sides. A snapshot visits each page, and encodes only those that changed. An empty cycle was 33 s late in a run with 600,000 sides
+  on a starved host. That was a backlog: 47 cycles ended in 69 s, and lateness grew from 12 s.
+- The index's sort, merge and filters were only read. A proof whose earlier batch is archived or damaged, state sync, and mass expiry across restarts were not tried.
+- `SIDE_LIMIT` still gives no time at which to retry.

@@ -9,3 +9,5 @@
 | The audit's plant in which all have a turn | It is planted in the new line. | It is the same bug. |
 
 A second reader found the three tests of host memory unchanged in sizes and bound, but **weaker in what they show**: they held the default rules to the smallest host, and now hold only version 1's.
+
+Another found `TestNothingSettlesAfterItsLastDay` as strict as the test that it replaces: the workload is the same, and it still requires the 20 shortfalls. Neither checks that the other 30 were tried on their last day; `TestWhatIsOnItsLastDayHasItsTurnFirst` covers that.

@@ -1,9 +1,22 @@
 package intake
 
-import "korvane.example/korvane/internal/core/machine"
+import (
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
 
 // Records lets a test read the shard's history as another process would.
 func (s *Shard) Records() machine.Records { return s.records }
 
 // FingerprintSize is how many of the last bytes of an identity's hash are in its short key.
 const FingerprintSize = fingerprintSize
+
+// PlaceSize is how many bytes of a hash tell where a side waits.
+const PlaceSize = len(place{})
+
+// ShortSideKey returns the short key of a buyer's side.
+func ShortSideKey(net *protocol.Network, id *protocol.Identity, reference string) [shortKeySize]byte {
+	row, _ := rowOfIdentity(net, id)
+	row.Side = protocol.Side{From: protocol.BuyerParty, Reference: reference}
+	return trailOf(&row).short
+}

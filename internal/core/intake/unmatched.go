@@ -17,9 +17,9 @@ const (
 	queuesPerBand = 256
 )
 
-// A place is where a side waits for its counterpart: the hash of its identity if it has a trade id, and else of its band. Only a
-// sender's own places with one counterparty are compared, and a row is read before it is matched. So whoever finds two that collide misleads nobody else.
-type place [14]byte
+// A place is where a side waits for its counterpart: the hash of its identity if it has a trade id, and else of its band. No member
+// may find two that collide: were a slot also a band, the order of a chain would pick its side, and replicas would differ. So it has as many bits as a sideKey.
+type place [20]byte
 
 func placeOf(text []byte) place {
 	hash := sha256.Sum256(text)
