@@ -142,7 +142,7 @@ func (s *story) wantAnswer(o protocol.Obligation, want protocol.Answer, state cl
 	buyer := s.as(o.Buyer)
 	answers, err := buyer.Submit(s.ctx, o)
 	s.must(err)
-	if a := answers[0]; a.Answer != want || a.Proof == nil || a.Forgotten() != (state == client.Forgotten) || a.Refused() != (state == client.Unknown) {
+	if a := answers[0]; a.Answer != want || a.BuildProof() == nil || a.Forgotten() != (state == client.Forgotten) || a.Refused() != (state == client.Unknown) {
 		s.failf("trade %q got %+v, and not %+v", o.TradeID, a, want)
 	}
 	s.awaitState(o, state)

@@ -116,7 +116,7 @@ func TestWorkersFollowAHandover(t *testing.T) {
 			return slices.ContainsFunc(s.Local.Exits(), func(e localnet.Exit) bool { return e.Worker == 1 && e.Code == localnet.RetiredCode })
 		})
 		s.leanOn(authorities[2:3], func() {
-			if a := s.submit([]protocol.Obligation{first})[0]; !a.Saved() || a.Proof.Epoch != 1 {
+			if a := s.submit([]protocol.Obligation{first})[0]; !a.Saved() || a.BuildProof().Epoch != 1 {
 				s.failf("after the handover the answer is %+v", a)
 			}
 		})
