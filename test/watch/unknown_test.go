@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,6 +29,12 @@ func (p page) lacks(selector, phrase string) {
 	if text := p.text(selector); strings.Contains(text, phrase) {
 		p.t.Errorf("%s shows %q in:\n%s", selector, phrase, text)
 	}
+}
+
+// newestListed returns the cycle in the first row of the list, or 0.
+func (p page) newestListed() int {
+	cycle, _ := strconv.Atoi(strings.TrimSpace(regexp.MustCompile(`(?m)^\d+\t`).FindString(p.text("#cycles"))))
+	return cycle
 }
 
 // follow clicks on a link to a cycle, as a search may give one.
@@ -88,7 +96,7 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 	p.shows("#verdict", "Settling")
 
 	// A cycle that the page no longer has, and one that nobody has yet.
-	p.shows("#cycles", fmt.Sprint(console.Shown+2))
+	await(t, "the first cycle to have left the list", func() bool { return p.newestListed() >= console.Shown+2 })
 	p.follow(1)
 	p.shows("#timeline", "Cycle 1\n", "commit")
 	p.shows("#shortfalls", "Shortfalls in cycle 1\n", "Nobody was short.")
