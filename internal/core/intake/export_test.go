@@ -20,3 +20,6 @@ func ShortSideKey(net *protocol.Network, id *protocol.Identity, reference string
 	row.Side = protocol.Side{From: protocol.BuyerParty, Reference: reference}
 	return trailOf(&row).short
 }
+
+// SidePagesWritten returns how many pages of sides have been given a record.
+func (s *Shard) SidePagesWritten() uint64 { return s.matching.unmatched.pages.lastRecord }
