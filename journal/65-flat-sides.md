@@ -59,5 +59,17 @@ Six seeds of mixed sides gave the same answers, records and snapshots in version
 - **Short keys collide** after about a million hashes. `TestSidesThatShareAShortKeyAreNeverConfused` grinds a pair, and found nothing wrong.
 - **A cut** releases at most 4,096 sides. A snapshot visits each page, and encodes only those that changed. An empty cycle was 33 s late in a run with 600,000 sides
   on a starved host. That was a backlog: 47 cycles ended in 69 s, and lateness grew from 12 s.
-- The index's sort, merge and filters were only read. A proof whose earlier batch is archived or damaged, state sync, and mass expiry across restarts were not tried.
-- `SIDE_LIMIT` still gives no time at which to retry.
+- The index's sort, merge and filters were only read.
+
+A second attempt went for archived days, state sync and mass expiry. It found no lost side, wrong answer or fork.
+
+- **`Apply` needs no archived day.** A side is taken at most a day before its trade date, and a day is archived only when the retention cut-off is two days past it.
+  `TestSidesNeedNoArchivedDayThroughRestartsAndWipedDisks` plays ten days on a real archive, with 80,000 sides that wait, a key replaced, and the switch.
+  It fails if the cut-off sweeps nothing, if a forgotten side is looked up, or if a restart loses its place in a sweep. Its checkpoints imitate a follower's, with no network.
+- **Only the proof of a trade that has outlasted its trade date reads the archive.** It is the same proof as from memory.
+- **Version 1 is as 49ec826.** Three seeds of those days, with 12,000 sides and in one a repair, gave the same answers, statuses, lists, records and 120 snapshots in both.
+- **Version 2 answers as version 1 does**, with the switch at any of three points. A list's first page differed once, after a flood expired: a page counts the
+  sides that it looks at, and version 2 drops dead ones later. The whole lists were equal.
+- Only read: a damaged batch being fetched again, a proof while the archive folder is away, the audit and exports of archived days, and a worker or standby taking over.
+- `SIDE_LIMIT` gives no time at which to retry, and no document promises one. Room comes back when sides match, are withdrawn or expire, and only the last has a known time.
+- Open, with a test: [sides dropped at once](bugs/sides-dropped-at-once.md).
