@@ -15,3 +15,11 @@ Once the score of late commits is full, a late cycle does use up a try, so a hos
 The transport's test keeps its load, bound, wait and assertions. It no longer meets the kernel's socket buffers, but a buffer of 1 MiB blocks the sender likewise.
 
 `TestWorkersFollowAHandover` crashed on a nil proof once the replay's client built proofs on demand. It and `wantAnswer` now call `BuildProof`, and assert the same.
+
+**A second reviewer's verdict, by reading alone.** The console's test is as strict, with the same patience. Its old wait was also met by "290" in any column.
+The two uses of `BuildProof` are as strict, since it returns nil for an answer without a proof.
+
+**CI's folders in memory are not as strict.** No assertion, limit or seed changes, and internal/storage keeps the real disk in the quick and race stages.
+But it changes the timing of the fault tests that use the host's disk: a sync now takes no time, so a kill hardly ever lands within one, and no queue builds up behind it.
+It was done because clusters fell behind on a slow disk, and it does not mend that. So a pass with folders in memory says nothing of real syncs.
+Tests that bring their own disk still lose what was not synced. `.ci/run` never removes its folder, so whatever a test leaves there stays in memory.
