@@ -32,19 +32,21 @@ type judge struct {
 	// pauses are the halts, and backlogs what authorities showed to be waiting for earlier cycles.
 	pauses, backlogs []pause
 
-	corrupted       map[string]int64 // when each node was first made Byzantine
-	statements      map[slot]attestation
-	certified       map[hash]pb.Verdict
-	provedAtRest    map[hash]bool
-	trades          map[identity]*trade
-	cycles          []*cycleFacts // from 1
-	transactions    map[hash]*outcome
-	requests        map[hash]*outcome
-	holds           map[usedID]*hold
-	books           map[account]*book
-	envelopes       map[*pb.Obligation]envelope
-	grants          map[mandateID][]*grant // those that were in force, in order
-	rows            map[partyTo]uint64     // in the parties' feeds
+	corrupted    map[string]int64 // when each node was first made Byzantine
+	statements   map[slot]attestation
+	certified    map[hash]pb.Verdict
+	provedAtRest map[hash]bool
+	trades       map[identity]*trade
+	cycles       []*cycleFacts // from 1
+	transactions map[hash]*outcome
+	requests     map[hash]*outcome
+	holds        map[usedID]*hold
+	books        map[account]*book
+	envelopes    map[*pb.Obligation]envelope
+	grants       map[mandateID][]*grant // those that were in force, in order
+	// overWhenSaved has the parties whose own mandates a trade can have been over, at its place in the log.
+	overWhenSaved   map[partyTo]bool
+	rows            map[partyTo]uint64 // in the parties' feeds
 	sides           map[sideID]*sideFacts
 	sidesByIdentity map[identity][]*sideFacts
 	sideChecks      []func()
@@ -105,6 +107,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.feeds()
 		j.exceptionFeeds()
 		j.mandateLimits()
+		j.overruns(j.byFeed())
 		j.venueLimits()
 		j.mandateLists()
 		j.accountStatements()

@@ -132,7 +132,6 @@ func (j *judge) feeds() {
 			slices.EqualFunc(got, want, func(o *pb.Outcome, l line) bool { return j.says(o, l.trade, l.cycle) }), member, "has", len(got), "of", len(want))
 	}
 	j.previews(trades)
-	j.overruns(trades)
 }
 
 // previews checks the lists from which a member works out what to fund.
@@ -181,7 +180,12 @@ func (j *judge) overruns(trades map[feed][]*trade) {
 		for shard, batch := range x.q.ToBatches {
 			for _, t := range trades[feed{member: member, shard: uint64(shard)}] {
 				o := t.saved
-				founded[o.Venue] = founded[o.Venue] || t.first == doubts[o.Venue] && !within(t)
+				if t.first == doubts[o.Venue] {
+					// From version 2, a trade that is over may yet get the room of an earlier cycle that has no commit.
+					waits := j.overWhenSaved[partyTo{member: member, trade: t}] && t.first-1 > x.r.AfterCycle && j.net.protocolVersion(t.first) > 1
+					founded[o.Venue] = founded[o.Venue] || !within(t) || waits
+					j.saw(previewsTrue, "a trade was in doubt behind an earlier cycle, and was then within its mandate", waits && within(t))
+				}
 				// Only beside a party without limits is it certain whose mandate a trade was over.
 				own := !slices.Contains(trusting, member) && (slices.Contains(trusting, o.Buyer) || slices.Contains(trusting, o.Seller))
 				if own && over(t) && t.batch <= batch && t.first > x.r.AfterCycle {

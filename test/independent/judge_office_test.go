@@ -34,3 +34,30 @@ func TestAnOverrunIsNeitherHiddenNorMadeUp(t *testing.T) {
 		}
 	}
 }
+
+func TestATradeThatSettlesIsDoubtedOnlyWhileItMayWaitForRoom(t *testing.T) {
+	for _, c := range []struct {
+		name, over     string
+		version, after uint64
+		breaksAPromise bool
+	}{
+		{"it waits for an earlier cycle", limited[0], 2, 3, false},
+		{"no earlier cycle is open", limited[0], 2, 4, true},
+		{"nothing waits in version 1", limited[0], 1, 3, true},
+		{"it was over the counterparty's mandate", limited[1], 2, 3, true},
+	} {
+		saved := &trade{saved: &pb.Obligation{Venue: oldVenue, Buyer: limited[0], Seller: limited[1]}, first: 5, final: &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 5}}
+		j := &judge{
+			net:           &network{Version: c.version, configVersions: []*configVersion{{}}},
+			overWhenSaved: map[partyTo]bool{{member: c.over, trade: saved}: true},
+			entries: []*entry{{
+				request:  &pb.GetOverrunsRequest{Pass: &pb.Pass{Member: limited[0]}, ToBatches: []uint64{10}},
+				response: &pb.GetOverrunsResponse{AfterCycle: c.after, Overruns: []*pb.Overrun{{Venue: oldVenue, MandateCycle: 5}}},
+			}},
+		}
+		j.overruns(map[feed][]*trade{{member: limited[0]}: {saved}})
+		if broken := len(j.broken()) > 0; broken != c.breaksAPromise {
+			t.Errorf("%s, and the judge says:%s", c.name, &j.report)
+		}
+	}
+}

@@ -290,7 +290,7 @@ func (j *judge) mandateLimits() {
 			j.saw(venueApart, "a venue's trade and its parties' own were both saved under one trade id", true)
 		}
 	}
-	mayBeOver := map[*trade]bool{}
+	j.overWhenSaved = map[partyTo]bool{}
 	for id, all := range byMandate {
 		// highest has the highest limits under which each cycle took a trade.
 		highest := map[uint64]exposure{}
@@ -302,7 +302,9 @@ func (j *judge) mandateLimits() {
 			for _, g := range grants {
 				// A purchase adds no face amount, so the face limit does not judge it.
 				fits = fits || least.cash <= g.CashLimit && (own.face == 0 || least.face <= g.FaceLimit)
-				mayBeOver[t] = mayBeOver[t] || most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit
+				if most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit {
+					j.overWhenSaved[partyTo{member: id.member, trade: t}] = true
+				}
 				if within(t) {
 					highest[t.first] = exposure{cash: max(highest[t.first].cash, g.CashLimit), face: max(highest[t.first].face, g.FaceLimit*min(1, own.face))}
 					j.saw(limitsHold, "a trade that met a limit exactly", len(grants) == 1 && (least.cash == g.CashLimit || own.face > 0 && least.face == g.FaceLimit))
@@ -329,7 +331,8 @@ func (j *judge) mandateLimits() {
 	}
 	for id, t := range j.obligations() {
 		if over(t) {
-			j.hold(judgedOnce, "a trade is rejected as over a limit only if it can have been over one when it was saved", mayBeOver[t], id, t.saved, t.final)
+			mayBeOver := j.overWhenSaved[partyTo{member: id.buyer, trade: t}] || j.overWhenSaved[partyTo{member: id.seller, trade: t}]
+			j.hold(judgedOnce, "a trade is rejected as over a limit only if it can have been over one when it was saved", mayBeOver, id, t.saved, t.final)
 		}
 	}
 }
