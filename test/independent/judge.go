@@ -45,7 +45,9 @@ type judge struct {
 	envelopes    map[*pb.Obligation]envelope
 	grants       map[mandateID][]*grant // those that were in force, in order
 	// overWhenSaved has the parties whose own mandates a trade can have been over, at its place in the log.
-	overWhenSaved   map[partyTo]bool
+	overWhenSaved map[partyTo]bool
+	// roomLeft has the least room that it can have left otherwise, under each mandate that it can have met.
+	roomLeft        map[partyTo][]exposure
 	rows            map[partyTo]uint64 // in the parties' feeds
 	sides           map[sideID]*sideFacts
 	sidesByIdentity map[identity][]*sideFacts

@@ -180,12 +180,7 @@ func (j *judge) overruns(trades map[feed][]*trade) {
 		for shard, batch := range x.q.ToBatches {
 			for _, t := range trades[feed{member: member, shard: uint64(shard)}] {
 				o := t.saved
-				if t.first == doubts[o.Venue] {
-					// From version 2, a trade that is over may yet get the room of an earlier cycle that has no commit.
-					waits := j.overWhenSaved[partyTo{member: member, trade: t}] && t.first-1 > x.r.AfterCycle && j.net.protocolVersion(t.first) > 1
-					founded[o.Venue] = founded[o.Venue] || !within(t) || waits
-					j.saw(previewsTrue, "a trade was in doubt behind an earlier cycle, and was then within its mandate", waits && within(t))
-				}
+				founded[o.Venue] = founded[o.Venue] || t.first == doubts[o.Venue] && (!within(t) || j.inDoubt(member, t, x.r.AfterCycle, trades))
 				// Only beside a party without limits is it certain whose mandate a trade was over.
 				own := !slices.Contains(trusting, member) && (slices.Contains(trusting, o.Buyer) || slices.Contains(trusting, o.Seller))
 				if own && over(t) && t.batch <= batch && t.first > x.r.AfterCycle {

@@ -39,23 +39,29 @@ func TestATradeThatSettlesIsDoubtedOnlyWhileItMayWaitForRoom(t *testing.T) {
 	for _, c := range []struct {
 		name, over     string
 		version, after uint64
+		undecided      uint64 // the cash of an earlier trade that was rejected in the end
 		breaksAPromise bool
 	}{
-		{"it waits for an earlier cycle", limited[0], 2, 3, false},
-		{"no earlier cycle is open", limited[0], 2, 4, true},
-		{"nothing waits in version 1", limited[0], 1, 3, true},
-		{"it was over the counterparty's mandate", limited[1], 2, 3, true},
+		{"it waits for an earlier cycle", limited[0], 2, 3, 0, false},
+		{"no earlier cycle is open", limited[0], 2, 4, 0, true},
+		{"nothing waits in version 1", limited[0], 1, 3, 0, true},
+		{"it was over the counterparty's mandate", limited[1], 2, 3, 0, true},
+		{"an earlier trade may take its room", "", 2, 2, 11, false},
+		{"there is room for both", "", 2, 2, 10, true},
+		{"the earlier trade is already decided", "", 2, 3, 11, true},
 	} {
 		saved := &trade{saved: &pb.Obligation{Venue: oldVenue, Buyer: limited[0], Seller: limited[1]}, first: 5, final: &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 5}}
 		j := &judge{
-			net:           &network{Version: c.version, configVersions: []*configVersion{{}}},
+			net:           &network{Version: c.version, Shards: 1, configVersions: []*configVersion{{}}},
 			overWhenSaved: map[partyTo]bool{{member: c.over, trade: saved}: true},
+			roomLeft:      map[partyTo][]exposure{{member: limited[0], trade: saved}: {{cash: 10}}},
 			entries: []*entry{{
 				request:  &pb.GetOverrunsRequest{Pass: &pb.Pass{Member: limited[0]}, ToBatches: []uint64{10}},
 				response: &pb.GetOverrunsResponse{AfterCycle: c.after, Overruns: []*pb.Overrun{{Venue: oldVenue, MandateCycle: 5}}},
 			}},
 		}
-		j.overruns(map[feed][]*trade{{member: limited[0]}: {saved}})
+		earlier := &trade{saved: &pb.Obligation{Venue: oldVenue, Buyer: limited[0], Cash: c.undecided}, first: 4, final: &pb.Status{Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}}
+		j.overruns(map[feed][]*trade{{member: limited[0]}: {earlier, saved}})
 		if broken := len(j.broken()) > 0; broken != c.breaksAPromise {
 			t.Errorf("%s, and the judge says:%s", c.name, &j.report)
 		}

@@ -290,7 +290,7 @@ func (j *judge) mandateLimits() {
 			j.saw(venueApart, "a venue's trade and its parties' own were both saved under one trade id", true)
 		}
 	}
-	j.overWhenSaved = map[partyTo]bool{}
+	j.overWhenSaved, j.roomLeft = map[partyTo]bool{}, map[partyTo][]exposure{}
 	for id, all := range byMandate {
 		// highest has the highest limits under which each cycle took a trade.
 		highest := map[uint64]exposure{}
@@ -302,8 +302,10 @@ func (j *judge) mandateLimits() {
 			for _, g := range grants {
 				// A purchase adds no face amount, so the face limit does not judge it.
 				fits = fits || least.cash <= g.CashLimit && (own.face == 0 || least.face <= g.FaceLimit)
-				if most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit {
-					j.overWhenSaved[partyTo{member: id.member, trade: t}] = true
+				if party := (partyTo{member: id.member, trade: t}); most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit {
+					j.overWhenSaved[party] = true
+				} else {
+					j.roomLeft[party] = append(j.roomLeft[party], exposure{cash: g.CashLimit - most.cash, face: g.FaceLimit - min(g.FaceLimit, most.face)})
 				}
 				if within(t) {
 					highest[t.first] = exposure{cash: max(highest[t.first].cash, g.CashLimit), face: max(highest[t.first].face, g.FaceLimit*min(1, own.face))}
@@ -335,6 +337,29 @@ func (j *judge) mandateLimits() {
 			j.hold(judgedOnce, "a trade is rejected as over a limit only if it can have been over one when it was saved", mayBeOver, id, t.saved, t.final)
 		}
 	}
+}
+
+// inDoubt reports whether a trade can have been over a member's mandate for all that could be known after a commit. From version 2,
+// one that is over may yet get the room of an earlier cycle, and so may take room from those that follow it.
+func (j *judge) inDoubt(member string, t *trade, committed uint64, trades map[feed][]*trade) bool {
+	if t.first-1 <= committed || j.net.protocolVersion(t.first) == 1 {
+		return false
+	}
+	party := partyTo{member: member, trade: t}
+	if j.overWhenSaved[party] {
+		return true
+	}
+	var undecided exposure
+	for shard := range uint64(j.net.Shards) {
+		for _, other := range trades[feed{member: member, shard: shard}] {
+			if other.saved.Venue == t.saved.Venue && over(other) && other.first-1 > committed && !j.before(member, t, other) {
+				undecided = undecided.plus(j.exposureOf(member, other))
+			}
+		}
+	}
+	return slices.ContainsFunc(j.roomLeft[party], func(room exposure) bool {
+		return undecided.cash > room.cash || member == t.saved.Seller && undecided.face > room.face
+	})
 }
 
 // venueLimits checks that no shard saves more than its part of a venue's limit, with what missed cycles have left it.
