@@ -453,7 +453,10 @@ func (j *judge) toldVenue(e *entry, t *trade, s *pb.Status) {
 	}
 }
 
-// exceptionFeeds holds each page of exceptions against the outcomes. The load asks for whole cycles, which fit one page.
+// pageSpan is how many first cycles a page of exceptions must cover before it may stop short. Only a long backlog carries trades so far.
+const pageSpan = 64
+
+// exceptionFeeds holds each page of exceptions against the outcomes between its cursors. The load asks for one cycle at a time.
 func (j *judge) exceptionFeeds() {
 	due := map[uint64][]*trade{}
 	for _, t := range j.obligations() {
@@ -468,18 +471,21 @@ func (j *judge) exceptionFeeds() {
 			continue
 		}
 		reader, cycle := x.q.Pass.GetMember(), x.q.ToCycle
+		short := x.r.Next.GetCycle() == cycle && x.r.Next.GetRow() == 0 && x.r.Next.GetFirstCycle() >= x.q.From.GetFirstCycle()+pageSpan &&
+			slices.ContainsFunc(due[cycle], func(t *trade) bool { return t.first+pageSpan <= x.r.Next.FirstCycle })
 		want, unlisted := map[*trade]bool{}, uint64(0)
 		for _, t := range due[cycle] {
 			id := identityOf(t.saved)
 			switch {
 			case j.net.shard(id) != uint64(x.q.Shard) || !slices.Contains([]string{id.buyer, id.seller, id.venue}, reader) && reader != operatorName(0):
+			case t.first < x.q.From.GetFirstCycle() || short && t.first >= x.r.Next.FirstCycle:
 			case t.final.State == pb.Status_STATE_SETTLED && t.final.Cycle == t.first:
 				unlisted++
 			default:
 				want[t] = true
 			}
 		}
-		right := x.r.Unlisted == unlisted && x.r.Next.GetCycle() == cycle+1
+		right := x.r.Unlisted == unlisted && (short || x.r.Next.GetCycle() == cycle+1)
 		for _, o := range x.r.Outcomes {
 			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
 			if !want[t] || !j.says(o, t, cycle) {

@@ -301,7 +301,12 @@ func (r *run) readAsVenue(ctx context.Context, dice *rand.Rand, node int) {
 			r.call(ctx, node, request)
 		}
 	case 3, 4:
-		r.call(ctx, node, r.exceptions(pick(dice, []string{oldVenue, operatorName(0), rich[1], thin[0]}), dice.Uint32N(n.Shards), open-dice.Uint64N(min(open, 8))))
+		first := r.exceptions(pick(dice, []string{oldVenue, operatorName(0), rich[1], thin[0]}), dice.Uint32N(n.Shards), open-dice.Uint64N(min(open, 8)))
+		if page, _ := r.call(ctx, node, first).(*pb.GetOutcomesResponse); page.GetNext().GetFirstCycle() != 0 {
+			rest := proto.CloneOf(first)
+			rest.From = page.Next
+			r.call(ctx, node, rest)
+		}
 	default:
 		accumulated := pick(dice, n.rosters).amendments.size
 		r.call(ctx, node, &pb.GetAmendmentsRequest{After: uint32(max(0, min(int(accumulated), n.latest().number)-dice.IntN(8))), Accumulated: uint32(accumulated)})
