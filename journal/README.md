@@ -98,6 +98,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [The independent check of venues and the back office](runs/independent-check-venues-and-back-office.md) | Its runs after venues, waiting for locks, dates, sides and holds |
 | [The independent check, widened](runs/independent-check-correctness.md) | Its runs with liars, failing disks, clerks and days, and the test for each promise that it cannot judge |
 | [The independent check of version 2](runs/independent-check-version-2.md) | Its runs after founding, signed heads, late cycles and the switch, and generated days with random faults |
+| [The independent check of the real market's limits](runs/independent-check-real-market.md) | Its runs on a starved host, two errors of the judge, and the new promises that it cannot judge |
 | [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [Tests that were changed with the fixes](runs/changed-tests-correctness.md) | The same for the changes since bfd13bc |

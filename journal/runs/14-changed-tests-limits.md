@@ -21,3 +21,12 @@
 - **The league, the model of mandates, and the tests at version 1:** as strict for what they cover. Hostile's test of every total now covers version 1 alone, and so does not hold version 2's defaults to 8 GB.
 - **The judge's limit of a venue** was changed by this reader, and needs another. In seed 5004551 the closed cycle went from 1 to 4, and a shard then saved 26 under a limit of 20, as the rule allows.
   The judge now adds a limit for each cycle that nobody saw open, and takes back what was drawn or has lapsed.
+
+## A third reader's verdict
+
+- **The judge's limit of a venue:** right, and as strict as before in version 1 and wherever every cut was seen. After missed cycles it is laxer than the documents.
+  It counts a cut that nobody saw as missed, has neither the cap of 288 nor the common total, and never demands that the room is given.
+- **The count for each venue in `catchup.go`:** it agrees with the judge, and is in the snapshot. PROTOCOL.md at 890c7bc3 still spoke of one busiest holder.
+- **The judge's `putOff`:** it does ignore the pace. That can raise a false alarm after a minute's outage, but hides nothing, so it stays. It was always weak, since it counts all that a venue has ever sent.
+- **Many days, with the trade sent again:** as strict as the rule. A party's first trade in a shard's cycle must be acknowledged, so none starves. It allows the pace, and does not demand it.
+- **The judge's doubts and pages of exceptions** were [changed by this reader](independent-check-real-market.md), and need another.

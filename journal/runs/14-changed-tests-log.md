@@ -8,3 +8,5 @@
 | lateness: `TestSlowNodesArePassedOverNamedAndCleared` | It waits for `namedAfter` on its fake clock, which went from 10 s to 30. Its liars' notes have the new field. | No assertion is changed. |
 
 The first three were checked in the attempt to break the change, and are as strict. The last was made in that attempt.
+
+**A second reader found the last one weaker.** It waited for the product's own constant, so it passed with any. It now waits the 30 s that OPERATING.md gives. That one line has had no other reader.
