@@ -29,4 +29,14 @@
 - **The count for each venue in `catchup.go`:** it agrees with the judge, and is in the snapshot. PROTOCOL.md at 890c7bc3 still spoke of one busiest holder.
 - **The judge's `putOff`:** it does ignore the pace. That can raise a false alarm after a minute's outage, but hides nothing, so it stays. It was always weak, since it counts all that a venue has ever sent.
 - **Many days, with the trade sent again:** as strict as the rule. A party's first trade in a shard's cycle must be acknowledged, so none starves. It allows the pace, and does not demand it.
-- **The judge's doubts and pages of exceptions** were [changed by this reader](independent-check-real-market.md), and need another.
+- **The judge's doubts and pages of exceptions** were [changed by this reader](independent-check-real-market.md).
+
+## A fourth reader's verdict
+
+This is by reading the judge at cb1f635c against the promises, the schema and the service. No record was judged again. In both cases the judge was wrong, and not the service.
+
+- **Doubts (B3): right.** `GetOverruns` tells of what a mandate "may reject", and by V2 a trade behind an uncommitted cycle is undecided. B3 promises that a deposit is enough, and a doubt only raises it.
+  Hiding an overrun, version 1, and the cycle after the last commit are judged as before. Behind a cycle that waits, the judge takes the most that can have been open, so a needless doubt near a limit would pass.
+  The schema's comment on `mandate_cycle` should say "may be over".
+- **Pages of exceptions (B2): right.** The schema speaks of a cycle's several pages. Each must still hold exactly what lies between its cursors, with the exact count.
+  The judge is stricter than the schema, since it refuses a page that stops within 64 first cycles, or inside one. Its check of a second page has never run, and has no test of its own.

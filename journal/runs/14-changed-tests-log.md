@@ -9,4 +9,6 @@
 
 The first three were checked in the attempt to break the change, and are as strict. The last was made in that attempt.
 
-**A second reader found the last one weaker.** It waited for the product's own constant, so it passed with any. It now waits the 30 s that OPERATING.md gives. That one line has had no other reader.
+**A second reader found the last one weaker.** It waited for the product's own constant, so it passed with any. It now waits the 30 s that OPERATING.md gives.
+
+**A third reader found that line right.** A longer `namedAfter` now fails. Naming too soon is checked only for the first 3.2 s, as it always was.

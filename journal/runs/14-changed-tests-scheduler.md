@@ -11,4 +11,10 @@ Nothing in test/hostile changed.
 | apiserver: `TestAFloodLeavesTheLogClearForACut` | Shares its set-up with two new tests. Its calls name their procedure, and pass the hold at the door as real ones do. | Callers, rows, times and limits are the same. |
 
 **Second reading of the first three rows.** The league's new test passes through no limiter, where the bug was, so its old body is back beside it as `TestALeaguesUnreadRowsPushNoResponseOutOfALimiter`.
-`TestUnreadResponsesAreBounded` was **weaker**: its bound grew with the league, and the pool's did not. `TestUnreadResponsesAreBoundedHoweverLargeTheLeague` has a fixed one again. The last two rows have had no second reading.
+`TestUnreadResponsesAreBounded` was **weaker**: its bound grew with the league, and the pool's did not. `TestUnreadResponsesAreBoundedHoweverLargeTheLeague` has a fixed one again.
+
+**Second reading of the last two rows.**
+
+- `TestAFloodLeavesTheLogClearForACut` is as strict: the same 600 callers, 32 rows, three ways into a log, empty log and 195,000 rows taken. Real calls pass the same hold at the door.
+- `TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly` is right to let Ada through, by promise 9, and keeps its exact times. But it was **weaker** in one thing.
+  The watch key and the issuer flood nothing in it, so they would now pass without their exemption. `TestOperatorsAndIssuersAreNeverHeld` makes them part of a flood.

@@ -17,7 +17,7 @@ Each command is `go run ./test/independent` with these flags. The commit is the 
 | 0c39a0e5 | `-faults liars -rate 60 -cycle 2s -duration 40s -seed 6202` | 7 kinds of lie, with 39 kills and 22 wipes | 13,523 | No promise was broken. |
 | 0c39a0e5 | `-simulate +4`, which drew 965938512 to 965938515, with the last judge | drawn by each seed | not counted | No promise was broken. |
 
-Neither failed seed was played again. The mended judge passes both of their records. **Both changes of the judge still need a second reader.**
+Neither failed seed was played again. The mended judge passes both of their records. [A second reader](14-changed-tests-limits.md#a-fourth-readers-verdict) found both changes right.
 
 **B3: a doubt about a trade that was then within its mandate.** The judge wanted a rejection behind every doubt of `GetOverruns`. From version 2 a trade that is over may wait for an earlier cycle's room, which no authority can foresee.
 The first mending changed nothing, because it ran before the exposures were known. The second explained 5 of the 17. In the other 12 the doubted trade was over only if earlier ones got room, and in the end those did not.
@@ -27,7 +27,7 @@ It accepts answers that it refused before, but hiding an overrun is judged as it
 **B2: a page of exceptions that stopped short.** Late cycles use up no try, so after the backlog one cycle carried trades of more than 64 first cycles. The pages ended with a cursor inside the cycle, as the schema allows.
 The judge took one page for the whole cycle. It now wants exactly what lies between the cursors, and allows a short page only after 64 first cycles. The client now asks for the next page, but no run here has exercised that.
 
-**Finality fell far behind:** by 67 s with the floods, and by at least 78 s in seed 6201. Both runs caught up. The changelog says that a flood no longer puts cycles behind, and this host could not show it.
+**Finality fell far behind:** by 67 s with the floods, and by at least 78 s in seed 6201. Both runs caught up. The changelog said that a flood no longer puts cycles behind, and this host could not show it.
 The floods also came before the scheduler's last change.
 
 ## What is newly promised

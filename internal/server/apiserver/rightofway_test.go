@@ -67,6 +67,23 @@ func TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestOperatorsAndIssuersAreNeverHeld(t *testing.T) {
+	for caller, held := range map[string]bool{"mallory": true, protocol.Watcher: false, protocol.OperatorName(0): false, "": false} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _, cutoff := running(t)
+			for time.Now().Before(cutoff) {
+				s.rightOfWay.floods.exceeded(caller, submitProcedure)
+				time.Sleep(100 * time.Millisecond)
+			}
+			v := &visit{admissionFilter: &admissionFilter{scheduler: s}, procedure: submitProcedure}
+			v.giveWay(t.Context(), caller)
+			if (v.yielded > 0) != held {
+				t.Errorf("a flood by %q waited for %v", caller, v.yielded)
+			}
+		})
+	}
+}
+
 // A slowLog takes 10,000 rows a second, one call's after another.
 type slowLog struct {
 	turn           chan struct{}
