@@ -7,7 +7,7 @@ figures of that day. [Entry 37](37-layout-and-words.md#the-words) has the key to
 ## Decisions
 
 The figure is the one that mattered most, and the entry gives its conditions. Most are single runs on a busy host. "Reasoned" means that the loser was not built.
-The commit is the one that brought the choice in.
+The commit is the one that brought the choice in. There is no entry 70.
 
 | entry | choice | loser | figure | commit |
 | --- | --- | --- | --- | --- |
@@ -72,12 +72,12 @@ The commit is the one that brought the choice in.
 | [63 Lanes](63-lanes.md) | One generator for IFMA and AVX2, which multiplies with doubles; keys' tables in eight parts | Limbs of 25.5 bits; a scheduler in the generator | A signature fell from 10 µs to 1.3, or 2.7 with AVX2. | 85924be9 |
 | [64 Packed rows](64-packed-rows.md) | Whoever checks a batch prepares it for the shard; the SDK packs rows in the same wire format | A numbered format for calls (reasoned) | The shard keeps 0.5 µs a row; the cluster missed its targets |
 | [65 Flat sides](65-flat-sides.md) | A side stays in its batch; tables without pointers, in pages that are written once | Queues on disk; pairs without a seal; freeing all expired room at a cut (all reasoned) | A waiting side takes 93 bytes, and took 1 KB; a matched trade takes 313 on disk, and took 890 | |
-| [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; a busy process holds members around a cut-off | Holding them at every cut-off; one room for all calls (both reasoned) | A flood of reservations makes finality 1.1 times as long, where it made it 13 | ce962d78 |
+| [66 One scheduler](66-one-scheduler.md) | One queue for the cores, by time used; only floods are held around a cut-off | Holding everybody at a busy process; one room for all calls (reasoned) | While everybody was held, a flood of reservations made finality 1.1 times as long, and not 13 | 42695d92 |
+| [67 Waiting on disk](67-waiting-on-disk.md) | Memory has only the names of lots; portions first, and an excess takes turns | Rewriting lots; trying only portions; rejecting what misses its last turn (all reasoned) | 35 million wait in 15 MB |
+| [68 Limits for the real market](68-limits-for-the-real-market.md) | Shards count dated places until the last day; missed cycles hand on their room; a mandate judges twice | Attested counts; a bucket that quiet cycles fill; carrying what is over a mandate |
 | [69 Priced netting](69-priced-netting.md) | Prices, rounding by tiers and a short auction; age by the logarithm of rank | Mending by the old auction; sweeps by age; a bonus by rank | Scarce cash takes a tenth of the steps | edefa5dd |
 | [71 Distance](71-distance.md) | Holds that grow with the round trip; shares to all across distance; batches paced by load | No pacing; fewer syncs (reasoned) | Finality takes ten delays under load too |
 | [72 Slow nodes](72-slow-nodes.md) | Time peers by heartbeats; give up the rounds of a node that a quorum suspects | Timing votes; another order of proposers (both reasoned) | A slow proposer's turn costs one delay |
-| [67 Waiting on disk](67-waiting-on-disk.md) | Memory has only the names of lots; portions first, and an excess takes turns | Rewriting lots; trying only portions; rejecting what misses its last turn (all reasoned) | 35 million wait in 15 MB |
-| [68 Limits for the real market](68-limits-for-the-real-market.md) | Shards count dated places until the last day; missed cycles hand on their room; a mandate judges twice | Attested counts; a bucket that quiet cycles fill; carrying what is over a mandate |
 
 ## Bugs
 
@@ -105,6 +105,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Tests that were changed with the limits](runs/14-changed-tests-limits.md) | The same for the limits of version 2 |
 | [Tests that were changed with the priced search](runs/14-changed-tests-netting.md) | One was weaker, and is restored |
 | [Tests that were changed with packed rows](runs/14-changed-tests-packed-rows.md) | Only their calls changed |
+| Tests that were changed with [slow nodes](runs/14-changed-tests-log.md), [lots](runs/14-changed-tests-lots.md), [flat sides](runs/14-changed-tests-matching.md) and [the scheduler](runs/14-changed-tests-scheduler.md), and [for slow hosts](runs/14-changed-tests-slow-hosts.md) | Each change, and whether it is as strict |
 | [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
 | [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
 | [Review: Byzantine nodes](runs/review-byzantine-nodes.md) | An attempt to exhaust honest nodes from the position of their peers |
@@ -127,3 +128,4 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
 | [What one message can cost](runs/message-costs.md) | Estimates of processor time, memory and disk, and the tests of each limit |
+| [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
