@@ -26,5 +26,56 @@ No row of the market was refused or rejected in these four.
 - **The outages: met.** Each lasted 120 cycles (60 s). After the council's, all was saved in 19.2 s and final in 20.9 s.
   That is 42 of these short cycles, and the run does not show whether seconds or cycles set the pace.
   After the ledger's, the figures were 1.7 and 4.6 s. The target is 15 minutes.
-- **`due`: stopped by a time limit of 380 s, which was too short,** so its record was not checked. It had reached cycle 574 of about 576.
+- **`due`: stopped by a time limit of 380 s,** so its record was not checked. It had reached cycle 574, and trading ends at 313.
   The last three cycles, each with 345,600 carried, were final at one authority in 473, 422 and 384 ms, where the target is 300.
+
+### Three scenes that did not finish
+
+Commit fc1e1609, no IFMA, 0.1% stolen. **All three were stopped by their time limits, so none has a checked record at full size,**
+and none gave its count of refusals, its memory or its restart's time. The figures are from one authority's log, which had no warning or error.
+
+| scene | stopped after | cycles | final after, p50 and worst |
+| --- | --- | --- | --- |
+| `due`, with `-venues 1` | 500 s, at cycle 961 | 24 to 72, before anything is due | 48, 59 ms |
+| | | 288 to 290, where 11.52 million fall due | 8,938, 8,949 ms |
+| | | 291 to 313, the last with trading | 7,029, 8,897 ms |
+| | | 314 to 400 | 2,114, 4,748 ms |
+| | | 401 to 570 | 414, 553 ms |
+| `waiting`, with `-venues 1 -cycle-ms 300` | 780 s, at cycle 2,484 | 24 to 72 | 56, 84 ms |
+| | | 400 to 448 | 64, 291 ms |
+| | | 828 to 876, by when 35 million are offered | 79, 249 ms |
+| `sides` | 456 s | | |
+
+- **Falling due: missed.** The first cycle took 8.9 s against 5. Later ones, which carry 345,600 and settle nothing, took 414 ms against 300.
+  Until about cycle 400 the figures include the wait behind earlier cycles. The host had 20 cores busy on average.
+- **Waiting: missed.** An ordinary cycle became 41% slower, against 10%.
+- **Sides: not shown.** It ran beside `waiting`, from 35 s after that one's last trading cycle. Its cluster was told to stop about 110 s
+  before the limit, so the replay had ended. Whether it ended well is not known.
+- Trading had ended about 320 s before the limit in `due`, and 480 s in `waiting`, and cycles still became final. The first guess, that `due` waits for
+  the end of its day, was wrong. The second is that the driver was still reading outcomes or attempts. That was not confirmed, and a stall there is not ruled out.
+
+## Intake
+
+Commit 77fae4f5 and 49ec826 in turn, three runs each on fresh seeds. No IFMA, so this is the AVX2 column; 0.2% stolen. All 18 records pass.
+
+    ./market capacity -from R -steps 3 -rise 1.35 -seconds 5 -retained $((3*R)) -cycle-ms 5000 -flights 1 ./korvane WAY --shards 4
+
+**These are peaks over 5 s on an almost empty cluster.** The targets ask for 30 s with ten million rows retained, so they overstate both releases.
+The table has the last step of each run.
+
+| way, release | R | offered | saved, thousands a second | acknowledgement p99, ms | µs a row at an authority | bytes a row |
+| --- | --- | --- | --- | --- | --- | --- |
+| signed, old | 75,000 | 136,688 | 99, 121, 125 | 3,176, 873, 616 | 33.1, 31.1, 30.0 | 151 |
+| signed, new | 150,000 | 273,375 | 269, 263, 273 | 1,785, 3,063, 1,711 | 14.6, 15.1, 14.2 | 164 |
+| sides, old | 18,000 | 32,805 | 33, 33, 33 | 193, 182, 166 | 78.7, 77.9, 75.6 | 792 |
+| sides, new | 75,000 | 136,688 | 136, 123, 123 | 553, 1,008, 794 | 29.1, 31.1, 30.2 | 273 |
+| venues, old | 270,000 | 492,075 | 455, 476, 490 | 912, 824, 702 | 6.6, 6.3, 6.1 | 36.2 |
+| venues, new | 420,000 | 765,450 | 626, 657, 651 | 1,631, 848, 1,058 | 5.0, 5.0, 5.1 | 39.3 |
+
+| with AVX2 | target | medians | |
+| --- | --- | --- | --- |
+| signed, a second | 2.2 times | 2.2 | level with it over 5 s; not shown for 30 s |
+| processor time for each | 0.4 | 0.47 | missed |
+| sides, a second | 5 times | 3.8 | not shown: the old release kept up with every step, and the new almost did. Processor time fell only 2.6 times |
+| venues, a second | 2 times | 1.4 | missed |
+| bytes of a matched trade | 300 | 273 | met |
