@@ -79,3 +79,58 @@ The table has the last step of each run.
 | sides, a second | 5 times | 3.8 | not shown: the old release kept up with every step, and the new almost did. Processor time fell only 2.6 times |
 | venues, a second | 2 times | 1.4 | missed |
 | bytes of a matched trade | 300 | 273 | met |
+
+Those runs differ in size and rate, and both affect the cost of a row. So cd395aaa then ran once with the old release's R, on another such machine. Both records pass.
+
+| on equal runs | bytes a row, old and new | µs a row, old and new |
+| --- | --- | --- |
+| signed | 151.2, 152.5 | 31.1, 20.0 |
+| venues | 36.2, 36.5 | 6.3, 6.5 |
+
+Bytes must not grow, and grew by under 1%: narrowly missed. At equal rates a signed row costs 0.64 of what it did, and a venue's row is no cheaper.
+
+## Floods
+
+`./flood -program $PWD/korvane KIND`, built from bench/flood. Commit cd395aaa, one run each. It checks no record.
+
+| kind | rows answered a second | finality without the flood, ms | with it | medians' ratio; the target is 2 |
+| --- | --- | --- | --- | --- |
+| `reservations` | 23,635 | 40, 40, 36, 35, 36 | 136, 175, 232, 54, 326 | 4.86: missed |
+| `transfers` | 31,700 | 32, 37, 38, 38, 33 | 272, 38, 42, 36, 37 | 1.03: met, but not in the flood's first cycle |
+
+## Distance
+
+Commit cd395aaa and 49ec826 in turn, on seeds 73101 to 73103. No IFMA; 0.2% stolen. All 24 records pass.
+
+    for c in 0 30 150 30+margin; do CYCLES=8 SEED=73101 bench/distance.sh $c; done
+
+| figure | round trip | old | new | target | |
+| --- | --- | --- | --- | --- | --- |
+| median finality, ms | 0 | 45, 46, 49 | 43, 43, 40 | | |
+| | 30 | 210, 207, 213 | 207, 205, 202 | | |
+| | 150 | 872, 866, 866 | 809, 806, 805 | | |
+| | 30, margin storm | 246, 242, 249 | 242, 255, 252 | | |
+| worst finality, ms | 0 | 48, 53, 58 | 46, 45, 43 | | |
+| | 30 | 217, 213, 216 | 215, 216, 211 | 200 on CometBFT | missed |
+| | 150 | 923, 909, 902 | 815, 813, 813 | 850 on CometBFT | met |
+| | 30, margin storm | 263, 257, 467 | 252, 269, 268 | 300 | met |
+| acknowledgement p50, ms | 0 | 78, 76, 78 | 32, 31, 30 | | |
+| | 30 | 197, 196, 197 | 149, 146, 147 | | |
+| | 150 | 754, 766, 767 | 665, 661, 695 | | |
+| | 30, margin storm | 200, 197, 196 | 151, 153, 154 | | |
+| acknowledgement p99, ms | 0 | 142, 133, 135 | 84, 81, 82 | 70 | missed |
+| | 30 | 270, 286, 267 | 245, 225, 234 | 220 | missed |
+| | 150 | 1,408, 1,346, 1,346 | 1,048, 1,144, 1,353 | 800 | missed |
+| | 30, margin storm | 291, 294, 373 | 252, 253, 272 | | |
+| µs an obligation at one authority | 0 | 45, 43, 44 | 43, 41, 40 | | |
+| | 30 | 43, 41, 43 | 35, 34, 33 | | |
+| | 150 | 37, 36, 35 | 24, 23, 24 | | |
+| | 30, margin storm | 64, 62, 61 | 50, 53, 52 | | |
+
+An ordinary day is no slower and no dearer than it was. Each worst is of only eight cycles, and the old release met the storm's target
+in two runs of three. Its third had a cycle of three attempts. No other run needed a second attempt.
+
+## Not timed
+
+Anything with IFMA, which none of the four machines had. Rates over 30 s with ten million rows retained, 600 separate clients, a flood of rows,
+and a power cut. Netting's benchmarks and `VerifyAll`. Slow nodes, uneven distances, Byzantine stalls and the PostgreSQL peer.
