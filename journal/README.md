@@ -126,6 +126,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
+| [Full runs of the real market](runs/full-runs-of-the-real-market.md) | Each run of the suites on a starved host, two cures that failed, and the fresh seeds |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
 | [What one message can cost](runs/message-costs.md) | Estimates of processor time, memory and disk, and the tests of each limit |
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
