@@ -49,7 +49,7 @@ nfpms:
       - {src: bin/THIRD-PARTY-NOTICES, dst: /usr/share/doc/korvane/THIRD-PARTY-NOTICES}
 
 snapshot:
-  version_template: "0.1.0-pre.{{ .Env.COMMIT }}"
+  version_template: "0.1.0+{{ .Env.COMMIT }}"
 
 changelog:
   disable: true

@@ -170,12 +170,19 @@ type WithTerms interface {
 	GetLastDay() uint32
 	GetAcceptByMs() uint64
 	GetMayHold() bool
+	GetKind() string
+	GetCloseTime() uint32
+	GetCloseDate() uint32
+	GetCloseLastDay() uint32
+	GetCloseCash() uint64
 }
 
 // ToTerms converts a message.
 func ToTerms(m WithTerms) protocol.Terms {
 	timing := protocol.Timing{
 		SettlementDate: protocol.Date(m.GetSettlementDate()), LastDay: protocol.Date(m.GetLastDay()), AcceptByMS: m.GetAcceptByMs(), MayHold: m.GetMayHold(),
+		Kind: protocol.KindNamed(m.GetKind()), CloseTime: protocol.TimeOfDay(min(m.GetCloseTime(), 1<<16-1)),
+		CloseDate: protocol.Date(m.GetCloseDate()), CloseLastDay: protocol.Date(m.GetCloseLastDay()), CloseCash: m.GetCloseCash(),
 	}
 	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape()), Timing: timing}
 }
@@ -199,6 +206,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue,
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
 		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold,
+		Kind: o.Kind.String(), CloseTime: uint32(o.CloseTime), CloseDate: uint32(o.CloseDate), CloseLastDay: uint32(o.CloseLastDay), CloseCash: o.CloseCash,
 	}
 	if o.OneSided() {
 		m.Sender = pb.Party(o.Side.From)

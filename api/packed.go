@@ -38,9 +38,17 @@ func appendFields(b []byte, o *protocol.Obligation) []byte {
 	b = appendNumber(b, 14, o.LastDay)
 	b = appendNumber(b, 15, o.AcceptByMS)
 	b = appendFlag(b, 16, o.MayHold)
-	if !o.OneSided() {
-		return b
+	if o.OneSided() {
+		b = appendSide(b, o)
 	}
+	b = appendText(b, 26, o.Kind.String())
+	b = appendNumber(b, 27, uint32(o.CloseTime))
+	b = appendNumber(b, 28, o.CloseDate)
+	b = appendNumber(b, 29, o.CloseLastDay)
+	return appendNumber(b, 30, o.CloseCash)
+}
+
+func appendSide(b []byte, o *protocol.Obligation) []byte {
 	b = appendNumber(b, 17, o.Side.From)
 	b = appendText(b, 18, o.Side.Reference)
 	b = appendNumber(b, 19, o.Side.Tolerance)

@@ -16,12 +16,14 @@ type Cancellation struct {
 	// Decided is false if it was refused or its date is forgotten, or beside an error.
 	Decided bool
 	// Won says that the obligation will never settle: the answer's cycle rejects it, or has.
-	// Of a shaped trade it says so of every part.
+	// Of a shaped trade it says so of every part. Once a repo's open has settled, only [Handle.RequestCloseCancellation] can win.
 	Won bool
 	// Taken has the numbers, from 1, of the parts of a shaped trade that the cancellation took. The others had ended before.
 	Taken []uint8
 	// Status is the obligation's when that was decided. If the cancellation lost, it says to what.
 	Status Status
+
+	ofClose bool
 }
 
 // Cancel sends cancellations that both parties have signed, and says of each whether it won. The
@@ -44,6 +46,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 	var open []int
 	for i, answer := range answers {
 		results[i].Answer = answer
+		results[i].ofClose = cancellations[i].CancelsClose()
 		identities[i] = cancellations[i].Identity
 		if answer.Saved() {
 			lastChances[i] = answer.Cycle - 1
@@ -89,6 +92,9 @@ func (c *Cancellation) decideParts(s Status, current bool) {
 	var taken []uint8
 	for i, part := range s.Parts {
 		own := Cancellation{Answer: c.Answer}
+		if s.IsRepo() && !c.ofClose {
+			part = s.Parts[0] // The close goes as the open does.
+		}
 		own.decide(part.Status, current)
 		if !own.Decided {
 			return
@@ -98,7 +104,7 @@ func (c *Cancellation) decideParts(s Status, current bool) {
 		}
 	}
 	c.Decided = true
-	c.Won = len(taken) == len(s.Parts)
+	c.Won = len(taken) == len(s.Parts) || c.ofClose && len(taken) > 0
 	c.Taken = taken
 	c.Status = s
 }

@@ -113,6 +113,7 @@ func (c *Client) adoptSealed(net *protocol.Network, amendments []*pb.SealedAmend
 }
 
 func (c *Client) adopt(net *protocol.Network) {
+	net.InForce()
 	for known := c.Network(); known.ConfigVersion < net.ConfigVersion; known = c.Network() {
 		if c.network.CompareAndSwap(known, net) {
 			c.news.announce()

@@ -58,26 +58,33 @@ func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 	})
 }
 
-func (h *Handle) export(ctx context.Context, g protocol.Group, e Export) error {
+// exporters returns one for each audit log that is to be saved. The council's own comes first.
+func (h *Handle) exporters(g protocol.Group, e Export) (all []*exporter) {
 	e.Timeout = cmp.Or(e.Timeout, time.Minute)
 	if e.Progress == nil {
 		e.Progress = func(int64, int64) {}
 	}
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(exportsAtOnce)
-	// The council's own audit log gets its signed head first, so that the shards' hold all its cuts.
 	for i, name := range auditlog.Names(h.client.Network(), g) {
-		if !name.Among(e.Shards) {
-			continue
-		}
 		x := &exporter{Export: e, handle: h, name: name}
 		if i > 0 {
 			x.shard = new(uint32(i - 1))
 		}
+		if name.Among(e.Shards) {
+			all = append(all, x)
+		}
+	}
+	return all
+}
+
+func (h *Handle) export(ctx context.Context, g protocol.Group, e Export) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(exportsAtOnce)
+	// The council's own audit log gets its signed head first, so that the shards' hold all its cuts.
+	for _, x := range h.exporters(g, e) {
 		if err := x.signedHead(ctx); err != nil {
 			return cmp.Or(all.Wait(), err)
 		}
-		e.Progress(int64(x.end.Claim.Number), 0)
+		x.Progress(int64(x.end.Claim.Number), 0)
 		all.Go(func() error { return x.save(ctx) })
 	}
 	return all.Wait()
@@ -90,6 +97,7 @@ type exporter struct {
 	name   auditlog.Name
 	shard  *uint32
 	end    protocol.Attestation
+	after  auditlog.Head // what the file is to leave out, if anything
 
 	mu    sync.Mutex
 	saved uint64 // how many audit records Progress has been told of
@@ -203,10 +211,14 @@ func (x *exporter) sign(ctx context.Context, auditRecords uint64, timeout time.D
 	return shares.attestation(got[0])
 }
 
-// save fetches the audit log from one node, and turns to the next if that fails. A slow node cannot be told from a slow
+func (x *exporter) save(ctx context.Context) error {
+	return x.saveAs(ctx, filepath.Join(x.Dir, x.name.File()), x.download)
+}
+
+// saveAs fetches a file from one node, and turns to the next if that fails. A slow node cannot be told from a slow
 // link, so none is dropped for that. After each timeout another is raced against it, until an honest one must be among them.
-func (x *exporter) save(ctx context.Context) (err error) {
-	file, err := os.OpenFile(filepath.Join(x.Dir, x.name.File()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func (x *exporter) saveAs(ctx context.Context, path string, download func(context.Context, *node, io.WriterAt) error) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -231,7 +243,7 @@ func (x *exporter) save(ctx context.Context) (err error) {
 			n := waiting[0]
 			waiting = waiting[1:]
 			running++
-			downloads.Go(func() { ended <- ending{node: n, err: x.download(ctx, n, file)} })
+			downloads.Go(func() { ended <- ending{node: n, err: download(ctx, n, file)} })
 		}
 		select {
 		case <-widen.C:
@@ -251,8 +263,8 @@ func (x *exporter) save(ctx context.Context) (err error) {
 	return &UnansweredError{Group: g, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
 }
 
-// download writes into the file only what a quorum has vouched for. So several can share it, for they write the same bytes.
-func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) error {
+// stream lends read a node's answer. That ends when the timer fires.
+func (x *exporter) stream(ctx context.Context, n *node, request *pb.ReadTapeRequest, read func(context.Context, *node, *auditLogReceiver, *time.Timer) error) error {
 	n = x.handle.client.seat(n.id) // It may have changed hands since the seats were ranked.
 	if x.shard != nil {
 		n = x.handle.client.holder(n.id, int(*x.shard))
@@ -265,19 +277,34 @@ func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) erro
 	defer cancel()
 	stalled := time.AfterFunc(x.Timeout, cancel)
 	defer stalled.Stop()
-	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: authToken, Shard: x.shard, Frames: x.end.Claim.Number})
+	request.Pass = authToken
+	request.Shard = x.shard
+	stream, err := n.history.ReadTape(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	defer cancel() // This runs first, so that Close does not wait for the node.
+	return read(ctx, n, &auditLogReceiver{receive: stream.Receive}, stalled)
+}
 
+// download writes into the file only what a quorum has vouched for. So several can share it, for they write the same bytes.
+func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) error {
+	request := &pb.ReadTapeRequest{Frames: x.end.Claim.Number, After: x.after.AuditRecords}
+	return x.stream(ctx, n, request, func(ctx context.Context, n *node, from *auditLogReceiver, stalled *time.Timer) error {
+		return x.receive(ctx, n, from, stalled, file)
+	})
+}
+
+func (x *exporter) receive(ctx context.Context, n *node, from *auditLogReceiver, stalled *time.Timer, file io.WriterAt) error {
 	network := x.handle.client.Network()
 	header := auditlog.Header(network, x.end)
-	blocks, err := auditlog.NewReader(&auditLogReceiver{receive: stream.Receive, data: header}, network, x.name)
+	from.data = header
+	blocks, err := auditlog.NewReader(from, network, x.name)
 	if err != nil {
 		return err
 	}
+	blocks.StartAt(auditlog.Place{Head: x.after})
 	held, out := bytes.NewBuffer(slices.Clone(header)), io.NewOffsetWriter(file, 0)
 	write := func(auditRecords uint64) error {
 		_, err := held.WriteTo(out)

@@ -59,6 +59,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 
 // An Outcome is one of the member's obligations, and what a cycle did with it.
 type Outcome struct {
+	// Identity has whoever pays as its buyer. For a repo's close, ForLeg(Kind) gives the identity of the trade.
 	protocol.Identity
 	// Terms are the obligation's own. If PartOf is set, it is only a part of the trade with this identity.
 	protocol.Terms

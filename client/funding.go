@@ -214,7 +214,7 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 			if o.Seller == f.handle.name {
 				owed = o.ISIN
 			}
-			if short[owed] {
+			if owesNothing := owed == protocol.CashName && o.Cash == 0 || owed == o.ISIN && o.Quantity == 0; short[owed] && !owesNothing {
 				risk.ShortOf = owed
 			}
 			due := o.SettlementDate <= f.Day || o.FirstCycle <= f.early[o.SettlementDate]

@@ -47,7 +47,7 @@ func headOf(leaves ...protocol.Hash) protocol.TreeHead { return protocol.NewTree
 func (w *world) handoverAfter(proof *protocol.OutcomeProof, seat protocol.NodeID) protocol.Handover {
 	transition := w.handover(nil, seat, "127.0.0.1:1").Transition
 	transition.Commits = headOf(protocol.CommitLeaf(w.Network().ProposalDigest(&proof.Commits[0].Proposal)))
-	return protocol.Handover{Attestation: w.fakes[0].attest(transition.Claim(1)), Transition: transition}
+	return w.countersigned(protocol.Handover{Attestation: w.fakes[0].attest(transition.Claim(1)), Transition: transition})
 }
 
 // The client has not heard of the handover, and the authority that it asks first has not either, or hides it.

@@ -73,7 +73,17 @@ func (w *world) handover(earlier []protocol.Handover, seat protocol.NodeID, addr
 		signature, _ := attestKeys()[i].Sign(w.Network().ClaimDigest(a.Claim))
 		a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 	}
-	return protocol.Handover{Attestation: a, Transition: transition}
+	return w.countersigned(protocol.Handover{Attestation: a, Transition: transition})
+}
+
+// countersigned adds the signatures of TitleNet's last three replicas.
+func (w *world) countersigned(h protocol.Handover) protocol.Handover {
+	a := protocol.Attestation{Claim: h.Countersignature(bonds)}
+	for i := 1; i < bonds.Size(); i++ {
+		signature, _ := key("attest", int(bonds.Node(i))).Sign(w.Network().ClaimDigest(a.Claim))
+		a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
+	}
+	return h.With(a)
 }
 
 // serveHeir has a seat's fake answer at a second address too, with the key of its heir.

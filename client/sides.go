@@ -49,6 +49,16 @@ func (h *Handle) WithdrawSides(ctx context.Context, ids ...protocol.SideID) ([]A
 // It reads each trade's status first, and signs nothing for a trade that is not saved. The answer
 // then has no proof, and its reason is [protocol.NotSaved], [protocol.Forgotten], or why the question was refused.
 func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol.Identity) ([]Cancellation, error) {
+	return h.requestCancellation(ctx, identities, (*protocol.Identity).CancellationRequest)
+}
+
+// RequestCloseCancellation is RequestCancellation for all that is left of some repos. If an open has settled,
+// each party keeps what it received. Both must ask in this way, and a trade that is no repo gets [protocol.NotSaved].
+func (h *Handle) RequestCloseCancellation(ctx context.Context, identities ...protocol.Identity) ([]Cancellation, error) {
+	return h.requestCancellation(ctx, identities, (*protocol.Identity).CloseCancellationRequest)
+}
+
+func (h *Handle) requestCancellation(ctx context.Context, identities []protocol.Identity, requestOf func(*protocol.Identity, protocol.Party, uint64) protocol.Obligation) ([]Cancellation, error) {
 	results := make([]Cancellation, len(identities))
 	for _, id := range identities {
 		if id.PartyOf(h.name) == 0 {
@@ -66,7 +76,7 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 			results[i] = Cancellation{Answer: Answer{Answer: protocol.Answer{Reason: whyNotSaved(status)}, Answered: true}, Status: status}
 			continue
 		}
-		request := identities[i].CancellationRequest(identities[i].PartyOf(h.name), status.FirstCycle)
+		request := requestOf(&identities[i], identities[i].PartyOf(h.name), status.FirstCycle)
 		if err := h.SignObligation(&request); err != nil {
 			return results, err
 		}
@@ -77,7 +87,8 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 	for i, row := range sent {
 		results[row] = answers[i]
 		// A shard keeps a request for any saved trade, since it does not know which have ended.
-		if answers[i].Kept() && statuses[row].Final() {
+		opened := statuses[row].IsRepo() && statuses[row].Parts[0].Final() && !requests[i].CancelsClose()
+		if answers[i].Kept() && (statuses[row].Final() || opened) {
 			results[row].decide(statuses[row], true)
 		}
 	}

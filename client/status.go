@@ -22,7 +22,7 @@ const (
 	Waiting  State = "waiting" // put by until its settlement date
 	Settled  State = "settled"
 	Rejected State = "rejected"
-	// Shaped is the state of a shaped trade for good. Only its parts are pending, carried, settled or rejected.
+	// Shaped is the state of a shaped trade or a repo for good. Only its parts are pending, carried, settled or rejected.
 	Shaped State = "shaped"
 	// Forgotten says that the trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Forgotten State = "forgotten"
@@ -81,6 +81,8 @@ type Matching struct {
 type PartStatus struct {
 	Quantity uint64 `json:"quantity,string"`
 	Cash     uint64 `json:"cash,string"`
+	// Kind tells a repo's open from its close, which goes the other way.
+	Kind protocol.TradeKind `json:"kind,omitzero"`
 	Status
 }
 
@@ -95,9 +97,17 @@ func (s Status) Final() bool {
 // Queued reports whether a venue's trade is carried untried after an outage, until its parties' mandates have room. Its Reason says so.
 func (s Status) Queued() bool { return s.State == Carried && s.Reason == protocol.OverMandate }
 
+// Paused reports whether the network carries the obligation untried, as it does a repo's close during a suspension. Its Reason says why.
+func (s Status) Paused() bool { return s.State == Carried && s.Reason != protocol.OK && !s.Queued() }
+
+// IsRepo reports whether the status is that of a whole repo. Its parts are then the open and the close.
+func (s Status) IsRepo() bool { return len(s.Parts) == 2 && s.Parts[1].Kind == protocol.RepoClose }
+
 // Equal reports whether two statuses say the same.
 func (s Status) Equal(other Status) bool {
-	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
+	samePart := func(a, b PartStatus) bool {
+		return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Kind == b.Kind && a.Equal(b.Status)
+	}
 	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
 		s.Matching == other.Matching && s.Holds == other.Holds &&
 		s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
@@ -222,7 +232,7 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 		}
 		s := toStatus(m)
 		for _, part := range m.GetParts() {
-			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
+			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Kind: protocol.KindNamed(part.GetKind()), Status: toStatus(part.GetStatus())})
 		}
 		if !passing(s.Reason) {
 			value := statusAfter{Trade: Trade{Status: s, Terms: api.ToTerms(m.GetTerms())}, heeds: response.SettledCycle >= cycles[i]}

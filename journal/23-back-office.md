@@ -62,7 +62,7 @@ The usual plugin for Connect could not be had, so `api/openapi` is our own, in 1
 
 All are from one 32-core machine that other work kept at a load of 60 to 260, with four cores allowed to each process. So they show
 that it works, and say nothing of what feeds cost finality. On a quiet machine they cost it nothing that we could see, and each authority
-8 to 10 µs more for an obligation: see [PERFORMANCE.md](../docs/PERFORMANCE.md).
+8 to 10 µs more for an obligation: see [PERFORMANCE.md](../journal/runs/performance-of-version-1.md).
 
 | | |
 | --- | --- |

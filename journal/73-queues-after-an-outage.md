@@ -46,7 +46,7 @@ With equal weights, twelve members without funds look just like the ten firms th
 ## The attempt to break it
 
 - **Found and fixed:** [a queue outlived a revocation](bugs/queue-outlives-revocation.md) while cycles were behind.
-- The full queue is now [an open bug](bugs/queue-full-rejects.md).
+- The full queue was [a bug](bugs/queue-full-rejects.md).
 - Sixty random stories flooded one mandate among drafts, cancellations, holds, dates, revocations and further outages, with a restart at every block. None passed the limit, and the audit passed each. Six stay, in `TestNoQueuePassesItsMandateWhateverElseHappens`.
 - The independent judge was not taught. Its run of days has mandates without limits, so nothing is queued there. Any other run needs a minute in which every cut is overdue, and would then report a false failure.
 - A league of equal weights is not a reopened bug: only weights can tell it from the large firms, and the promises say so.

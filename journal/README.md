@@ -88,6 +88,16 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [81 The gateway](81-gateway.md) | Record before signing, in one SQLite folder that gateways share; references in sorted runs | The database's own index; no state, or a folder each (reasoned) | Two gateways on a host act as one |
 | [82 Recovery](82-recovery.md) | A handover of all a group's seats, vouched for by the groups that are left | Operators' signatures alone; copying a checkpoint (both reasoned) | A receipt in flight voided the first drill's recovery |
 | [83 Instructions and tokens](83-instructions-and-tokens.md) | Refuse whatever no reader takes; a side that carries its hold; a signer that is an SSH agent | Structs from the schema; holding after the match (both reasoned) | A sese.023 in 0.2 ms |
+| [84 Countersigned handovers](84-countersigned-handovers.md) | Either ledger countersigns | A recovery supersedes its rival (reasoned) | One more block and 196 bytes for each handover |
+| [89 A day at a time](89-a-day-at-a-time.md) | The day's last checkpoint is its base; results in files named by hash | Bases through the log; an index that is kept; books opened from a base (all reasoned) | A day of 100,000 trades exports in 0.4 s and audits in 2 s |
+| [90 One fetcher](90-one-fetcher.md) | Keep the separate download loops | Racing late pieces, and dropping copies early (built and reverted) | In a model it cut a silent liar's hold from 17 s to under 1.7 s, but saved no lines |
+| [91 Kinds and repos](91-kinds-and-repos.md) | A signed kind; two legs at consecutive positions | A notional value; phantom accounts (both reasoned) | No close ends untried on one party's word |
+| [92 The calendar](92-the-calendar.md) | Last days never move | Rolling them forward (reasoned) | Nothing expires untried |
+| [93 The manual](93-the-manual.md) | One rewrite, in which each fact has one home | Cutting with each change | From 87,000 words to 34,000; 20,000 were only moved |
+| [85 The market again](85-the-market-again.md) | Shards put trades off by a signed count of the queues | A queue on disk; putting off at each door (both reasoned) | No acknowledged trade is rejected for room |
+| [86 Intake under overload](86-intake-under-overload.md) | Nothing changed ([changed tests](runs/16-changed-tests-intake.md)) | One window for all lanes; the oldest flight first | Sides are taken steadily, but not oldest first | 18c2dfbc, b2ce9263 |
+| [87 Netting at its limits](87-netting-at-its-limits.md) | Pledges in a passing shortage ([changed tests](runs/16-changed-tests-netting.md)) | Chains of exchanges; more worth | 260 rejections against the greedy clearer's 334; most targets of speed are missed | 41ff9353 |
+| [88 The close of a record day](88-the-close-of-a-record-day.md) | Nothing changed | An earlier first draft; a wider window of intake | On 15 hosts, finality is 24 s with a new issue and 2.3 s after a rush, against a target of 0.5 | c5468b63 |
 
 ## Bugs
 
@@ -110,6 +120,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [The independent check of version 2](runs/independent-check-version-2.md) | Its runs after founding, signed heads, late cycles and the switch, and generated days with random faults |
 | [The independent check of the real market's limits](runs/independent-check-real-market.md) | Its runs on a starved host, two errors of the judge, and the new promises that it cannot judge |
 | [The independent check of drafts](runs/independent-check-drafts.md) | Its runs with forced drafts and sides on hold, three errors of the check, and the new promises that it cannot judge |
+| [The independent check of release 0.1.0](runs/independent-check-release.md) | Its runs with repos and countersigned handovers, one error of the judge, and what the shorter manual had lost |
 | [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
 | [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
 | [Tests that were changed with the shared record](runs/15-changed-tests-record.md) | Three rules were weaker, and are put right |
@@ -142,5 +153,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Full runs of the real market](runs/full-runs-of-the-real-market.md) | Each run of the suites on a starved host, two cures that failed, and the fresh seeds |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
 | [What one message can cost](runs/message-costs.md) | Estimates of processor time, memory and disk, and the tests of each limit |
+| [performance-of-version-1](runs/performance-of-version-1.md) | All the measurements of protocol version 1, commit by commit. |
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
 | [Timings with drafts](runs/timings-with-drafts.md) | The gateway, a day beside PostgreSQL, distance, the market's hard days and large books, with the targets met and missed |
+| [Timings of the release](runs/timings-of-the-release.md) | Release 0.1.0 in turn with earlier commits, with the targets met and missed |

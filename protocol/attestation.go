@@ -51,12 +51,15 @@ const (
 	// Draft says that, by the signer's clock, the step of a cycle's drafts with this [DraftNumber] has come.
 	Draft
 
-	// Recovering marks an entry of a ledger's log that holds a Decree or a Replay. No node signs it.
+	// Recovering marks an entry of a ledger's log that holds a Decree, a Replay or the offer of a Handover. No node signs that.
+	// With a ledger as Stream, it countersigns the council's handover to epoch Number, whose claim has the same Root.
 	Recovering
+	// Queued says how many of the venues' trades cycle Number left waiting for room under their mandates. Root has the counts.
+	Queued
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "queued"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -107,6 +110,8 @@ func (s Slot) valid() bool {
 		return s.Stream < MaxShards
 	case Instruction, Receipt, ClosingBalances:
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
+	case Recovering:
+		return s.Stream <= uint16(ReserveLedger)
 	case ClockReadings:
 		return s.Stream < Nodes && NodeID(s.Stream).Group().IsLedger()
 	case EntryStored, SignedHead:
@@ -117,7 +122,7 @@ func (s Slot) valid() bool {
 
 // Speaker returns the group whose signatures count for this slot.
 func (s Slot) Speaker() Group {
-	if s.Kind == Receipt || s.Kind == ClosingBalances || s.Kind == EntryStored || s.Kind == SignedHead {
+	if s.Kind == Receipt || s.Kind == Recovering || s.Kind == ClosingBalances || s.Kind == EntryStored || s.Kind == SignedHead {
 		return Group(s.Stream)
 	}
 	if s.Kind == ClockReadings {

@@ -46,5 +46,11 @@ func (n *Network) DraftsBooks() bool { return n.ProtocolVersion() >= 2 }
 // PricesContestedBooks reports whether netting gives a contested book the priced search, which also counts how long an obligation has waited.
 func (n *Network) PricesContestedBooks() bool { return n.ProtocolVersion() >= 2 }
 
-// Recovers reports whether an issuer's keys can be changed, and a group that is lost beyond its fault budget can be recovered.
+// Recovers reports whether an issuer's keys can be changed, a group that is lost beyond its fault budget can be recovered, and a ledger countersigns the council's handovers.
 func (n *Network) Recovers() bool { return n.ProtocolVersion() >= 2 }
+
+// SettlesEveryKind reports whether a trade may be other than a sale.
+func (n *Network) SettlesEveryKind() bool { return n.ProtocolVersion() >= 2 }
+
+// KeepsACalendar reports whether a motion can say that some days are no settlement days.
+func (n *Network) KeepsACalendar() bool { return n.ProtocolVersion() >= 2 }

@@ -34,6 +34,9 @@ type amended struct {
 
 	listedFaceValues versionedMap[string, uint64] // by ISIN, of the securities that amendments have added
 
+	weekend  Weekend
+	holidays versionedMap[Date, bool]
+
 	weights     versionedMap[Member, int64]
 	extraWeight int64 // the sum of all weights, less one for each member
 }

@@ -193,6 +193,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 		}
 	}
 	n.ID = g.hash()
+	n.InForce()
 	if err := n.Learn(g.Handovers...); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}

@@ -295,10 +295,13 @@ func (n *Network) checkGoods(o *Obligation) Reason {
 	if asset, listed := n.Asset(o.ISIN); !listed || asset == Cash {
 		return unlisted(o.ISIN)
 	}
+	if reason := n.CheckKind(o.Kind, o.Venue != ""); reason != OK {
+		return reason
+	}
 	return o.checkNumbers(o.TradeDate)
 }
 
-// CheckNumbered makes the checks of CheckObligations, but for the signatures, on an
+// CheckNumbered makes the checks of CheckObligations, but for the signatures and [Network.CheckKind], on an
 // obligation whose parties and security are listed and are given by number.
 func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Asset, amounts Terms) Reason {
 	switch {
@@ -315,9 +318,9 @@ func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Ass
 }
 
 func (t Terms) checkNumbers(tradeDate Date) Reason {
-	switch {
-	case !validAmount(t.Quantity) || !validAmount(t.Cash):
-		return BadAmount
+	switch reason := t.checkAmounts(); {
+	case reason != OK:
+		return reason
 	case !t.validShape():
 		return BadShape
 	}
@@ -404,8 +407,12 @@ type Answer struct {
 // it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 	b = append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
-	if o.OneSided() || a.Match != (Match{}) {
+	laterTerms := byte(a.Differs >> 8)
+	if o.OneSided() || a.Match != (Match{}) || laterTerms != 0 {
 		b = a.Match.Append(b)
+	}
+	if laterTerms != 0 {
+		b = append(b, laterTerms)
 	}
 	return b
 }

@@ -106,6 +106,10 @@ func (n *Network) Reads(m Motion) bool {
 		switch c := change.(type) {
 		case SetWeight:
 			return !n.HoldsTheMarket()
+		case SetWeekend, SetHoliday:
+			return !n.KeepsACalendar()
+		case EndRepos:
+			return !n.SettlesEveryKind()
 		case SetTotal:
 			return c.Total == BookTotal && !n.HoldsTheMarket()
 		case SetIssuerKey, Recovery:

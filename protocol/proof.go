@@ -304,7 +304,7 @@ func (n *Network) followPaths(p *OutcomeProof) (ProvenOutcome, error) {
 	}
 	o, part := p.Row.Trade(), p.Row.partIndex()
 	return ProvenOutcome{
-		Identity: o.Identity, Terms: o.Parts()[part], PartOf: o.PartOf(part),
+		Identity: o.ForLeg(o.Leg(part).Kind), Terms: o.Parts()[part], PartOf: o.PartOf(part),
 		Cycle: last.Cycle, Digest: n.ProposalDigest(last), Reason: exception.Reason,
 	}, nil
 }

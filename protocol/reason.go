@@ -21,15 +21,19 @@ const (
 	BadSettlementDate Reason = "BAD_SETTLEMENT_DATE"
 	BadLastDay        Reason = "BAD_LAST_DAY"
 	BadAcceptBy       Reason = "BAD_ACCEPT_BY"
+	BadKind           Reason = "BAD_KIND"
+	BadClose          Reason = "BAD_CLOSE"
+	NotYetInForce     Reason = "NOT_YET_IN_FORCE"
 	MissingSignature  Reason = "MISSING_SIGNATURE"
 	BadSignature      Reason = "BAD_SIGNATURE"
 
-	StaleTradeDate  Reason = "STALE_TRADE_DATE"
-	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
-	TooLate         Reason = "TOO_LATE"
-	Forgotten       Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
-	Conflict        Reason = "CONFLICT"
-	Cancelled       Reason = "CANCELLED"
+	StaleTradeDate    Reason = "STALE_TRADE_DATE"
+	FutureTradeDate   Reason = "FUTURE_TRADE_DATE"
+	TooLate           Reason = "TOO_LATE"
+	NotASettlementDay Reason = "NOT_A_SETTLEMENT_DAY"
+	Forgotten         Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
+	Conflict          Reason = "CONFLICT"
+	Cancelled         Reason = "CANCELLED"
 
 	// These two are no refusals. The row is kept, and waits for the counterparty's.
 	Unmatched             Reason = "UNMATCHED"
@@ -68,6 +72,10 @@ const (
 	TooManyAccounts     Reason = "TOO_MANY_ACCOUNTS"
 	QuotaSpent          Reason = "QUOTA_SPENT"      // no answer: it says why a ledger transaction or a request has none yet
 	WaitingForLock      Reason = "WAITING_FOR_LOCK" // no answer either
+
+	AwaitsOpen   Reason = "AWAITS_OPEN" // no rejection: it says why a close is carried
+	OpenRejected Reason = "OPEN_REJECTED"
+	RepoEnded    Reason = "REPO_ENDED"
 
 	MemberSuspended  Reason = "MEMBER_SUSPENDED"
 	SecurityDelisted Reason = "SECURITY_DELISTED"
@@ -110,26 +118,30 @@ var advice = map[Reason]string{
 	BadISIN:           "That is not an ISIN; check its twelve characters and its check digit.",
 	UnknownSecurity:   "That security is not listed on this network; check it against the genesis file.",
 	WrongLedger:       "Send cash to ReserveLedger and securities to TitleNet.",
-	BadAmount:         "Use whole amounts from 1 to 9223372036854775807.",
+	BadAmount:         "Use whole amounts from 1 to 9223372036854775807. Only the cash of the kind free, and the quantity of the kind payment, must be 0.",
 	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none.",
 	BadSettlementDate: "Give the settlement date as a real day in the form YYYYMMDD, from the trade date up to 30 days after it.",
 	BadLastDay:        "Give the last day as a real day in the form YYYYMMDD, up to 30 days after the settlement date, or after the trade date if there is none.",
 	BadAcceptBy:       "Give the time by which the obligation must be accepted in Unix milliseconds.",
+	BadKind:           "Give the kind as sale, free, payment or repo. A venue can send only sales, since no mandate covers more.",
+	BadClose:          "Only a repo has a close. Give its cash, and its date up to 370 days after the open's. A time is HHMM in UTC. A last day is up to 30 days after that date, and not before the open's.",
+	NotYetInForce:     "Version 1 of the protocol settles only sales; send it again after the switch to version 2." + revivable,
 	MissingSignature:  "A signature is missing; have each party sign, then send it again.",
 	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
-	StaleTradeDate:  "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
-	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date.",
-	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day; agree later ones, and sign again under the same id and date.",
-	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
-	Conflict:        "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
-	Cancelled:       "Both parties cancelled it." + rebooking,
+	StaleTradeDate:    "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
+	FutureTradeDate:   "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date.",
+	TooLate:           "It is not saved, and the open cycle closes after its time for acceptance or its last day; agree later ones, and sign again under the same id and date.",
+	NotASettlementDay: "One of its dates is no settlement day, or it has none and today is no settlement day; agree dates that are, and sign again under the same id and trade date." + revivable,
+	Forgotten:         "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
+	Conflict:          "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
+	Cancelled:         "Both parties cancelled it." + rebooking,
 
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
 	CancellationRequested: "This is not a refusal: the request is kept, and the trade stays due until the counterparty asks to cancel it too.",
 
 	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
-	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",
+	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash, and a free delivery has none.",
 	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and only once it is withdrawn send another with a new reference.",
 	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
 	SideLimit:      "This shard keeps no more unmatched sides of yours, or no more that differ only a little in cash; send it again as soon as some are withdrawn or matched, or else after the next cut-off. The room of expired sides comes back at cut-offs, and most expire at midnight UTC.",
@@ -160,6 +172,10 @@ var advice = map[Reason]string{
 	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off.",
 	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
+
+	AwaitsOpen:   "This is not a rejection: the close will be tried once the repo's open has settled.",
+	OpenRejected: "The repo's open was rejected, so there is nothing to close." + rebooking,
+	RepoEnded:    "The authorities ended the repo by motion. If its open had settled, each party keeps what it received." + rebooking,
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated." + revivable + rebooking,
 	SecurityDelisted: "The security has been delisted by the authorities, who can list it again." + revivable + rebooking,
@@ -214,7 +230,7 @@ func (r Reason) Kept() bool { return r == Unmatched || r == CancellationRequeste
 func (r Reason) Provisional() bool {
 	switch r {
 	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved,
-		FutureVersion, ModificationLimit:
+		FutureVersion, ModificationLimit, NotASettlementDay:
 		return true
 	}
 	return r.Dated()
@@ -223,5 +239,5 @@ func (r Reason) Provisional() bool {
 // Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
 func (r Reason) Dated() bool {
 	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass ||
-		r == BadModification // The switch to version 2 lets a marked side through.
+		r == BadModification || r == NotYetInForce // The switch to version 2 lets a marked side through, and every kind.
 }

@@ -280,7 +280,7 @@ func (n *Network) Overtaken(change Change, by Transition) bool {
 	var own Transition
 	own.set(change)
 	earlier := n.amendments[:min(by.Amendments.Size, uint64(len(n.amendments)))]
-	if own.Recovery == nil && own.group() == by.group() && slices.ContainsFunc(earlier, func(a Amendment) bool { return slices.Contains(a.Motion.Changes, change) }) {
+	if own.Recovery == nil && own.group() == by.group() && enacts(earlier, change) {
 		return true
 	}
 	taken := by.keys()

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,8 @@ type Transition struct {
 	Change ReplaceNode
 	// Recovery, unless it is nil, stands in the place of Change.
 	Recovery *Recovery
+	// Countersigned marks a Change of version 2, so that not even a reader who has missed the switch takes it without a ledger's signatures.
+	Countersigned bool
 	// Lineage is the encoded changes that lead from the genesis to the key of the issuer who has consented, if there are any.
 	Lineage string
 	// Previous is the root of the previous handover's claim, or zero.
@@ -31,6 +35,9 @@ type Transition struct {
 
 // Append appends the transition's encoding.
 func (t Transition) Append(b []byte) []byte {
+	if t.Countersigned {
+		b = append(b, markCountersigned)
+	}
 	b = append(b, t.Lineage...)
 	if t.Recovery != nil {
 		b = t.Recovery.Append(b)
@@ -63,6 +70,7 @@ func (t Transition) RecoversCouncil() bool { return t.Recovery != nil && t.Recov
 // TransitionOf begins the transition for a ReplaceNode or a Recovery, as far as a configuration version knows it.
 func (n *Network) TransitionOf(change Change) (t Transition) {
 	t.set(change)
+	t.Countersigned = n.Recovers() && t.Recovery == nil
 	t.Lineage = n.lineage(t.group(), change)
 	t.Amendments = n.AmendmentsHead()
 	return t
@@ -79,8 +87,13 @@ func (t *Transition) set(change Change) {
 
 // ReadTransition undoes Append.
 func ReadTransition(r *wire.Reader) (t Transition) {
+	t.Countersigned = nextTag(r) == markCountersigned
+	if t.Countersigned {
+		r.Byte()
+	}
 	t.Lineage = readLineage(r)
 	t.set(ReadSeatChange(r))
+	r.Require(!t.Countersigned || t.Recovery == nil)
 	t.Previous = r.Hash()
 	t.Commits = ReadTreeHead(r)
 	t.Amendments = ReadTreeHead(r)
@@ -100,8 +113,8 @@ func ReadSeatChange(r *wire.Reader) Change {
 	return c
 }
 
-// A Handover begins an epoch. It is signed by the council of the epoch before, or if it recovers that by both ledgers, so
-// anyone who has the genesis can follow the handovers to the present roster.
+// A Handover begins an epoch. It is signed by the council of the epoch before, and from version 2 on by one ledger too.
+// If it recovers the council, it is signed by both ledgers. So anyone who has the genesis can follow the handovers to the present roster.
 type Handover struct {
 	Attestation Attestation
 	Transition
@@ -186,11 +199,16 @@ type rosters struct {
 	mu    sync.Mutex // is held to add one
 	known atomic.Pointer[[]*Roster]
 	moves [Nodes]atomic.Pointer[knownMove] // the latest of each seat
+	// countersignedFrom is the first epoch that the council is known not to end alone. See [Network.InForce].
+	countersignedFrom atomic.Uint32
 }
+
+const never = math.MaxUint32
 
 func newRosters(first *Roster) *rosters {
 	r := new(rosters)
 	r.known.Store(&[]*Roster{first})
+	r.countersignedFrom.Store(never)
 	return r
 }
 
@@ -233,18 +251,15 @@ func (n *Network) CheckHandover(h Handover) error {
 	if a.Claim != h.Claim(a.Epoch+1) || h.Recovery == nil && h.Change.check() != nil || h.Recovery != nil && h.Recovery.check() != nil {
 		return ErrWrongClaim
 	}
-	verify := n.Verify
-	if h.RecoversCouncil() {
-		verify = func(a Attestation) error { return n.verifyWitnesses(a, Ledgers[:]...) }
-	}
 	outgoing, known := n.RosterOf(a.Epoch)
 	if !known {
 		return ErrUnknownEpoch
 	}
-	if err := verify(a); err != nil {
+	err := n.verifyHandover(outgoing, h)
+	if err != nil && !errors.Is(err, ErrNotCountersigned) {
 		return err
 	}
-	return n.checkTransition(outgoing, h.Transition)
+	return cmp.Or(n.checkTransition(outgoing, h.Transition), err)
 }
 
 func (n *Network) checkTransition(outgoing *Roster, t Transition) error {
@@ -278,6 +293,7 @@ func (n *Network) WithoutHandovers() *Network {
 	first, _ := n.RosterOf(0)
 	apart := *n
 	apart.rosters = newRosters(first)
+	apart.rosters.countersignedFrom.Store(n.rosters.countersignedFrom.Load())
 	return &apart
 }
 

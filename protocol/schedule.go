@@ -61,8 +61,13 @@ func (n *Network) Due(t time.Time) uint64 {
 // FirstCycleFrom returns the first cycle, from this one on, that closes on a day or later. That is the one which
 // tries an obligation with this settlement date. A later cycle may close on an earlier day, if a repair lies between them.
 func (n *Network) FirstCycleFrom(cycle uint64, day Date) uint64 {
-	for n.Day(cycle) < day {
-		next := n.periodOf(cycle).due(day.Midnight().Add(-time.Millisecond)) + 1
+	return n.FirstCycleAt(cycle, Moment{Day: day})
+}
+
+// FirstCycleAt is FirstCycleFrom for a minute of a day.
+func (n *Network) FirstCycleAt(cycle uint64, m Moment) uint64 {
+	for m.Day != 0 && n.Cutoff(cycle).Before(m.Day.At(m.Time)) {
+		next := n.periodOf(cycle).due(m.Day.At(m.Time).Add(-time.Millisecond)) + 1
 		for _, p := range n.schedule {
 			if p.after >= cycle {
 				next = min(next, p.after+1)

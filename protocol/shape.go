@@ -5,8 +5,16 @@ import "math/bits"
 // MaxParts is the largest shape: the most obligations into which one trade is divided.
 const MaxParts = 16
 
-// PartCount returns how many obligations a trade with these terms makes. It is 1 unless the trade is shaped.
-func (t Terms) PartCount() int { return max(1, int(t.Shape)) }
+// PartCount returns how many obligations a trade with these terms makes. It is 1 unless the trade is shaped, or a repo.
+func (t Terms) PartCount() int { return PartCount(t.Kind, t.Shape) }
+
+// PartCount is [Terms.PartCount] for one who has no Terms at hand.
+func PartCount(kind TradeKind, shape uint8) int {
+	if kind == Repo {
+		return 2
+	}
+	return max(1, int(shape))
+}
 
 // Parts returns the terms of each obligation of a trade, in order. An unshaped trade is its own only part.
 //
@@ -14,13 +22,16 @@ func (t Terms) PartCount() int { return max(1, int(t.Shape)) }
 // rounded on what is left and not on each part, so the parts add up exactly, and each is within a cent of the trade's price.
 // If the trade is too small for its shape, which no saved trade is, Parts returns as many as it can make.
 func (t Terms) Parts() []Terms {
+	if t.Kind == Repo {
+		return t.legs()
+	}
 	parts := make([]Terms, 0, min(t.PartCount(), MaxParts))
 	left := Terms{ISIN: t.ISIN, Quantity: t.Quantity, Cash: t.Cash, Timing: t.Timing}
 	for len(parts)+1 < cap(parts) && left.Quantity > 1 {
 		quantity := left.Quantity - left.Quantity/2
 		high, low := bits.Mul64(t.Cash, quantity)
 		cash, _ := bits.Div64(high, low, t.Quantity) // The quotient fits, since quantity < t.Quantity.
-		if cash == 0 || cash == left.Cash {
+		if (cash == 0 || cash == left.Cash) && t.Kind != FreeDelivery {
 			break
 		}
 		parts = append(parts, Terms{ISIN: t.ISIN, Quantity: left.Quantity - quantity, Cash: left.Cash - cash, Timing: t.Timing})
@@ -35,7 +46,7 @@ func (t Terms) Parts() []Terms {
 func (t Terms) Shaped(parts int) Terms {
 	t.Shape = uint8(max(0, min(parts, MaxParts)))
 	t.Shape = uint8(len(t.Parts()))
-	if t.Shape == 1 {
+	if t.Shape == 1 || t.Kind == Repo {
 		t.Shape = 0
 	}
 	return t
@@ -47,10 +58,10 @@ func (t Terms) validShape() bool { return t.Shape == 0 || t.Shaped(int(t.Shape))
 // HasPart reports whether a number names one of the trade's obligations. The parts of
 // a shaped trade count from 1, and the number 0 names an unshaped trade.
 func (t Terms) HasPart(number int) bool {
-	if t.Shape == 0 {
+	if t.PartCount() == 1 {
 		return number == 0
 	}
-	return 1 <= number && number <= int(t.Shape)
+	return 1 <= number && number <= t.PartCount()
 }
 
 // A PartOf places an obligation in its shaped trade. It is zero for an unshaped trade.
@@ -65,10 +76,10 @@ type PartOf struct {
 
 // PartOf returns the place of the trade's obligation with this index in [Terms.Parts].
 func (t Terms) PartOf(index int) PartOf {
-	if t.Shape == 0 {
+	if t.PartCount() == 1 {
 		return PartOf{}
 	}
-	return PartOf{Part: uint8(index + 1), Parts: t.Shape, TradeQuantity: t.Quantity, TradeCash: t.Cash}
+	return PartOf{Part: uint8(index + 1), Parts: uint8(t.PartCount()), TradeQuantity: t.Quantity, TradeCash: t.Cash}
 }
 
 // Index undoes [Terms.PartOf]: it returns how many obligations of the same trade come before this one.

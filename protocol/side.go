@@ -265,17 +265,25 @@ type Match struct {
 
 // Append appends the match's encoding.
 func (m Match) Append(b []byte) []byte {
-	b = wire.AppendUint(b, m.Cash)
 	if m == (Match{}) {
-		return b
+		return append(b, 0)
 	}
-	return append(wire.AppendBytes(b, m.Reference), m.Seal[:]...)
+	return append(wire.AppendBytes(wire.AppendUint(b, swapEnds(m.Cash)), m.Reference), m.Seal[:]...)
+}
+
+// swapEnds exchanges 0 and 2^64-1, which is no amount. So the match of a free delivery does not begin as no match does.
+func swapEnds(cash uint64) uint64 {
+	if cash == 0 || ^cash == 0 {
+		return ^cash
+	}
+	return cash
 }
 
 // ReadMatch undoes Append.
 func ReadMatch(r *wire.Reader) Match {
 	m := Match{Cash: r.Uint()}
 	if m.Cash != 0 {
+		m.Cash = swapEnds(m.Cash)
 		m.Reference = r.Text()
 		copy(m.Seal[:], r.Take(len(m.Seal)))
 	}
@@ -337,11 +345,17 @@ func (n *Network) CheckOneSided(o *Obligation) Reason {
 	if side.Marked() && !o.Cancel && o.Terms != (Terms{}) && n.TakesMarkedSides() {
 		side.Hold = false
 	}
-	if reason := side.checkForm(o.TradeID, o.Cancel, o.Venue != "", o.Terms == Terms{}); reason != OK {
+	if reason := side.checkForm(o.TradeID, o.Cancel, o.Venue != "", o.Terms == Terms{} || o.CancelsClose()); reason != OK {
 		return reason
+	}
+	if o.CancelsClose() && !n.SettlesEveryKind() {
+		return NotYetInForce
 	}
 	if reason := n.checkParties(&o.Identity); reason != OK || !o.IsSide() {
 		return reason
+	}
+	if o.Kind == FreeDelivery && side.Tolerance > 0 {
+		return BadTolerance
 	}
 	return n.checkGoods(o)
 }

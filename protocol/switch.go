@@ -16,7 +16,10 @@ const (
 	tagSetWeight    = 65
 	tagSetIssuerKey = 66
 	tagRecovery     = 67
-	lastKnownTag    = tagRecovery
+	tagEndRepos     = 68
+	tagSetWeekend   = 69
+	tagSetHoliday   = 70
+	lastKnownTag    = tagSetHoliday
 	maxFramedBytes  = 1 << 10
 )
 
@@ -33,6 +36,12 @@ func readFramedChange(tag byte, r *wire.Reader) Change {
 		return parseFramed(r, body, readSetWeight)
 	case tagSetIssuerKey:
 		return parseFramed(r, body, readSetIssuerKey)
+	case tagSetWeekend:
+		return parseFramed(r, body, readSetWeekend)
+	case tagSetHoliday:
+		return parseFramed(r, body, readSetHoliday)
+	case tagEndRepos:
+		return parseFramed(r, body, readEndRepos)
 	case tagRecovery:
 		return parseFramed(r, body, readRecovery)
 	}

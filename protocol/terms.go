@@ -41,7 +41,7 @@ func readTerms(r *wire.Reader, shape uint8, timing Timing) Terms {
 }
 
 // A TermSet names some of the fields of [Terms].
-type TermSet uint8
+type TermSet uint16
 
 // There is one bit for each field of [Terms], in the order of the fields.
 const (
@@ -53,33 +53,23 @@ const (
 	TermLastDay
 	TermAcceptByMS
 	TermMayHold
+	TermKind
+	TermCloseTime
+	TermCloseDate
+	TermCloseLastDay
+	TermCloseCash
 )
 
 // Differences names the fields in which two versions of an obligation's terms differ.
 func Differences(a, b Terms) (set TermSet) {
-	if a.ISIN != b.ISIN {
-		set |= TermISIN
-	}
-	if a.Quantity != b.Quantity {
-		set |= TermQuantity
-	}
-	if a.Cash != b.Cash {
-		set |= TermCash
-	}
-	if a.Shape != b.Shape {
-		set |= TermShape
-	}
-	if a.SettlementDate != b.SettlementDate {
-		set |= TermSettlementDate
-	}
-	if a.LastDay != b.LastDay {
-		set |= TermLastDay
-	}
-	if a.AcceptByMS != b.AcceptByMS {
-		set |= TermAcceptByMS
-	}
-	if a.MayHold != b.MayHold {
-		set |= TermMayHold
+	for i, differs := range [...]bool{
+		a.ISIN != b.ISIN, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape,
+		a.SettlementDate != b.SettlementDate, a.LastDay != b.LastDay, a.AcceptByMS != b.AcceptByMS, a.MayHold != b.MayHold,
+		a.Kind != b.Kind, a.CloseTime != b.CloseTime, a.CloseDate != b.CloseDate, a.CloseLastDay != b.CloseLastDay, a.CloseCash != b.CloseCash,
+	} {
+		if differs {
+			set |= 1 << i
+		}
 	}
 	return set
 }
@@ -87,7 +77,7 @@ func Differences(a, b Terms) (set TermSet) {
 // String lists the terms, as in "quantity, cash".
 func (s TermSet) String() string {
 	var names []string
-	for i, name := range []string{"isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold"} {
+	for i, name := range []string{"isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold", "kind", "close_time", "close_date", "close_last_day", "close_cash"} {
 		if s&(1<<i) != 0 {
 			names = append(names, name)
 		}

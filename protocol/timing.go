@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"korvane.example/korvane/internal/base/wire"
 )
@@ -10,7 +11,7 @@ import (
 // MaxDays is the most days from a trade date to its settlement date, and from that to the last day.
 const MaxDays = 30
 
-// Timing has the terms that say when an obligation may be saved and settled. Each is optional, and zero if it is not given.
+// Timing has the terms that say when and how an obligation may be saved and settled. Each is optional, and zero if it is not given.
 // They go by the schedule and not by anybody's clock: a cycle belongs to the day in UTC on which it is due to close.
 type Timing struct {
 	// SettlementDate is the first day whose cycles try the obligation.
@@ -21,24 +22,70 @@ type Timing struct {
 	AcceptByMS uint64 `json:"accept_by_ms,omitzero,string"`
 	// MayHold lets either party hold the obligation back from settlement.
 	MayHold bool `json:"may_hold,omitzero"`
+	// Kind is zero for a sale.
+	Kind TradeKind `json:"kind,omitzero"`
+	// A repo's seller buys back for CloseCash, from CloseTime on CloseDate until CloseLastDay. It needs the date and the cash, and no other trade has any of these.
+	CloseTime    TimeOfDay `json:"close_time,omitzero"`
+	CloseDate    Date      `json:"close_date,omitzero"`
+	CloseLastDay Date      `json:"close_last_day,omitzero"`
+	CloseCash    uint64    `json:"close_cash,omitzero,string"`
 }
 
 // Dated reports whether the obligation stays open until a last day, and not for a count of carries.
 func (t Timing) Dated() bool { return t.SettlementDate != 0 || t.LastDay != 0 }
 
+// The byte after the time for acceptance adds up these flags.
+const (
+	flagMayHold = 1 << iota
+	flagKind    // The kind follows.
+	flagClose   // The terms of the close follow.
+)
+
+func (t *Timing) flags() (flags byte) {
+	if t.MayHold {
+		flags |= flagMayHold
+	}
+	if t.Kind != Sale {
+		flags |= flagKind
+	}
+	if t.hasClose() {
+		flags |= flagClose
+	}
+	return flags
+}
+
 // AppendTiming appends the timing's encoding.
 func (t Timing) AppendTiming(b []byte) []byte {
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.SettlementDate), t.LastDay), t.AcceptByMS), t.MayHold)
+	b = append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.SettlementDate), t.LastDay), t.AcceptByMS), t.flags())
+	if t.Kind != Sale {
+		b = append(b, byte(t.Kind))
+	}
+	if t.hasClose() {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.CloseTime), t.CloseDate), t.CloseLastDay), t.CloseCash)
+	}
+	return b
 }
 
 // ReadTiming undoes AppendTiming.
 func ReadTiming(r *wire.Reader) Timing {
-	return Timing{
+	t := Timing{
 		SettlementDate: Date(r.Uint32()),
 		LastDay:        Date(r.Uint32()),
 		AcceptByMS:     r.Uint(),
-		MayHold:        r.Bool(),
 	}
+	flags := r.Byte()
+	t.MayHold = flags&flagMayHold != 0
+	if flags&flagKind != 0 {
+		t.Kind = TradeKind(r.Byte())
+	}
+	if flags&flagClose != 0 {
+		t.CloseTime = TimeOfDay(r.UpTo(math.MaxUint16))
+		t.CloseDate = Date(r.Uint32())
+		t.CloseLastDay = Date(r.Uint32())
+		t.CloseCash = r.Uint()
+	}
+	r.Require(flags == t.flags())
+	return t
 }
 
 // check says what is wrong with the timing of a trade that has a valid date.
@@ -51,7 +98,7 @@ func (t Timing) check(tradeDate Date) Reason {
 	case t.AcceptByMS > maxTime:
 		return BadAcceptBy
 	}
-	return OK
+	return t.checkClose(tradeDate)
 }
 
 // soonAfter reports whether a date is a real one, from another up to MaxDays later.
@@ -64,7 +111,7 @@ func (n *Network) LastDayOf(t Timing, savedOn Date) Date {
 	if t.LastDay != 0 {
 		return t.LastDay
 	}
-	return max(t.SettlementDate.AddDays(n.FailDays), savedOn)
+	return max(n.AddSettlementDays(t.SettlementDate, n.FailDays), n.SettlementDayFrom(savedOn))
 }
 
 // venueDatedShares gives a venue as many open dated obligations as 32 members could sign with each other.

@@ -26,10 +26,14 @@ type rehearsal struct {
 	korvane string
 	out     io.Writer
 	// day is the number of cycles in a shortened day.
-	day     int
-	market  generate.Options
-	options replay.Options
-	rules   func(*protocol.Genesis)
+	day int
+	// squeeze is how many of those are played as one, before a day falls due.
+	squeeze int
+	// settleAfter, unless it is zero, gives all that waits one settlement date, so many days off.
+	settleAfter int
+	market      generate.Options
+	options     replay.Options
+	rules       func(*protocol.Genesis)
 
 	w      *workload.Workload
 	result *replay.Result
@@ -53,6 +57,8 @@ func rehearse(ctx context.Context, out io.Writer, args []string) error {
 	r := rehearsal{out: out, market: generate.Defaults(generate.Brief), rules: func(*protocol.Genesis) {}}
 	flags := flag.NewFlagSet("rehearse", flag.ExitOnError)
 	flags.IntVar(&r.day, "day", 288, "cycles in a day; at least 12")
+	flags.IntVar(&r.squeeze, "squeeze", 1, "in due, how many cycles before midnight to play as one, so that cycles can be long enough to draw the book before its cut-off")
+	flags.IntVar(&r.settleAfter, "settle-after", 0, "in waiting, the days until every trade settles; with 0 they are three to five, for which the shards copy each trade")
 	flags.IntVar(&r.market.Obligations, "obligations", r.market.Obligations, "trades in each cycle")
 	flags.IntVar(&r.market.Members, "members", r.market.Members, "member firms")
 	flags.Int64Var(&r.market.CycleMs, "cycle-ms", 500, "time between cut-offs")
@@ -60,7 +66,7 @@ func rehearse(ctx context.Context, out io.Writer, args []string) error {
 	flags.Float64Var(&r.options.Venues, "venues", 0, "share of the trades that comes through venues, which need a quarter of the disk")
 	_ = flags.Parse(args) // It exits on an error.
 	scene := scenes[flags.Arg(1)]
-	if scene == nil || r.day < 12 {
+	if scene == nil || r.day < 12 || r.squeeze < 1 {
 		return errors.New("usage: " + rehearseUsage)
 	}
 	r.korvane = flags.Arg(0)
@@ -129,7 +135,12 @@ func (r *rehearsal) finality(after, last int) workload.Spread {
 func (r *rehearsal) waiting(ctx context.Context) error {
 	sample := r.day / 12
 	cycles := 3*r.day + sample/2
-	if err := r.generate(cycles, workload.Days{Midnight: int64(cycles), Cycles: int64(r.day), SettleAfter: 5}); err != nil {
+	days := workload.Days{Midnight: int64(cycles), Cycles: int64(r.day), SettleAfter: 5}
+	if r.settleAfter > 0 {
+		days.Cycles = days.Midnight
+		days.SettleAfter = r.settleAfter
+	}
+	if err := r.generate(cycles, days); err != nil {
 		return err
 	}
 	var restart time.Duration
@@ -151,15 +162,24 @@ func (r *rehearsal) waiting(ctx context.Context) error {
 
 // due lets a day's trades fall due at once, and goes on trading for two hours.
 func (r *rehearsal) due(ctx context.Context) error {
-	cycles := r.day + 1 + r.day/12
-	if err := r.generate(cycles, workload.Days{Midnight: int64(r.day), Cycles: int64(r.day), SettleAfter: 1}); err != nil {
+	day, later := r.day/r.squeeze, r.day/12
+	cycles := day + 1 + later
+	r.market.Obligations *= r.squeeze
+	if err := r.generate(cycles, workload.Days{Midnight: int64(day), Cycles: int64(day), SettleAfter: 1}); err != nil {
 		return err
 	}
+	afterMidnight := 0
+	r.w.Trades = slices.DeleteFunc(r.w.Trades, func(t workload.Trade) bool {
+		if t.AtMs >= r.ms(day) {
+			afterMidnight++
+		}
+		return afterMidnight%r.squeeze != 0
+	})
 	if err := r.play(ctx); err != nil {
 		return err
 	}
 	fmt.Fprintf(r.out, "%d fell due, and %d settled. Their first cycle was final in %.0f ms, and the last hour's in %.1f ms at worst.\n",
-		r.day*r.market.Obligations, r.result.Settled, r.finality(r.day, r.day+1).WorstMs, r.finality(cycles-1-r.day/24, cycles).WorstMs)
+		day*r.market.Obligations, r.result.Settled, r.finality(day, day+1).WorstMs, r.finality(cycles-1-later/2, cycles).WorstMs)
 	return nil
 }
 

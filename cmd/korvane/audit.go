@@ -24,7 +24,7 @@ func exportCommand() *cobra.Command {
 	var genesis, dir, as, key, shards string
 	var disks []string
 	var timeout time.Duration
-	var asJSON bool
+	var asJSON, byDay, fromBase bool
 	cmd := &cobra.Command{
 		Use:   "export --history DIR [--as OPERATOR --key FILE | --disk FILE...]",
 		Short: "Save a network's history, for an audit",
@@ -38,6 +38,10 @@ Only such a whole export replaces an earlier one, and only if it extends that on
 network has lost history: it exits with 3, and leaves the folder alone. A part is never written
 over another, so give each day's parts a new folder, and compare them with audit --extends.
 
+With --daily it adds only what is new since the last such export, up to the latest day's end.
+That goes in a folder of its own, with whole cycles under one signed manifest. The first goes
+back to the genesis, or with --base begins at that day's end, with the state at that time.
+
 A large history can be divided among hosts. One exports with --shards none, which gives all
 but the shards' audit logs. After that, each of the others exports only some shards.
 
@@ -47,6 +51,7 @@ a disaster work on a copy.`,
 		Example: `  korvane export --history history
   korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
   korvane export --history history --genesis genesis.json --as reserve --key issuer.key
+  korvane export --history days --daily
   korvane export --history history --shards 0-3
   korvane export --history history --disk /etc/korvane/reserve-0/node.toml`,
 		Args: cobra.NoArgs,
@@ -59,7 +64,13 @@ a disaster work on a copy.`,
 	cmd.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait without progress")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list of files as JSON")
 	cmd.Flags().StringArrayVar(&disks, "disk", nil, "the node.toml `file` of a stopped node; give it again for each of its workers")
+	cmd.Flags().BoolVar(&byDay, "daily", false, "add what is new, up to the latest day's end")
+	cmd.Flags().BoolVar(&fromBase, "base", false, "begin a daily history at the latest day's end")
 	cmd.MarkFlagsRequiredTogether("as", "key")
+	for _, whole := range []string{"shards", "disk"} {
+		cmd.MarkFlagsMutuallyExclusive("daily", whole)
+		cmd.MarkFlagsMutuallyExclusive("base", whole)
+	}
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(disks) > 0 {
@@ -85,6 +96,10 @@ a disaster work on a copy.`,
 		}
 		c := client.New(network, client.FailFast())
 		defer c.Close()
+		if byDay || fromBase {
+			day, added, err := audit.ExportDay(cmd.Context(), c, dir, parts, fromBase, timeout, cmd.ErrOrStderr())
+			return tellDay(cmd, asJSON, day, added, err)
+		}
 		err = audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr())
 		if _, lost := errors.AsType[*audit.NotExtendedError](err); lost {
 			return exitError{error: err, code: exitNo}
@@ -127,7 +142,7 @@ func auditCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "audit --history DIR",
-		Short: "Check an exported history offline, from the genesis",
+		Short: "Check an exported history offline",
 		Long: `Audit needs no key and no network. It verifies every signature in what korvane export
 wrote, nets every cycle again, and follows each certificate to both ledgers' receipts,
 balances and supply, through every amendment and change of roster. It names the first
@@ -142,13 +157,19 @@ some with --shards, and writes their reports in the folder --reports. Gather tho
 one host, and audit the rest there with --reports alone. Reports are believed, so take
 them only from your own hosts, and compare the hashes that both steps print.
 
+A history from export --daily can be audited a day at a time. With --results the audit leaves
+its books in that folder, and prints their hash. Note it, and give it to the next audit as
+--after. A history from export --base is audited from there. The report says where it began.
+
 With --balances it prints, as CSV, what each member held just after that cycle settled, as
-its statement closes, and puts its report on standard error.
+its statement closes, and puts its report on standard error. With --issuance it prints every
+mint and burn that it has looked at instead.
 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
   korvane audit --history history --genesis genesis.json --json | jq .finding
   korvane audit --history tuesday --extends monday
+  korvane audit --history days --results results --after HASH
   korvane audit --history history --balances 4711 > balances.csv
   korvane audit --history history --shards 0-3 --reports reports
   korvane audit --history history --reports reports`,
@@ -162,6 +183,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().Uint64Var(&cycle, "balances", 0, "print the balances at the end of this `cycle`, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.Flags().Bool("salvaged", false, "take parts that export --disk wrote, though no quorum has signed their ends")
+	dayFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
 	cmd.MarkFlagsMutuallyExclusive("salvaged", "shards")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
@@ -187,6 +209,9 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 		report, passed, err := auditAll(cmd, network, dir, reports, earlier, balancesOf)
 		if err != nil {
 			return err
+		}
+		if issuance, _ := cmd.Flags().GetBool("issuance"); issuance && !asJSON {
+			return tellIssuance(cmd, report)
 		}
 		if balancesOf == nil {
 			return tellVerdict(cmd.OutOrStdout(), asJSON, report, passed)
@@ -231,6 +256,9 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	}
 	if err == nil && earlier != "" {
 		err = a.Extends(earlier)
+	}
+	if err == nil {
+		err = useDayFlags(cmd, a)
 	}
 	if err != nil {
 		return nil, false, err

@@ -60,6 +60,22 @@ var changeForms = []changeForm{
 	{usage: "delist ISIN", help: "refuse new business in it, and reject what is unsettled", parse: func(args []string) (protocol.Change, error) {
 		return protocol.Delist{ISIN: args[0]}, nil
 	}},
+	{usage: "end-repos MEMBER CYCLE", help: "reject even the closes of a suspended member's repos, saved from CYCLE on", parse: func(args []string) (protocol.Change, error) {
+		cycle, err := strconv.ParseUint(args[1], 10, 64)
+		return protocol.EndRepos{Member: args[0], FromCycle: cycle}, err
+	}},
+	{usage: "end-repos-in ISIN", help: "do that to all repos in a delisted security", parse: func(args []string) (protocol.Change, error) {
+		return protocol.EndRepos{ISIN: args[0]}, nil
+	}},
+	{usage: "end-repo BUYER SELLER ISIN QUANTITY CYCLE", help: "do that to one repo, saved for CYCLE", parse: func(args []string) (protocol.Change, error) {
+		quantity, _ := strconv.ParseUint(args[3], 10, 64)
+		cycle, _ := strconv.ParseUint(args[4], 10, 64)
+		if quantity == 0 || cycle == 0 { // That would stand for any.
+			return nil, errors.New("give the quantity and the cycle as numbers from 1")
+		}
+		change := protocol.EndRepos{Member: args[0], Counterparty: args[1], ISIN: args[2], Quantity: quantity, FromCycle: cycle, ToCycle: cycle}
+		return change, errors.Join(requireWord(args[0]), requireWord(args[1]), requireWord(args[2]))
+	}},
 	{usage: "cycle DURATION", help: "change the length of a cycle", parse: func(args []string) (protocol.Change, error) {
 		ms, err := parseMilliseconds(args[0])
 		return protocol.SetCycle{MS: ms}, err
@@ -86,6 +102,9 @@ var changeForms = []changeForm{
 		days, err := strconv.Atoi(args[0])
 		return protocol.SetFailDays{Days: days}, err
 	}},
+	{usage: "weekend DAYS", help: "say which days of the week are no settlement days, such as sat,sun, or none", parse: parseWeekend},
+	{usage: "holiday YYYYMMDD", help: "make a day no settlement day", parse: parseHoliday(true)},
+	{usage: "no-holiday YYYYMMDD", help: "take that back", parse: parseHoliday(false)},
 	{usage: "dated-limit COUNT", help: "change how many obligations with dates a member can have open", parse: func(args []string) (protocol.Change, error) {
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetDatedLimit{Obligations: count}, err

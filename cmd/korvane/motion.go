@@ -413,7 +413,7 @@ Each is verified here: five operators approved it, and five authorities signed t
 			err = errors.Join(err, v.printMotionStatus(d))
 		}
 		if err == nil && !v.json {
-			fmt.Fprintf(cmd.OutOrStdout(), "Protocol version %d.\n", net.ProtocolVersion())
+			fmt.Fprintf(cmd.OutOrStdout(), "Protocol version %d.\n%s", net.ProtocolVersion(), describeCalendar(net))
 			settlement := map[bool]string{false: "running", true: "halted"}[net.Halted]
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Configuration version %d: cycles of %v, exclusion by %s, %s effort, carry limit %d, deadline %v. Settlement is %s.\n",
 				net.ConfigVersion, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.Effort, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)

@@ -174,10 +174,16 @@ func describeStatus(s client.Status) string {
 	case client.Pending:
 		return fmt.Sprintf("pending for cycle %d", s.FirstCycle)
 	case client.Shaped:
+		if s.IsRepo() {
+			return describeLegs(s.Parts[0], s.Parts[1])
+		}
 		return describeParts(s.Parts)
 	case client.Waiting:
 		return fmt.Sprintf("waiting for its settlement date, and then to be tried until %d", s.TriedUntil)
 	case client.Carried:
+		if s.Paused() {
+			return fmt.Sprintf("due, and untried since cycle %d%s", s.Cycle, why)
+		}
 		if s.Queued() {
 			return "waiting, untried, for room under a mandate after an outage"
 		}
@@ -190,6 +196,11 @@ func describeStatus(s client.Status) string {
 		return fmt.Sprintf("carried on from cycle %d%s", s.Cycle, why)
 	}
 	return fmt.Sprintf("%s in cycle %d%s", s.State, s.Cycle, why)
+}
+
+func describeLegs(opening, closing client.PartStatus) string {
+	return fmt.Sprintf("a repo of %d\n  open, for %d: %s\n  close, for %d: %s%s",
+		opening.Quantity, opening.Cash, describeStatus(opening.Status), closing.Cash, describeStatus(closing.Status), describeMatching(closing.Matching))
 }
 
 // describeParts counts the parts that have settled, and then gives each part a line.

@@ -60,7 +60,7 @@ func outcomeJSON(o *client.Outcome) outcome {
 }
 
 func (c *caller) describeTrade(o *client.Outcome) string {
-	clauses := describeVenue(o.Venue) + describePart(o.PartOf)
+	clauses := describeVenue(o.Venue) + describeKind(o.Timing) + describePart(o.PartOf)
 	if o.SettlementDate != 0 {
 		clauses += fmt.Sprintf(", due on %d", o.SettlementDate)
 	}
@@ -79,6 +79,23 @@ func describeVenue(venue string) string {
 		return ""
 	}
 	return " at " + venue
+}
+
+// describeKind returns a clause to follow a trade's id, which is empty for a sale.
+func describeKind(t protocol.Timing) string {
+	switch t.Kind {
+	case protocol.FreeDelivery:
+		return " (a free delivery)"
+	case protocol.PaymentAlone:
+		return " (a payment alone)"
+	case protocol.Repo:
+		return fmt.Sprintf(" (a repo that closes for %d from %s)", t.CloseCash, t.CloseDate.At(t.CloseTime).Format("20060102 15:04 UTC"))
+	case protocol.RepoOpen:
+		return " (a repo's open)"
+	case protocol.RepoClose:
+		return " (a repo's close)"
+	}
+	return ""
 }
 
 // describePart returns a clause to follow a trade's id, which is empty unless the trade is shaped.

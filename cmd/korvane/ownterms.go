@@ -23,7 +23,7 @@ func (c *caller) differences(row *tradefile.Row, saved protocol.Terms) protocol.
 	case row.Outcome:
 		given &^= protocol.TermLastDay // It lists the last day that tries a trade, whether or not that was signed.
 	case row.Signed(), given != 0 && c.isVenue():
-		given = math.MaxUint8
+		given = math.MaxUint16
 	case row.Denies(tradefile.MayHold):
 		given |= protocol.TermMayHold
 	}

@@ -67,7 +67,7 @@ func (o provenOutcome) String() string {
 	}
 	return fmt.Sprintf("Trade %q%s of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
-		o.TradeID, describeVenue(o.Venue), o.TradeDate, describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
+		o.TradeID, describeVenue(o.Venue), o.TradeDate, describeKind(o.Timing)+describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
 }
 
 // saveProof writes a proof that the SDK has fetched, and says what it shows.

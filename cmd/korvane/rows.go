@@ -38,7 +38,7 @@ type rowFlags struct {
 var fillingFlags = []string{"shape", "settlement-date", "last-day", "accept-by", "may-hold"}
 
 // commonFlags say nothing of a row. Every other flag is refused beside a file, unless read applies it.
-var commonFlags = []string{"member", "genesis", "key", "timeout", "json", "csv", "wait", "cancel", "clear", "replaces"}
+var commonFlags = []string{"member", "genesis", "key", "timeout", "json", "csv", "wait", "cancel", "close", "clear", "replaces"}
 
 func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
 	flags := cmd.Flags()
@@ -94,6 +94,17 @@ func (r *rowFlags) giveTerms(cmd *cobra.Command) {
 	flags.Uint32Var((*uint32)(&r.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
 	flags.StringVar(&r.acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
 	flags.BoolVar(&r.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
+	flags.Func("kind", "the `kind` of trade: sale, repo, free with --cash 0, or payment with --quantity 0", func(text string) (err error) {
+		r.Kind, err = tradefile.ParseKind(text)
+		return err
+	})
+	flags.Uint64Var(&r.CloseCash, "close-cash", 0, "what a repo's seller pays to buy back, in minor units")
+	flags.Uint32Var((*uint32)(&r.CloseDate), "close-date", 0, "the first day on which to close a repo, as `YYYYMMDD`")
+	flags.Func("close-time", "the `time` in UTC from which to close on that day, such as 16:30", func(text string) (err error) {
+		r.CloseTime, err = tradefile.ParseTimeOfDay(text)
+		return err
+	})
+	flags.Uint32Var((*uint32)(&r.CloseLastDay), "close-last-day", 0, "the last day on which to try the close, as `YYYYMMDD`")
 	cmd.MarkFlagsRequiredTogether(r.key, "isin", "quantity", "cash")
 }
 

@@ -112,7 +112,7 @@ under the same trade date.` + sideFileHelp,
 
 // takeMatch notes the trade that a side has become, if it has.
 func (a *answered) takeMatch(row *protocol.Obligation, answer client.Answer) {
-	if answer.Match.Cash != 0 {
+	if answer.Match != (protocol.Match{}) {
 		a.TradeID = row.Side.SettledID(row.TradeID, answer.Match.Reference)
 		a.Cash = answer.Match.Cash
 	}
@@ -202,17 +202,21 @@ func (c *caller) requireSide(ctx context.Context, id protocol.SideID) error {
 func requestCancelCommand() *cobra.Command {
 	var c caller
 	var named rowFlags
+	var ofClose bool
 	cmd := &cobra.Command{
 		Use:   "request-cancel [FILE]",
 		Short: "Ask, for yourself alone, to cancel saved trades",
 		Long: `Request-cancel asks to cancel the trades in FILE or standard input, or the one that the flags name.
 A trade stays due until both parties have asked, and a request cannot be taken back. The second
 request is answered as by 'korvane cancel'. Nothing is signed for a trade that is not saved.
-Either request is too late for a trade that is seen to have ended.`,
+Either request is too late for a trade that is seen to have ended.
+
+Once a repo has opened, only two requests with --close end it. Each party then keeps what it received.`,
 		Example: `  korvane request-cancel --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	named.nameTrade(cmd)
+	cmd.Flags().BoolVar(&ofClose, "close", false, "give up the close of a repo, even if it has opened")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
 		f, err := named.readToAct(&c, args)
 		if err != nil {
@@ -224,7 +228,11 @@ Either request is too late for a trade that is seen to have ended.`,
 			return err
 		}
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
-			results, err := c.RequestCancellation(ctx, identitiesOf(rows)...)
+			request := c.RequestCancellation
+			if ofClose {
+				request = c.RequestCloseCancellation
+			}
+			results, err := request(ctx, identitiesOf(rows)...)
 			for i, result := range results {
 				into[i].takeCancellation(result, c.json)
 			}
@@ -279,8 +287,8 @@ func (s sideLine) text(w io.Writer) {
 	if s.TradeID != "" {
 		fmt.Fprintf(w, ", trade %q", s.TradeID)
 	}
-	if s.Quantity != 0 {
-		fmt.Fprintf(w, ", %s buys %d of %s from %s for %d", s.Buyer, s.Quantity, s.ISIN, s.Seller, s.Cash)
+	if s.ISIN != "" {
+		fmt.Fprintf(w, "%s, %s buys %d of %s from %s for %d", describeKind(s.Timing), s.Buyer, s.Quantity, s.ISIN, s.Seller, s.Cash)
 	}
 	if s.SettlementDate != 0 {
 		fmt.Fprintf(w, " on %d", s.SettlementDate)

@@ -90,6 +90,9 @@ func (a *answered) takeCancellation(r client.Cancellation, withProof bool) {
 		a.take(r.Answer, withProof)
 		a.Answer = "partly cancelled"
 		a.Advice = fmt.Sprintf("cycle %d rejects parts %d of %d, and the others had ended before", r.Cycle, r.Taken, len(r.Status.Parts))
+	case r.Decided && r.Status.IsRepo() && !r.Status.Final():
+		a.Answer = "too late"
+		a.Advice = "the repo has opened, and its close stays due unless both parties use 'korvane request-cancel --close'"
 	case r.Decided && r.Status.State == client.Shaped:
 		a.Answer = "too late"
 		a.Advice = "all its parts had ended before: see 'korvane obligation'"

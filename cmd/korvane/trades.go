@@ -21,8 +21,10 @@ const tradeFileHelp = `
 
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
 trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
-shape, settlement_date, last_day, accept_by, may_hold, cancel, currency, and the venue that
-sends the trade. Any other column is refused, unless --ignore-columns names it.`
+shape, settlement_date, last_day, accept_by, may_hold, kind, cancel, currency, and the venue that
+sends the trade. Any other column is refused, unless --ignore-columns names it.
+The kind "free" is a delivery without cash, and "payment" is cash without a quantity.
+A "repo" also has close_date and close_cash, and may have close_time and close_last_day.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.

@@ -98,6 +98,7 @@ export class Network {
       ...venues.length ? [uint(venues.length), Buffer.concat(venues.flatMap(v => [text(v.name), hex(v.key), uint(v.limit)]))] : []);
     this.shards = genesis.shards;
     this.rosters = [nodes];
+    this.countersigns = genesis.version > 1;
     for (const handover of genesis.handovers ?? []) this.learn(hex(handover));
   }
 
@@ -120,29 +121,35 @@ export class Network {
   // What nodes sign
 
   // attested reads an attestation by the council, and returns its claim if it holds. It is held against
-  // the latest roster, whatever epoch it names, so that no retired key counts.
-  attested(r) {
+  // the latest roster, whatever epoch it names, so that no retired key counts. Only a handover's has replicas among its signers.
+  attested(r, signers = AUTHORITIES) {
     const start = r.at;
     const statement = { kind: r.byte(), stream: r.uint(), number: r.uint(), count: r.uint32(), root: r.take(32) };
     const digest = this.digest('statement', r.since(start));
     const epoch = r.uint32(), shares = r.uint32();
-    require(shares >= QUORUM, 'too few have signed');
+    const signed = [0, 0, 0]; // by group
     for (let i = 0, last = -1; i < shares; i++) {
-      const signer = r.byte();
-      require(last < signer && signer < AUTHORITIES, 'the signers are not authorities in rising order');
-      require(verify(null, digest, publicKey(this.authorities[signer].attest_key), r.take(64)), 'a signature is bad');
+      const signer = r.byte(), group = signer < AUTHORITIES ? 0 : 1 + ((signer - AUTHORITIES) >> 2);
+      require(last < signer && signer < signers, 'the signers are not authorities in rising order');
+      const said = group ? this.digest('statement', byte(19), uint(group), uint(statement.number), uint(0), statement.root) : digest;
+      require(verify(null, said, publicKey(this.rosters.at(-1)[signer].attest_key), r.take(64)), 'a signature is bad');
+      signed[group]++;
       last = signer;
     }
-    return { ...statement, epoch };
+    require(signed[0] >= QUORUM, 'too few have signed');
+    return { ...statement, epoch, countersigned: signed[1] >= 3 || signed[2] >= 3 };
   }
 
   // learn takes the handover that makes the next epoch.
   learn(handover) {
-    const r = new Reader(handover), s = this.attested(r), start = r.at;
-    require(r.byte() === 14, 'a handover has some other change');
+    const r = new Reader(handover), s = this.attested(r, this.rosters[0].length), start = r.at;
+    const first = r.byte(), marked = first === 0;
+    require((marked ? r.byte() : first) === 14, 'a handover has some other change');
+    require(s.countersigned || !(marked || this.countersigns), 'no ledger has countersigned it');
+    const change = r.at;
     const seat = r.byte(), key = () => r.take(32).toString('hex');
     const node = { attest_key: key(), vote_key: key(), link_key: key(), peer_address: r.text(), api_address: r.text() };
-    const asked = this.digest('consent', r.since(start + 1)), consent = r.take(64);
+    const asked = this.digest('consent', r.since(change)), consent = r.take(64);
     const previous = r.take(32);
     r.uint(); r.take(32); r.uint(); r.take(32); // The commits and amendments so far, which this client does not use.
     r.end();
@@ -155,6 +162,7 @@ export class Network {
     require(keysOf(node).every((k) => !used.has(k) && used.add(k)), 'a key is not new');
     this.rosters.push(this.rosters.at(-1).with(seat, node));
     this.lastHandover = s.root;
+    this.countersigns ||= marked;
   }
 
   // prove returns the claim of whose tree the item is a leaf.

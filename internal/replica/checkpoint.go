@@ -40,6 +40,8 @@ type checkpoint struct {
 	snapshot []byte
 	// more continues the snapshot, in a checkpoint that is being taken.
 	more [][]byte
+	// ends is set in one that is being taken at a day's end.
+	ends dayEnd
 }
 
 func (c checkpoint) day() protocol.Date { return protocol.Date(c.contents.Today.Date) }
@@ -231,6 +233,9 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	}
 	next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), c.fetcher.Blobs.Put)
 	if err != nil {
+		return err
+	}
+	if err := c.keepBase(next); err != nil {
 		return err
 	}
 	if err := c.write(next); err != nil {

@@ -56,7 +56,7 @@ func TestADistantNewcomerHearsThatItHasTheSeat(t *testing.T) {
 	c := cast.New()
 	change := protocol.ReplaceNode{Node: id, Info: keys.Info("successor.example:7000", "successor.example:8000")}
 	transition := protocol.Transition{Change: change, Previous: c.Net.Roster().HandoverRoot()}
-	handover := protocol.Handover{Attestation: c.Attest(transition.Claim(1)), Transition: transition}
+	handover := c.Countersign(c.Offer(transition))
 	address := faraway(t, posting(t, linkKey(0), c.Net.ID, appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{handover})))
 	conf := &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)}
 	for i := range conf.PeerAddresses {

@@ -80,6 +80,8 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 	recorded watermark.Height // the last block whose effects are in the audit log
 	stalled  time.Time        // since when it has looked for a checkpoint without saying so, or zero
 
+	cycleBefore uint64 // lastCycle, before the last block
+
 	restoring restoreLock // A read of history holds this, and so holds up no block.
 
 	mu           restoreLock
@@ -95,16 +97,7 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 		return nil, err
 	}
 	f := &Follower[M, Out]{checkpoints: c, node: n, setup: setup, stateMachine: setup.Build(c.records()), auditLog: auditlog.New(setup.Name, c.records())}
-	series := &c.archive.Series
-	for key := range machine.SlotKeys {
-		series[key] = machine.SlotSeries
-	}
-	series[auditlog.KeyAuditRecord] = 1
-	if dated, ok := any(f.stateMachine).(machine.Dated); ok {
-		for _, key := range dated.Serials() {
-			series[key] = 1
-		}
-	}
+	c.archive.Series = auditlog.Series(f.stateMachine)
 	if _, settles := any(f.stateMachine).(machine.Settler); settles && n.history != nil {
 		n.history.books = f
 	}
@@ -229,7 +222,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 }
 
 func (f *Follower[M, Out]) takeCheckpoint(ctx context.Context) {
-	f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: f.auditLog.Head().Append(nil), more: machine.SnapshotParts(f.stateMachine)}, f.days())
+	f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: f.auditLog.Head().Append(nil), more: machine.SnapshotParts(f.stateMachine), ends: f.dayEnd()}, f.days())
 	f.since = f.stretch()
 }
 
@@ -386,6 +379,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	if err := f.work(ctx, &out); err != nil { // A restored state machine may need a job before its first block.
 		return err
 	}
+	f.cycleBefore = f.lastCycle()
 	f.mu.Lock()
 	out = f.stateMachine.Apply(block.Height, entries)
 	f.given = block.Height

@@ -45,12 +45,17 @@ func readHandovers(r *wire.Reader) []protocol.Handover {
 }
 
 // learnFrom takes what is new and genuine in a list. Whoever sent the rest is behind, or Byzantine.
-func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
+// It returns the next handover, if that only waits to be countersigned.
+func learnFrom(net *protocol.Network, handovers []protocol.Handover) (offer protocol.Handover, offered bool) {
 	for _, h := range handovers {
-		if h.Attestation.Epoch >= net.Epoch() && net.Learn(h) != nil {
-			return
+		if h.Attestation.Epoch < net.Epoch() {
+			continue
+		}
+		if err := net.Learn(h); err != nil {
+			return h, errors.Is(err, protocol.ErrNotCountersigned)
 		}
 	}
+	return offer, false
 }
 
 func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "rosters") }
@@ -90,6 +95,8 @@ type Registrar struct {
 	*Self
 	// Lost, unless nil, reports whether a group awaits its recovery, so that no handover can wait for it. Set it before the node runs.
 	Lost func(protocol.Group) bool
+	// Offers has a handover that the council wants a ledger to countersign. It is offered again and again.
+	Offers chan protocol.Handover
 
 	attester  *Attester
 	evidence  *EvidenceFile
@@ -112,7 +119,7 @@ type Registrar struct {
 
 // newRegistrar must come before the log is opened.
 func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers *ProposerRecords) *Registrar {
-	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1)}
+	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1), Offers: make(chan protocol.Handover, 1)}
 	r.notices = enquirer{config: n.Config, read: n.Enquire}
 	r.roster, _ = n.Net().RosterOf(0)
 	r.forgotten.Store(r.roster)
@@ -161,7 +168,12 @@ func (r *Registrar) Replacing(peer int) bool {
 
 func (r *Registrar) hear(list []byte) {
 	handovers, _ := wire.Parse(list, readHandovers)
-	learnFrom(r.Net(), handovers)
+	if h, offered := learnFrom(r.Net(), handovers); offered {
+		select {
+		case r.Offers <- h:
+		default:
+		}
+	}
 	r.wake()
 }
 
@@ -453,16 +465,33 @@ func (r *Registrar) HandOver(ctx context.Context, epoch uint32, transition proto
 			r.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
 		}
 	}
+	r.complete(ctx, transition.Claim(epoch), func(a protocol.Attestation) protocol.Handover {
+		return protocol.Handover{Attestation: a, Transition: transition}
+	})
+}
+
+// Countersign gathers this ledger's signatures on a handover that it has agreed to. It returns once the epoch has begun.
+func (r *Registrar) Countersign(ctx context.Context, h protocol.Handover) {
+	r.complete(ctx, h.Countersignature(r.Group), h.With)
+}
+
+// complete signs a claim until the epoch of its number has begun, and makes a handover of the group's attestation.
+func (r *Registrar) complete(ctx context.Context, claim protocol.Claim, handover func(protocol.Attestation) protocol.Handover) {
 	// Each says it again and again, and none on request, or a Byzantine node could have it signed sooner.
-	claim := transition.Claim(epoch)
-	for due() {
+	for uint64(r.Net().Epoch()) < claim.Number && ctx.Err() == nil {
 		r.attester.SayToAll(claim)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
 		if a, err := r.attester.AwaitQuorum(wait, claim, RetryInterval, func(silent []protocol.NodeID) { r.attester.Say(claim, silent...) }); err == nil {
-			if r.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
-				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
+			h := handover(a)
+			err := r.Learn(h)
+			if errors.Is(err, protocol.ErrNotCountersigned) {
+				for id := protocol.Authorities; id < protocol.Nodes; id++ {
+					r.Links.Send(id, transport.Urgent, TopicHandovers, appendHandovers(nil, []protocol.Handover{h}))
+				}
 			}
-			r.wake()
+			if err != nil {
+				_ = r.awaitEpoch(wait, uint32(claim.Number)) // It waits for a ledger, or the tally is of another epoch.
+			}
 		}
 		cancel()
 	}

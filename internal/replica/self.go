@@ -93,6 +93,7 @@ func (s *Self) LearnConfigVersion(net *protocol.Network) {
 			s.Fatal(err)
 		}
 	}
+	net.InForce()
 	for known := s.configVersion.Load(); known == nil || known.ConfigVersion < net.ConfigVersion; known = s.configVersion.Load() {
 		s.configVersion.CompareAndSwap(known, net)
 	}

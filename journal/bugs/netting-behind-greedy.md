@@ -1,21 +1,22 @@
 # netting-behind-greedy: netting can reject more than a greedy clearer
 
-**This target is missed. Every choice keeps the rules, and no balance is harmed.**
+**This target is still missed in a few small markets. Every choice keeps the rules, and no balance is harmed.**
 
 ## How it showed
 
-Over a shortage that eases, version 2 should reject no more trades than the greedy clearer, and lose no more value. With 8,000 obligations a cycle it missed on five of twelve seeds
-(1 to 4, and 921 to 928), by at most 3 rejections or 0.015 points. Together they had 82 rejections against 92. With 40,000 it met the target on each of seeds 941 to 943.
+Over a shortage that eases, version 2 should reject no more trades than the greedy clearer, and lose no more value. With 8,000 obligations a cycle it missed on 16 of 40 seeds.
 
 ## Cause
 
-On seed 1, six of the eight rejected purchases are beyond their buyers' means in nearly every try. The other two starve while their buyers pay for several times as much in newer purchases, none of which could give way alone.
+A purchase starved while its buyer paid for several newer ones, none of which could give way alone. Most other rejections are beyond their buyers' means in nearly every try.
 
 ## Fix
 
-There is none yet. Telling netting which obligations are on their last try failed twice. Up to seven times the worth for those spared nothing on seeds 1 to 8: 69 rejections either way, against the greedy clearer's 71.
-Letting one take the places of several newer purchases that nobody needs (6310150e) left 65 at 65. Four of those eight seeds still miss.
+[Pledges](../87-netting-at-its-limits.md) cure most of it. Of 40 fresh seeds one still rejects more, and three lose up to 0.004 points more. With 40,000, none of six missed.
+
+Two earlier cures failed. Up to seven times the worth for last tries spared nothing on seeds 1 to 8: 69 rejections either way, against the greedy clearer's 71.
+Letting one take the places of several newer purchases that nobody needs (6310150e) left 65 at 65.
 
 ## Tests
 
-`TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer` is expected to fail, with 8 rejections against 5.
+`TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer` passes. `TestTheWorstOfFortyShortagesCostsNoMoreThanUnderTheGreedyClearer` is expected to fail, with 14 rejections against 9.

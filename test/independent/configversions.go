@@ -360,12 +360,23 @@ func (n *network) handedOver(d *dec) (*network, error) {
 	var previous hash
 	var commits, amendments treeHead
 	a := d.attestation()
+	marked := bytes.HasPrefix(d.rest, []byte{0})
 	transition := d.span(func() {
+		if marked {
+			d.byte()
+		}
 		c, previous, commits = d.change(), hash(d.raw(32)), d.treeHead()
 		amendments = d.treeHead()
 	})
-	if err := n.holds(a, a.epoch, 5); err != nil {
+	council := a
+	if first := slices.IndexFunc(a.signers, func(signer int) bool { return signer >= len(n.Authorities) }); marked && first >= 0 {
+		council.signers = a.signers[:first]
+	}
+	if err := n.holds(council, a.epoch, 5); err != nil {
 		return n, err
+	}
+	if (marked || n.Version > 1) && !n.countersigned(a, len(council.signers)) {
+		return n, errors.New("no ledger has countersigned it")
 	}
 	if d.bad || c.kind != replaceNode || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != enc(transition).leaf() || previous != n.rosters[a.epoch].root || !n.consented(c) {
 		return n, errors.New("it is malformed, is not what was signed, or lacks consent")
@@ -392,6 +403,21 @@ func (n *network) handedOver(d *dec) (*network, error) {
 	nodes[c.number] = c.heir
 	next.rosters = append(slices.Clip(n.rosters), roster{nodes: nodes, change: c.encode(), root: a.root, commits: commits, amendments: amendments})
 	return &next, nil
+}
+
+// countersigned reports whether a handover's signatures, from some place on, are those of three replicas of one ledger.
+func (n *network) countersigned(a attestation, from int) bool {
+	const kindCountersigned, replicas = 19, 4
+	ledgerOf := func(node int) uint64 { return uint64(1 + (node-len(n.Authorities))/replicas) }
+	for i := from; i < len(a.signers); i++ {
+		node := a.signers[i]
+		claim := enc{kindCountersigned}.uint(ledgerOf(a.signers[from])).uint(a.number).uint(0)
+		if node >= nodeCount || node <= a.signers[i-1] || ledgerOf(node) != ledgerOf(a.signers[from]) ||
+			!n.verify(n.rosters[a.epoch].nodes[node].Attest, n.digest("statement", append(claim, a.root[:]...)), a.signatures[i]) {
+			return false
+		}
+	}
+	return len(a.signers)-from >= 3
 }
 
 // A cycleOutcomes says how an obligation ended.
@@ -474,7 +500,8 @@ func (d *dec) row() *pb.Obligation {
 		mark = d.uint()
 	}
 	if mark == 4 {
-		o.SettlementDate, o.LastDay, o.AcceptByMs, o.MayHold = uint32(d.uint()), uint32(d.uint()), d.uint(), d.byte() == 1
+		o.SettlementDate, o.LastDay, o.AcceptByMs = uint32(d.uint()), uint32(d.uint()), d.uint()
+		d.flagsAndKind(o)
 		mark = d.uint()
 	}
 	if mark == 3 {
@@ -501,7 +528,7 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	rest, ok := bytes.CutPrefix(proof, []byte("korvane outcome proof 1\n"))
 	d := &dec{rest: rest}
 	obligation := d.span(func() { c.terms = d.row() })
-	shape, part := uint64(c.terms.Shape), uint64(d.byte())
+	shape, part := uint64(partsOf(c.terms)), uint64(d.byte())
 	c.part = uint32(part)
 	ok = ok && part <= shape && (part == 0) == (shape == 0)
 	inAnswers := d.inclusion()

@@ -219,7 +219,7 @@ func (j *judge) netting() {
 			if j.waits(t, uint64(number)) && t.final.Cycle > uint64(number) {
 				continue
 			}
-			if j.heldBy(t, uint64(number)) != 0 && t.final.Cycle > uint64(number) {
+			if (j.heldBy(t, uint64(number)) != 0 || t.awaitsOpen(uint64(number))) && t.final.Cycle > uint64(number) {
 				carried++
 				continue
 			}

@@ -32,7 +32,7 @@ func (n *network) dayOf(cycle uint64) uint32 { return dateOf(time.UnixMicro(n.cu
 
 // waits reports whether a cycle comes before an obligation's settlement date.
 func (j *judge) waits(t *trade, cycle uint64) bool {
-	return t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
+	return t.saved.SettlementDate != 0 && j.net.cutoff(cycle) < dueAt(t.saved).UnixMicro()
 }
 
 // lastDay returns that of a dated obligation. No motion of the load changes fail_days.

@@ -19,6 +19,10 @@ func (j *judge) divideTrades() {
 		if t.saved == nil {
 			continue
 		}
+		if t.saved.Kind == repoKind {
+			t.obligations = t.legs()
+			continue
+		}
 		if t.saved.Shape == 0 {
 			t.obligations = []*trade{t}
 			continue
@@ -48,6 +52,11 @@ func (j *judge) obligations() iter.Seq2[identity, *trade] {
 
 // obligation returns a part of a saved trade, or for part 0 an unshaped trade. It is nil if there is no such obligation.
 func (j *judge) obligation(id identity, part uint32) *trade {
+	turned := id
+	turned.buyer, turned.seller = id.seller, id.buyer
+	if t := j.trades[turned]; t != nil && part == 2 && t.saved.GetKind() == repoKind {
+		id = turned // A feed names the close by its own buyer.
+	}
 	if t := j.trades[id]; t != nil {
 		for _, obligation := range t.obligations {
 			if obligation.partOf.GetPart() == part {
@@ -65,7 +74,7 @@ func (j *judge) statusesOf(e *entry, t *trade, s *pb.Status) []*pb.Status {
 	}
 	shaped := s.State == pb.Status_STATE_SHAPED
 	if !j.hold(shapesHold, "a status is shaped, and never settled or rejected as a whole, exactly if the saved trade is",
-		shaped == (t.saved.Shape != 0) && len(s.Parts) == int(t.saved.Shape) && len(t.obligations) == max(1, len(s.Parts)), e, t.saved, s) {
+		shaped == (partsOf(t.saved) != 0) && len(s.Parts) == int(partsOf(t.saved)) && len(t.obligations) == max(1, len(s.Parts)), e, t.saved, s) {
 		return nil
 	}
 	if !shaped {
@@ -76,9 +85,11 @@ func (j *judge) statusesOf(e *entry, t *trade, s *pb.Status) []*pb.Status {
 	byFormula := true
 	for i, part := range s.Parts {
 		want := t.obligations[i].saved
-		byFormula = byFormula && part.Quantity == want.Quantity && part.Cash == want.Cash && part.Status != nil
-		quantity += part.Quantity
-		price += part.Cash
+		byFormula = byFormula && part.Quantity == want.Quantity && part.Cash == want.Cash && part.Kind == want.Kind && part.Status != nil
+		if want.Kind != closeKind {
+			quantity += part.Quantity
+			price += part.Cash
+		}
 		statuses = append(statuses, part.Status)
 	}
 	if !j.hold(shapesHold, "the parts follow from the terms, add up to them, and have the acknowledgement's cycle",

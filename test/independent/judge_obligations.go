@@ -37,12 +37,15 @@ type trade struct {
 	obligations []*trade
 	// partOf is set in a part, whose saved terms are its own.
 	partOf *pb.PartOf
+	// open is set in the close of a repo.
+	open *trade
 }
 
 func differences(a, b *pb.Obligation) (sum uint32) {
 	for i, differs := range []bool{
 		a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape,
 		a.SettlementDate != b.SettlementDate, a.LastDay != b.LastDay, a.AcceptByMs != b.AcceptByMs, a.MayHold != b.MayHold,
+		a.Kind != b.Kind, a.CloseTime != b.CloseTime, a.CloseDate != b.CloseDate, a.CloseLastDay != b.CloseLastDay, a.CloseCash != b.CloseCash,
 	} {
 		if differs {
 			sum += 1 << i
@@ -308,6 +311,7 @@ func (j *judge) statuses() bool {
 			complete = false
 			continue
 		}
+		j.closeEnding(t)
 		j.ending(t)
 		j.datedEnding(t)
 	}
@@ -367,5 +371,5 @@ func (j *judge) ending(t *trade) {
 
 // struck reports whether an obligation was rejected untried.
 func struck(s *pb.Status) bool {
-	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || s.Refusal.GetReason() == "CANCELLED" || s.Refusal.GetReason() == "OVER_MANDATE")
+	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || slices.Contains([]string{"CANCELLED", "OVER_MANDATE", "OPEN_REJECTED"}, s.Refusal.GetReason()))
 }

@@ -148,14 +148,15 @@ func (j *judge) previews(trades map[feed][]*trade) {
 		right, wrong := len(listed) == len(x.r.Outcomes), any("a repeat")
 		for _, t := range trades[feed{x.q.Pass.GetMember(), uint64(x.q.Shard)}] {
 			// The batches are those of the first answers that came back, so the true ones may be earlier.
-			doomed := t.cancelled.cycle != 0
-			for cycle := max(t.first, after+1); doomed && cycle < t.cancelled.cycle; cycle++ {
-				doomed = j.waits(t, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
+			struck := cmp.Or(t.open, t) // A close goes as its open does.
+			doomed := struck.cancelled.cycle != 0 && (t.open == nil || t.awaitsOpen(after+1))
+			for cycle := max(t.first, after+1); doomed && cycle < struck.cancelled.cycle; cycle++ {
+				doomed = j.waits(struck, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
 			}
 			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
 			o, good := listed[id], false
 			if delete(listed, id); o != nil {
-				good = t.final.Cycle > after && j.says(o, t, after) && !(doomed && t.cancelled.batch <= x.q.ToBatch)
+				good = t.final.Cycle > after && j.says(o, t, after) && !(doomed && struck.cancelled.batch <= x.q.ToBatch)
 			} else {
 				good = t.final.Cycle <= after || doomed || t.batch > x.q.ToBatch || x.r.Next.GetCycle() <= after
 			}

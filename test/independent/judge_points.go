@@ -143,8 +143,18 @@ func (j *judge) sumsUp(x exchange[*pb.GetFundingRequest, *pb.GetFundingResponse]
 	// sure is what the member is certain to pay or get if everybody performs, and possible what it may.
 	sureOut, possibleOut, sureIn, possibleIn := amounts{}, amounts{}, amounts{}, amounts{}
 	var onHold, counted uint64
+	opens := map[identity]*pb.Outcome{}
 	for _, o := range open {
 		terms := o.Obligation
+		if o.Status.OnHoldBy != 0 {
+			onHold++
+		}
+		// A close is not tried before its open has settled, so it goes by that one's holds.
+		if terms.Kind == openKind {
+			opens[identity{date: terms.TradeDate, buyer: terms.Seller, seller: terms.Buyer, trade: terms.TradeId}] = o
+		} else if opening := opens[identityOf(terms)]; opening != nil && terms.Kind == closeKind {
+			o = opening
+		}
 		gives, given, gets, got := cash, terms.Cash, terms.Isin, terms.Quantity
 		if terms.Seller == x.q.Pass.Member {
 			gives, given, gets, got = gets, got, gives, given
@@ -156,7 +166,6 @@ func (j *judge) sumsUp(x exchange[*pb.GetFundingRequest, *pb.GetFundingResponse]
 			possibleOut.add(gives, given)
 		}
 		if o.Status.OnHoldBy != 0 {
-			onHold++
 			continue
 		}
 		possibleIn.add(gets, got)

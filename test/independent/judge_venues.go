@@ -57,7 +57,7 @@ func (j *judge) answerProofs(q *pb.SubmitRequest, r *pb.SubmitResponse) func(row
 	item := func(row int) enc {
 		o, a := q.Obligations[row], r.Answers[row]
 		if oneSided(o) {
-			return signedSide(o).text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs)).raw(encodeMatch(a.Match))
+			return signedSide(o).text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs)).raw(encodeMatch(a.Match)).raw(laterTerms(a, nil))
 		}
 		e := enc{}.raw(obligationTerms(o))
 		if o.Cancel {
@@ -69,7 +69,7 @@ func (j *judge) answerProofs(q *pb.SubmitRequest, r *pb.SubmitResponse) func(row
 		} else {
 			e = e.raw(o.BuyerSignature).raw(o.SellerSignature)
 		}
-		return e.text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs))
+		return e.text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs)).raw(laterTerms(a, encodeMatch(nil)))
 	}
 	ranges := map[uint32]error{}
 	rangeHolds := func(number uint32, head treeHead) error {
@@ -475,7 +475,7 @@ func (j *judge) exceptionFeeds() {
 			slices.ContainsFunc(due[cycle], func(t *trade) bool { return t.first+pageSpan <= x.r.Next.FirstCycle })
 		want, unlisted := map[*trade]bool{}, uint64(0)
 		for _, t := range due[cycle] {
-			id := identityOf(t.saved)
+			id := identityOf(cmp.Or(t.open, t).saved)
 			switch {
 			case j.net.shard(id) != uint64(x.q.Shard) || !slices.Contains([]string{id.buyer, id.seller, id.venue}, reader) && reader != operatorName(0):
 			case t.first < x.q.From.GetFirstCycle() || short && t.first >= x.r.Next.FirstCycle:

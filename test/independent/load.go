@@ -174,8 +174,8 @@ func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
 		}
 		if i < len(response.GetAnswers()) && response.Answers[i].Cycle != 0 {
 			r.acknowledged = append(r.acknowledged, identityOf(o))
-			if o.Shape != 0 {
-				r.shapes[identityOf(o)] = o.Shape
+			if partsOf(o) != 0 {
+				r.shapes[identityOf(o)] = partsOf(o)
 				r.shapedTrades = append(r.shapedTrades, o)
 			}
 		}
@@ -309,6 +309,7 @@ func (r *run) startWriters(ctx context.Context) {
 	r.startMatching(ctx)
 	r.startHolding(ctx)
 	r.startMarking(ctx)
+	r.startKinds(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

@@ -98,9 +98,9 @@ func (ed *configVersion) checkTerms(o *pb.Obligation) string {
 	return cmp.Or(
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
-		checkAmount(o.Quantity), checkAmount(o.Cash),
+		checkKind(o),
 		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
-		checkTiming(o))
+		checkTiming(o), checkClose(o))
 }
 
 func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
@@ -151,7 +151,7 @@ func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
 		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
-		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION",
+		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION", "BAD_KIND", "BAD_CLOSE",
 	}, reason)
 }
 

@@ -80,12 +80,12 @@ func matchWith(o, other *pb.Obligation) *pb.Match {
 }
 
 func encodeMatch(m *pb.Match) enc {
-	if m.GetCash() == 0 {
+	if m.GetCash() == 0 && m.GetReference() == "" {
 		return enc{0}
 	}
 	seal := make([]byte, sealSize)
 	copy(seal, m.Seal)
-	return enc{}.uint(m.Cash).text(m.Reference).raw(seal)
+	return enc{}.uint(cmp.Or(m.Cash, 1<<64-1)).text(m.Reference).raw(seal)
 }
 
 // mismatch returns the terms that keep a side from other terms. Only a buyer's side has a tolerance.

@@ -161,15 +161,37 @@ func mandates(m market) {
 
 func anOlderFolder(m market) {
 	m.admin(ada, "sums", "--cash", "1.00", "--face", "unlimited")
-	g, later := m.gateway(ada), m.terms(ada, 5, "50.00", inAWeek())
+	week := inAWeek()
+	g, later := m.gateway(ada), m.terms(ada, 5, "50.00", week)
 	sent := []string{"O-held", "O-cancelled", "O-declined"}
 	for _, reference := range append(sent, "O-unsent") {
 		g.instruct(reference, "side", later, "awaiting_approval OVER_DAILY_SUM")
 	}
+	others := map[string]string{
+		"transfer": payment(bob, "2.00"), "margin": `{"beneficiary": "Bob", "asset": "CASH", "amount": "2.00"}`,
+		"mandate": `{"venue": "XAMS", "cash": "7.00", "face": "7.00"}`,
+	}
+	for kind, fields := range others {
+		call[gw.InstructResponse](g, "%s", instruction("O-"+kind, kind, fields))
+	}
+	g.instruct("O-trade", "trade", later, "awaiting_approval OVER_DAILY_SUM")
 	g.kill()
-	m.admin(ada, "sums", "--cash", "unlimited", "--face", "unlimited")
+	defer m.admin(ada, "sums", "--cash", "unlimited", "--face", "unlimited")
 	m.tool("cp", "-a", ada, "older")
+	restore := func() {
+		g.kill()
+		check(m.t, os.RemoveAll(filepath.Join(m.dir, ada)))
+		m.tool("cp", "-a", "older", ada)
+		g = m.gateway(ada)
+	}
 	g = m.gateway(ada)
+	for kind := range others {
+		g.approve("O-"+kind, "saved")
+	}
+	g.approve("O-trade", "signed")
+	signature := base64.StdEncoding.EncodeToString(g.find("O-trade").Record.Result.Signature)
+	g.instruct("O-later", "transfer", others["transfer"], "awaiting_approval OVER_DAILY_SUM")
+	g.approve("O-later", "saved")
 	for i, reference := range sent {
 		g.approve(reference, "saved UNMATCHED")
 		if i == 0 {
@@ -177,11 +199,8 @@ func anOlderFolder(m market) {
 			g.comesTo(reference, "waiting")
 		}
 	}
-	g.kill()
-	check(m.t, os.RemoveAll(filepath.Join(m.dir, ada)))
-	m.tool("mv", "older", ada)
 
-	g = m.gateway(ada)
+	restore()
 	g.instruct("O-1", "cancel", named("O-cancelled"), "saved SIDE_WITHDRAWN")
 	g.instruct("O-2", "hold", named("O-held"), "saved")
 	if s := g.find("O-held").Status; s.GetOnHoldBy() != "buyer" {
@@ -192,6 +211,36 @@ func anOlderFolder(m market) {
 	g.instruct("O-4", "cancel", named("O-unsent"), "noted CANCELLED")
 	g.instruct("O-5", "cancel", named("O-held"), "saved CANCELLATION_REQUESTED")
 	m.gateway(bob).instruct("O-6", "cancel", named("O-sold"), "saved CANCELLED")
+
+	// The copy has never heard of this one, so a retry is new to it.
+	g.instruct("O-later", "transfer", others["transfer"], "awaiting_approval OVER_DAILY_SUM")
+	m.has(g.instruct("O-7", "cancel", named("O-later"), "refused NO_TRADE").Advice, "saved")
+	for kind := range others {
+		g.by("chief").answers("POST", service+"/Decline", named("O-"+kind), 400, "NOT_AWAITING_APPROVAL", "saved")
+	}
+	g.instruct("O-8", "cancel", named("O-trade"), "stopped")
+	m.gateway(bob).instruct("O-trade", "trade", m.terms(ada, 5, "50.00", week, fmt.Sprintf(`"counterpartySignature": %q`, signature)), "saved")
+	g.comesTo("O-trade", "waiting")
+	g.is(g.find("O-trade").Record.Result, "saved")
+	g.instruct("O-9", "cancel", named("O-trade"), "saved CANCELLATION_REQUESTED")
+	g.instruct("O-next", "mandate", others["mandate"], "awaiting_approval SECOND_PERSON")
+	g.instruct("O-10", "cancel", named("O-next"), "stopped")
+
+	// What is called declined cannot take effect, even if a signed copy turns up.
+	barred := map[string]string{"transfer": "refused ID_REUSED", "margin": "refused ID_REUSED", "side": "refused SIDE_WITHDRAWN"}
+	others["side"] = later
+	for kind := range barred {
+		g.instruct("O-no-"+kind, kind, others[kind], "awaiting_approval OVER_DAILY_SUM")
+		for range 2 {
+			g.is(call[gw.DeclineResponse](g.by("chief"), "%s", named("O-no-"+kind)).Result, "declined")
+		}
+		g.instruct("O-no-"+kind, kind, others[kind], "declined")
+	}
+	restore()
+	for kind, answer := range barred {
+		g.instruct("O-no-"+kind, kind, others[kind], "awaiting_approval OVER_DAILY_SUM")
+		g.approve("O-no-"+kind, answer)
+	}
 }
 
 // loseAnswer leaves the folder as a kill does that falls just after the network has answered.

@@ -29,7 +29,12 @@ type SignTapeRequest struct {
 	// Names a shard's audit log. Without it the audit log is the council's own, or the ledger's.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// Without it, all that the node has.
-	Frames        *uint64 `protobuf:"varint,3,opt,name=frames,proto3,oneof" json:"frames,omitempty"`
+	Frames *uint64 `protobuf:"varint,3,opt,name=frames,proto3,oneof" json:"frames,omitempty"`
+	// Has the node sign a base instead, which is the state machine's checkpoint at a day's end. It names that day's
+	// last cycle, or with 0 the latest. A node keeps its last three.
+	BaseCycle *uint64 `protobuf:"varint,4,opt,name=base_cycle,json=baseCycle,proto3,oneof" json:"base_cycle,omitempty"`
+	// For a shard's base, the height of the council's. The day's part of the shard's audit log ends there.
+	BaseHeight    uint64 `protobuf:"varint,5,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,10 +90,26 @@ func (x *SignTapeRequest) GetFrames() uint64 {
 	return 0
 }
 
+func (x *SignTapeRequest) GetBaseCycle() uint64 {
+	if x != nil && x.BaseCycle != nil {
+		return *x.BaseCycle
+	}
+	return 0
+}
+
+func (x *SignTapeRequest) GetBaseHeight() uint64 {
+	if x != nil {
+		return x.BaseHeight
+	}
+	return 0
+}
+
 type SignTapeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded attestation with this node's share alone.
-	Attestation   []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The encoded description of the base that was asked for. Both fields are empty if the node does not have it.
+	Base          []byte `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,11 +151,22 @@ func (x *SignTapeResponse) GetAttestation() []byte {
 	return nil
 }
 
+func (x *SignTapeResponse) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 type ReadTapeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Shard         *uint32                `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	Frames        uint64                 `protobuf:"varint,3,opt,name=frames,proto3" json:"frames,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pass   *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard  *uint32                `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Frames uint64                 `protobuf:"varint,3,opt,name=frames,proto3" json:"frames,omitempty"`
+	// How many of those to leave out, because the caller has them.
+	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// Unless it is 0, the node streams this cycle's base instead, with all the records that are not archived.
+	BaseCycle     uint64 `protobuf:"varint,5,opt,name=base_cycle,json=baseCycle,proto3" json:"base_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +218,20 @@ func (x *ReadTapeRequest) GetShard() uint32 {
 func (x *ReadTapeRequest) GetFrames() uint64 {
 	if x != nil {
 		return x.Frames
+	}
+	return 0
+}
+
+func (x *ReadTapeRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ReadTapeRequest) GetBaseCycle() uint64 {
+	if x != nil {
+		return x.BaseCycle
 	}
 	return 0
 }
@@ -565,19 +611,28 @@ var File_korvane_v1_history_proto protoreflect.FileDescriptor
 const file_korvane_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/history.proto\x12\n" +
-	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\x84\x01\n" +
+	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\xd8\x01\n" +
 	"\x0fSignTapeRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1b\n" +
-	"\x06frames\x18\x03 \x01(\x04H\x01R\x06frames\x88\x01\x01B\b\n" +
+	"\x06frames\x18\x03 \x01(\x04H\x01R\x06frames\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"base_cycle\x18\x04 \x01(\x04H\x02R\tbaseCycle\x88\x01\x01\x12\x1f\n" +
+	"\vbase_height\x18\x05 \x01(\x04R\n" +
+	"baseHeightB\b\n" +
 	"\x06_shardB\t\n" +
-	"\a_frames\"4\n" +
+	"\a_framesB\r\n" +
+	"\v_base_cycle\"H\n" +
 	"\x10SignTapeResponse\x12 \n" +
-	"\vattestation\x18\x01 \x01(\fR\vattestation\"t\n" +
+	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\fR\x04base\"\xa9\x01\n" +
 	"\x0fReadTapeRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
-	"\x06frames\x18\x03 \x01(\x04R\x06framesB\b\n" +
+	"\x06frames\x18\x03 \x01(\x04R\x06frames\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"base_cycle\x18\x05 \x01(\x04R\tbaseCycleB\b\n" +
 	"\x06_shard\"&\n" +
 	"\x10ReadTapeResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x84\x01\n" +

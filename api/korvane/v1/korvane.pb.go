@@ -148,7 +148,7 @@ const (
 	Status_STATE_REJECTED Status_State = 5
 	// Its trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Status_STATE_FORGOTTEN Status_State = 6
-	// Saved as a shaped trade. Only its parts are pending, carried, settled or rejected.
+	// Saved as a shaped trade, or a repo. Only its parts are pending, carried, settled or rejected.
 	Status_STATE_SHAPED Status_State = 7
 	// Saved, and put by until its settlement date.
 	Status_STATE_WAITING Status_State = 8
@@ -618,7 +618,17 @@ type Obligation struct {
 	Hold     bool   `protobuf:"varint,23,opt,name=hold,proto3" json:"hold,omitempty"`
 	Urgent   bool   `protobuf:"varint,24,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// In a request to cancel, the cycle for which the trade was saved. Take it from the trade's acknowledgement or status.
-	FirstCycle    uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
+	FirstCycle uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
+	// Empty or "sale" for a sale. With "free" the cash must be 0, and with "payment" the quantity. A venue can send only sales.
+	// A "repo" has two parts, which feeds list as "repo-open" and "repo-close". There the close's buyer is the repo's seller, who pays.
+	// A request to cancel may have "repo-close" as its only term. No other cancellation ends a repo whose open has settled.
+	Kind string `protobuf:"bytes,26,opt,name=kind,proto3" json:"kind,omitempty"`
+	// A repo closes for close_cash, from close_time (HHMM in UTC) on close_date, which is up to 370 days after the open.
+	CloseTime uint32 `protobuf:"varint,27,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
+	CloseDate uint32 `protobuf:"varint,28,opt,name=close_date,json=closeDate,proto3" json:"close_date,omitempty"`
+	// It is to close_date what last_day is to settlement_date.
+	CloseLastDay  uint32 `protobuf:"varint,29,opt,name=close_last_day,json=closeLastDay,proto3" json:"close_last_day,omitempty"`
+	CloseCash     uint64 `protobuf:"varint,30,opt,name=close_cash,json=closeCash,proto3" json:"close_cash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +834,41 @@ func (x *Obligation) GetUrgent() bool {
 func (x *Obligation) GetFirstCycle() uint64 {
 	if x != nil {
 		return x.FirstCycle
+	}
+	return 0
+}
+
+func (x *Obligation) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Obligation) GetCloseTime() uint32 {
+	if x != nil {
+		return x.CloseTime
+	}
+	return 0
+}
+
+func (x *Obligation) GetCloseDate() uint32 {
+	if x != nil {
+		return x.CloseDate
+	}
+	return 0
+}
+
+func (x *Obligation) GetCloseLastDay() uint32 {
+	if x != nil {
+		return x.CloseLastDay
+	}
+	return 0
+}
+
+func (x *Obligation) GetCloseCash() uint64 {
+	if x != nil {
+		return x.CloseCash
 	}
 	return 0
 }
@@ -1158,7 +1203,8 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	// In a CONFLICT, or from the opposite side, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
+	// In a CONFLICT, or from the opposite side, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold,
+	// 256 kind, 512 close_time, 1024 close_date, 2048 close_last_day, 4096 close_cash.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -1697,7 +1743,9 @@ type PartStatus struct {
 	Quantity uint64                 `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	Cash     uint64                 `protobuf:"varint,2,opt,name=cash,proto3" json:"cash,omitempty"`
 	// Its refusal, if it has one, is a reason without a message.
-	Status        *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Status *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// In a repo, "repo-open" or "repo-close". The close goes the other way.
+	Kind          string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1799,13 @@ func (x *PartStatus) GetStatus() *Status {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *PartStatus) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 // Says which party could not pay or deliver. The two parties are told different things.
@@ -4076,7 +4131,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd5\x05\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xec\x06\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -4107,7 +4162,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04hold\x18\x17 \x01(\bR\x04hold\x12\x16\n" +
 	"\x06urgent\x18\x18 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfirst_cycle\x18\x19 \x01(\x04R\n" +
-	"firstCycle\"M\n" +
+	"firstCycle\x12\x12\n" +
+	"\x04kind\x18\x1a \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"close_time\x18\x1b \x01(\rR\tcloseTime\x12\x1d\n" +
+	"\n" +
+	"close_date\x18\x1c \x01(\rR\tcloseDate\x12$\n" +
+	"\x0eclose_last_day\x18\x1d \x01(\rR\fcloseLastDay\x12\x1d\n" +
+	"\n" +
+	"close_cash\x18\x1e \x01(\x04R\tcloseCash\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +
@@ -4196,12 +4259,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"Conditions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\bR\x04hold\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"h\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"|\n" +
 	"\n" +
 	"PartStatus\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x04R\bquantity\x12\x12\n" +
 	"\x04cash\x18\x02 \x01(\x04R\x04cash\x12*\n" +
-	"\x06status\x18\x03 \x01(\v2\x12.korvane.v1.StatusR\x06status\"l\n" +
+	"\x06status\x18\x03 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\"l\n" +
 	"\tShortfall\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +

@@ -101,6 +101,6 @@ func (c *Council) decideOutcomes() {
 		roots = s.rootCauses(c.rules, failed, missing)
 	}
 	end := d.decideOutcomes(s.fit.Excluded, roots, s.outcomeLeaves, s.carry)
-	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn)
+	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn + end.unopened)
 	s.cycleOutcomes = &end
 }

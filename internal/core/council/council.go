@@ -129,6 +129,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.receive(e)
 		case protocol.ClosingBalances:
 			c.takeClosing(e)
+		case protocol.Queued:
+			c.noteQueueCount(e)
 		case protocol.Deadline:
 			c.expire(e)
 		case protocol.NewRoster:

@@ -183,6 +183,7 @@ func (c *Council) fit(chooser Chooser) {
 	}
 	request := requestUnder(c.rules, funds)
 	request.WithoutSearch = c.withoutSearch
+	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
 	request.FromDraft = len(c.drafts.marks) > 0
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)
@@ -329,6 +330,7 @@ func (c *Council) commit() {
 	c.settling = nil
 	c.carried = end.carried
 	c.waiting = end.waiting
+	c.countQueues()
 	c.mandates.commit(c.settled, end.released, c.net)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting

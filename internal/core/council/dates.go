@@ -8,11 +8,12 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
-// An obligation with a settlement date or a last day is dated, and may stay open for two months. Until its date comes it
+// An obligation with a settlement date or a last day is dated, and may stay open for two months, or a repo's close for over a year. Until its date comes it
 // waits on disk (waiting.go), where a cycle does not look at it. Then it is carried like any other, but up to its last
 // day. A cycle makes it an exception only if its state, its holders or its short account change, and adds that to a trail (trail.go).
 
@@ -22,7 +23,7 @@ type note struct {
 	age uint32
 	// due and last are the first and the last day that try it. Both are zero unless it is dated, and due may be even then.
 	due, last protocol.Date
-	mayHold   bool
+	form      lots.Form
 	conditions
 	// told, toldHeldBy and short are the state, the holders and the short account of its last exception, if it is dated.
 	// anyShort says whether it had a short account at all, since the first member's cash has the number zero.
@@ -32,6 +33,7 @@ type note struct {
 	// queued says that it waits for room under a mandate (queued.go).
 	queued bool
 	// spared is how many cycles have not counted among its tries. Once a late one has not, it holds a place of the charged party (late.go).
+	// No dated obligation is spared, so a repo's close keeps its time here, and other notes are no larger for it.
 	charged protocol.Party
 	spared  uint32
 	short   protocol.Account
@@ -40,7 +42,7 @@ type note struct {
 func (n *note) dated() bool { return n.last != 0 }
 
 func (n *note) append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, n.age), n.mayHold), n.last)
+	b = wire.AppendUint(append(wire.AppendUint(b, n.age), byte(n.form)), n.last)
 	b = append(b, byte(n.heldBy), byte(n.urgentBy))
 	if n.dated() {
 		b = wire.AppendUint(append(wire.AppendUint(b, n.due), byte(n.told), byte(n.toldHeldBy)), n.short)
@@ -51,7 +53,7 @@ func (n *note) append(b []byte) []byte {
 
 func readNote(r *wire.Reader) (n note) {
 	n.age = r.Uint32()
-	n.mayHold = r.Bool()
+	n.form = lots.Form(r.Byte())
 	n.last = protocol.Date(r.Uint32())
 	n.heldBy = protocol.Party(r.Byte())
 	n.urgentBy = protocol.Party(r.Byte())
@@ -68,12 +70,17 @@ func readNote(r *wire.Reader) (n note) {
 // A dateTally is the part of a [Tally] that concerns dated obligations.
 type dateTally struct {
 	dateCounts
-	// day is when the cycle is due to close.
-	day protocol.Date
+	// day and time are when the cycle is due to close.
+	day  protocol.Date
+	time protocol.TimeOfDay
+	// holiday says that the day is no settlement day.
+	holiday bool
 	// waiting leaves out what the cycle tries, once the tally has begun.
 	waiting waiting
 	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
 	early, overLimit []uint32
+	// paused has those that are due and are carried untried, and awaiting the closes among them whose opens have not settled.
+	paused, awaiting []uint32
 	// stretches has the timing of each obligation that is not carried. Those before the first have none.
 	stretches []timingStretch
 }
@@ -96,7 +103,8 @@ type dateCounts struct {
 type timingStretch struct {
 	position  uint32
 	due, last protocol.Date
-	mayHold   bool
+	time      protocol.TimeOfDay
+	form      lots.Form
 }
 
 // A byVenue has a value for each member and venue. The venue 0 stands for what members sign themselves.
@@ -138,11 +146,12 @@ func (c *Council) nextDay() protocol.Date {
 func (t *Tally) beginDates() {
 	d := &t.dates
 	for position := range t.carried.notes {
-		if t.carried.notes[position].due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
+		if t.carried.notes[position].moment().After(d.now()) { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
 			d.early = append(d.early, uint32(position))
 		}
 	}
 	d.begin(t.carried, &d.waiting)
+	t.beginPauses()
 }
 
 // limited reports whether the council holds dated obligations to limits. Otherwise the shards have done so, before they saved them.
@@ -177,7 +186,7 @@ func (d *dateCounts) begin(c carried, w *waiting) {
 
 // add takes the next run of a cycle's obligations, which begins at a position. The positions in refused are over a mandate.
 func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, position int, refused []uint32) {
-	s := timingStretch{due: r.Timing.SettlementDate, mayHold: r.Timing.MayHold}
+	s := timingStretch{due: r.Timing.SettlementDate, time: r.Timing.CloseTime, form: formOf(&r.Timing)}
 	if r.Timing.Dated() {
 		s.last = d.rules.LastDayOf(r.Timing, d.day)
 	}
@@ -200,12 +209,20 @@ func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, 
 			if limited {
 				d.count(r.Venue, o)
 			}
-			if s.due > d.day {
+			if r.Timing.Due().After(d.now()) {
 				d.early = append(d.early, at)
+			} else if s.form == lots.Closes {
+				d.awaiting = append(d.awaiting, at)
+				d.paused = append(d.paused, at)
+			} else if d.rests(s.last) {
+				d.paused = append(d.paused, at)
 			}
 		}
 	}
 }
+
+// rests reports whether the calendar pauses an obligation with this last day. It is tried on that day, even if that has become a holiday.
+func (d *dateTally) rests(last protocol.Date) bool { return d.holiday && last > d.day }
 
 // count adds an obligation that has been judged.
 func (d *dateCounts) count(venue protocol.Venue, o *netting.Obligation) {
@@ -261,5 +278,5 @@ func (t *Tally) noteAt(position int) note {
 		return t.carried.notes[position]
 	}
 	s := t.dates.timingAt(position)
-	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}
+	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, form: s.form, spared: uint32(s.time)}
 }

@@ -111,7 +111,7 @@ func (t *Tally) DraftDue() func() Draft {
 	}
 	t.drafting.busy = true
 	d := t.drafting
-	struck, request := union(held, t.untried()), requestUnder(d.rules, d.marks.list[d.passed].funds)
+	struck, request := union(union(held, t.dates.paused), t.untried()), requestUnder(d.rules, d.marks.list[d.passed].funds)
 	return func() Draft {
 		fit := t.rows.Draft(struck, request, len(d.rules.Members))
 		return Draft{Legs: fit.Legs, Wanting: fit.Wanting}

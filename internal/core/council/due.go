@@ -3,6 +3,7 @@ package council
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
@@ -60,7 +61,11 @@ type due struct {
 	held []uint32
 	// queued has those that wait for room under a mandate, and dropped those that waited for a mandate which has since ended or shrunk.
 	queued, dropped []uint32
-	// untried is held and queued together.
+	// paused has those that are due, and are carried untried for a reason of the network's (repos.go).
+	paused []uint32
+	// endedLegs has the legs of repos that the cycle rejects while they wait. For an open it has the reason that its close gets.
+	endedLegs map[intake.Ref]protocol.Reason
+	// untried is held, queued and paused together.
 	untried []uint32
 	// conditions has each obligation that has any or has just lost them, in order.
 	conditions []placedConditions
@@ -91,7 +96,7 @@ func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
 	}
 	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
 	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], t.cycle)
-	return newDue(t, bars, c.nextDay(), queueing{outage: c.mandates.outages.before(t.cycle), log: c.MandateLog()})
+	return newDue(t, bars, c.nextDay(), queueing{outage: c.mandates.outages.Before(t.cycle), log: c.MandateLog()})
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -125,10 +130,11 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
+	d.pause()
 	urgent := d.heedModifications()
-	d.untried = union(d.queued, d.held)
+	d.untried = union(d.paused, union(d.queued, d.held))
 	d.intake = protocol.NewTree(leaves)
-	d.book = t.rows.Open(d.struck).WithUrgent(urgent)
+	d.book = t.rows.Open(d.struck).WithUrgent(t.rows.MarkFree(urgent, d.struck))
 	return d
 }
 
@@ -172,7 +178,11 @@ func (d *due) barOf(position int) protocol.Reason {
 	if d.bars.anyVenue {
 		venue = d.venueAt(position)
 	}
-	return d.bars.reasonFrom(cycle, d.rows.Terms(position), venue)
+	terms := d.rows.Terms(position)
+	if d.bars.reasonFrom(cycle, terms, venue) == protocol.OK && d.bars.endedRepos == nil {
+		return protocol.OK // Most are spared the search for their notes.
+	}
+	return d.bars.reasonFor(d.Tally.noteAt(position).form, cycle, terms, venue)
 }
 
 // whyStruck says why an obligation that is not held is rejected untried. It returns OK if it only has to wait for its date.
@@ -206,6 +216,12 @@ func (d *due) expired(n *note, savedFor uint64, carry carrying) bool {
 	return d.cycle-savedFor >= carry.cycles+uint64(n.spared)
 }
 
+// pressing returns how many carried obligations would have at most one more try, if none were dated or spared.
+func (d *due) pressing(carryCycles uint64) int {
+	refs := d.carried.refs
+	return sort.Search(len(refs), func(i int) bool { return refs[i].Cycle+carryCycles > d.cycle+1 })
+}
+
 // notShort stands in for the index of a shortfall, in an exception that has none.
 const notShort = -1
 
@@ -222,6 +238,8 @@ type ruling struct {
 	hold int
 	// unchanged says that it is dated, and fails as it did before. It is then no exception.
 	unchanged bool
+	// unopened says that it is a close which waits, and which ends because its open does.
+	unopened bool
 }
 
 // remember notes what the ruling says of a dated obligation.
@@ -235,11 +253,15 @@ func (r *ruling) remember() {
 	if !r.note.dated() || r.Final() {
 		return
 	}
+	r.note.last = max(r.note.last, r.LastDay)
 	r.LastDay = r.note.last
 	r.note.told = r.State
 	r.note.toldHeldBy = r.HeldBy
 	r.note.anyShort = r.ShortfallAmount.Amount > 0
 	r.note.short = r.ShortfallAmount.Account
+	if r.Paused() {
+		r.note.short = protocol.Account(slices.Index(pauses, r.Reason) + 1) // So another reason is a change.
+	}
 	r.unchanged = r.note == before
 }
 
@@ -250,6 +272,10 @@ func (d *due) ruleOnStruck(r *ruling, carry carrying) {
 	if d.isQueued(r.position) {
 		r.State = outcome.Carried
 		r.Reason = protocol.OverMandate
+		return
+	}
+	if held && d.isPaused(r.position) {
+		d.ruleOnPaused(r)
 		return
 	}
 	r.State = outcome.Rejected
@@ -276,7 +302,7 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 	withdrawBefore := func(index uint32) {
 		for cause := withdrawn.Next(index); cause != 0; cause = withdrawn.Next(index) {
 			o = ruling{Outcome: outcome.Outcome{Ref: withdrawn.Last, Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: endings[cause]}}, position: inLot, shortfall: notShort}
-			visit(&o)
+			d.visitWithClose(&o, d.endedLegs[o.Ref], visit)
 		}
 	}
 	short, struck := 0, 0
@@ -310,6 +336,7 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 			switch position {
 			case nextStruck:
 				d.ruleOnStruck(&o, carry)
+				d.followOpen(&o, shortfalls, carry)
 				struck++
 			case nextShort:
 				o.State = outcome.Carried
@@ -322,7 +349,7 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 				short++
 			}
 			o.remember()
-			visit(&o)
+			d.visitWithClose(&o, o.endsClose(), visit)
 			start = position + 1
 		}
 	}
@@ -356,6 +383,8 @@ type cycleOutcomes struct {
 	waiting  waiting
 	records  []machine.Record
 	released []releasedAmount
+	// unopened counts the closes that end in their lots because their opens do.
+	unopened int
 }
 
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
@@ -368,7 +397,8 @@ func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldS
 		}
 		n := d.Tally.noteAt(position)
 		carry.apply(&n, position)
-		if !d.expired(&n, savedFor, carry) || d.isQueued(position) {
+		if paused := d.isPaused(position); paused && d.endingByOpen(position, &n, shortfalls, carry) == protocol.OK ||
+			!paused && (!d.expired(&n, savedFor, carry) || d.isQueued(position)) {
 			count++
 		}
 		return slot
@@ -394,7 +424,8 @@ type strandOutcomes struct {
 	trails  outcome.TrailWriter
 	lots    lots.Writer
 	// open has the pages on which dated obligations are carried on.
-	open []intake.Ref
+	open     []intake.Ref
+	unopened []intake.Ref
 }
 
 func (s *strandOutcomes) add(r *ruling) {
@@ -408,6 +439,9 @@ func (s *strandOutcomes) add(r *ruling) {
 	}
 	if page := r.Ref.Page(); r.State == outcome.Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
 		s.open = append(s.open, page)
+	}
+	if r.unopened {
+		s.unopened = append(s.unopened, r.Ref)
 	}
 	if r.unchanged {
 		return
@@ -438,7 +472,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 			}
 			s.add(r)
 			switch {
-			case r.State == outcome.Carried && r.HeldBy != 0, r.Queued():
+			case r.State == outcome.Carried && r.HeldBy != 0, r.Queued(), r.Paused():
 				c.carried.set(int(heldSlots[r.hold]), &e)
 			case r.State == outcome.Carried:
 				c.carried.set(int(slots[r.shortfall]), &e)
@@ -453,7 +487,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
 	pagers := make([]outcome.Pager, len(strands))
 	writers := make([]lots.Writer, len(strands))
-	var open []intake.Ref
+	var open, unopened []intake.Ref
 	var grown []outcome.TrailLength
 	for n := range strands {
 		s := &strands[n]
@@ -464,13 +498,15 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		pagers[n] = s.pages
 		writers[n] = s.lots
 		open = append(open, s.open...)
+		unopened = append(unopened, s.unopened...)
 		grown = append(grown, s.trails.Grown...)
 	}
 	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	c.carried.trails = sorted.Overlay(d.carried.trails, grown, outcome.CompareTrails)
 	var lotRecords []machine.Record
-	c.waiting, lotRecords = d.stillWaiting(writers)
+	c.waiting, lotRecords = d.stillWaiting(writers, unopened)
+	c.unopened = len(unopened)
 	c.records = slices.Concat(c.records, lotRecords, outcome.OpenRecords(d.cycle, append(open, c.waiting.lots.LastPages()...)), outcome.PageRecords(d.cycle, pagers), outcome.TreeRecords(d.cycle, d.intake[0], leaves))
 	c.released = d.venues.exposures.released(c.carried, &c.waiting)
 	return c

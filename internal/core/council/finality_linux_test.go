@@ -27,6 +27,8 @@ type bareNetwork struct {
 	ledgers [len(protocol.Groups)]*ledger.Ledger
 	height  uint64
 	took    map[string]time.Duration
+	// live is the most megabytes that all three have held between two steps.
+	live uint64
 }
 
 func entriesOf(bulletins []machine.Bulletin) (entries []machine.Entry) {
@@ -86,6 +88,7 @@ func (n *bareNetwork) step(name string, work func()) {
 	began := time.Now()
 	pprof.Do(context.Background(), pprof.Labels("step", name, "cycle", strconv.FormatUint(n.c.Reported()+1, 10)), func(context.Context) { work() })
 	n.took[name] = time.Since(began)
+	n.live = max(n.live, liveMegabytes())
 }
 
 // play settles a book, of which all but the last few blocks are drafted.
@@ -158,6 +161,9 @@ func BenchmarkCutToFinality(b *testing.B) {
 					b.Fatal("the first attempt did not commit")
 				}
 			}
+			withLedgers := liveMegabytes()
+			clear(n.ledgers[:])
+			b.ReportMetric(float64(n.live+liveMegabytes()-withLedgers), "council-MB")
 			for name, took := range n.took {
 				b.ReportMetric(took.Seconds()*1000, name+"-ms")
 			}

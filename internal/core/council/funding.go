@@ -19,32 +19,50 @@ type Unsettled struct {
 	// Dated says that it has a settlement date or a last day.
 	Dated          bool
 	SettlementDate protocol.Date
+	// LastDay is zero if the network has yet to choose it.
+	LastDay protocol.Date
 	// HeldBy says who holds it, from the cycle HeldSince on.
 	HeldBy    protocol.Party
 	HeldSince uint64
 	// Queued says that it waits for room under a mandate, which may not come in the next cycle.
 	Queued bool
+	// Kind tells the legs of a repo, which alone have the rest: where the open is saved, and the time of the close.
+	Kind      protocol.TradeKind
+	Open      intake.Ref
+	CloseTime protocol.TimeOfDay
 }
 
 // Append appends its encoding.
 func (u Unsettled) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(intake.AppendTerms(u.Terms, b), u.Venue), u.FirstCycle)
-	b = wire.AppendUint(wire.AppendBool(b, u.Dated), u.SettlementDate)
-	return wire.AppendBool(wire.AppendUint(append(b, byte(u.HeldBy)), u.HeldSince), u.Queued)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendBool(b, u.Dated), u.SettlementDate), u.LastDay)
+	b = wire.AppendBool(wire.AppendUint(append(b, byte(u.HeldBy)|byte(u.Kind)<<2), u.HeldSince), u.Queued)
+	if u.Kind < protocol.RepoOpen {
+		return b
+	}
+	return wire.AppendUint(u.Open.Append(b), u.CloseTime)
 }
 
 // ReadUnsettled undoes [Unsettled.Append].
 func ReadUnsettled(r *wire.Reader) Unsettled {
-	return Unsettled{
+	u := Unsettled{
 		Terms:          intake.ReadTerms(r),
 		Venue:          protocol.Venue(r.UpTo(protocol.MaxVenues)),
 		FirstCycle:     r.Uint(),
 		Dated:          r.Bool(),
 		SettlementDate: protocol.Date(r.Uint32()),
+		LastDay:        protocol.Date(r.Uint32()),
 		HeldBy:         protocol.Party(r.Byte()),
 		HeldSince:      r.Uint(),
 		Queued:         r.Bool(),
 	}
+	u.Kind = protocol.TradeKind(u.HeldBy >> 2)
+	u.HeldBy &= protocol.BothParties
+	if u.Kind >= protocol.RepoOpen {
+		u.Open = protocol.ReadPosition(r)
+		u.CloseTime = protocol.TimeOfDay(r.Uint32())
+	}
+	return u
 }
 
 // A Funding sums one member's unsettled obligations by the rules with which the coming cycles will try them. Nothing is decided by it.
@@ -54,6 +72,7 @@ type Funding struct {
 	settled uint64
 	bars    lastBars
 	groups  map[fundingKey]*fundingGroup
+	opens   map[intake.Ref]prospect // of the repos whose closes have yet to be added
 	onHold  uint64
 	size    int
 }
@@ -67,6 +86,8 @@ type fundingKey struct {
 	// limited says that their first cycle has yet to hold them against a venue's mandates, or the limits of dated obligations.
 	limited, dated bool
 	venue          protocol.Venue
+	// closes says that they are closes of repos, which need not fall due in a day's first cycle.
+	closes bool
 }
 
 type fundingGroup struct {
@@ -91,7 +112,7 @@ func groupAt[K comparable](groups map[K]*fundingGroup, key K) *fundingGroup {
 // NewFunding returns an empty count of what a member had open after a committed cycle, or has saved since.
 func NewFunding(net *protocol.Network, member protocol.Member, settled uint64) *Funding {
 	bars, _ := barsIn(net, net.Amendments(), 0)
-	return &Funding{net: net, member: member, settled: settled, bars: bars, groups: map[fundingKey]*fundingGroup{}}
+	return &Funding{net: net, member: member, settled: settled, bars: bars, opens: map[intake.Ref]prospect{}, groups: map[fundingKey]*fundingGroup{}}
 }
 
 // Size returns about how many bytes of memory the sums take.
@@ -102,7 +123,8 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 	if !knowsTerms(f.net, u.Terms) || int(u.Venue) > len(f.net.Venues) {
 		return false
 	}
-	key := fundingKey{tried: f.net.FirstCycleFrom(max(u.FirstCycle, f.settled+1), u.SettlementDate), date: u.SettlementDate}
+	p := f.prospectOf(u)
+	key := fundingKey{tried: p.tried, date: p.date, closes: u.Kind == protocol.RepoClose}
 	if u.FirstCycle > f.settled {
 		key.first = u.FirstCycle
 		key.limited = u.Venue != 0 || u.Dated
@@ -115,20 +137,16 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 		f.onHold++
 	}
 
-	own := protocol.BuyerParty
 	gives := protocol.Leg{Account: protocol.AccountOf(f.member, protocol.Cash), Amount: u.Terms.Cash}
 	gets := protocol.Leg{Account: protocol.AccountOf(f.member, u.Terms.Security), Amount: u.Terms.Quantity}
 	if u.Terms.Seller == f.member {
-		own = protocol.SellerParty
 		gives, gets = gets, gives
 	}
-	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
-	holdsApply := u.HeldSince <= key.tried
-	if u.HeldBy&own != 0 && holdsApply {
+	if p.withheld {
 		return true
 	}
 	// What is barred must still be funded, since an attempt that had already begun may settle it.
-	if u.HeldBy != 0 || !holdsApply || u.Queued || f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK {
+	if p.doubted {
 		gets.Amount = 0
 	}
 	f.size -= len(group.flows)
@@ -136,6 +154,53 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 	group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: total{low: uint64(gets.Amount)}})
 	f.size += len(group.flows)
 	return true
+}
+
+// A prospect is what the coming cycles will do with an obligation.
+type prospect struct {
+	tried uint64
+	date  protocol.Date
+	// withheld says that the member holds it, and doubted that it may not be tried.
+	withheld, doubted bool
+}
+
+// firstTry returns the first cycle, from one on, in which an obligation is due. The date is its own, unless the calendar puts it off.
+func (f *Funding) firstTry(u *Unsettled, from uint64) (uint64, protocol.Date) {
+	cycle := f.net.FirstCycleAt(from, protocol.Moment{Day: u.SettlementDate, Time: u.CloseTime})
+	// An older cycle may go by another calendar.
+	if !u.Dated || !f.net.HasCalendar() || cycle < f.net.Since || f.net.IsSettlementDay(f.net.Day(cycle)) {
+		return cycle, u.SettlementDate
+	}
+	day := f.net.SettlementDayFrom(f.net.Day(cycle))
+	if u.LastDay != 0 {
+		day = min(day, u.LastDay)
+	}
+	return f.net.FirstCycleFrom(cycle, day), day
+}
+
+// prospectOf must be asked about an open before its close.
+func (f *Funding) prospectOf(u *Unsettled) (p prospect) {
+	from := max(u.FirstCycle, f.settled+1)
+	if u.Kind == protocol.RepoClose {
+		p = f.opens[u.Open]
+		delete(f.opens, u.Open)
+		p.tried, p.date = f.firstTry(u, max(from, u.FirstCycle+1, p.tried+1))
+		p.doubted = p.doubted || f.net.Bars(u.Terms.Buyer, u.Terms.Seller, u.Terms.Security) != protocol.OK
+		return p
+	}
+	own := protocol.BuyerParty
+	if u.Terms.Seller == f.member {
+		own = protocol.SellerParty
+	}
+	p.tried, p.date = f.firstTry(u, from)
+	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
+	holdsApply := u.HeldSince <= p.tried
+	p.withheld = u.HeldBy&own != 0 && holdsApply
+	p.doubted = u.HeldBy != 0 || !holdsApply || u.Queued || f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK
+	if u.Kind == protocol.RepoOpen {
+		f.opens[u.Open] = p
+	}
+	return p
 }
 
 func knowsTerms(net *protocol.Network, o netting.Obligation) bool {
@@ -215,12 +280,18 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 		closed = max(closed, max(key.first, 1)-1) // A shard may be ahead of whoever told of the cuts.
 	}
 	needs := Needs{OnHold: f.onHold, Early: map[protocol.Date]uint64{}}
-	cycles, days := map[uint64]*fundingGroup{}, map[protocol.Date]*fundingGroup{}
+	cycles, days := map[uint64]*fundingGroup{}, map[protocol.Date]map[uint64]*fundingGroup{}
 	for key, group := range f.groups {
 		var due *fundingGroup
 		// A cycle that was cut too early keeps its day, with or without a repair of the schedule, and so tries an obligation before its date.
 		if day := min(key.date, protocol.DateOf(f.net.FallsDue(key.tried))); day > today && key.tried > closed {
-			due = groupAt(days, day)
+			if days[day] == nil {
+				days[day] = map[uint64]*fundingGroup{}
+			}
+			due = groupAt(days[day], 0)
+			if key.closes && key.tried > f.net.FirstCycleFrom(closed+1, day) {
+				due = groupAt(days[day], key.tried)
+			}
 		} else {
 			due = groupAt(cycles, key.tried)
 			if key.date > today {
@@ -239,11 +310,7 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 	}
 
 	soFar := runningFlows{}
-	var inTurn []*fundingGroup
-	for _, cycle := range slices.Sorted(maps.Keys(cycles)) {
-		inTurn = append(inTurn, cycles[cycle])
-	}
-	needs.Days = []DayNeeds{soFar.settle(today, inTurn...)}
+	needs.Days = []DayNeeds{soFar.settle(today, cycles)}
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		needs.Days = append(needs.Days, soFar.settle(day, days[day]))
 	}
@@ -253,10 +320,11 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 type runningFlows map[protocol.Asset]flow
 
 // settle adds a day's cycles to the flows. They settle one by one, so what comes in with a later one does not fund an earlier one.
-func (r runningFlows) settle(day protocol.Date, cycles ...*fundingGroup) DayNeeds {
+func (r runningFlows) settle(day protocol.Date, cycles map[uint64]*fundingGroup) DayNeeds {
 	type peak struct{ needed, ifAdmitted total }
 	needs, peaks := DayNeeds{Day: day}, map[protocol.Asset]peak{}
-	for _, cycle := range cycles {
+	for _, number := range slices.Sorted(maps.Keys(cycles)) {
+		cycle := cycles[number]
 		needs.Obligations += cycle.obligations
 		for asset, sums := range cycle.flows {
 			sums = sums.plus(r[asset])

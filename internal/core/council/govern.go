@@ -19,9 +19,7 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 	if c.governance.Closed() > c.closed {
 		c.reservations.RenewQuotas()
 		c.secret = protocol.SecretOf(e.Attestation)
-		if c.net.QueuesForMandates() && c.governance.Mandates().Changes() > 0 {
-			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)
-		}
+		c.mandates.outages.Cut(c.closed+1, c.governance.Closed(), c.net, c.governance.Mandates().Changes())
 	}
 	c.net = c.governance.Network()
 	c.closed = c.governance.Closed()
@@ -60,13 +58,16 @@ func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
 type lastBars struct {
 	members, assets, venues []uint64
 	anyVenue                bool
+	// endedRepos has the changes that name repos, and net their names.
+	endedRepos []protocol.EndRepos
+	net        *protocol.Network
 }
 
 // barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
 func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
 	note := func(list *[]uint64, i int, from uint64) {
 		if !found {
-			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1), venues: make([]uint64, len(net.Venues)+1)}
+			last = lastBars{net: net, members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1), venues: make([]uint64, len(net.Venues)+1)}
 			found = true
 		}
 		(*list)[i] = max((*list)[i], from)
@@ -84,6 +85,9 @@ func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64
 				venue, _ := net.Venue(change.Venue)
 				note(&last.venues, int(venue), a.Cycle)
 				last.anyVenue = true
+			case protocol.EndRepos:
+				note(&last.assets, int(protocol.Cash), 0)
+				last.endedRepos = append(last.endedRepos, change)
 			case protocol.Delist:
 				asset, _ := net.Asset(change.ISIN)
 				note(&last.assets, int(asset), a.Cycle)

@@ -46,7 +46,7 @@ func (d *due) heedModifications() (urgent []netting.Urgency) {
 		for _, m := range d.shards[shard].modified {
 			if position, found := positionOf(d.strands, m.Ref); found {
 				changed = append(changed, placedConditions{position: position, conditions: conditionsOf(&m)})
-			} else if m.SettlementDate > d.dates.day || d.waiting.deferred > 0 {
+			} else if m.SettlementDate >= d.dates.day || d.waiting.deferred > 0 {
 				d.modifiedEarly = append(d.modifiedEarly, m)
 			}
 		}

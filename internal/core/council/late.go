@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -215,7 +216,7 @@ func (s *state) appendLateness(b []byte) []byte {
 			b = append(b, byte(n.charged))
 		}
 	}
-	return s.mandates.outages.append(b)
+	return wire.AppendUint(s.mandates.counts.latest.Append(s.mandates.outages.Append(b)), s.mandates.counts.ordered)
 }
 
 func (s *state) readLateness(r *wire.Reader) {
@@ -238,5 +239,7 @@ func (s *state) readLateness(r *wire.Reader) {
 			n.charged = protocol.Party(r.UpTo(uint64(protocol.SellerParty)))
 		}
 	}
-	s.mandates.outages = readOutages(r)
+	s.mandates.outages = intake.ReadOutages(r)
+	s.mandates.counts.latest = intake.ReadQueueCount(r)
+	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
 }

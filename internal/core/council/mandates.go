@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
@@ -17,7 +18,8 @@ import (
 type mandateHistory struct {
 	changes  []limitChange // oldest first, up to the latest that the log has taken
 	releases []release     // oldest first
-	outages  outages
+	outages  intake.Outages
+	counts   queueCounts
 }
 
 // A limitChange is one mandate that the log has taken, with the cycle that was open.
@@ -50,7 +52,7 @@ func (c *Council) takeMandates(height uint64, e machine.Entry) {
 
 // commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
 func (h *mandateHistory) commit(settled uint64, released []releasedAmount, net *protocol.Network) {
-	h.outages.commit(settled)
+	h.outages.Forget(settled)
 	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
 		h.changes = h.changes[1:]
 	}
@@ -83,7 +85,7 @@ type MandateLog struct {
 // MandateLog returns the mandates that a tally needs, as far as the council has come.
 func (c *Council) MandateLog() MandateLog {
 	cycle := c.settled + 1
-	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.mandates.outages.before(cycle).lingers(cycle)}
+	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.mandates.outages.Before(cycle).Lingers(cycle)}
 }
 
 // Taken returns how many mandates the log had taken in all.

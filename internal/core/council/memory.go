@@ -1,6 +1,9 @@
 package council
 
-import "korvane.example/korvane/protocol"
+import (
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
 
 // What one of each thing takes at the worst, in bytes of live memory. docs/SIZING.md explains them.
 const (
@@ -23,7 +26,7 @@ func fullestBook(rules *protocol.Network) int64 {
 		book += rules.CatchUpTotal()
 	}
 	if rules.QueuesForMandates() && len(rules.Venues) > 0 {
-		book += rules.CatchUpTotal() + rules.ObligationTotal
+		book += intake.MostQueued(rules)
 	}
 	return book + min(RoomOf(rules).Total, rules.DatedTotal*senderKinds(rules))
 }

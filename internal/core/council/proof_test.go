@@ -186,6 +186,7 @@ func TestRetiredKeysCannotForgeAnOutcome(t *testing.T) {
 	handovers := w.Net.HandoversAfter(0)
 	handovers[0].Commits = protocol.TreeHead{Size: 1, Root: protocol.CommitLeaf(w.Net.ProposalDigest(&forged.Commits[0].Proposal))}
 	handovers[0].Attestation = w.AttestIn(0, handovers[0].Claim(1))
+	handovers[0] = w.Countersign(handovers[0])
 	forged.Handovers = handovers[:1]
 	if _, err := w.Net.VerifyOutcome(forged); err == nil {
 		t.Error("a forged first handover replaces the known one")

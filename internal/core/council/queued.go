@@ -3,7 +3,8 @@ package council
 import (
 	"slices"
 
-	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -12,95 +13,7 @@ import (
 // are queued: carried untried, and not counted as open. Each cycle begins by judging them again, oldest first and ahead of its own trades.
 //
 // A tally only finds what is over. Whether that is queued or rejected is decided after the cut, which may be the first sign of the outage.
-
-const (
-	// shortestOutageMS is how long a run of missed cycles must be to count as an outage.
-	shortestOutageMS = 60_000
-	// maxPatience is that of an outage of a day and an hour, in five-minute cycles.
-	maxPatience = 600
-	// drainTimes is for how many times its patience an outage's queues may grow. That clears one whose mandate is 97% used in every cycle.
-	drainTimes = 16
-)
-
-// An outage is some cycles that were cut together.
-type outage struct {
-	first, last uint64
-	// patience is how many cycles may queue one trade. It is twice the length of the outage, and of any earlier one whose queues may remain.
-	patience uint64
-}
-
-// lingers reports whether a cycle may have queues.
-func (o outage) lingers(cycle uint64) bool { return cycle <= o.last+(drainTimes+1)*o.patience }
-
-// outages is the council's memory of them.
-type outages struct {
-	// list is oldest first, from the last that had begun by the oldest cycle without a commit.
-	list []outage
-	// Overdue cuts are ordered a few dozen at a time. run counts the cycles, up to runEnd, that such cuts have closed and the list lacks.
-	run, runEnd uint64
-}
-
-// cut notes that some cycles have been closed at once.
-func (h *outages) cut(first, last uint64, cycleMS int64) {
-	if first == last {
-		return
-	}
-	if first != h.runEnd+1 {
-		h.run = 0
-	}
-	h.run += last - first + 1
-	h.runEnd = last
-	if int64(h.run-1)*cycleMS < shortestOutageMS {
-		return
-	}
-	patience := 2 * h.run
-	if earlier := h.before(first); earlier.lingers(first) {
-		patience += earlier.patience
-	}
-	h.list = append(h.list, outage{first: first, last: last, patience: min(patience, maxPatience)})
-	h.run = 0
-}
-
-// before returns the last outage that had begun by a cycle, or zero.
-func (h *outages) before(cycle uint64) outage {
-	for _, o := range slices.Backward(h.list) {
-		if o.first <= cycle {
-			return o
-		}
-	}
-	return outage{}
-}
-
-func (h *outages) commit(settled uint64) {
-	for len(h.list) > 1 && h.list[1].first <= settled+1 {
-		h.list = h.list[1:]
-	}
-}
-
-func (h *outages) append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(wire.AppendUint(b, h.run), h.runEnd), h.list, func(o outage, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.first), o.last), o.patience)
-	})
-}
-
-func readOutages(r *wire.Reader) outages {
-	return outages{
-		run:    r.Uint(),
-		runEnd: r.Uint(),
-		list: wire.List(r, 3, func(r *wire.Reader) outage {
-			return outage{
-				first:    r.Uint(),
-				last:     r.Uint(),
-				patience: r.UpTo(maxPatience),
-			}
-		}),
-	}
-}
-
-// queuePlaces is how many trades the venues can have queued. It is all that they can save in the cycle after the longest outage.
-func queuePlaces(rules *protocol.Network) protocol.Division {
-	return protocol.Divide(rules.ObligationTotal, len(rules.Venues), 1).Plus(rules.CatchUpTotal())
-}
+// The council queues any number. The shards bound that, before they acknowledge a trade, by the counts that it gives them.
 
 // admit counts the queued obligations that have room as the cycle opens, and returns the positions of the others.
 // That room came only with the last commit, which may be long after, so a mandate that was lowered meanwhile counts.
@@ -129,14 +42,14 @@ func (x *Exposures) mayQueue(venue protocol.Venue, o *netting.Obligation) {
 
 // queueing is what the log has shown by a cycle's cut, that decides what it queues.
 type queueing struct {
-	outage outage
+	outage intake.Outage
 	log    MandateLog
 }
 
 // A queueJudge rules on one cycle's queues.
 type queueJudge struct {
 	*due
-	outage outage
+	outage intake.Outage
 	// x has the limits as the cycle opened, and given has the lowest that each member gave in it.
 	x     *Exposures
 	given map[mandateID]protocol.Limits
@@ -146,7 +59,7 @@ type queueJudge struct {
 
 // sortQueues finds which obligations the cycle queues, and which it rejects though they had found room.
 func (d *due) sortQueues(q queueing) {
-	if !q.outage.lingers(d.cycle) {
+	if !q.outage.Lingers(d.cycle) {
 		return
 	}
 	j := queueJudge{due: d, outage: q.outage, x: d.venues.exposures.clone(), given: map[mandateID]protocol.Limits{}}
@@ -171,12 +84,9 @@ func (d *due) sortQueues(q queueing) {
 			d.dropped = append(d.dropped, uint32(position))
 		}
 	}
-	places := queuePlaces(d.dates.rules)
-	var taken [protocol.MaxVenues + 1]int64
 	for _, position := range d.venues.over {
-		if venue := d.venueAt(int(position)); places.Room(int64(len(d.queued)), taken[venue]) > 0 && j.mayWait(int(position), venue) {
+		if j.mayWait(int(position), d.venueAt(int(position))) {
 			d.queued = append(d.queued, position)
-			taken[venue]++
 		}
 	}
 }
@@ -190,11 +100,11 @@ func (j *queueJudge) mayWait(position int, venue protocol.Venue) bool {
 	case cancelled, j.bars.members != nil && j.barOf(position) != protocol.OK, n.dated() && n.last < j.nextDay, j.hopeless(position, venue, &terms):
 		return false
 	case n.queued:
-		return j.cycle < j.carried.refs[position].Cycle+o.patience
+		return j.cycle < j.carried.refs[position].Cycle+o.Patience
 	case j.hadQueue.get(venue, terms.Buyer) || j.hadQueue.get(venue, terms.Seller):
-		return j.cycle <= o.last+drainTimes*o.patience
+		return j.cycle <= o.Last+intake.DrainTimes*o.Patience
 	}
-	return j.cycle <= o.last+o.patience
+	return j.cycle <= o.Last+o.Patience
 }
 
 // hopeless reports whether a mandate has ended, or has no room for an obligation beside only those that wait for their dates.
@@ -224,4 +134,38 @@ func (j *queueJudge) hopeless(position int, venue protocol.Venue, terms *netting
 func (d *due) isQueued(position int) bool {
 	_, queued := slices.BinarySearch(d.queued, uint32(position))
 	return queued
+}
+
+// queueCounts is what the council has to tell the shards of the queues.
+type queueCounts struct {
+	latest intake.QueueCount
+	// ordered is the cycle of the last count that the log has.
+	ordered uint64
+}
+
+// countQueues is called at each commit.
+func (c *Council) countQueues() {
+	if !c.mandates.outages.Before(c.settled).Lingers(c.settled) {
+		return
+	}
+	queued := make([]int64, len(c.net.Venues))
+	for i, venue := range c.carried.venues {
+		if c.carried.notes[i].queued {
+			queued[venue-1]++
+		}
+	}
+	c.mandates.counts.latest = intake.CountQueues(c.net, c.settled, queued)
+}
+
+func (c *Council) noteQueueCount(e machine.Entry) {
+	if counts := &c.mandates.counts; counts.ordered < e.Claim.Number && e.Claim.Number <= counts.latest.Cycle {
+		counts.ordered = e.Claim.Number
+	} else {
+		e.Ignore()
+	}
+}
+
+// QueueCount returns the latest count of the queues, and the cycle of the last that the log has. The authorities sign it if it is of a later one.
+func (c *Council) QueueCount() (latest protocol.Claim, ordered uint64) {
+	return c.mandates.counts.latest.Claim(), c.mandates.counts.ordered
 }

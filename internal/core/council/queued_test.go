@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // missCycles closes the open cycle and so many more at once.
@@ -131,7 +131,7 @@ func TestAVenueCannotQueueWithoutBound(t *testing.T) {
 		sendQueue(w, 40, protocol.Timing{})
 		w.Settle()
 	}
-	story.Want(t, "the queue", w.Council.Cycle(w.Council.Settled()).Carried, uint64(w.Net.CatchUpTotal()+2))
+	story.Want(t, "the queue", w.Council.Cycle(w.Council.Settled()).Carried, uint64(w.Net.CatchUpTotal()+1)) // One more had a place, and has settled.
 }
 
 // Settlement stands still for three more cuts. Each of those cycles would give the next trade its room.
@@ -160,14 +160,63 @@ func TestARevocationStopsAQueueWhoseCyclesAreBehind(t *testing.T) {
 	}
 }
 
-func TestAFullQueueRejectsNothingThatWasAcknowledged(t *testing.T) {
-	knownbug.Expect(t, "queue-full-rejects", `rejected for want of a place`, func(t *testing.T) {
-		w := roomForOne(t, func(g *protocol.Genesis) { g.ObligationTotal, g.Shards = 4, 1 })
-		missCycles(w, 30)
-		for range 6 {
-			sendQueue(w, 40, protocol.Timing{})
-			w.Settle()
-			story.Want(t, "rejected for want of a place", w.Council.Cycle(w.Council.Settled()).Rejected, 0)
+func smallQueues(g *protocol.Genesis) { g.ObligationTotal, g.Shards = 4, 1 }
+
+// offer sends trades one by one, and returns those that are put off.
+func offer(t *testing.T, w *story.World, trades []protocol.Obligation) (putOff []protocol.Obligation) {
+	t.Helper()
+	for _, o := range trades {
+		if reason := w.SubmitBundle(o)[0].Reason; reason != protocol.OK {
+			story.Want(t, "the reason", reason, protocol.VenueLimit)
+			putOff = append(putOff, o)
 		}
-	})
+	}
+	return putOff
+}
+
+func newQueue(w *story.World, count int) (trades []protocol.Obligation) {
+	for range count {
+		trades = append(trades, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 10))
+	}
+	return trades
+}
+
+func TestAFullQueueRejectsNothingThatWasAcknowledged(t *testing.T) {
+	w := roomForOne(t, smallQueues)
+	missCycles(w, 30)
+	for range 6 {
+		sendQueue(w, 40, protocol.Timing{})
+		w.Settle()
+		story.Want(t, "rejected for want of a place", w.Council.Cycle(w.Council.Settled()).Rejected, 0)
+	}
+}
+
+func TestWhatAFullQueuePutsOffIsSavedAsItDrains(t *testing.T) {
+	w := roomForOne(t, smallQueues)
+	missCycles(w, 30)
+	trades := newQueue(w, 50)
+	left := offer(t, w, trades)
+	story.Want(t, "put off at first", len(left), 16)
+	for range len(trades) - 1 {
+		w.Settle()
+		left = offer(t, w, left)
+	}
+	settleAndWant(t, w, trades, strings.Repeat("s", len(trades)))
+}
+
+func TestNeitherUnsettledCyclesNorAnOldCountOverfillAQueue(t *testing.T) {
+	w := roomForOne(t, smallQueues)
+	missCycles(w, 30)
+	old, _ := w.Council.QueueCount()
+	trades := newQueue(w, 40)
+	left := trades
+	for range 6 {
+		left = offer(t, w, left)
+		story.Want(t, "put off", len(left), 6)
+		w.Cut()
+		w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: old}))
+	}
+	w.Run()
+	story.Want(t, "put off by the cycle's own total", len(offer(t, w, left)), 4)
+	settleAndWant(t, w, trades[:36], strings.Repeat("s", 7)+strings.Repeat("q", 29))
 }

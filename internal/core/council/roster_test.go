@@ -31,7 +31,7 @@ func TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers(t *testing.T) {
 		c.roster.waiting = append(c.roster.waiting, signers.Successor(protocol.Council.Node(seat)))
 		c.succeed()
 		transition, _ := c.Handover()
-		sent := protocol.Handover{Attestation: signers.Attest(transition.Claim(c.Epoch() + 1)), Transition: transition}
+		sent := signers.Countersign(signers.Offer(transition))
 		h, err := wire.Parse(sent.Append(nil), protocol.ReadHandover)
 		if err != nil {
 			t.Fatal(err)

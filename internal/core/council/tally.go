@@ -74,7 +74,7 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
-		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
+		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), time: c.rules.MomentOf(c.settled + 1).Time, holiday: !c.rules.IsSettlementDay(c.Day()), waiting: c.waiting},
 		history: c.records, takesTurns: c.rules.TakesTurns(), drafting: drafting{rules: c.rules},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}

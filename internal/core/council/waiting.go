@@ -44,14 +44,14 @@ type entry struct {
 
 func (e *entry) row() lots.Row {
 	return lots.Row{
-		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy,
+		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, Form: e.form, Time: e.moment().Time, HeldBy: e.heldBy, UrgentBy: e.urgentBy,
 		Told: lots.Told{Failed: e.told == outcome.Carried, HeldBy: e.toldHeldBy, AnyShort: e.anyShort, Short: e.short},
 	}
 }
 
 func entryOf(r *lots.Row) entry {
 	n := note{
-		age: r.Age, due: r.Due, last: r.Last, mayHold: r.MayHold, conditions: conditions{heldBy: r.HeldBy, urgentBy: r.UrgentBy},
+		age: r.Age, due: r.Due, last: r.Last, form: r.Form, spared: uint32(r.Time), conditions: conditions{heldBy: r.HeldBy, urgentBy: r.UrgentBy},
 		told: outcome.Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short,
 	}
 	if r.Told.Failed {
@@ -120,8 +120,8 @@ func (c *carried) measureTrails(records machine.Records, known []outcome.TrailLe
 }
 
 func (b *Backlog) draw(records machine.Records) Opening {
-	o, book := b.Opening, drawing{before: b.carried, day: b.rules.Day(b.cycle)}
-	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules), &book)
+	o, book := b.Opening, drawing{before: b.carried, now: b.rules.MomentOf(b.cycle)}
+	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.now, RoomOf(b.rules), &book)
 	if book.after == nil {
 		return o
 	}
@@ -141,7 +141,7 @@ func (b *Backlog) draw(records machine.Records) Opening {
 type drawing struct {
 	before carried
 	after  *carried
-	day    protocol.Date
+	now    protocol.Moment
 }
 
 func (d *drawing) Carried() []intake.Ref { return d.before.refs }
@@ -149,7 +149,7 @@ func (d *drawing) Carried() []intake.Ref { return d.before.refs }
 // MayWait leaves out the undated obligations, of which every cycle must give an account, and the queued ones, which it must judge.
 func (d *drawing) MayWait(position int) bool {
 	n := &d.before.notes[position]
-	return n.dated() && n.due <= d.day && !n.queued
+	return n.dated() && !n.moment().After(d.now) && !n.queued
 }
 
 func (d *drawing) RowAt(position int) lots.Row {
@@ -162,7 +162,7 @@ func (d *drawing) Keep(place, position int)    { d.after.set(place, new(d.before
 func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(r))) }
 
 // endings has, by [lots.Cause], the reasons for which an obligation is rejected while it waits.
-var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
+var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver, protocol.RepoEnded}
 
 // withdraw finds the waiting obligations that the cycle rejects: those that are cancelled or barred, and those that have
 // no turn as their last day ends. Unless there is a bar or such an end, it reads only the lots that a cancellation names.
@@ -185,9 +185,9 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	w.Judge = func(r *lots.Row, cancelled bool) lots.Cause {
 		reason := protocol.Cancelled
 		if !cancelled {
-			reason = d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
+			reason = d.bars.reasonFor(r.Form, r.Ref.Cycle, r.Terms, r.Venue)
 		}
-		if reason == protocol.OK && dayEnds && r.Last < d.nextDay {
+		if reason == protocol.OK && dayEnds && r.Last < d.nextDay && r.Form != lots.Closes {
 			reason = protocol.LastDayOver
 		}
 		return lots.Cause(slices.Index(endings[:], reason))
@@ -195,6 +195,7 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	w.Ended = func(rows []lots.Row) {
 		for i := range rows {
 			d.waiting.unload(x, rows[i].Venue, &rows[i].Terms)
+			d.noteEndedLeg(&rows[i], cancelled)
 		}
 		d.withdrawn += len(rows)
 	}
@@ -217,8 +218,8 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
 }
 
-// stillWaiting returns what waits after a commit of the cycle, and the records of its new lots. It takes the writers of the cycle's early obligations.
-func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Record) {
+// stillWaiting returns what waits after a commit of the cycle, and the records of its new lots. It takes the writers of the cycle's early obligations, and the closes that end in their lots.
+func (d *due) stillWaiting(added []lots.Writer, unopened []intake.Ref) (w waiting, records []machine.Record) {
 	w = d.waiting
 	w.loads = w.loads.clone()
 	x := &Exposures{net: d.backlog.net}
@@ -227,6 +228,7 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 			w.load(x, r.Venue, &r.Terms)
 		}
 	}
+	w.dropCloses(d.history, unopened)
 	w.lots = w.lots.Modify(d.history, sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
 
 	rules := d.dates.rules

@@ -36,7 +36,7 @@ func (c *StateMachine) voidLeftovers(enacted []protocol.Amendment) {
 // key, seat or rule different values count as such, since either would undo the other.
 func matter(change protocol.Change) any {
 	switch c := change.(type) {
-	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations:
+	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.EndRepos:
 		return c
 	case protocol.Resume:
 		return protocol.Halt{}
@@ -58,6 +58,8 @@ func matter(change protocol.Change) any {
 		return protocol.SetVenueLimit{Venue: c.Venue}
 	case protocol.SetTotal:
 		return protocol.SetTotal{Total: c.Total}
+	case protocol.SetHoliday:
+		return protocol.SetHoliday{Day: c.Day}
 	case protocol.SetWeight:
 		return protocol.SetWeight{Member: c.Member}
 	case protocol.ReplaceOperator:

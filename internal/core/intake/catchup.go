@@ -91,6 +91,7 @@ func (s *Shard) handOn(missed uint64) {
 type room struct {
 	catchUp catchUp
 	places  places
+	queues  queueRoom
 }
 
 // appendRoom adds to a snapshot, from the version that has these counts on.
@@ -99,7 +100,7 @@ func (s *Shard) appendRoom(b []byte) []byte {
 		return b
 	}
 	b = wire.AppendList(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows), s.catchUp.venues, appendCount)
-	return s.places.append(b)
+	return s.queues.append(s.places.append(b))
 }
 
 func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
@@ -109,6 +110,7 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.catchUp.venues = wire.List(r, 1, (*wire.Reader).Int)
 		counts.catchUp.weigh(net)
 		counts.places = readPlaces(r, net)
+		counts.queues = readQueueRoom(r)
 	}
 	return counts
 }

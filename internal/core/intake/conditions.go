@@ -254,7 +254,9 @@ func (s *Shard) modify(row, trade *Row, first Ref, filing *Filing) {
 	replaced := replacement{number: saved.count(), cycle: s.Open(), tag: tagOf(row.Side)}
 	s.records.Put(versionKey(first, row.Side.From, row.Side.Replaces), replaced.encode())
 	for part := range trade.PartCount() {
-		m := Modification{Ref: PartRef(first, part), HeldBy: saved.HeldBy, UrgentBy: saved.UrgentBy, SettlementDate: trade.Timing.SettlementDate}
+		leg := trade.Timing.Leg(part)
+		c := saved.OfLeg(leg.Kind)
+		m := Modification{Ref: PartRef(first, part), HeldBy: c.HeldBy, UrgentBy: c.UrgentBy, SettlementDate: leg.SettlementDate}
 		s.modified = append(s.modified, m)
 		filing.Modified = append(filing.Modified, m)
 	}

@@ -30,6 +30,10 @@ func (b *savedBatch) add(row *Row) {
 	if run.Venue != 0 {
 		run.Mandates = b.mandates
 	}
+	if row.isRepo() {
+		b.addLegs(run)
+		return
+	}
 	b.runs = appendRun(b.runs, run)
 }
 

@@ -66,15 +66,26 @@ func (f *Filing) pass(row int, answer protocol.Answer) {
 	f.passedAnswers = append(f.passedAnswers, answer)
 }
 
+// differsLater begins an answer that names terms beyond the first eight, and their byte follows. No reason is so long.
+const differsLater = 0x7e
+
 func appendAnswer(a protocol.Answer, b []byte) []byte {
+	if later := byte(a.Differs >> 8); later != 0 {
+		b = append(b, differsLater, later)
+	}
 	return a.Match.Append(append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs)))
 }
 
 func readAnswer(r *wire.Reader) protocol.Answer {
+	var later protocol.TermSet
+	if ahead := *r; ahead.Byte() == differsLater {
+		later = protocol.TermSet(ahead.Byte()) << 8
+		*r = ahead
+	}
 	return protocol.Answer{
 		Reason:  protocol.Reason(r.Text()),
 		Cycle:   r.Uint(),
-		Differs: protocol.TermSet(r.Byte()),
+		Differs: later | protocol.TermSet(r.Byte()),
 		Match:   protocol.ReadMatch(r),
 	}
 }
@@ -138,15 +149,15 @@ func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) proto
 }
 
 func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
-	parts := trade.PartCount()
+	first, parts := struckBy(ref, trade)
 	if ref.Cycle < s.Open() {
 		s.usage.cancelled.add(trade.Buyer, trade.Seller, int64(parts))
 	}
 	s.freePlaces(trade, ref.Cycle)
 	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, s.Open()), s.open.last+1))
 	for part := range parts {
-		s.cancelled = append(s.cancelled, PartRef(ref, part))
-		filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
+		s.cancelled = append(s.cancelled, PartRef(first, part))
+		filing.Cancelled = append(filing.Cancelled, PartRef(first, part))
 	}
 }
 

@@ -68,8 +68,8 @@ func (s *Shard) retryOfSide(row *Row, signedIn uint32) (_ protocol.Answer, saved
 
 // retryOfRequest answers a request that was one of the two that cancelled a trade. One that was only kept has stopped counting.
 func (s *Shard) retryOfRequest(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
-	earlier := s.searchFor(row)
-	if !earlier.found || earlier.trade.cycle != row.Side.FirstCycle {
+	earlier, named := s.searchForRequested(row)
+	if !named {
 		return protocol.Answer{}, false
 	}
 	cancellation, cancelled := CancellationOf(s.records, s.refOf(&earlier.trade))

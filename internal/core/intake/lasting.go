@@ -16,6 +16,9 @@ func lastingKey(row *Row) []byte {
 
 // lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved.
 func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool) {
+	if row.isRepo() {
+		return forEver, true
+	}
 	if !row.Timing.Dated() {
 		return 0, false
 	}
@@ -62,7 +65,7 @@ func tradeOfSide(side *Row, m protocol.Match) *Row {
 
 // keepSideIfLasting copies a side that is being acknowledged, if its trade has a copy. Its sender has no other row to send again.
 func (s *Shard) keepSideIfLasting(key sideKey, side *Row, answer protocol.Answer) {
-	if answer.Reason != protocol.OK || !side.Timing.Dated() {
+	if answer.Reason != protocol.OK || !side.Timing.Dated() && !side.isRepo() {
 		return
 	}
 	if _, lasting := s.records.Get(lastingKey(tradeOfSide(side, answer.Match))); lasting {

@@ -336,18 +336,31 @@ func (s *Shard) requested(trade *savedTrade, from protocol.Party) bool {
 	return ok
 }
 
+// searchForRequested finds the trade, or the close of a repo, that a request to cancel is about, and says whether that is saved as the request names it.
+func (s *Shard) searchForRequested(row *Row) (earlier search, named bool) {
+	earlier = s.searchFor(row)
+	ofClose := row.Timing.Kind == protocol.RepoClose
+	named = earlier.found && earlier.trade.cycle == row.Side.FirstCycle && (!ofClose || earlier.trade.isRepo())
+	if named && ofClose {
+		earlier.trade.narrowToClose()
+	}
+	return earlier, named
+}
+
 // judgeRequest judges one party's request to cancel a trade.
 func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
-	earlier := s.searchFor(row)
+	earlier, named := s.searchForRequested(row)
 	switch {
 	case !earlier.found && s.Forgotten(row.TradeDate):
 		return refuseSide(protocol.Forgotten)
-	case !earlier.found, earlier.trade.cycle != row.Side.FirstCycle:
+	case !named:
 		return refuseSide(protocol.NotSaved)
 	}
 	switch answer, isNew := s.judgeCancellation(s.refOf(&earlier.trade), row, signedIn); {
 	case !isNew:
 		return sideRuling{answer: answer}
+	case row.Timing.Kind == protocol.RepoClose && (s.net.Suspended(row.Buyer) || s.net.Suspended(row.Seller)):
+		return refuseSide(protocol.MemberSuspended) // To give up a close is to give something away.
 	case s.requested(&earlier.trade, row.Side.From.Other()):
 		if s.overCancellationLimit(s.refOf(&earlier.trade), &earlier.trade.Row) {
 			return refuseSide(protocol.ObligationLimit)

@@ -98,29 +98,38 @@ func (s *Shard) needsPlace(t protocol.Timing) bool { return t.Dated() && s.net.H
 
 // takePlaces is called for each trade that is saved.
 func (s *Shard) takePlaces(trade *Row) {
-	if !s.needsPlace(trade.Timing) {
-		return
+	if trade.isRepo() {
+		s.takePlacesUntil(trade.Timing.Leg(1), trade)
 	}
-	p := &s.places
-	c := p.find(endingOf(trade.Timing))
-	if c == nil {
-		p.cohorts = append(p.cohorts, cohort{ending: endingOf(trade.Timing), since: s.Open()})
-		c = &p.cohorts[len(p.cohorts)-1]
+	if s.needsPlace(trade.Timing) {
+		s.takePlacesUntil(trade.Timing, trade)
 	}
-	c.until = max(c.until, s.net.LastDayOf(trade.Timing, s.net.Day(s.Open())))
-	p.count(c, trade.Venue, trade, trade.PartCount())
 }
 
-// freePlaces is called for each trade that is cancelled, with its first cycle.
+// placesOfEnding returns how many places a trade has in one cohort. Each leg of a repo has its own ending.
+func (r *Row) placesOfEnding() int { return max(1, int(r.Shape)) }
+
+func (s *Shard) takePlacesUntil(t protocol.Timing, trade *Row) {
+	p := &s.places
+	c := p.find(endingOf(t))
+	if c == nil {
+		p.cohorts = append(p.cohorts, cohort{ending: endingOf(t), since: s.Open()})
+		c = &p.cohorts[len(p.cohorts)-1]
+	}
+	c.until = max(c.until, s.net.LastDayOf(t, s.net.Day(s.Open())))
+	p.count(c, trade.Venue, trade, trade.placesOfEnding())
+}
+
+// freePlaces is called for each trade that is cancelled, with its first cycle. A close keeps its place unless it is cancelled itself.
 func (s *Shard) freePlaces(trade *Row, first uint64) {
 	if c := s.places.find(endingOf(trade.Timing)); c != nil && c.since <= first {
-		s.places.count(c, trade.Venue, trade, -trade.PartCount())
+		s.places.count(c, trade.Venue, trade, -trade.placesOfEnding())
 	}
 }
 
 // placesLeft returns how many more obligations of this timing a buyer and a seller may each have with the other, from a venue or from none.
 func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, seller protocol.Member) [2]int64 {
-	if !s.needsPlace(t) {
+	if !s.needsPlace(t) && t.Kind != protocol.Repo {
 		return [2]int64{math.MaxInt64, math.MaxInt64}
 	}
 	held, limit := s.places.held.get(venue), s.partOf(s.net.DatedLimit)

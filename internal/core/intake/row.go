@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -211,7 +212,7 @@ func (r *Row) check(net *protocol.Network, scratch *protocol.Obligation) (reason
 		r.spellSigned(net, scratch)
 		reason = net.CheckOneSided(scratch)
 	} else {
-		reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
+		reason = cmp.Or(net.CheckKind(r.Timing.Kind, r.Venue != 0), protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts()))
 	}
 	if reason != protocol.OK || r.Signatures == nil {
 		return reason

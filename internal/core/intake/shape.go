@@ -15,7 +15,7 @@ func PartRef(first Ref, index int) Ref {
 }
 
 // PartCount returns how many obligations the row's trade makes.
-func (r *Row) PartCount() int { return r.amounts().PartCount() }
+func (r *Row) PartCount() int { return protocol.PartCount(r.Timing.Kind, r.Shape) }
 
 // PartOf returns the place in the row's trade of its obligation with this index.
 func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(index) }
@@ -23,6 +23,9 @@ func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(inde
 // AppendParts appends the obligations that a checked row makes.
 func (r *Row) AppendParts(parts []netting.Obligation) []netting.Obligation {
 	whole := r.Whole()
+	if r.isRepo() {
+		return append(parts, whole, r.closingLeg())
+	}
 	if r.Shape == 0 {
 		return append(parts, whole)
 	}

@@ -15,7 +15,7 @@ func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
 	own := s.usage.byVenue[venue]
 	// The venues have a total of their own, for the same reason.
 	total := protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Plus(s.handedOn(s.usage.signed.all))
-	return min(s.venuePart(venue)*(1+s.catchUp.cyclesOf(venue))-own, total.Room(s.usage.bundled, own))
+	return min(s.venuePart(venue)*(1+s.catchUp.cyclesOf(venue))-own, total.Room(s.usage.bundled, own), s.queuePlacesLeft(venue))
 }
 
 // venuePart is rounded down, so that all shards together keep to the venue's limit. No shard may be closed to it for good.
@@ -25,13 +25,14 @@ func (s *Shard) venuePart(venue protocol.Venue) int64 {
 
 // overVenueLimit is overLimit for a trade of a bundle.
 func (s *Shard) overVenueLimit(row *Row) bool {
-	return s.usage.byVenue[row.Venue] > 0 && int64(row.PartCount()) > s.venueHeadroom(row.Venue)
+	parts := int64(row.PartCount())
+	return parts > s.queuePlacesLeft(row.Venue) || s.usage.byVenue[row.Venue] > 0 && parts > s.venueHeadroom(row.Venue)
 }
 
 // venueLimitReached is LimitReached for the venues.
 func (s *Shard) venueLimitReached() bool {
 	for i := range s.net.Venues {
-		if venue := protocol.Venue(i + 1); s.usage.byVenue[venue] > 0 && s.venueHeadroom(venue) < protocol.MaxParts {
+		if venue := protocol.Venue(i + 1); s.queuePlacesLeft(venue) < protocol.MaxParts || s.usage.byVenue[venue] > 0 && s.venueHeadroom(venue) < protocol.MaxParts {
 			return true
 		}
 	}
@@ -44,6 +45,8 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
 	case !bundled && s.keyReplaced(row, signedIn):
 		return protocol.KeyReplaced
+	case row.Timing.Kind != protocol.Sale && !s.net.SettlesEveryKind():
+		return protocol.NotYetInForce // Whoever checked it knew of a switch that this shard reaches only at its cut.
 	case barred != protocol.OK:
 		return barred
 	case row.Venue != 0 && s.net.VenueSuspended(row.Venue):
@@ -56,9 +59,11 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.FutureTradeDate
 	case s.tooLate(row):
 		return protocol.TooLate
+	case !s.net.FitsCalendar(&row.Timing, s.Open()):
+		return protocol.NotASettlementDay
 	case bundled && (s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit
-	case !bundled && (s.overLimit(row) || s.lacksPlaces(row) && !row.Cancel):
+	case !bundled && (s.overLimit(row) || s.lacksPlaces(row) && (!row.Cancel || row.isRepo())):
 		return protocol.ObligationLimit
 	}
 	return protocol.OK

@@ -16,6 +16,8 @@ type dismissal struct {
 	until uint32
 	// witnessed has the handovers that the replicas may sign, all for one epoch.
 	witnessed []protocol.Claim
+	// countersigned is the council's last handover that the replicas may countersign, or nil.
+	countersigned *protocol.Handover
 	// judged is the last block that had a decree. A forged one is costly to check, so a block has only one.
 	judged uint64
 }
@@ -32,6 +34,7 @@ func (l *Ledger) Dismissed(epoch uint32) bool {
 // JudgeDecree says why a decree would have no effect in a block of some epoch, and whether it has had its effect.
 func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ error) {
 	recovers := d.Transition != nil
+	_, ending := l.Countersigns(epoch)
 	switch witnessed := l.dismissal.witnessed; {
 	case recovers && slices.Contains(witnessed, d.Claim()):
 		return true, nil
@@ -44,6 +47,8 @@ func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ err
 	case l.replaying():
 		return false, errors.New("the ledger's own recovery is not finished")
 	case !recovers:
+	case ending:
+		return false, errors.New("the ledger has countersigned a handover that ends this epoch: plan again")
 	case !l.Dismissed(epoch):
 		return false, errors.New("the council has not been dismissed")
 	case d.Transition.Recovery.Taken[l.group] != l.taken:
@@ -54,10 +59,14 @@ func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ err
 	return false, nil
 }
 
-// takeRecovering takes a replay or a decree.
+// takeRecovering takes a replay, an offer or a decree.
 func (l *Ledger) takeRecovering(e machine.Entry) {
 	if p, ok := machine.ReplayIn(e); ok {
 		l.beginReplay(e, p)
+		return
+	}
+	if h, ok := machine.OfferIn(e); ok {
+		l.takeOffer(e, h)
 		return
 	}
 	s := &l.dismissal
@@ -83,12 +92,21 @@ func (l *Ledger) takeRecovering(e machine.Entry) {
 }
 
 func (s *dismissal) append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(b, s.until), s.witnessed, protocol.Claim.Append)
+	b = wire.AppendList(wire.AppendUint(b, s.until), s.witnessed, protocol.Claim.Append)
+	b = wire.AppendBool(b, s.countersigned != nil)
+	if s.countersigned != nil {
+		b = s.countersigned.Append(b)
+	}
+	return b
 }
 
 func readDismissal(r *wire.Reader) dismissal {
-	return dismissal{
+	s := dismissal{
 		until:     r.Uint32(),
 		witnessed: wire.List(r, len(protocol.Hash{}), protocol.ReadClaim),
 	}
+	if r.Bool() {
+		s.countersigned = new(protocol.ReadHandover(r))
+	}
+	return s
 }

@@ -104,7 +104,7 @@ func TestHandoversProveThemselvesAcrossAChangeOfIssuer(t *testing.T) {
 
 	// A corrupt council leaves out the change, so that the retired key's consent would count.
 	stale := protocol.Transition{Change: w.Successor(protocol.ReserveLedger.Node(2)), Previous: w.Net.Roster().HandoverRoot()}
-	if w.Net.CheckHandover(protocol.Handover{Attestation: w.Attest(stale.Claim(3)), Transition: stale}) == nil {
+	if w.Net.CheckHandover(w.Countersign(w.Offer(stale))) == nil {
 		t.Error("a retired issuer's key has seated a replica")
 	}
 }

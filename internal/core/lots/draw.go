@@ -47,16 +47,16 @@ type cohort struct {
 type draw struct {
 	records machine.Records
 	book    Book
-	day     protocol.Date
+	now     protocol.Moment
 	cohorts []cohort
 	// deferred has the obligations that wait for a later turn.
 	deferred pageSets
 }
 
-// Draw fills a cycle's book with all that is due on its day, or with as much as there is room for. It returns what stays
+// Draw fills a cycle's book with all that is due at its cut-off, or with as much as there is room for. It returns what stays
 // in lots, and how many of those are due. Its memory goes by what the cycle tries, and one bit for each other that is due.
-func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room Room, book Book) (rest Set, deferred int) {
-	d := draw{records: records, book: book, day: day}
+func (s Set) Draw(records machine.Records, cycle uint64, now protocol.Moment, room Room, book Book) (rest Set, deferred int) {
+	d := draw{records: records, book: book, now: now}
 	fallen := d.gather(s)
 	before := s.turns
 	s.turns = turns{}
@@ -103,7 +103,7 @@ func (d *draw) gather(s Set) (fallen int) {
 		d.cohorts = append(d.cohorts, c)
 	}
 	for i, g := range s.groups {
-		if g.firstDue > d.day {
+		if g.firstDue > d.now.Day {
 			continue
 		}
 		for next < len(refs) && refs[next].Cycle < g.cycle {
@@ -111,7 +111,7 @@ func (d *draw) gather(s Set) (fallen int) {
 		}
 		add(cohort{cycle: g.cycle, group: g, index: i})
 		for _, l := range g.unpack() {
-			if l.due <= d.day {
+			if !l.dueAfter(d.now) {
 				fallen += int(l.count)
 			}
 		}
@@ -140,7 +140,7 @@ func (d *draw) measure(c *cohort) {
 		}
 	}
 	for _, l := range c.group.unpack() {
-		if l.due > d.day {
+		if l.dueAfter(d.now) {
 			continue
 		}
 		deferred := d.deferred.on(l.page)
@@ -173,7 +173,7 @@ func (d *draw) take(c *cohort) []lot {
 	parallel.Stretches(len(lots), lotsPerCore, func(start, end int) {
 		for i := start; i < end; i++ {
 			l := &lots[i]
-			if l.due > d.day {
+			if l.dueAfter(d.now) {
 				continue
 			}
 			deferred := d.deferred.on(l.page)

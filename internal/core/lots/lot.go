@@ -35,9 +35,21 @@ type Row struct {
 	// Due and Last are the first and the last day that try it. Due is zero if it has no settlement date.
 	Due, Last        protocol.Date
 	Venue            protocol.Venue
-	MayHold          bool
+	Form             Form
 	HeldBy, UrgentBy protocol.Party
+	// Time is when on its first day a repo's close falls due.
+	Time protocol.TimeOfDay
 }
+
+// A Form is what an obligation's terms say of it, beside its amounts and its dates. It adds up some bits.
+type Form uint8
+
+// The bits have the places that they have among the flags of a row.
+const (
+	MayHold Form = 1
+	Opens   Form = 1 << 5 // a repo
+	Closes  Form = 1 << 6
+)
 
 // Told is what an obligation's last exception said. It is zero if that said that it waits for its date.
 type Told struct {
@@ -51,6 +63,7 @@ type lot struct {
 	page    intake.Ref
 	due     protocol.Date
 	count   uint16 // without those that have left
+	time    protocol.TimeOfDay
 	written uint64 // the cycle whose commit puts its record
 	marks   marks
 	data    []byte // only until that commit
@@ -58,25 +71,29 @@ type lot struct {
 
 // The flags of a row in a lot.
 const (
-	flagMayHold = 1 << iota
+	_ = 1 << iota // MayHold
 	flagFailed
 	flagAnyShort
 	flagBits = iota
 )
 
 func (l *lot) key() []byte {
-	return wire.AppendUint(l.page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), Key), l.written)), l.due)
+	return wire.AppendUint(l.page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), Key), l.written)), uint64(l.when()))
+}
+
+// when returns the lot's date and time as one number, which is just the date if the time is midnight.
+func (l *lot) when() int64 { return int64(l.time)<<32 | int64(l.due) }
+
+func (l *lot) dueAfter(now protocol.Moment) bool {
+	return protocol.Moment{Day: l.due, Time: l.time}.After(now)
 }
 
 func compareLots(a, b lot) int {
-	return cmp.Or(a.page.Compare(b.page), cmp.Compare(a.due, b.due), cmp.Compare(a.written, b.written))
+	return cmp.Or(a.page.Compare(b.page), cmp.Compare(a.when(), b.when()), cmp.Compare(a.written, b.written))
 }
 
 func (l *lot) add(r *Row) {
-	flags := byte(r.Told.HeldBy) << flagBits
-	if r.MayHold {
-		flags |= flagMayHold
-	}
+	flags := byte(r.Told.HeldBy)<<flagBits | byte(r.Form)
 	if r.Told.Failed {
 		flags |= flagFailed
 	}
@@ -111,7 +128,7 @@ func (l *lot) read(records machine.Records) []byte {
 func (l *lot) rows(data []byte) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		table := l.marks.table()
-		row := Row{Ref: l.page, Due: l.due}
+		row := Row{Ref: l.page, Due: l.due, Time: l.time}
 		for r := wire.NewReader(data); r.Len() > 0; {
 			offset := uint32(r.UpTo(protocol.PagePositions - 1))
 			row.Ref.Index = l.page.Index + offset
@@ -119,8 +136,8 @@ func (l *lot) rows(data []byte) iter.Seq[*Row] {
 			row.Venue = protocol.Venue(r.UpTo(protocol.MaxVenues))
 			row.Last = l.due + protocol.Date(r.Uint32())
 			flags := r.Byte()
-			row.MayHold = flags&flagMayHold != 0
-			row.Told = Told{Failed: flags&flagFailed != 0, AnyShort: flags&flagAnyShort != 0, HeldBy: protocol.Party(flags >> flagBits)}
+			row.Form = Form(flags) & (MayHold | Opens | Closes)
+			row.Told = Told{Failed: flags&flagFailed != 0, AnyShort: flags&flagAnyShort != 0, HeldBy: protocol.Party(flags>>flagBits) & protocol.BothParties}
 			if row.Told.Failed {
 				row.Told.Short = protocol.Account(r.Uint())
 			}
@@ -135,7 +152,7 @@ func (l *lot) rows(data []byte) iter.Seq[*Row] {
 
 // rewritten returns the lot as a cycle writes it anew, without those that have left it.
 func (l *lot) rewritten(data []byte, cycle uint64) lot {
-	anew := lot{page: l.page, due: l.due, written: cycle, data: make([]byte, 0, len(data))}
+	anew := lot{page: l.page, due: l.due, time: l.time, written: cycle, data: make([]byte, 0, len(data))}
 	for r := range l.rows(data) {
 		anew.add(r)
 	}
@@ -169,12 +186,12 @@ type Writer struct {
 func (w *Writer) Add(r *Row) {
 	page := r.Ref.Page()
 	for i := len(w.lots) - 1; i >= 0 && w.lots[i].page == page; i-- {
-		if w.lots[i].due == r.Due {
+		if w.lots[i].due == r.Due && w.lots[i].time == r.Time {
 			w.lots[i].add(r)
 			return
 		}
 	}
-	l := lot{page: page, due: r.Due, written: w.Cycle}
+	l := lot{page: page, due: r.Due, time: r.Time, written: w.Cycle}
 	l.add(r)
 	w.lots = append(w.lots, l)
 }

@@ -51,14 +51,14 @@ func flagIf(set bool, flag uint64) uint64 {
 }
 
 func (l *lot) appendAfter(b []byte, before *lot) []byte {
-	flags := flagIf(l.page != before.page, otherPage) | flagIf(l.due != before.due+1, otherDue) |
+	flags := flagIf(l.page != before.page, otherPage) | flagIf(l.when() != before.when()+1, otherDue) |
 		flagIf(l.written != before.written, otherWritten) | flagIf(len(l.marks) > 0, hasMarks)
 	b = wire.AppendUint(b, uint64(l.count)<<nameFlagBits|flags)
 	if flags&otherPage != 0 {
 		b = wire.AppendInt(wire.AppendUint(b, l.page.Shard), (int64(l.page.Index)-int64(before.page.Index))/protocol.PagePositions)
 	}
 	if flags&otherDue != 0 {
-		b = wire.AppendInt(b, int64(l.due)-int64(before.due))
+		b = wire.AppendInt(b, l.when()-before.when())
 	}
 	if flags&otherWritten != 0 {
 		b = wire.AppendInt(b, int64(l.written-before.written))
@@ -79,7 +79,9 @@ func (l *lot) readAfter(r *wire.Reader) {
 		l.page.Index += uint32(r.Int() * protocol.PagePositions)
 	}
 	if head&otherDue != 0 {
-		l.due += protocol.Date(r.Int())
+		when := l.when() + r.Int()
+		l.due = protocol.Date(when)
+		l.time = protocol.TimeOfDay(when >> 32)
 	} else {
 		l.due++
 	}

@@ -160,6 +160,29 @@ func (s Set) Modify(records machine.Records, modifications []intake.Modification
 	})
 }
 
+// Among returns those of some sorted obligations that are in a lot.
+func (s Set) Among(records machine.Records, refs []intake.Ref) (found []intake.Ref) {
+	itself := func(ref intake.Ref) intake.Ref { return ref }
+	for _, g := range s.groups {
+		if len(ofCycle(refs, itself, g.cycle)) == 0 {
+			continue
+		}
+		for _, l := range g.unpack() {
+			wanted := onPage(refs, itself, l.page)
+			if len(wanted) == 0 {
+				continue
+			}
+			for r := range l.rows(l.read(records)) {
+				if _, ok := slices.BinarySearchFunc(wanted, r.Ref, intake.Ref.Compare); ok {
+					found = append(found, r.Ref)
+				}
+			}
+		}
+	}
+	slices.SortFunc(found, intake.Ref.Compare)
+	return found
+}
+
 // A Record is what a commit must put in the council's records.
 type Record struct{ Key, Value []byte }
 

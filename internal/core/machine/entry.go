@@ -119,7 +119,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.Draft, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted:
+	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.Draft, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted, protocol.Queued:
 		return g == protocol.Council
 	}
 	return false
@@ -213,7 +213,10 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 		e, _ := ParseEntry(data)
 		return genuineBallot(net, epoch, e)
 	}
-	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster || a.Claim.Kind == protocol.Recovering {
+	if a.Claim.Kind == protocol.Recovering {
+		return !earlyOffer(data, epoch)
+	}
+	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
 		return true
 	}
 	holds := func(a protocol.Attestation) bool {

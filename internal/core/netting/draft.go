@@ -247,6 +247,7 @@ func (d *draft) widen(short []shortAccount) {
 func (d *draft) finish() {
 	d.searched = true
 	d.exchangeWhereChanged()
+	d.desks.free = nil
 	d.fitted = d.length
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/protocol"
 )
 
@@ -17,7 +16,7 @@ const (
 	exchangeShare    = 32
 	exchangeSpare    = 1 << 18
 	maxExchangeSteps = 1 << 27
-	// In version 2 an account has pricedOwnShare of its own instead. Honest dealers need it, but in a book of tens of millions it would take minutes.
+	// In version 2 an account has pricedOwnShare of its own instead. Honest dealers need it.
 	pricedOwnShare = 128
 	// maxDebits is how many of an account's newest debits one round looks at.
 	maxDebits = 1 << 22
@@ -82,27 +81,10 @@ func (r *waitingRoom) exchange() {
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
 	limit = r.steps + min(exchangeShare*int64(r.size)+exchangeSpare, maxExchangeSteps)
-	if r.Priced && r.length <= r.limits.Contested {
+	if r.Priced {
 		return limit, pricedOwnShare
 	}
 	return limit, min(exchangeShare, maxExchangeSteps/int64(max(1, r.size)))
-}
-
-// examineAll shares some queues among the cores.
-func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index uint32)) []finding {
-	length := min(examinerQueues, 1+len(queues)/examinerQueues) // The last rounds have few accounts, and those are busy.
-	findings := make([]finding, (len(queues)+length-1)/length)
-	parallel.GuardedEach(len(findings), func(part int) {
-		x := examiner{waitingRoom: r}
-		for _, index := range queues[part*length : min(len(queues), (part+1)*length)] {
-			visit(&x, index)
-		}
-		findings[part] = x.finding
-	})
-	for _, found := range findings {
-		r.steps += found.work
-	}
-	return findings
 }
 
 // nameTheUnfair takes the findings of some accounts' last turn.
@@ -181,17 +163,13 @@ func (f *finding) cost() int64 { return f.work + (4+maxWaits)*int64(len(f.pairs)
 type examiner struct {
 	*waitingRoom
 	finding
-	account       uint32
-	side          int
-	waiting, kept []debit // newest first
-	newer         int     // how many of the kept are newer than one that waits
-	places        []place
-	positions     []uint32
-	outlooks      []outlook
-	sieve         bitmap
-	recent        []uint32 // by a hash of its account: an obstacle's index, plus one
-	share         int
-	looked        int // at how many debits
+	desk
+	account uint32
+	side    int
+	newer   int      // how many of the kept are newer than one that waits
+	recent  []uint32 // by a hash of its account: an obstacle's index, plus one
+	share   int
+	looked  int // at how many debits
 }
 
 type debit struct {
@@ -257,6 +235,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	} else {
 		x.gather(q.oldest)
 	}
+	q.looked = uint32(x.looked)
 	if len(x.waiting) == 0 {
 		return false
 	}
@@ -362,11 +341,15 @@ func (x *examiner) listPlaces(waiting []debit, k kinship, sameAmount bool) {
 	x.sieve = append(x.sieve[:0], make(bitmap, 1<<width/64)...)
 	x.places = x.places[:0]
 	// Both lists are read from the oldest, so the sieve has only debits that are older than the one at hand.
-	unsifted := len(waiting)
+	unsifted, least := len(waiting), int64(0)
+	if x.leaps() {
+		least = math.MaxInt64
+	}
 	for i := len(x.kept) - 1; i >= 0; i-- {
 		d := &x.kept[i]
 		for ; unsifted > 0 && waiting[unsifted-1].position < d.position; unsifted-- {
-			if w := &waiting[unsifted-1]; !w.paired {
+			if w := &waiting[unsifted-1]; !w.paired && (!x.leaps() || x.mayEnter(&w.Obligation, k)) {
+				least = min(least, amountOf(&w.Obligation, x.side)-x.standings[x.account].level.Capped())
 				var below, above int64
 				if banded {
 					below = x.standings[w.Buyer].level.Capped()
@@ -377,7 +360,7 @@ func (x *examiner) listPlaces(waiting []debit, k kinship, sameAmount bool) {
 				x.sieve.add(hash(&w.Obligation, above))
 			}
 		}
-		if !d.paired && x.sieve.has(hash(&d.Obligation, 0)) && x.mayYield(&d.Obligation, k) {
+		if !d.paired && amountOf(&d.Obligation, x.side) >= least && x.sieve.has(hash(&d.Obligation, 0)) && x.mayYield(&d.Obligation, k) {
 			x.places = append(x.places, place{amount: amountOf(&d.Obligation, x.side), key: k.key(&d.Obligation), kept: uint32(i)})
 			if x.side == delivery && x.leaps() {
 				x.places[len(x.places)-1].second = d.Cash / x.bandWidth(&d.Obligation, k)

@@ -49,6 +49,8 @@ type Request struct {
 	WithoutSearch bool
 	// Priced chooses as version 2 of the protocol does. That is quicker on a contested book, and counts age as well as value.
 	Priced bool
+	// Pressing is how many of the carried obligations, from the oldest, have at most one more try after this. Only version 2 goes by it.
+	Pressing int
 	// FromDraft repairs the tally's draft, if it has one. The funds must then be the same at each call.
 	FromDraft bool
 }

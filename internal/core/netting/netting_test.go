@@ -174,6 +174,12 @@ func (m market) checkFairToOthers(t failer, book Book, fit Fit) {
 		if s.Index < m.carried {
 			rivals = slices.Concat(debits[class{account: p[payment].Account}], debits[class{account: p[delivery].Account}])
 		}
+		if older.Quantity == 0 { // It is no debit of the seller's account.
+			rivals = nil
+			if s.Index < m.carried {
+				rivals = debits[class{account: p[payment].Account}]
+			}
+		}
 		for _, i := range rivals {
 			if i < s.Index {
 				continue

@@ -9,8 +9,8 @@ import (
 // Where cash is scarce, most of a dealer's places are of no use to a claimant, and version 1 looks at each of them in vain.
 // Version 2 tells the kinships further apart, so that within each it can leap over the places that the levels forbid.
 
-// leaps reports whether the examiner goes by this file.
-func (x *examiner) leaps() bool { return x.Priced || x.touched != nil }
+// leaps reports whether examiners go by this file.
+func (f *fitting) leaps() bool { return f.Priced || f.touched != nil }
 
 // bandWidth is how far the cash of two deliveries can differ, and leave their exchange possible. It is at least one.
 func (x *examiner) bandWidth(o *Obligation, k kinship) int64 {

@@ -38,6 +38,7 @@ type waitingRoom struct {
 	waitsLeft []int64 // by member
 	// changed lists the queues whose accounts may now have a debit that should take another's place.
 	changed []uint32
+	desks   desks
 }
 
 // A queue has the obligations that wait at one account. Most accounts are never credited
@@ -54,7 +55,9 @@ type queue struct {
 	// oldest is the position of the oldest debit that has waited here.
 	oldest uint32
 	// inVain counts the waiters of members who have spent their share that were popped since the heap was last weeded.
-	inVain   uint32
+	inVain uint32
+	// looked is at how many debits the account was last examined.
+	looked   uint32
 	changed  bool
 	credited bool
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
 )
 
@@ -129,13 +130,15 @@ func (x *examiner) gatherRegistered(q *queue) {
 	x.waiting = x.waiting[:0]
 	x.kept = x.kept[:0]
 	x.newer = 0
-	var packed [overlap]row
-	for positions := range slices.Chunk(x.positions, overlap) {
+	for positions := range slices.Chunk(x.positions, 32*heavyDebits) {
+		x.packed = slices.Grow(x.packed[:0], len(positions))[:len(positions)]
+		parallel.GuardedStretches(len(positions), heavyDebits, func(start, end int) {
+			for i := start; i < end; i++ {
+				x.packed[i] = *x.at(positions[i])
+			}
+		})
 		for i, position := range positions {
-			packed[i] = *x.at(position)
-		}
-		for i, position := range positions {
-			x.list(position, &packed[i])
+			x.list(position, &x.packed[i])
 		}
 	}
 	x.kept = x.kept[:x.newer]

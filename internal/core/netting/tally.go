@@ -29,6 +29,7 @@ type Tally struct {
 	length  int
 	carried int
 	opened  bool
+	free    []uint32 // the positions of the deliveries without cash
 
 	// While the book is small, these have the lists that Add was given, and the first position in each.
 	lists  [][]Obligation
@@ -69,6 +70,7 @@ func (t *Tally) Add(obligations []Obligation) {
 	if len(obligations) == 0 {
 		return
 	}
+	t.noteFree(obligations)
 	t.lists = append(t.lists, obligations)
 	t.starts = append(t.starts, t.length)
 	t.length += len(obligations)
@@ -86,7 +88,7 @@ func (t *Tally) Add(obligations []Obligation) {
 
 // enter stores an obligation of a large book, and posts its payment.
 func (t *Tally) enter(o *Obligation) {
-	if o.Quantity < 1 || o.Cash < 1 || o.Buyer == o.Seller || o.Security == protocol.Cash {
+	if !o.Valid() {
 		panic(fmt.Sprintf("netting: an obligation is invalid: %+v", *o))
 	}
 	if missing := int(o.Security) + 1 - len(t.assets); missing > 0 {

@@ -19,12 +19,12 @@ var (
 	eachCycle = flag.Bool("cycles", false, "have BenchmarkSteadyState print every cycle")
 )
 
-func version1(book netting.Book, funds netting.Funds) netting.Fit {
-	return book.Fit(netting.Request{Funds: funds})
-}
+func version1(book netting.Book, request netting.Request) netting.Fit { return book.Fit(request) }
 
-func version2(book netting.Book, funds netting.Funds) netting.Fit {
-	return book.Fit(netting.Request{Funds: funds, Priced: true, FromDraft: true})
+func version2(book netting.Book, request netting.Request) netting.Fit {
+	request.Priced = true
+	request.FromDraft = true
+	return book.Fit(request)
 }
 
 var clearers = map[string]Clearer{"v1": version1, "v2": version2, "drafts": version2, "greedy": Greedy}
@@ -36,12 +36,19 @@ type size struct {
 
 // markets returns a maker of each market of one size, by name.
 func (s size) markets(seed uint64) map[string]func() (Market, error) {
-	markets := map[string]func() (Market, error){"short": func() (Market, error) {
+	short := func() Market {
 		stream, fund := Short(s.rows, s.members, s.securities)
-		return Refunded(stream, fund, seed), nil
-	}}
+		return Refunded(stream, fund, seed)
+	}
+	markets := map[string]func() (Market, error){
+		"short":        func() (Market, error) { return short(), nil },
+		"late-short":   func() (Market, error) { return withdrawnLate(short()), nil },
+		"late-hostile": func() (Market, error) { return s.attackedLate(short()), nil },
+	}
 	for name, f := range Fundings {
-		markets[name] = func() (Market, error) { return Refunded(Uneven(s.rows, s.members, s.securities), f.Funds, seed), nil }
+		uneven := func() Market { return Refunded(Uneven(s.rows, s.members, s.securities), f.Funds, seed) }
+		markets[name] = func() (Market, error) { return uneven(), nil }
+		markets["late-"+name] = func() (Market, error) { return withdrawnLate(uneven()), nil }
 	}
 	markets["broker"] = func() (Market, error) {
 		stream := Brokered(Uneven(s.rows, s.members, s.securities), protocol.Member(s.members))
@@ -115,6 +122,7 @@ func compare(b *testing.B, open func() (Market, error), cycles int) {
 			b.ReportMetric(season[0].Took.Seconds()*1000, "ms-first")
 			b.ReportMetric(sum.Worst.Seconds()*1000, "ms-worst")
 			b.ReportMetric(sum.Drafting.Seconds()*1000, "ms-drafting")
+			b.ReportMetric(float64(season[cycles-1].Live)/1e9, "GB-live")
 			b.ReportMetric(100-sum.First, "%late")
 			b.ReportMetric(100-sum.End, "%lost")
 			b.ReportMetric(float64(sum.Rejected), "rejected")

@@ -7,7 +7,8 @@ import (
 
 // Greedy is the yardstick for netting. It drops each short account's newest debits until nobody is short, and then puts
 // back whatever fits, oldest first. It shares no code with netting, and its fit has only the legs and the exclusions.
-func Greedy(book netting.Book, funds netting.Funds) (fit netting.Fit) {
+func Greedy(book netting.Book, request netting.Request) (fit netting.Fit) {
+	funds := request.Funds
 	g := greedy{funds: funds, byName: map[protocol.Account]*holding{}}
 	for o := range book.Tried() {
 		t := trade{position: o.Position, moves: [2]move{

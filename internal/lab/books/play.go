@@ -3,6 +3,7 @@ package books
 import (
 	"runtime"
 	"slices"
+	"sort"
 	"time"
 
 	"korvane.example/korvane/internal/core/netting"
@@ -14,7 +15,7 @@ import (
 const carryCycles = 3
 
 // A Clearer chooses what a cycle leaves out.
-type Clearer func(netting.Book, netting.Funds) netting.Fit
+type Clearer func(netting.Book, netting.Request) netting.Fit
 
 // A Cycle says how one cycle went. Values are in cents.
 type Cycle struct {
@@ -25,13 +26,15 @@ type Cycle struct {
 	Rejected, Spenders             int
 	NewValue, NewLost              float64
 	Lost, LeastLost, RejectedValue float64
+	// Live is the bytes that the process holds at the cut-off.
+	Live uint64
 }
 
 // A Season is the cycles that a market was played for.
 type Season []Cycle
 
 // Play nets some cycles of a market, and carries what each leaves out into the next.
-// If there is a timetable, a large book is drafted by that, with the funds of its cut-off.
+// If there is a timetable, a large book is drafted by that.
 func Play(market Market, cycles int, clearer Clearer, drafts *timetable.Timetable) (season Season) {
 	var carried []netting.Obligation
 	var tries []int
@@ -41,12 +44,15 @@ func Play(market Market, cycles int, clearer Clearer, drafts *timetable.Timetabl
 		tally := netting.NewTally(netting.DefaultLimits(), carried)
 		drafting, overrun := stream.draft(tally, funds, drafts)
 		runtime.GC() // The market's garbage is not the clearer's to collect.
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
 		began := time.Now().Add(-overrun)
 		book := tally.Open(nil)
-		fit := clearer(book, funds)
+		pressing := sort.Search(len(tries), func(i int) bool { return tries[i] < carryCycles-1 })
+		fit := clearer(book, netting.Request{Funds: funds, Pressing: pressing})
 		c := Cycle{
 			Took: time.Since(began), Drafting: drafting, Carried: len(carried), Excluded: len(fit.Excluded), Spenders: len(fit.Spenders),
-			NewValue: float64(book.Value().Capped()), LeastLost: float64(fit.LeastLost.Capped()),
+			Live: memory.HeapAlloc, NewValue: float64(book.Value().Capped()), LeastLost: float64(fit.LeastLost.Capped()),
 		}
 		for _, o := range carried {
 			c.NewValue -= float64(o.Cash)
@@ -69,6 +75,9 @@ const (
 // draft gives a tally all the obligations, and has drafts made when an authority would.
 // It returns how long those took, and how long after the cut-off the last would have ended.
 func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetable.Timetable) (total, overrun time.Duration) {
+	if s.earlyFunds != nil {
+		funds = s.earlyFunds
+	}
 	added, left := 0, cycleLength
 	for made := 0; times != nil && made < protocol.MaxDrafts; made++ {
 		opens, closes := times.Window(made, cycleLength, balanceCheck)

@@ -21,6 +21,8 @@ type Stream struct {
 	Batch func(number int) []netting.Obligation
 	// arrived, unless it is nil, says how many obligations have come when so much time is left until the cut-off.
 	arrived func(left time.Duration) int
+	// earlyFunds, unless it is nil, is what the drafts find instead of the funds of the cut-off.
+	earlyFunds netting.Funds
 }
 
 // cycleLength is how long every cycle is taken to last.

@@ -60,7 +60,7 @@ var planted = []bug{
 		{"../../core/intake/shard.go", "s.cancelled, s.modified = changesIn(s.records, s.index, open)", "s.cancelled = nil; _, s.modified = changesIn(s.records, s.index, open)"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
-		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(ref, part))", "if ref.Cycle == s.Open() { s.cancelled = append(s.cancelled, PartRef(ref, part)) }"},
+		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(first, part))", "if ref.Cycle == s.Open() { s.cancelled = append(s.cancelled, PartRef(first, part)) }"},
 	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},

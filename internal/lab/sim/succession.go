@@ -44,7 +44,7 @@ func (n *node) handOver() {
 // the fault budget allows.
 func (w *world) learn(e machine.Entry) {
 	h, ok := machine.ParseHandover(e.Encode())
-	if !ok || h.Attestation.Epoch != w.Net.Epoch() || w.Net.Learn(h) != nil {
+	if !ok || h.Attestation.Epoch != w.Net.Epoch() || w.Net.Learn(w.Countersign(h)) != nil {
 		return
 	}
 	w.note("handover", h.Change.Node)

@@ -300,7 +300,7 @@ func (w *Workload) Wrong(t *Trade) string {
 		return "unknown ISIN"
 	case t.Buyer == t.Seller:
 		return "buyer equal to seller"
-	case t.Quantity < 1 || t.Cash < 1:
+	case min(t.Quantity, t.Cash) < 0, max(t.Quantity, t.Cash) == 0, min(t.Quantity, t.Cash) == 0 && !w.OtherRules:
 		return "amount out of range"
 	case len(id) < 1 || len(id) > 64 || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl):
 		return "bad trade id"

@@ -24,6 +24,8 @@ const (
 	auditLogMessage = 1 << 20
 	// auditLogPatience is how long a call waits for any one thing that is archived. It is long, since an export that fails begins again.
 	auditLogPatience = time.Minute
+	// basesAtOnce is how many bases a process sends at a time.
+	basesAtOnce = 4
 )
 
 // An Audited is the follower of a state machine.
@@ -31,6 +33,8 @@ type Audited interface {
 	AuditLog() *auditlog.Log
 	History() machine.Records
 	AwaitRecorded(context.Context) error
+	Base(ctx context.Context, cycle, height uint64) (_ auditlog.Base, found bool, _ error)
+	BaseCheckpoint(cycle uint64) (auditlog.Name, []byte, error)
 }
 
 // AuditLogs returns the follower of a shard, or for nil the node's main one. It returns nil if there is none.
@@ -38,13 +42,15 @@ type AuditLogs func(shard *uint32) Audited
 
 // History serves a node's audit logs to those who run its group.
 func History(s *Scheduler, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
-	return &history{node: s.node, auditLogs: auditLogs, queue: s.Queue(AuditLogCalls)}
+	return &history{node: s.node, auditLogs: auditLogs, queue: s.Queue(AuditLogCalls), sendingBases: make(chan struct{}, basesAtOnce)}
 }
 
 type history struct {
 	node      *replica.Node
 	auditLogs AuditLogs
 	queue     *Queue
+
+	sendingBases chan struct{}
 }
 
 func (h *history) enter(ctx context.Context, authToken *pb.Pass, shard *uint32) (t Audited, leave func(), err error) {
@@ -67,6 +73,9 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 	defer leave()
 	lagging, cancel := context.WithTimeout(ctx, auditLogTimeout)
 	defer cancel()
+	if request.BaseCycle != nil {
+		return h.signBase(lagging, t, request)
+	}
 	// The length of a shard's audit log, or a ledger's, must explain all that this node has signed. An authority may have netted
 	// a cycle with its peers' terms, before its own shard had the cut. The council's own audit log is sound at any length.
 	if explains := request.Shard != nil || h.node.Group.IsLedger(); explains && request.Frames == nil && t.AwaitRecorded(lagging) != nil {
@@ -102,7 +111,13 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 	blob := func(hash protocol.Hash) ([]byte, error) {
 		return h.node.Fetcher.RecallBlob(ctx, auditLogPatience, hash)
 	}
-	away := replica.Recall(ctx, auditLogPatience, t.History(), func(records machine.Records) { err = t.AuditLog().In(records).Copy(w, request.Frames, blob) })
+	away := replica.Recall(ctx, auditLogPatience, t.History(), func(records machine.Records) {
+		if request.BaseCycle != 0 {
+			err = h.copyBase(ctx, w, t, request.BaseCycle, blob)
+		} else {
+			err = t.AuditLog().In(records).CopyAfter(w, request.After, request.Frames, blob)
+		}
+	})
 	if away != nil || errors.Is(err, replica.ErrArchiveAway) {
 		return api.ArchiveAway()
 	}

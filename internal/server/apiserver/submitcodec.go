@@ -132,6 +132,14 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.Urgent = value != 0
 	case 25:
 		row.FirstCycle = value
+	case 27:
+		row.CloseTime = uint32(value)
+	case 28:
+		row.CloseDate = uint32(value)
+	case 29:
+		row.CloseLastDay = uint32(value)
+	case 30:
+		row.CloseCash = value
 	default:
 		return false
 	}
@@ -147,6 +155,8 @@ func (d rowDecoder) setBytes(row *pb.Obligation, field protowire.Number, from, t
 		row.Seller = text
 	case 4:
 		row.TradeId = text
+	case 26:
+		row.Kind = text
 	case 5:
 		row.Isin = text
 	case 12:

@@ -34,8 +34,8 @@ const (
 
 // A clock is the only way in which time enters the council. It says that a cycle's balance check, its
 // cut-off or a deadline has come, and keeps saying so until the log has it. That takes five clocks, so
-// two that are wrong can neither hurry nor delay it. An amendment's seal, and the retention cut-off of
-// trade dates, are said in the same way.
+// two that are wrong can neither hurry nor delay it. An amendment's seal, a count of the queues, and the retention cut-off of
+// trade dates are said in the same way.
 //
 // A vote for a balance check, a cut or a retention cut-off counts only in the vote round that it names. A node's
 // time does not jump while it runs, so a wrong clock comes right only by a restart. The node then asks at once
@@ -57,6 +57,8 @@ type clock struct {
 	allowedRetentionCutoff protocol.Date
 	configVersions         uint32         // how many amendments have their seals
 	unsealed               protocol.Claim // of the next, or zero
+	queueCount             protocol.Claim
+	queuesCounted          uint64 // the cycle of the last such count that the log has
 
 	round      uint64
 	roundBegan time.Time
@@ -122,6 +124,11 @@ func (c *clock) observe(state *council.Council) {
 	c.retentionCutoff, c.dueRetentionCutoff = state.RetentionCutoff()
 	c.retentionCutoffVote = state.Governance().ClockVote(protocol.RetentionCutoff, 0)
 	c.unsealed, _ = state.Unsealed()
+	said := c.queueCount.Number
+	c.queueCount, c.queuesCounted = state.QueueCount()
+	if c.queueCount.Number > said {
+		signal(c.wake)
+	}
 	c.configVersions = uint32(len(state.Seals()))
 	if balanceChecked > c.balanceChecked && c.node.Ready() {
 		c.asked = time.Now()
@@ -144,7 +151,7 @@ func (c *clock) observe(state *council.Council) {
 	}
 }
 
-// spent reports whether a balance check, a cut, a retention cut-off, a renewal, a seal or a deadline would change nothing now.
+// spent reports whether a balance check, a cut, a retention cut-off, a renewal, a seal, a count or a deadline would change nothing now.
 func (c *clock) spent(s protocol.Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -162,6 +169,8 @@ func (c *clock) spent(s protocol.Claim) bool {
 		return expired || s.Number <= uint64(c.retentionCutoff)
 	case protocol.Renewal:
 		return s.Number <= c.round
+	case protocol.Queued:
+		return s.Number <= c.queuesCounted
 	case protocol.Enacted:
 		return s.Number <= uint64(c.configVersions)
 	}
@@ -275,6 +284,9 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	}
 	if vote, due := c.drafter.vote(c.lead()); due {
 		say = append(say, vote)
+	}
+	if c.queueCount.Number > c.queuesCounted {
+		say = append(say, c.queueCount)
 	}
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)

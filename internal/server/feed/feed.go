@@ -195,7 +195,7 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 	return page, f.source.Turn(ctx, func() {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
-			o.Conditions = intake.ConditionsOf(f.source.Records, o.firstPart(), lastBatch)
+			o.Conditions = intake.ConditionsOf(f.source.Records, o.FirstPart(), lastBatch).OfLeg(o.Timing.Kind)
 		}
 	})
 }
@@ -213,9 +213,22 @@ func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, commit
 	}
 	// A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
 	net := f.source.Network()
+	survives := func(row *Row, cancelledAt intake.Ref) bool {
+		c, cancelled := intake.CancellationOf(records, cancelledAt)
+		return !cancelled || c.Batch > lastBatch || c.Cycle > net.FirstCycleAt(max(row.Ref.Cycle, settled+1), row.Timing.Due())
+	}
+	var fallenOpen intake.Ref
 	stands := func(row *Row) bool {
-		c, cancelled := intake.CancellationOf(records, row.firstPart())
-		return !cancelled || c.Batch > lastBatch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, settled+1), row.Timing.SettlementDate)
+		switch row.Timing.Kind {
+		case protocol.RepoOpen:
+			if !survives(row, row.Ref) || !survives(row, intake.PartRef(row.Ref, 1)) {
+				fallenOpen = row.Ref
+			}
+			return fallenOpen != row.Ref
+		case protocol.RepoClose:
+			return fallenOpen != row.FirstPart() && survives(row, row.Ref)
+		}
+		return survives(row, row.FirstPart())
 	}
 
 	r := f.newReading(reader, from)

@@ -25,8 +25,8 @@ type Row struct {
 	BuyerReference, SellerReference string
 }
 
-// firstPart returns where the row's trade is saved.
-func (r *Row) firstPart() intake.Ref {
+// FirstPart returns where the row's trade is saved.
+func (r *Row) FirstPart() intake.Ref {
 	first := r.Ref
 	first.Index -= uint32(r.Index())
 	return first
@@ -117,16 +117,24 @@ func eachSaved(net *protocol.Network, records machine.Records, filing intake.Fil
 		row.TradeDate = o.TradeDate
 		row.TradeID = o.TradeID
 		row.Venue = o.Venue
-		row.Timing = o.Timing
 		parts = o.AppendParts(parts[:0])
 		for part, terms := range parts {
 			row.Terms = terms
 			row.PartOf = o.PartOf(part)
+			row.takeLeg(&o.Timing, part)
 			visit(&row)
 			row.Ref.Index++
 		}
 	}
 	return nil
+}
+
+// takeLeg gives the row the timing of one of a trade's obligations. In a repo's close the parties have changed places.
+func (r *Row) takeLeg(trade *protocol.Timing, index int) {
+	r.Timing = trade.Leg(index)
+	if r.Timing.Kind == protocol.RepoClose {
+		r.BuyerReference, r.SellerReference = r.SellerReference, r.BuyerReference
+	}
 }
 
 func (r *Row) noteReferences(later *intake.Row, earlier string) {
@@ -139,9 +147,10 @@ func (r *Row) noteReferences(later *intake.Row, earlier string) {
 
 // lastingRow returns all of an obligation's row but its place.
 func lastingRow(o *intake.LastingObligation) Row {
-	row := Row{TradeDate: o.TradeDate, TradeID: o.TradeID, Venue: o.Venue, Terms: o.AppendParts(nil)[o.Part], Timing: o.Timing, PartOf: o.PartOf(o.Part)}
+	row := Row{TradeDate: o.TradeDate, TradeID: o.TradeID, Venue: o.Venue, Terms: o.AppendParts(nil)[o.Part], PartOf: o.PartOf(o.Part)}
 	if o.OneSided() {
 		row.noteReferences(&o.Row, o.EarlierReference)
 	}
+	row.takeLeg(&o.Timing, o.Part)
 	return row
 }

@@ -92,8 +92,8 @@ type finding struct {
 	// sides says whose wait under the identity while nothing is saved, and differ why they do not match.
 	sides  protocol.Party
 	differ protocol.TermSet
-	// cancelledBy says who has asked to cancel the trade.
-	cancelledBy protocol.Party
+	// cancelledBy says who has asked to cancel the trade, and closeCancelledBy the close of a repo.
+	cancelledBy, closeCancelledBy protocol.Party
 }
 
 // lookUp fills in the statuses of some rows, all of one shard. They are as of one block of the shard and one settled cycle.
@@ -135,6 +135,9 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, request *pb.GetStatusR
 		if f.saved {
 			f.cancelledBy = shard.CancellationRequests(id, f.first)
 		}
+		if f.terms.Kind == protocol.Repo {
+			f.closeCancelledBy = shard.CancellationRequests(id, intake.PartRef(f.first, 1))
+		}
 		return f
 	}, v.mark)
 	if err := cmp.Or(err, apiserver.AnswerFrom(ctx, v.counts()), apiserver.AnswerFrom(ctx, apiserver.Counts{api.CycleMark: settled})); err != nil {
@@ -161,11 +164,24 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, request *pb.GetStatusR
 			if found[i].saved && !ended(outcomes[i]) {
 				statuses[rows[i]].CancellationRequestedBy = pb.Party(found[i].cancelledBy)
 				noteConditions(statuses[rows[i]], identities[rows[i]].PartyOf(authToken.Member), intake.ConditionsOf(d.shard.History(), found[i].first, v.batch))
+				found[i].noteClose(statuses[rows[i]], outcomes[i][0])
 			}
 		}
 		return nil
 	})
 	return nil
+}
+
+// noteClose completes the status of an open repo. Once its open has settled, a hold or a request for the whole trade counts for nothing.
+func (f *finding) noteClose(m *pb.Status, open outcome.Status) {
+	if f.terms.Kind != protocol.Repo {
+		return
+	}
+	m.Parts[1].Status.CancellationRequestedBy = pb.Party(f.closeCancelledBy)
+	if open.Final() {
+		m.OnHoldBy = 0
+		m.CancellationRequestedBy = 0
+	}
 }
 
 // ended reports whether a trade is saved, and none of its obligations is open.
@@ -176,14 +192,13 @@ func ended(parts []outcome.Status) bool {
 // addOutcomes finds what had become of each part of the saved trades that have no outcomes yet.
 func (s *Service) addOutcomes(ctx context.Context, caller string, settled uint64, found []finding, outcomes [][]outcome.Status) error {
 	for _, dated := range []bool{false, true} {
-		var trades []int
+		var trades []int // of each ref
 		var refs []intake.Ref
 		for i := range found {
-			if f := &found[i]; f.saved && outcomes[i] == nil && f.terms.Dated() == dated {
+			// Only a repo has both kinds, and its undated open comes first.
+			for f, part := &found[i], len(outcomes[i]); f.saved && part < f.terms.PartCount() && f.terms.Leg(part).Dated() == dated; part++ {
 				trades = append(trades, i)
-				for part := range f.terms.PartCount() {
-					refs = append(refs, intake.PartRef(f.first, part))
-				}
+				refs = append(refs, intake.PartRef(f.first, part))
 			}
 		}
 		if len(refs) == 0 {
@@ -196,9 +211,12 @@ func (s *Service) addOutcomes(ctx context.Context, caller string, settled uint64
 		if err != nil {
 			return err
 		}
-		for _, i := range trades {
-			outcomes[i] = list[:found[i].terms.PartCount()]
-			list = list[len(outcomes[i]):]
+		for j, i := range trades {
+			if outcomes[i] == nil {
+				outcomes[i] = list[j : j+1 : j+1]
+			} else {
+				outcomes[i] = append(outcomes[i], list[j])
+			}
 		}
 	}
 	return nil
@@ -225,7 +243,7 @@ func (f *finding) message(net *protocol.Network, request *pb.GetStatusRequest, p
 // tradeStatusMessage is statusMessage for a trade, given the status of each of its obligations.
 // A shaped trade has no outcome of its own, even when all its parts have the same.
 func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, statuses []outcome.Status) *pb.Status {
-	if trade.terms.Shape == 0 {
+	if trade.terms.PartCount() == 1 {
 		return statusMessage(net, reader, trade.first.Cycle, statuses[0])
 	}
 	m := &pb.Status{State: pb.Status_STATE_SHAPED, FirstCycle: trade.first.Cycle}
@@ -234,7 +252,7 @@ func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, 
 		if status.Refusal != nil {
 			status.Refusal.Message = "" // Sixteen sentences for each of 4,096 trades would be 20 MB.
 		}
-		m.Parts = append(m.Parts, &pb.PartStatus{Quantity: part.Quantity, Cash: part.Cash, Status: status})
+		m.Parts = append(m.Parts, &pb.PartStatus{Quantity: part.Quantity, Cash: part.Cash, Status: status, Kind: part.Kind.String()})
 	}
 	return m
 }
@@ -282,6 +300,9 @@ func statusMessage(net *protocol.Network, reader string, first uint64, status ou
 		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("In cycle %d, %s.", status.Cycle, api.DescribeShortfall(m.Shortfall)))
 	} else {
 		m.Refusal = api.Refusal(status.Reason, "")
+	}
+	if status.Paused() {
+		m.Refusal.Message = "This is not a rejection: the obligation stays due, and will be tried once this reason has passed. Do not book it again."
 	}
 	if status.Queued() {
 		m.Refusal.Message = "This is not a rejection: after an outage, the trade waits untried until both parties' mandates have room. Do not book it again."

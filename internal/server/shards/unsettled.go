@@ -94,6 +94,7 @@ func appendUnsettled(o feed.Outcome, b []byte) []byte {
 	return council.Unsettled{
 		Terms: o.Terms, Venue: o.Venue, FirstCycle: o.Ref.Cycle, Dated: o.Timing.Dated(), SettlementDate: o.Timing.SettlementDate,
 		HeldBy: o.Conditions.HeldBy, HeldSince: o.Conditions.HeldSince, Queued: o.Status.Queued(),
+		Kind: o.Timing.Kind, Open: o.FirstPart(), CloseTime: o.Timing.CloseTime, LastDay: max(o.Status.LastDay, o.Timing.LastDay),
 	}.Append(b)
 }
 

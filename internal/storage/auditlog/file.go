@@ -106,7 +106,12 @@ func Header(net *protocol.Network, signedHead protocol.Attestation) []byte {
 
 // Copy writes the first so many audit records, with their blobs.
 func (t *Log) Copy(w io.Writer, auditRecords uint64, blob func(protocol.Hash) ([]byte, error)) error {
-	for number := uint64(1); number <= auditRecords; number++ {
+	return t.CopyAfter(w, 0, auditRecords, blob)
+}
+
+// CopyAfter is Copy without the first few.
+func (t *Log) CopyAfter(w io.Writer, after, auditRecords uint64, blob func(protocol.Hash) ([]byte, error)) error {
+	for number := min(after, auditRecords) + 1; number <= auditRecords; number++ {
 		record, ok := t.records.Get(auditRecordKey(number))
 		if !ok {
 			return fmt.Errorf("the audit log has no record %d", number)
@@ -228,21 +233,25 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	return r, nil
 }
 
-var errCutShort = errors.New("the file is cut short, or a length in it is damaged")
+// ErrCutShort says that a part of a file is not all there.
+var ErrCutShort = errors.New("the file is cut short, or a length in it is damaged")
 
-func (r *Reader) chunk() ([]byte, error) {
+func (r *Reader) chunk() ([]byte, error) { return ReadChunk(r.from) }
+
+// ReadChunk undoes WriteChunk.
+func ReadChunk(from io.Reader) ([]byte, error) {
 	var length [4]byte
-	_, err := io.ReadFull(r.from, length[:])
+	_, err := io.ReadFull(from, length[:])
 	size := binary.BigEndian.Uint32(length[:])
 	if size > maxChunk {
-		return nil, errCutShort
+		return nil, ErrCutShort
 	}
 	chunk := make([]byte, size)
 	if err == nil {
-		_, err = io.ReadFull(r.from, chunk)
+		_, err = io.ReadFull(from, chunk)
 	}
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		err = errCutShort
+		err = ErrCutShort
 	}
 	return chunk, err
 }

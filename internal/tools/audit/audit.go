@@ -11,6 +11,9 @@
 //
 // Nearly all the work is in the shards, and each is audited by itself, on this host or another. That yields a shard
 // report, with the terms of what each cycle saved. The audit of the council then streams through those reports.
+//
+// A history that is exported a day at a time can be audited so too. An audit then leaves a result, with its state machines
+// and its books, from which the next goes on. The first may begin at a base, and takes that on its groups' word.
 package audit
 
 import (
@@ -29,6 +32,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
@@ -44,7 +48,14 @@ type Audit struct {
 	// fail ends the audit for a reason that says nothing about the history.
 	fail func(error)
 	// balancesOf, unless it is nil, is the cycle whose balances are to be listed.
-	balancesOf *uint64
+	balancesOf    *uint64
+	listsIssuance bool
+	// days is empty unless the history was exported a day at a time.
+	days  []daily.Day
+	start Start
+	// results is empty unless the audit is to leave one, and earlier is nil unless it goes on from one.
+	results store
+	earlier *result
 	// extension is nil unless an earlier export is to be compared.
 	extension      *Extension
 	allowsSalvaged bool
@@ -68,7 +79,7 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 		_, errLedger := a.addLog(auditlog.Ledger(g))
 		err = cmp.Or(err, errLedger)
 	}
-	return a, err
+	return a, cmp.Or(err, a.findDays(0))
 }
 
 func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
@@ -83,6 +94,7 @@ func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
 
 func (a *Audit) addLog(name auditlog.Name) (*replayedLog, error) {
 	r := &replayedLog{audit: a, name: name, path: filepath.Join(a.dir, name.File()), stretchesAhead: max(2, cap(a.cores)/2)}
+	r.parts = []string{r.path}
 	a.replayedLogs = append(a.replayedLogs, r)
 	info, err := os.Stat(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -104,6 +116,9 @@ func (a *Audit) addShard(shard int) error {
 // Run audits the export. An error says nothing about the history: the context has ended, a file or a shard's report cannot
 // be read, the history is of a later release, or the temporary folder, in which the state machines keep their records, has failed.
 func (a *Audit) Run(ctx context.Context) (*Report, error) {
+	if err := a.checkUse(); err != nil {
+		return nil, err
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	a.fail = fail
@@ -114,9 +129,12 @@ func (a *Audit) Run(ctx context.Context) (*Report, error) {
 			}
 		}
 	}()
-	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency}
+	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency, Start: a.start}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
-	a.skim(ctx)
+	a.checkManifests()
+	if a.first() == nil {
+		a.skim(ctx)
+	}
 	if a.first() == nil && ctx.Err() == nil {
 		if err := a.replay(ctx, report); err != nil {
 			return nil, err
@@ -179,9 +197,15 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		ledgers = append(ledgers, newLedger(r))
 	}
 	c := newCouncil(own[0])
+	if !begin(c.replayedLog, c.Council, c, c.openBooks) {
+		return nil
+	}
 	a.loss.play(c, ledgers, func(g protocol.Group) {
 		if g.IsLedger() {
-			ledgers[g-protocol.TitleNet].run(ctx)
+			l := ledgers[g-protocol.TitleNet]
+			if begin(l.replayedLog, l.Ledger, l, func(atBase bool) error { return l.openBooks(atBase, c.compared[g]) }) {
+				l.run(ctx)
+			}
 		} else if err := a.completeReports(ctx, reports); err != nil {
 			a.fail(err)
 		} else {
@@ -193,8 +217,8 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 	}
 
 	for _, l := range ledgers {
-		compare(c.replayedLog, l.replayedLog, c.heard[l.name.Group], l.said, true)
-		compare(l.replayedLog, c.replayedLog, l.heard, c.said[l.name.Group], false)
+		compare(c.replayedLog, l.replayedLog, c.heard[l.name.Group], l.said, c.compared[l.name.Group], true)
+		compare(l.replayedLog, c.replayedLog, l.heard, c.said[l.name.Group], c.compared[l.name.Group], false)
 	}
 	if !slices.ContainsFunc(own, func(r *replayedLog) bool { return r.finding != nil }) {
 		ledgers[0].compareVerdicts(ledgers[1])
@@ -206,14 +230,23 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 	if a.first() == nil {
 		a.compareAmendments(c, ledgers)
 	}
+	if a.first() == nil {
+		a.checkLastCycle(own)
+	}
+	if a.first() != nil {
+		return nil
+	}
 	report.Figures = figures(c, ledgers)
 	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
 		report.Figures.Balances = notedBalances(ledgers)
 	}
-	if a.loss != nil && a.first() == nil {
+	if a.loss != nil {
 		return a.loss.conclude()
 	}
-	return nil
+	if a.results != "" {
+		report.Result, err = a.keepResult(c, ledgers)
+	}
+	return err
 }
 
 // completeReports audits the shards that have no report, and then takes every shard's conclusion from its report.
@@ -242,7 +275,7 @@ func (a *Audit) compareShards() {
 	for _, s := range a.shards {
 		for i, governed := range s.report.Governed {
 			if governed != furthest.report.Governed[i] {
-				s.note(&Finding{Cycle: uint64(i + 1), What: "by this cycle's cut it has other amendments or mandates than " + furthest.name.File()})
+				s.note(&Finding{Cycle: a.start.After + uint64(i+1), What: "by this cycle's cut it has other amendments or mandates than " + furthest.name.File()})
 				break
 			}
 		}
@@ -271,7 +304,7 @@ func resultsOf(receipt [][]byte) gist { return gist{root: protocol.ResultsOf(rec
 // compare holds what one group took against what the other's state machine said in the audit. The
 // audit logs of a running network cannot all end at one moment, so the ledgers' are cut last: they
 // must explain every receipt, but may hold later instructions.
-func compare(hearer, speaker *replayedLog, heard []hearing, said []gist, receipts bool) {
+func compare(hearer, speaker *replayedLog, heard []hearing, said []gist, before uint64, receipts bool) {
 	what := "instruction"
 	if receipts {
 		what = "receipt"
@@ -279,8 +312,8 @@ func compare(hearer, speaker *replayedLog, heard []hearing, said []gist, receipt
 	for _, h := range heard {
 		var wrong string
 		switch {
-		case h.number > 0 && h.number <= uint64(len(said)):
-			if h.gist != said[h.number-1] && h.results != said[h.number-1] {
+		case h.number > before && h.number-before <= uint64(len(said)):
+			if want := said[h.number-before-1]; h.gist != want && h.results != want {
 				wrong = fmt.Sprintf("a quorum signed %s %d, but it is not what follows from %s", what, h.number, speaker.name.File())
 			}
 		case receipts && speaker.finished && !speaker.audit.loss.is(speaker.name.Group):

@@ -18,9 +18,11 @@ import (
 // A councilAudit holds the council to one certificate for each digest, to commits
 // that both ledgers had locked, and to legs that are the sum of what settled.
 type councilAudit struct {
-	*replayedLog
-	council.Inline
+	*replayedLog   `result:"-"`
+	council.Inline `result:"-"`
 
+	// compared is, by ledger, how many instructions and receipts lie before this audit. What was said begins with the next.
+	compared  [len(protocol.Groups)]uint64
 	said      [len(protocol.Groups)][]gist
 	heard     [len(protocol.Groups)][]hearing
 	lastHeard [len(protocol.Groups)]uint64 // the ticks at each ledger's last receipt
@@ -28,7 +30,7 @@ type councilAudit struct {
 	// own finds the council's cuts as a shard's are found.
 	own vetter
 	// recorded gives the council the choices in its audit log, in place of the search.
-	recorded recordedChoice
+	recorded recordedChoice `result:"-"`
 
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
@@ -62,6 +64,8 @@ type due struct {
 	deferred bool
 	// queued says that the last cycle left it waiting for room under a mandate.
 	queued bool
+	// prolonged says that it is a close which has outlived its first last day, and its place.
+	prolonged bool
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -89,7 +93,7 @@ func (c *councilAudit) fill(tally *council.Tally) {
 	readers := make([]*partReader, len(c.audit.shards))
 	for i, s := range c.audit.shards {
 		switch {
-		case tally.Cycle() <= uint64(len(s.report.Cycles)):
+		case tally.Cycle() <= s.report.closed():
 			readers[i] = s.report.cycle(tally.Cycle())
 		case s.finding != nil:
 			panic(blocked{error: errBlocked})
@@ -145,7 +149,7 @@ func (c *councilAudit) compareCuts(cuts []cut) error {
 	for _, cut := range cuts {
 		for ; cycle <= cut.closed; cycle++ {
 			for _, s := range c.audit.shards {
-				if governed := s.report.Governed; cycle <= uint64(len(governed)) && governed[cycle-1] != cut.governed {
+				if cycle <= s.report.closed() && s.report.Governed[cycle-1-s.report.After] != cut.governed {
 					return fmt.Errorf("by the cut of cycle %d, %s has other amendments or mandates than the council", cycle, s.name.File())
 				}
 			}
@@ -190,7 +194,7 @@ func (c *councilAudit) play(b *loaded) error {
 		return err
 	}
 	for _, e := range b.entries {
-		if e.Claim.Kind == protocol.NewRoster {
+		if e.Claim.Kind == protocol.NewRoster && c.audit.keepsBooks() {
 			if err := c.checkAccumulator(e.Items[0]); err != nil {
 				return err
 			}
@@ -275,7 +279,7 @@ func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) error 
 		c.attempts[digest] = &attempt{proposal: lock.Proposal, closed: c.Closed(), passesOver: c.recorded.passesOver}
 	}
 	legs, known := c.staged[ledger].use(lock.Part)
-	if !known {
+	if !known && c.audit.keepsBooks() {
 		return fmt.Errorf("the legs of attempt %d do not follow from those that were staged at %s", lock.Proposal.Attempt, ledger)
 	}
 	c.attempts[digest].legs[ledger] = legs
@@ -322,6 +326,10 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 // addUp goes through what members are told of the obligations that were due. Each
 // must have one outcome, and those must be just what the committed proposal implies.
 func (c *councilAudit) addUp(a *attempt) error {
+	if !c.audit.keepsBooks() {
+		cost := c.Cycle(c.cycle).Netting
+		return c.noteBudget(cost, cost.Excluded)
+	}
 	sums := newLegTally(min(cap(c.audit.cores), 8), a.proposal.Legs)
 	carried := c.carried[:0] // Each is read before its place is written.
 	pages := []protocol.ExceptionPage{{}}
@@ -337,6 +345,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	if err := c.tries.begin(c.dates.rules, c.cycle, a.closed, c.Cycle(c.cycle).Late); err != nil {
 		return err
 	}
+	repos := repoBook{latest: c.Network(), rules: c.dates.rules, cycle: c.cycle}
 	outcome := func(d due) error {
 		status, changed := cmp.Or(d.told, outcome.Status{State: outcome.Settled}), false
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
@@ -347,9 +356,12 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
+		if err := repos.take(&d, status); err != nil {
+			return fmt.Errorf("%s %w", describeRef(d.ref), err)
+		}
 		// Version 1 must count those that wait against its limits.
-		waits := status.State == outcome.Waiting && c.dates.day < d.timing.SettlementDate && c.dates.rules.TakesTurns()
-		if (waits || d.deferred && d.lastDay >= c.dates.nextDay) && !changed && !cancelled[d.ref] {
+		waits := status.State == outcome.Waiting && c.dates.early(&d) && c.dates.rules.TakesTurns()
+		if (waits || d.deferred && (d.lastDay >= c.dates.nextDay || d.closes())) && !changed && !cancelled[d.ref] {
 			if d.venue != 0 {
 				c.limits.try(c.Network(), d.trade, false)
 			}
@@ -369,11 +381,11 @@ func (c *councilAudit) addUp(a *attempt) error {
 			page.Exceptions = append(page.Exceptions, protocol.Exception{
 				Offset: uint16(d.ref.Index - page.First.Index), Carried: !status.Final(), Reason: status.Reason,
 			})
-			if d.queued {
+			if d.queued || status.Paused() {
 				page.Exceptions[len(page.Exceptions)-1].Reason = protocol.OK
 			}
 		}
-		if status.Reason == protocol.NettingBudget || status.State == outcome.Carried && status.ShortfallAmount.Amount == 0 && status.HeldBy == 0 && !d.queued {
+		if status.Reason == protocol.NettingBudget || status.State == outcome.Carried && status.ShortfallAmount.Amount == 0 && status.HeldBy == 0 && !d.queued && !status.Paused() {
 			overBudget++
 			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
 				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))
@@ -387,7 +399,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return fmt.Errorf("%s is rejected as over a mandate, and is carried or from no venue", describeRef(d.ref))
 		case cancelled[d.ref] && status.State != outcome.Rejected:
 			return fmt.Errorf("%s was cancelled in time, and is not rejected", describeRef(d.ref))
-		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
+		case !cancelled[d.ref] && status.Reason == protocol.Cancelled && !repos.followsCancellation(&d):
 			return fmt.Errorf("%s is rejected as cancelled, and was not", describeRef(d.ref))
 		case status.State == outcome.Settled:
 			sums.settle(d.trade)

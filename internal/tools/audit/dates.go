@@ -14,9 +14,10 @@ type dateBook struct {
 	// placedFrom is the first cycle in which the shards counted dated obligations, or zero. They do not count older ones.
 	placedFrom uint64
 
-	rules        *protocol.Network // the cycle's
+	rules        *protocol.Network `result:"-"` // the cycle's
 	cycle        uint64
 	day, nextDay protocol.Date
+	time         protocol.TimeOfDay
 	turns        turnBook
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
 	open  map[datedParty]int64
@@ -68,7 +69,11 @@ func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	if b.placedFrom == 0 && rules.HoldsTheMarket() {
 		b.placedFrom = cycle
 	}
-	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turns: b.turns}
+	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), time: rules.MomentOf(cycle).Time, nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turns: b.turns}
+}
+
+func (b *dateBook) early(d *due) bool {
+	return d.timing.Due().After(protocol.Moment{Day: b.day, Time: b.time})
 }
 
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
@@ -83,16 +88,25 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 	if isNew {
 		d.lastDay = d.timing.LastDay
 		if d.lastDay == 0 {
-			d.lastDay = max(b.day, d.timing.SettlementDate.AddDays(b.rules.FailDays))
+			d.lastDay = max(b.rules.SettlementDayFrom(b.day), b.rules.AddSettlementDays(d.timing.SettlementDate, b.rules.FailDays))
 		}
+	}
+	if d.closes() && status.Paused() && d.lastDay < b.nextDay {
+		d.lastDay = b.rules.SettlementDayFrom(b.nextDay)
+		d.prolonged = true
 	}
 	d.told = status
 	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held || status.Reason == protocol.LastDayOver
-	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
+	rests := d.lastDay > b.day && !b.rules.IsSettlementDay(b.day)
+	switch early, ends := b.early(d), d.lastDay < b.nextDay; {
 	case early && (failed || status.State == outcome.Settled || status.State == outcome.Carried && !status.Queued()):
 		return errors.New("is tried before its settlement date")
-	case d.lastDay < b.day && status.State == outcome.Settled && b.rules.TakesTurns():
+	case d.lastDay < b.day && status.State == outcome.Settled && b.rules.TakesTurns() && !d.closes():
 		return errors.New("settles after its last day")
+	case rests && (status.State == outcome.Settled || status.State == outcome.Carried && status.Reason == protocol.OK):
+		return errors.New("is tried on a day that is no settlement day")
+	case !rests && status.Reason == protocol.NotASettlementDay:
+		return errors.New("is not tried on a settlement day, or on its last day")
 	case !early && status.State == outcome.Waiting:
 		return errors.New("is not tried, though its settlement date has come")
 	case failed && !ends:
@@ -105,7 +119,7 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 		return nil
 	case status.LastDay != d.lastDay:
 		return fmt.Errorf("is given the last day %d, and not %d", status.LastDay, d.lastDay)
-	case d.ref.Cycle < b.placedFrom:
+	case d.ref.Cycle < b.placedFrom, d.prolonged:
 		return nil
 	}
 	if d.venue == 0 {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
@@ -61,6 +62,9 @@ func (r *ShardsReport) String() string {
 // NewOfShards prepares to audit only some shards of the export in a folder, with [Audit.RunShards]. The folder need have no other part.
 func NewOfShards(genesis *protocol.Network, dir string, shards []int) (*Audit, error) {
 	a, err := newAudit(genesis, dir)
+	if days, _ := daily.Days(dir, 0); len(days) > 0 {
+		return nil, errDivided
+	}
 	for _, shard := range shards {
 		if err == nil {
 			err = a.addShard(shard)
@@ -129,21 +133,26 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 		return ShardResult{}, err
 	}
 	defer out.abandon()
-	c := conclusion{Genesis: s.audit.genesis.ID, Shard: s.index}
+	c := conclusion{Genesis: s.audit.genesis.ID, Shard: s.index, After: s.audit.start.After}
 	if s.finding == nil {
 		s.records, err = newScratch(s.audit.fail)
 		if err != nil {
 			return ShardResult{}, err
 		}
 		played := newShard(s.replayedLog, s.index, out)
-		s.run(ctx, played)
-		if err := s.records.remove(); err != nil {
+		if begin(s.replayedLog, played.Shard, played, played.openBooks) {
+			s.run(ctx, played)
+		}
+		c.Cycles = played.cycles
+		c.Governed = played.governed
+		if s.finished && s.audit.results != "" {
+			err = played.keep()
+		}
+		if err := errors.Join(err, s.records.remove()); err != nil {
 			return ShardResult{}, err
 		}
 		s.records = nil
 		c.Header = auditlog.Header(s.audit.genesis, s.signedHead)
-		c.Cycles = played.cycles
-		c.Governed = played.governed
 		c.Amendments = marksOf(played.Network())
 		c.Saved = played.saved
 		c.Signatures = played.signatures

@@ -69,6 +69,22 @@ func ExportTrial(ctx context.Context, c *client.Client, dir, genesisFile string,
 }
 
 func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
+	return eachPart(c, dir, parts, timeout, out, func(h *client.Handle, g protocol.Group, e client.Export) error { return h.Export(ctx, g, e) })
+}
+
+// ExportDay adds to a history what the parts have gained by the latest day's end, as [client.Handle.ExportDay] does.
+// It returns that day's folder, and whether anything was new.
+func ExportDay(ctx context.Context, c *client.Client, dir string, parts []Part, fromBase bool, timeout time.Duration, out io.Writer) (day string, added bool, err error) {
+	err = eachPart(c, dir, parts, timeout, out, func(h *client.Handle, g protocol.Group, e client.Export) error {
+		folder, more, err := h.ExportDay(ctx, g, e, fromBase)
+		day = max(day, folder)
+		added = added || more
+		return err
+	})
+	return day, added, err
+}
+
+func eachPart(c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer, export func(*client.Handle, protocol.Group, client.Export) error) error {
 	var expected, arrived atomic.Int64
 	defer progress.Show(out, "Exporting audit records", func() (int64, int64) { return arrived.Load(), expected.Load() })()
 	for _, part := range parts {
@@ -80,7 +96,7 @@ func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part
 		if part.Group == protocol.Council {
 			name = protocol.OperatorName(part.Authority)
 		}
-		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Shards: part.Shards, Timeout: timeout, Progress: func(more, done int64) {
+		if err := export(c.As(name, key), part.Group, client.Export{Dir: dir, Shards: part.Shards, Timeout: timeout, Progress: func(more, done int64) {
 			expected.Add(more)
 			arrived.Add(done)
 		}}); err != nil {

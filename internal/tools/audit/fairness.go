@@ -155,7 +155,7 @@ func (c *choice) placesFor(o *netting.Tried, p precedence, k kinship) (b box, po
 	for side, t := range transfersOf(&o.Obligation) {
 		from, to := k.shares(side)
 		b.least[side] = t.amount - c.level(t.from)
-		if !from && b.least[side] > 0 {
+		if !from && b.least[side] > 0 || side == p.side && t.amount == 0 {
 			return b, false
 		}
 		if to {

@@ -42,7 +42,7 @@ func (s *shardAudit) conditionsOf(first intake.Ref, party protocol.Party) protoc
 
 // bookModification checks a modification that is acknowledged. If it is new, the council must be handed what follows from it.
 func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.Answer) error {
-	saved, known := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), readSavedTrade)
+	saved, known := machine.Lookup(s.records, savedKey(nil, &o.Identity), readSavedTrade)
 	first, side := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}, o.Side
 	switch version := s.conditionsOf(first, side.From).Version; {
 	case !known:
@@ -54,14 +54,15 @@ func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.An
 	case side.Replaces > version || answer.Cycle != s.cycle:
 		return fmt.Errorf("%s is modified out of turn", describe(o))
 	}
-	s.bookConditions(first, side, saved.shape, saved.settlementDate)
+	s.bookConditions(first, side, saved)
 	return nil
 }
 
 // bookConditions notes the next version of a party's conditions, which a modification or a marked side gives.
-func (s *shardAudit) bookConditions(first intake.Ref, side protocol.Side, shape uint8, settlementDate protocol.Date) {
+func (s *shardAudit) bookConditions(first intake.Ref, side protocol.Side, saved savedTrade) {
 	s.records.Put(conditionsKey(first, side.From, side.Replaces+1), wire.AppendBool(wire.AppendBool(nil, side.Hold), side.Urgent))
-	m := intake.Modification{SettlementDate: settlementDate}
+	m := intake.Modification{SettlementDate: saved.settlementDate}
+	ofClose := intake.Modification{Ref: intake.PartRef(first, 1), SettlementDate: saved.closeDate}
 	for _, party := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
 		c := s.conditionsOf(first, party)
 		if c.Hold {
@@ -69,11 +70,15 @@ func (s *shardAudit) bookConditions(first intake.Ref, side protocol.Side, shape 
 		}
 		if c.Urgent {
 			m.UrgentBy |= party
+			ofClose.UrgentBy |= party.Other()
 		}
 	}
-	for part := range max(1, int(shape)) {
+	for part := range max(1, int(saved.shape)) {
 		m.Ref = intake.PartRef(first, part)
 		s.open.modified = append(s.open.modified, m)
+	}
+	if saved.closeDate != 0 {
+		s.open.modified = append(s.open.modified, ofClose)
 	}
 }
 
@@ -95,7 +100,7 @@ func (c *openCycle) matchModifications(chunk intake.Chunk) error {
 func checkHold(heldBy protocol.Party, status outcome.Status) error {
 	tried := status.State == outcome.Settled || status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget
 	switch blamesHold := status.HeldBy != 0 || status.Reason == protocol.Held; {
-	case heldBy != 0 && (tried || status.State == outcome.Carried && !blamesHold && !status.Queued()):
+	case heldBy != 0 && (tried || status.State == outcome.Carried && !blamesHold && !status.Queued() && !status.Paused()):
 		return errors.New("is tried, though a party held it")
 	case blamesHold && (heldBy == 0 || status.HeldBy != heldBy):
 		return errors.New("is said to be held by a party that did not hold it, or not by one that did")

@@ -27,6 +27,8 @@ type hostileHistory struct {
 	*rand.Rand
 	serial uint64
 	rows   []protocol.Obligation
+	// everyKind mixes in free deliveries, payments and repos.
+	everyKind bool
 }
 
 func oneOf[T any](h *hostileHistory, choices ...T) T { return choices[h.IntN(len(choices))] }
@@ -44,7 +46,27 @@ func (h *hostileHistory) trade() (o protocol.Obligation) {
 	o.Timing = oneOf(h, protocol.Timing{}, protocol.Timing{}, protocol.Timing{MayHold: true},
 		protocol.Timing{SettlementDate: today.AddDays(2)}, protocol.Timing{LastDay: today.AddDays(6)},
 		protocol.Timing{AcceptByMS: uint64(h.Council.Network().Cutoff(h.Council.Closed() + 1).UnixMilli())})
+	if h.everyKind {
+		h.giveKind(&o, protocol.MaxRepoDays)
+	}
 	return o
+}
+
+func (h *hostileHistory) giveKind(o *protocol.Obligation, longest int) {
+	o.Kind = oneOf(h, protocol.Sale, protocol.FreeDelivery, protocol.PaymentAlone, protocol.Repo, protocol.Repo, protocol.Repo, protocol.RepoOpen+protocol.TradeKind(h.IntN(3)))
+	switch {
+	case h.IntN(10) == 0, o.Kind == protocol.Sale:
+	case o.Kind == protocol.FreeDelivery:
+		o.Cash = 0
+	case o.Kind == protocol.PaymentAlone:
+		o.Quantity = 0
+	default:
+		o.Shape = oneOf(h, 0, 0, 0, o.Shape)
+		o.CloseCash = oneOf[uint64](h, 1, 101, 101, math.MaxInt64)
+		o.CloseDate = cmp.Or(o.SettlementDate, o.TradeDate).AddDays(oneOf(h, 0, 0, 1, 5, longest))
+		o.CloseTime = oneOf[protocol.TimeOfDay](h, 0, 0, 1200, 2359)
+		o.CloseLastDay = oneOf(h, 0, o.CloseDate, o.CloseDate.AddDays(7))
+	}
 }
 
 // row returns a new row, or one about the same trade as an earlier row.
@@ -53,7 +75,7 @@ func (h *hostileHistory) row() protocol.Obligation {
 	if len(h.rows) > 0 && h.IntN(3) > 0 {
 		earlier := h.rows[len(h.rows)-1-h.IntN(min(len(h.rows), oneOf(h, 4, 4, 1000)))]
 		o.Identity = earlier.Identity
-		if earlier.Terms != (protocol.Terms{}) && h.IntN(8) > 0 {
+		if earlier.Terms != (protocol.Terms{}) && !earlier.CancelsClose() && h.IntN(8) > 0 {
 			o.Terms = earlier.Terms
 		}
 	}
@@ -67,6 +89,9 @@ func (h *hostileHistory) row() protocol.Obligation {
 		return h.Obligation(o.Cancellation())
 	case 1:
 		first, _ := h.Shards[h.Net.Shard(&saved)].Find(&saved)
+		if h.everyKind && h.IntN(3) > 0 {
+			return h.OneSided(saved.CloseCancellationRequest(party, cmp.Or(first.Cycle, h.Council.Closed()+1)))
+		}
 		return h.OneSided(saved.CancellationRequest(party, cmp.Or(first.Cycle, h.Council.Closed()+1)))
 	case 6, 7, 8:
 		return h.OneSided(saved.Modification(party, reference, protocol.Conditions{Version: h.Uint64N(3), Hold: h.IntN(2) == 0, Urgent: h.IntN(2) == 0}))
@@ -135,6 +160,14 @@ func (h *hostileHistory) block() {
 	h.Block(protocol.Council, entries...)
 }
 
+func (h *hostileHistory) barOrRest() {
+	m := h.Motion(oneOf[protocol.Change](h, protocol.Suspend{Member: "bob"}, protocol.Reinstate{Member: "bob"}, protocol.Reinstate{Member: "bob"},
+		protocol.EndRepos{Member: "bob", Counterparty: "cyd"}, protocol.SetWeekend{Days: protocol.Weekend(h.IntN(127) & h.IntN(127))}))
+	if h.Council.Network().Allows(m) == nil {
+		h.Approve(m, 0, 1, 2, 3, 4)
+	}
+}
+
 // checkProofsAndFeed holds each obligation's proof, and the feed of Ada and Bob, against what the council was handed.
 func (h *hostileHistory) checkProofsAndFeed(t *testing.T, index int) {
 	shard := h.Shards[index]
@@ -178,6 +211,7 @@ func (h *hostileHistory) checkProofsAndFeed(t *testing.T, index int) {
 			must(t, err)
 			trade := proof.Trade()
 			trade.Terms = trade.Parts()[max(proof.Part, 1)-1]
+			trade.Identity = trade.ForLeg(trade.Kind)
 			story.Want(t, "the proof", []any{located, intake.TermsOf(net, &trade)}, []any{ref, terms})
 			o, status := told[ref], h.Council.Status(ref)
 			story.Want(t, "the feed", []any{o.TradeID, o.Terms, o.Status.State, o.Status.Reason}, []any{trade.TradeID, terms, status.State, status.Reason})
@@ -186,10 +220,16 @@ func (h *hostileHistory) checkProofsAndFeed(t *testing.T, index int) {
 }
 
 func TestAnyBatchThatPassesItsChecksCanBeAuditedProvedAndRead(t *testing.T) {
+	playHostileHistories(t, false)
+}
+
+func TestAnyBatchOfEveryKindCanBeAuditedProvedAndRead(t *testing.T) { playHostileHistories(t, true) }
+
+func playHostileHistories(t *testing.T, everyKind bool) {
 	for seed := range *hostileSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &hostileHistory{Rand: rand.New(rand.NewPCG(seed, 0))}
+			h := &hostileHistory{Rand: rand.New(rand.NewPCG(seed, 0)), everyKind: everyKind}
 			h.World = story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
 				g.Shards = oneOf(h, 1, 3)
 				g.CycleMS = oneOf[int64](h, 6, 24) * 3_600_000
@@ -216,6 +256,10 @@ func TestAnyBatchThatPassesItsChecksCanBeAuditedProvedAndRead(t *testing.T) {
 					h.Exchange()
 				case 4, 5:
 					h.Run()
+				case 6, 7, 8:
+					if everyKind {
+						h.barOrRest()
+					}
 				}
 			}
 			h.Settle()

@@ -19,8 +19,9 @@ const keyPlaced = 'P'
 // A ledgerAudit keeps a second set of books, in which nothing moves but by a ledger transaction or a
 // commit certificate, and holds the ledger's own against them.
 type ledgerAudit struct {
-	*replayedLog
-	*ledger.Ledger
+	*replayedLog   `result:"-"`
+	*ledger.Ledger `result:"-"`
+
 	said  []gist
 	heard []hearing
 
@@ -29,11 +30,11 @@ type ledgerAudit struct {
 	reserved map[protocol.Account]int64
 	// misreported is the first balance in a receipt that these books contradict. It is
 	// named last, because any other finding is nearer to the cause.
-	misreported error
+	misreported error `result:"-"`
 	// overdraft is the first debit that was not there when it was applied, even if the same block made up for it.
-	overdraft error
+	overdraft error `result:"-"`
 	// repeated is the first ledger transaction that was applied again in a later block, or reservation that was locked after its certificate.
-	repeated error
+	repeated error `result:"-"`
 	staged   stagedParts
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
@@ -53,8 +54,11 @@ type ledgerAudit struct {
 	// funding has the deposits that a recovery has yet to make, and funded those that recoveries have made.
 	funding []protocol.Funding
 	funded  []Deposit
-	// noted has the balances that the report is to list.
-	noted []Balance
+	// noted has the balances that the report is to list, and issued the changes of supply.
+	noted  []Balance `result:"-"`
+	issued []Issue   `result:"-"`
+	// blockCycle is the cycle that was under way when the present block began.
+	blockCycle uint64
 
 	transactions, reservations uint64
 }
@@ -88,7 +92,7 @@ func (l *ledgerAudit) run(ctx context.Context) {
 
 func (l *ledgerAudit) play(b *loaded) error {
 	receipts := l.Apply(b.Height, b.entries)
-	cycle := l.cycle
+	l.blockCycle = l.cycle
 	for _, e := range b.entries {
 		switch s := e.Claim; s.Kind {
 		case protocol.Instruction:
@@ -116,8 +120,8 @@ func (l *ledgerAudit) play(b *loaded) error {
 		}
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(o protocol.Transaction) bool { return !l.Waiting(&o) })
-	if l.cycle > cycle {
-		l.noteBalances(cycle)
+	if l.cycle > l.blockCycle {
+		l.noteBalances(l.blockCycle)
 	}
 	return cmp.Or(l.repeated, l.overdraft, l.checkObeyed())
 }
@@ -172,10 +176,13 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 			amount = -amount
 		}
 		l.move(account, amount)
-		if o.Kind == protocol.Transfer {
+		switch o.Kind {
+		case protocol.Transfer:
 			l.move(l.account(o.From, p.Asset), -amount)
-		} else {
-			l.supply[account.Asset()] += amount
+		case protocol.Burn:
+			l.issue("burn", o.ID, account, amount)
+		default:
+			l.issue("mint", o.ID, account, amount)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type mixedTrade struct {
 	first               intake.Ref
 	holdable            bool
 	cancelledIn         uint64
+	closeCancelledIn    uint64
 	modifications       []mixedModification
 }
 
@@ -103,6 +104,9 @@ func (j *mixedOracle) judgeAnswers(a intake.Answered) {
 			}
 			trade.modifications = append(trade.modifications, mixedModification{Side: o.Side, cycle: answer.Cycle})
 		case o.Side.Modify:
+		case o.CancelsClose():
+			trade.closeCancelledIn = cmp.Or(trade.closeCancelledIn, answer.Cycle)
+			fallthrough
 		case o.OneSided() && o.Cancel:
 			trade.cancelledIn = cmp.Or(trade.cancelledIn, answer.Cycle)
 		default:
@@ -210,7 +214,12 @@ func (j *mixedOracle) judgeOutcomes() {
 		for i, part := range trade.Parts() {
 			ref := intake.PartRef(trade.first, i)
 			status := j.world.Council.Status(ref)
-			if fault := cmp.Or(j.faultOfEnding(trade, status), j.faultOnTheWay(trade, ref, status.Cycle)); fault != "" {
+			trade, fault := trade, j.faultOfEnding(trade, status)
+			if part.Kind == protocol.RepoClose {
+				trade = &mixedTrade{Obligation: protocol.Obligation{Identity: trade.ForLeg(part.Kind), Terms: part}, cancelledIn: trade.closeCancelledIn}
+				fault = j.faultOfClose(trade, j.world.Council.Status(intake.PartRef(ref, -1)), status)
+			}
+			if fault := cmp.Or(fault, j.faultOnTheWay(trade, ref, status.Cycle)); fault != "" {
 				j.t.Fatalf("part %d of %+v %s: %+v", i, trade, fault, status)
 			}
 			if status.State == outcome.Settled {
@@ -241,10 +250,22 @@ func (j *mixedOracle) faultOfEnding(t *mixedTrade, s outcome.Status) string {
 		return "ends before its settlement date"
 	case (held || s.Reason == protocol.Shortfall) && net.Repairs == 0 && net.Day(s.Cycle+1) <= t.LastDay:
 		return "is rejected before the end of its last day"
-	case tried && t.LastDay != 0 && net.Day(s.Cycle) > t.LastDay:
+	case tried && t.LastDay != 0 && t.Kind != protocol.RepoClose && net.Day(s.Cycle) > t.LastDay:
 		return "is tried after its last day"
 	}
 	return ""
+}
+
+func (j *mixedOracle) faultOfClose(t *mixedTrade, open, s outcome.Status) string {
+	switch {
+	case open.State == outcome.Rejected && s.State == outcome.Rejected && s.Cycle == open.Cycle:
+		return ""
+	case open.State != outcome.Settled || s.Final() && s.Cycle <= open.Cycle:
+		return "does not follow its open"
+	case s.State == outcome.Rejected && s.Reason != protocol.Shortfall && s.Reason != protocol.Cancelled && s.Reason != protocol.RepoEnded:
+		return "is ended untried"
+	}
+	return j.faultOfEnding(t, s)
 }
 
 func (j *mixedOracle) faultOnTheWay(t *mixedTrade, ref intake.Ref, lastCycle uint64) string {
@@ -256,7 +277,7 @@ func (j *mixedOracle) faultOnTheWay(t *mixedTrade, ref intake.Ref, lastCycle uin
 			if !t.FromVenue() || s.HeldBy != 0 {
 				return fmt.Sprint("is queued for more than a mandate in cycle ", cycle)
 			}
-		case listed && s.State == outcome.Carried && s.HeldBy != t.holdersIn(cycle):
+		case listed && s.State == outcome.Carried && s.HeldBy != t.holdersIn(cycle) && s.Reason != protocol.NotASettlementDay:
 			return fmt.Sprint("has other holders in cycle ", cycle)
 		}
 	}

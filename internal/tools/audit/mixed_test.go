@@ -22,6 +22,7 @@ import (
 var (
 	mixedSeeds     = flag.Uint64("mixed", 8, "how many seeds each test of random histories runs")
 	firstMixedSeed = flag.Uint64("mixed-from", 0, "the first of those seeds")
+	mixedKinds     = flag.Bool("mixed-kinds", false, "mix free deliveries, payments, repos and a calendar into those histories")
 )
 
 // It mixes every kind of row with former keys, batches that are held back, retention, repairs, halts and changes of the rules.
@@ -167,6 +168,9 @@ func (h *mixedHistory) trade() (o protocol.Obligation) {
 	if h.IntN(8) == 0 {
 		o.AcceptByMS = uint64(h.Council.Network().Cutoff(h.Council.Closed()+1+h.Uint64N(3)).UnixMilli()) - h.Uint64N(2)
 	}
+	if *mixedKinds {
+		(&hostileHistory{Rand: h.Rand}).giveKind(&o, 9)
+	}
 	return o
 }
 
@@ -195,7 +199,7 @@ func (h *mixedHistory) row() protocol.Obligation {
 	} else if len(h.rows) > 0 && h.IntN(2) == 0 {
 		earlier := lately(h, h.rows)
 		o.Identity = earlier.Identity
-		if earlier.Terms != (protocol.Terms{}) && h.IntN(8) > 0 {
+		if earlier.Terms != (protocol.Terms{}) && !earlier.CancelsClose() && h.IntN(8) > 0 {
 			o.Terms = earlier.Terms
 		}
 	}
@@ -218,6 +222,9 @@ func (h *mixedHistory) asKind(o protocol.Obligation, kind int, saved *mixedTrade
 	case withdrawalRow:
 		return (&protocol.SideID{Identity: o.Identity, From: party, Reference: reference}).Withdrawal()
 	case requestRow:
+		if *mixedKinds && h.IntN(2) == 0 {
+			return o.CloseCancellationRequest(party, saved.first.Cycle)
+		}
 		return o.CancellationRequest(party, saved.first.Cycle)
 	case modificationRow:
 		version := saved.versionOf(party) + anyOf[uint64](h, 0, 0, 0, 0, 1, math.MaxUint64)
@@ -301,6 +308,10 @@ func (h *mixedHistory) batches() (entries [][]byte) {
 
 func (h *mixedHistory) change() protocol.Change {
 	net, open := h.Council.Network(), h.Council.Closed()+1
+	if *mixedKinds && h.IntN(5) == 0 {
+		return anyOf[protocol.Change](h, protocol.EndRepos{Member: "cyd", Counterparty: "bob"}, protocol.SetWeekend{Days: protocol.Weekend(h.IntN(127) & h.IntN(127))},
+			protocol.SetHoliday{Day: h.Today().AddDays(h.IntN(4)), Closed: true})
+	}
 	switch h.IntN(16) {
 	case 0, 1, 2:
 		return anyOf[protocol.Change](h, protocol.Suspend{Member: "cyd"}, protocol.Reinstate{Member: "cyd"}, protocol.Reinstate{Member: "cyd"})
@@ -373,6 +384,9 @@ func (h *mixedHistory) randomBlock() {
 	h.order(entries...)
 }
 
+// Run lets the twins follow too.
+func (h *mixedHistory) Run() { h.RunTellingShards(h.order) }
+
 // order gives the council's log a block, and has the twins and the oracle follow it.
 func (h *mixedHistory) order(entries ...[]byte) {
 	before := len(h.Answered)
@@ -413,6 +427,12 @@ func (h *mixedHistory) finish() {
 	cut()
 	if h.Council.Network().Halted {
 		h.order(h.Ballots(h.Motion(protocol.Resume{}), 0, 1, 2, 3, 4)...)
+	}
+	for _, lift := range []protocol.Change{protocol.Reinstate{Member: "cyd"}, protocol.List{ISIN: "BUND", FaceValue: h.Council.Network().FaceValue("BUND")}} {
+		if *mixedKinds && h.Council.Network().Allows(h.Motion(lift)) == nil { // A bar defers a close without end.
+			cut()
+			h.order(h.Ballots(h.Motion(lift), 0, 1, 2, 3, 4)...)
+		}
 	}
 	for range 400 {
 		cut()

@@ -80,7 +80,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/holds.go", "case c.heldBy != 0:", "case false:"},
 		},
 		"is tried before its settlement date": {
-			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
+			{"../../core/council/dates.go", "if r.Timing.Due().After(d.now()) {", "if false {"},
 		},
 		"more dated obligations are admitted than the total has room for": {
 			{"../../core/council/dates.go", "d.totalHasRoom(venue, min(buyer, seller))", "d.totalHasRoom(venue, 0)"},

@@ -115,7 +115,7 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	for ; len(l.funding) > 0 && l.funding[0].Instruction == receipt.Claim.Number; l.funding = l.funding[1:] {
 		f := l.funding[0]
 		l.move(f.Account, f.Amount)
-		l.supply[f.Account.Asset()] += f.Amount
+		l.issue("recovery", "", f.Account, f.Amount)
 		l.funded = append(l.funded, DescribeFunding(l.Network(), f))
 	}
 }

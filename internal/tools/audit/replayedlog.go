@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,6 +31,12 @@ type replayedLog struct {
 	path       string
 	size       int64
 	records    *scratch
+	// parts has the path, or else the files of the days that are to be audited. They go from start to end.
+	parts      []string
+	start, end auditlog.Place
+	// base is set if the audit begins at one, and kept names the audit log's part of the result.
+	base daily.Entry
+	kept protocol.Hash
 	// stretchesAhead is how many stretches may have their signatures checked before the state machine needs them.
 	stretchesAhead int
 	// vetter is nil unless it is a shard's. The other state machines verify members' signatures themselves.
@@ -79,24 +85,36 @@ func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool)
 	})
 }
 
+var errMissing = errors.New("the file is missing")
+
+// open verifies the header of some parts of the audit log, which it reads as one file.
+func (r *replayedLog) open(parts []string) (*auditlog.Reader, io.Closer, error) {
+	file, err := daily.Join(parts)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, errMissing
+	} else if err != nil {
+		return nil, nil, hostFile{fail: r.audit.fail}.judge(err)
+	}
+	blocks, err := auditlog.NewReader(hostFile{file: file, fail: r.audit.fail}, r.audit.genesis, r.name)
+	if err != nil {
+		_ = file.Close() // It was only read.
+	}
+	return blocks, file, err
+}
+
 // walk opens the file, and calls step until that returns io.EOF. It returns the audit record that it has reached.
 func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) error) (auditRecord uint64, err error) {
-	file, err := os.Open(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, errors.New("the file is missing")
-	} else if err != nil {
-		r.audit.fail(err)
-		return 0, err
-	}
-	defer file.Close()
-	blocks, err := auditlog.NewReader(hostFile{file: file, fail: r.audit.fail}, r.audit.genesis, r.name)
+	blocks, file, err := r.open(r.parts)
 	if err != nil {
 		return 0, err
 	}
+	defer file.Close()
+	blocks.StartAt(r.start)
 	r.signedHead = blocks.SignedHead
 	r.salvage = blocks.Salvage
 	for ctx.Err() == nil {
 		if err := step(blocks); err == io.EOF {
+			r.end = blocks.Place()
 			return 0, nil
 		} else if err != nil {
 			return min(blocks.AuditRecords()+1, blocks.SignedHead.Claim.Number), err
@@ -107,16 +125,20 @@ func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) erro
 
 // A hostFile ends the whole audit if it cannot be read, which is no fault of the history.
 type hostFile struct {
-	file *os.File
+	file io.Reader
 	fail func(error)
 }
 
 func (f hostFile) Read(into []byte) (int, error) {
 	n, err := f.file.Read(into)
-	if err != nil && err != io.EOF {
+	return n, f.judge(err)
+}
+
+func (f hostFile) judge(err error) error {
+	if err != nil && err != io.EOF && !errors.Is(err, auditlog.ErrCutShort) {
 		f.fail(err)
 	}
-	return n, err
+	return err
 }
 
 func (r *replayedLog) skim(ctx context.Context) {
@@ -135,12 +157,17 @@ func (r *replayedLog) checkSigners() {
 		r.checkSalvage()
 	} else if err := r.audit.genesis.VerifyCurrent(r.signedHead); err != nil {
 		r.note(&Finding{What: fmt.Sprintf("its signed head is of epoch %d, and %v; export it again", r.signedHead.Epoch, err)})
+	} else if r.base.Cycle > 0 {
+		if err := r.audit.genesis.VerifyCurrent(r.base.Attestation); err != nil {
+			r.note(&Finding{What: fmt.Sprintf("its base is of epoch %d, and %v; export a later one", r.base.Attestation.Epoch, err)})
+		}
 	}
 }
 
 // A player is a state machine under audit, with the books that are kept beside it.
 type player interface {
 	machine.Reader
+	machine.Dated
 	// play applies a block, and checks what comes of it.
 	play(b *loaded) error
 }
@@ -233,17 +260,19 @@ func (r *replayedLog) load(p player, blocks []*loaded) {
 	}
 }
 
+// catch is deferred. A state machine crashes on what no honest quorum signs, and here that is an error.
+func catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case blocked:
+		*err = cause.error
+	default:
+		*err = fmt.Errorf("no state machine can take this: %v", cause)
+	}
+}
+
 func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
-	// A state machine crashes on what no honest quorum signs. Here that is a finding.
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case blocked:
-			err = cause.error
-		default:
-			err = fmt.Errorf("no state machine can take this: %v", cause)
-		}
-	}()
+	defer catch(&err)
 	defer machine.CatchUnknown(&err)
 	for s := range ahead {
 		<-s.ready
@@ -264,6 +293,7 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 			if !bytes.Equal(b.Choice, machine.ChoiceOf(p)) {
 				return errors.New("the history holds junk: a choice of exclusions that no attempt made")
 			}
+			r.records.turn(p.Days())
 			for _, e := range b.entries {
 				if len(e.Shares) > 0 {
 					r.attestations++

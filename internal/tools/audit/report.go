@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -15,13 +16,16 @@ type Report struct {
 	Passed   bool              `json:"passed"`
 	Genesis  protocol.Key      `json:"genesis_hash"`
 	Currency protocol.Currency `json:"currency"`
-	Finding  *Finding          `json:"finding,omitempty"`
-	Figures  *Figures          `json:"figures,omitempty"`
-	Extends  *Extension        `json:"extends,omitempty"`
-	Salvaged []Salvaged        `json:"salvaged,omitempty"`
+	Start    Start             `json:"start,omitzero"`
+	// Result is the hash from which the next audit can go on, if [Audit.KeepResult] has asked for one.
+	Result   protocol.Key `json:"result,omitzero"`
+	Finding  *Finding     `json:"finding,omitempty"`
+	Figures  *Figures     `json:"figures,omitempty"`
+	Extends  *Extension   `json:"extends,omitempty"`
+	Salvaged []Salvaged   `json:"salvaged,omitempty"`
 }
 
-// Figures say what a sound history holds.
+// Figures say what a sound history holds. They include the audits from which this one has gone on, and nothing before a base.
 type Figures struct {
 	// Cycles counts those that are followed from their obligations to both ledgers' books.
 	Cycles uint64 `json:"cycles"`
@@ -37,7 +41,7 @@ type Figures struct {
 	// PassedOver lists the cycles that left an exchange by age unmade, on their word that urgent obligations had moved others.
 	PassedOver []uint64 `json:"netting_passed_over,omitempty"`
 
-	// Every obligation that was saved is settled, rejected, or still open where the export ends.
+	// Every obligation that was saved is settled, rejected, or still open where the export ends. After a base none is counted.
 	Saved    uint64 `json:"saved"`
 	Settled  uint64 `json:"settled"`
 	Rejected uint64 `json:"rejected"`
@@ -68,6 +72,8 @@ type Figures struct {
 
 	// Balances are there only if [Audit.ListBalances] has asked for them. Empty accounts are left out.
 	Balances []Balance `json:"balances,omitempty"`
+	// Issuance is there only if [Audit.ListIssuance] has asked for it.
+	Issuance []Issue `json:"issuance,omitempty"`
 
 	// Elsewhere lists the shards that were not audited here, but taken from their reports.
 	Elsewhere []ShardResult `json:"shard_reports,omitempty"`
@@ -83,7 +89,7 @@ type BoundCycle struct {
 
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
-		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound, FellBack: c.fellBack, PassedOver: c.passedOver,
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits - c.audit.start.Base, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound, FellBack: c.fellBack, PassedOver: c.passedOver,
 		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().ConfigVersion, Handovers: c.Epoch(),
 	}
 	for _, r := range c.audit.replayedLogs {
@@ -102,6 +108,7 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 		f.Cycles = min(f.Cycles, l.cycle-1)
 		f.Beyond += uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
 		f.Funded = append(f.Funded, l.funded...)
+		f.Issuance = append(f.Issuance, l.issued...)
 		f.Transactions += l.transactions
 		f.Reservations += l.reservations
 		f.Cash += l.supply[protocol.Cash]
@@ -114,6 +121,25 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	return f
 }
 
+// MarshalJSON leaves out the counts of obligations after a base, where they are not kept.
+func (r Report) MarshalJSON() ([]byte, error) {
+	type plain Report
+	if r.Figures == nil || r.Start.Base == 0 {
+		return json.Marshal(plain(r))
+	}
+	type uncounted struct {
+		*Figures
+		Saved    *int `json:"saved,omitempty"`
+		Settled  *int `json:"settled,omitempty"`
+		Rejected *int `json:"rejected,omitempty"`
+		Open     *int `json:"open,omitempty"`
+	}
+	return json.Marshal(struct {
+		plain
+		Figures uncounted `json:"figures"`
+	}{plain: plain(r), Figures: uncounted{Figures: r.Figures}})
+}
+
 // String gives the report in words.
 func (r *Report) String() string {
 	if !r.Passed {
@@ -121,9 +147,14 @@ func (r *Report) String() string {
 	}
 	var text strings.Builder
 	f, w := r.Figures, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n%s\n", f.Cycles, r.Extends)
+	fmt.Fprintf(w, "%s%s\n", r.Start.verdict(f.Cycles), r.Extends)
 	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
-	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
+	if r.Result != (protocol.Key{}) {
+		fmt.Fprintf(w, "Result\t%x\n", r.Result[:])
+	}
+	if r.Start.Base == 0 {
+		fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
+	}
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
 	for _, cycle := range f.FellBack {
 		fmt.Fprintf(w, "Netting\tit worked around a bug of its own in cycle %d\n", cycle)

@@ -19,6 +19,8 @@ type scratch struct {
 	failed  func(error)
 	size    int
 	writing sync.WaitGroup
+	// shelves is nil unless the records come from a base or a result, or are to go into one.
+	shelves *shelves
 }
 
 func newScratch(failed func(error)) (*scratch, error) {
@@ -37,14 +39,23 @@ func newScratch(failed func(error)) (*scratch, error) {
 func (s *scratch) Put(key, value []byte) {
 	s.Archive.Put(key, value)
 	s.size += len(key) + len(value)
-	if s.size < scratchBytes {
-		return
+	if s.size >= scratchBytes {
+		s.flush()
 	}
+}
+
+// flush begins to write the records that are in memory.
+func (s *scratch) flush() {
 	s.writing.Wait()
 	sealed := s.Seal()
 	s.size = 0
+	write := s.Spill
+	if s.shelves != nil {
+		today, from := s.shelves.today(), s.shelves.from
+		write = func(sealed *archive.Sealed) error { return s.addVolumes(sealed, today, from) }
+	}
 	s.writing.Go(func() {
-		if err := s.Spill(sealed); err != nil {
+		if err := write(sealed); err != nil {
 			s.failed(err)
 		}
 	})
@@ -55,11 +66,20 @@ func (*scratch) Keep([32]byte) {}
 
 // KeepReadable implements machine.Records.
 func (s *scratch) KeepReadable(blob [32]byte, beginning []byte) {
-	machine.PutPieces(s, blob, beginning)
+	if s.shelves != nil {
+		s.shelveBatch(blob, beginning)
+	} else {
+		machine.PutPieces(s, blob, beginning)
+	}
 }
 
 // Read implements machine.Records.
-func (s *scratch) Read(e machine.Excerpt) []byte { return machine.ReadPieces(s, e) }
+func (s *scratch) Read(e machine.Excerpt) []byte {
+	if s.shelves != nil {
+		return s.readShelved(e)
+	}
+	return machine.ReadPieces(s, e)
+}
 
 func (s *scratch) remove() error {
 	s.writing.Wait()

@@ -30,10 +30,12 @@ type trade struct {
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
 // the council is handed just the terms that were signed.
 type shardAudit struct {
-	*replayedLog
-	*intake.Shard
-	index uint16
-	out   *shardReportWriter
+	*replayedLog  `result:"-"`
+	*intake.Shard `result:"-"`
+	index         uint16
+	out           *shardReportWriter `result:"-"`
+	// unsettled has, in a result, the end of the report: the parts of the cycles that have no commit.
+	unsettled []byte
 	// cycles has the offset in the report of each closed cycle.
 	cycles []int64
 	// governed has the hash of the amendments and mandates at each of their cuts.
@@ -84,7 +86,7 @@ func (s *shardAudit) play(b *loaded) error {
 			for _, m := range s.mandates.take(e) {
 				s.givenIn[mandateKey{member: m.Member, venue: m.Venue}] = s.Network().ConfigVersionOf(s.cycle)
 			}
-		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
+		case len(answered) > 0 && answered[0].Batch == e.Claim.Root && s.audit.keepsBooks():
 			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
 				return err
 			}
@@ -126,12 +128,13 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 				continue
 			}
 		}
-		key := o.Identity.Append(append(buffer, keySaved))
+		if answer.Reason != protocol.OK {
+			continue
+		}
+		key := savedKey(buffer, &o.Identity)
 		saved, known := machine.Lookup(s.records, key, readSavedTrade)
 		ref := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}
 		switch {
-		case answer.Reason != protocol.OK:
-			continue
 		case known && !o.Cancel && answer.Cycle != ref.Cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), ref.Cycle, answer.Cycle)
 		case known && hasTerms && saved.terms != hashOfTerms(o.Terms):
@@ -141,13 +144,13 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
 		case o.AcceptByMS != 0 && o.AcceptByMS < uint64(net.Cutoff(s.cycle).UnixMilli()):
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
-		case o.FromVenue() && !s.mandates.covers(o):
+		case o.FromVenue() && (o.Kind != protocol.Sale || !s.mandates.covers(o)):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		case o.FromVenue() && (s.mandateEnded(o.Buyer, o.Venue) || s.mandateEnded(o.Seller, o.Venue)):
 			return fmt.Errorf("%s is acknowledged under a mandate that ended with its member's key", describe(o))
 		default:
 			parts := o.Parts()
-			if !addsUp(parts, o.Terms) {
+			if o.Kind != protocol.Repo && !addsUp(parts, o.Terms) {
 				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))
 			}
 			t := trade{timing: o.Timing}
@@ -162,7 +165,12 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			ref = s.nextRef()
 			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
 			value = wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate)
-			s.records.Put(key, wire.AppendUint(value, hashOfTerms(o.Terms)))
+			s.records.Put(key, wire.AppendUint(wire.AppendUint(value, hashOfTerms(o.Terms)), o.CloseDate))
+			if o.Kind == protocol.Repo {
+				s.saved += 2
+				s.open.trades = append(s.open.trades, legsOf(t, &o.Terms)...)
+				break
+			}
 			for _, part := range parts {
 				t.quantity = int64(part.Quantity)
 				t.cash = int64(part.Cash)
@@ -170,7 +178,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 				s.open.trades = append(s.open.trades, t)
 			}
 		}
-		for part := 0; o.Cancel && part < o.PartCount(); part++ {
+		for part := 0; o.Cancel && part < struckParts(o); part++ {
 			s.open.cancelled = append(s.open.cancelled, intake.PartRef(ref, part))
 		}
 	}
@@ -192,7 +200,8 @@ func (s *shardAudit) mandateEnded(name, venue string) bool {
 // addsUp reports whether a trade has the parts that were signed for, none empty, which together are just the trade.
 func addsUp(parts []protocol.Terms, whole protocol.Terms) bool {
 	for _, part := range parts {
-		if part.Quantity == 0 || part.Quantity > whole.Quantity || part.Cash == 0 || part.Cash > whole.Cash {
+		asSigned := (part.Quantity == 0) == (whole.Kind == protocol.PaymentAlone) && (part.Cash == 0) == (whole.Kind == protocol.FreeDelivery)
+		if !asSigned || part.Quantity > whole.Quantity || part.Cash > whole.Cash {
 			return false
 		}
 		whole.Quantity -= part.Quantity
@@ -222,6 +231,11 @@ func (s *shardAudit) cut(governed protocol.Hash) error {
 func (s *shardAudit) writeChunk() (last bool, _ error) {
 	chunk, ok := s.Contribution(s.cycle).Chunk(s.records, s.open.written, chunkRows)
 	data := chunk.Encode()
+	if ok && !s.audit.keepsBooks() {
+		s.out.part(data)
+		s.open.written += chunk.Len()
+		return chunk.Last, nil
+	}
 	chunk, err := wire.Parse(data, intake.ReadChunk)
 	want := s.open.trades[:min(len(s.open.trades), chunkRows)]
 	if !ok || err != nil || len(chunk.Terms) != len(want) {

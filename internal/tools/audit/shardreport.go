@@ -38,6 +38,8 @@ type conclusion struct {
 	// Header is that of the audit log, with its signed head and the handovers before it. A damaged audit log has none.
 	Header  []byte   `json:"header"`
 	Finding *Finding `json:"finding"`
+	// After is the last cycle that an earlier audit or a base covers. Cycles and Governed begin with the next.
+	After uint64 `json:"after,omitzero"`
 	// Cycles has the offset of each closed cycle's first part.
 	Cycles []int64 `json:"cycles"`
 	// Governed has the hash of all amendments and mandates at each closed cycle's cut.
@@ -49,6 +51,9 @@ type conclusion struct {
 	Signatures   uint64 `json:"signatures"`
 	Attestations uint64 `json:"attestations"`
 }
+
+// closed returns the last cycle that the shard had cut.
+func (c *conclusion) closed() uint64 { return c.After + uint64(len(c.Cycles)) }
 
 // A shardReportWriter remembers its first error, for finish to return.
 type shardReportWriter struct {
@@ -170,7 +175,7 @@ type partReader struct {
 
 // cycle returns a reader at the first chunk of a cycle that the report has.
 func (r *shardReport) cycle(cycle uint64) *partReader {
-	return &partReader{report: r, offset: r.Cycles[cycle-1]}
+	return &partReader{report: r, offset: r.Cycles[cycle-1-r.After]}
 }
 
 func (p *partReader) next() ([]byte, error) {

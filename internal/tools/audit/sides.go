@@ -1,8 +1,9 @@
 package audit
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -16,7 +17,13 @@ const (
 	keyRequested = 'Q' // a party has asked to cancel a trade
 )
 
-func sideRecord(kind byte, id protocol.SideID) []byte { return id.Append([]byte{kind}) }
+func sideRecord(kind byte, id protocol.SideID) []byte {
+	return id.Append(datedKey(nil, kind, id.TradeDate))
+}
+
+func savedKey(b []byte, id *protocol.Identity) []byte {
+	return id.Append(datedKey(b, keySaved, id.TradeDate))
+}
 
 func (s *shardAudit) has(key []byte) bool {
 	_, ok := s.records.Get(key)
@@ -48,7 +55,7 @@ func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*p
 		return nil, nil
 	}
 	trade := o.Trade(answer.Match)
-	if s.has(trade.Identity.Append([]byte{keySaved})) {
+	if s.has(savedKey(nil, &trade.Identity)) {
 		if max(o.Cash, trade.Cash)-min(o.Cash, trade.Cash) > o.Side.Tolerance {
 			return nil, fmt.Errorf("%s is acknowledged to a side that does not agree with its cash", describe(&trade))
 		}
@@ -77,7 +84,7 @@ func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*p
 	s.records.Put(sideRecord(keyEndedSide, o.SideID()), nil)
 	for _, side := range [...]protocol.Side{other.Side, o.Side} {
 		if side.Hold || side.Urgent {
-			s.bookConditions(s.nextRef(), side, trade.Shape, trade.SettlementDate)
+			s.bookConditions(s.nextRef(), side, savedTrade{shape: trade.Shape, settlementDate: trade.SettlementDate, closeDate: trade.CloseDate})
 		}
 	}
 	return &trade, nil
@@ -85,20 +92,23 @@ func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*p
 
 // consentToCancel is consent for a cancellation request.
 func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
+	// A request has no reference, so that place tells one for a close from one for the trade.
+	own := protocol.SideID{Identity: o.Identity, From: o.Side.From, Reference: o.Kind.String()}
 	if answer.Reason == protocol.CancellationRequested {
-		s.noteOnce(sideRecord(keyRequested, o.SideID()), nil)
+		s.noteOnce(sideRecord(keyRequested, own), nil)
 	}
-	other := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}
+	other := own
+	other.From = own.From.Other()
 	if answer.Reason != protocol.OK || !s.has(sideRecord(keyRequested, other)) {
 		// A request is also acknowledged if the trade was cancelled before. If it was not, then the audit's books lack a
 		// cancellation that the council is handed, and the audit of the council reports that.
 		return nil, nil
 	}
-	parts, saved := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
+	parts, saved := machine.Lookup(s.records, savedKey(nil, &o.Identity), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
 	if !saved {
 		return nil, fmt.Errorf("%s is cancelled, and was never saved", describe(o))
 	}
-	return &protocol.Obligation{Identity: o.Identity, Terms: protocol.Terms{Shape: parts}, Cancel: true}, nil
+	return &protocol.Obligation{Identity: o.Identity, Terms: protocol.Terms{Shape: parts, Timing: o.Timing}, Cancel: true}, nil
 }
 
 // A savedTrade is the audit's record of an identity.
@@ -108,13 +118,14 @@ type savedTrade struct {
 	shape          uint8
 	mayHold        bool
 	settlementDate protocol.Date
-	terms          uint64 // by hashOfTerms
+	terms          uint64        // by hashOfTerms
+	closeDate      protocol.Date // of a repo
 }
 
-// termsSeed can differ from run to run, since no record outlives its audit.
-var termsSeed = maphash.MakeSeed()
-
-func hashOfTerms(terms protocol.Terms) uint64 { return maphash.Comparable(termsSeed, terms) }
+func hashOfTerms(terms protocol.Terms) uint64 {
+	sum := sha256.Sum256((&protocol.Obligation{Terms: terms}).Append(make([]byte, 0, 256)))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 func readSavedTrade(r *wire.Reader) savedTrade {
 	return savedTrade{
@@ -124,5 +135,6 @@ func readSavedTrade(r *wire.Reader) savedTrade {
 		mayHold:        r.Bool(),
 		settlementDate: protocol.Date(r.Uint32()),
 		terms:          r.Uint(),
+		closeDate:      protocol.Date(r.Uint32()),
 	}
 }

@@ -12,9 +12,11 @@ import (
 // A vetter verifies members' signatures on obligations, for which a shard relies on five authorities' attestation.
 // It runs ahead of the shard, so it needs a governance state machine of its own to know their keys.
 type vetter struct {
-	governance *governance.StateMachine
+	governance *governance.StateMachine `result:"-"`
 	// mandates is a hash chain over all that have been taken.
 	mandates protocol.Hash
+	// fromBase says that there is no such chain, since the council's base and a shard's have taken different numbers of them.
+	fromBase bool
 }
 
 // A cut closes the cycles up to one. The council and every shard follow one log, so all their audit logs must have the same cuts.
@@ -30,12 +32,12 @@ func (v *vetter) foresee(b *loaded) {
 	checked, _ := b.Load(b.configVersion, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
 	for _, e := range checked.Entries {
 		v.governance.Apply(b.Height, e)
-		switch e.Claim.Kind {
-		case protocol.Mandates:
+		switch {
+		case e.Claim.Kind == protocol.Mandates && !v.fromBase:
 			for _, item := range e.Items {
 				v.mandates = protocol.Leaf(slices.Concat(v.mandates[:], item))
 			}
-		case protocol.Cut:
+		case e.Claim.Kind == protocol.Cut:
 			governed := protocol.Leaf(append(v.governance.Network().AmendmentsHead().Append(nil), v.mandates[:]...))
 			b.cuts = append(b.cuts, cut{closed: v.governance.Closed(), governed: governed})
 		}

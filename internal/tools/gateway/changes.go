@@ -71,6 +71,13 @@ func tooLate(s client.Status) *gw.Result {
 func (g *Gateway) planHold(f *form, m *gw.Target, hold bool) plan {
 	t := g.target(f, m)
 	p := g.planChange(t, holdMark, hold)
+	version := p.basis
+	p.basis = func(ctx context.Context) (uint64, error) {
+		if err := g.confirmUnsent(ctx, t.own); err != nil {
+			return 0, err
+		}
+		return version(ctx)
+	}
 	p.amends = t.own
 	p.amend = func(e *store.Entry) {
 		e.Hold = hold
@@ -84,13 +91,13 @@ func (g *Gateway) planHold(f *form, m *gw.Target, hold bool) plan {
 			return onNetwork(ctx, e)
 		}
 		if hold {
-			return result(noted, protocol.OK, "It cannot settle until it is released.")
+			return result(noted, protocol.OK, "The gateway has no record of sending it, and holds it until it is released.")
 		}
 		released, err := g.entry(ctx, t.own)
 		if err != nil {
 			return ofError(err)
 		}
-		if released.Unsent() || released.Outcome == cancelled || released.Outcome == declined {
+		if released.Unsent() || released.Outcome == cancelled || released.Outcome == declined || released.Outcome == stopped {
 			return result(noted, protocol.OK, fmt.Sprintf("Its outcome is now %s.", released.Outcome))
 		}
 		return g.sendEntry(ctx, released)
@@ -102,12 +109,16 @@ func (g *Gateway) planCancel(f *form, m *gw.Target) plan {
 	t := g.target(f, m)
 	return plan{
 		amends: t.own,
-		amend: func(e *store.Entry) {
-			setResult(e, &gw.Result{Outcome: cancelled})
-		},
-		send: func(ctx context.Context, e *store.Entry) *gw.Result {
-			if e.Local {
-				return result(noted, protocol.Cancelled, "The gateway has no record of sending it, and will not send it.")
+		amend:  stop,
+		send: func(ctx context.Context, _ *store.Entry) *gw.Result {
+			switch named, err := g.finish(ctx, t.own, &gw.Result{Outcome: cancelled}); {
+			case err != nil:
+				return ofError(err)
+			case named == nil:
+			case named.Outcome == stopped:
+				return resultOf(named)
+			case named.Outcome == cancelled, named.Outcome == declined:
+				return result(noted, protocol.Cancelled, "It has not taken effect, and never can.")
 			}
 			return g.cancel(ctx, t)
 		},
@@ -134,10 +145,29 @@ func (g *Gateway) cancel(ctx context.Context, t target) *gw.Result {
 	} else if err != nil {
 		return ofError(err)
 	}
-	requests, err := g.firm.RequestCancellation(ctx, id)
+	return ofCancellation(g.firm.RequestCancellation(ctx, id))
+}
+
+// planCancelClose gives up what a repo was to bring back, which is not known here. The network cannot bar a request, so one that is declined stays stopped.
+func (g *Gateway) planCancelClose(f *form, m *gw.Target) plan {
+	t := g.target(f, m)
+	return plan{
+		approval: true,
+		bar:      func(_ context.Context, e *store.Entry) (*gw.Result, error) { return resultOf(e), nil },
+		send: func(ctx context.Context, _ *store.Entry) *gw.Result {
+			id, err := g.savedTrade(ctx, t)
+			if err != nil {
+				return ofError(err)
+			}
+			return ofCancellation(g.firm.RequestCloseCancellation(ctx, id))
+		},
+	}
+}
+
+func ofCancellation(requests []client.Cancellation, err error) *gw.Result {
 	switch c := requests[0]; {
 	case c.Won:
-		return &gw.Result{Outcome: saved, Reason: string(protocol.Cancelled), Advice: "The trade will never settle.", Cycle: c.Cycle}
+		return &gw.Result{Outcome: saved, Reason: string(protocol.Cancelled), Advice: "Nothing more of the trade will settle.", Cycle: c.Cycle}
 	case len(c.Taken) > 0:
 		return &gw.Result{Outcome: saved, Reason: string(alreadyEnded), Advice: fmt.Sprintf("Only the parts %d are cancelled.", c.Taken), Cycle: c.Cycle}
 	case c.Decided:

@@ -84,11 +84,16 @@ func (f *form) amount(asset, text string) uint64 {
 func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 	o := protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: f.date("tradeDate", t.TradeDate), Buyer: t.Buyer, Seller: t.Seller, TradeID: t.TradeId},
-		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity, Cash: f.money("cash", t.Cash)},
+		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity},
+	}
+	f.require(o.Kind.UnmarshalText([]byte(t.Kind)) == nil, "kind", "must be sale, free, payment or repo")
+	if t.Cash != "" || o.Kind != protocol.FreeDelivery {
+		o.Cash = f.money("cash", t.Cash)
 	}
 	o.SettlementDate = f.date("settlementDate", t.SettlementDate)
 	o.LastDay = f.date("lastDay", t.LastDay)
 	o.MayHold = t.MayHold
+	f.readClose(t, &o.Timing)
 	if t.AcceptBy != "" {
 		by, err := time.Parse(time.RFC3339, t.AcceptBy)
 		f.require(err == nil && by.UnixMilli() > 0, "acceptBy", "must be a time such as 2027-01-31T17:00:00Z")
@@ -100,6 +105,21 @@ func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 	}
 	return o
 }
+
+func (f *form) readClose(t *gw.Trade, into *protocol.Timing) {
+	if t.CloseCash != "" {
+		into.CloseCash = f.money("closeCash", t.CloseCash)
+	}
+	into.CloseDate = f.date("closeDate", t.CloseDate)
+	into.CloseLastDay = f.date("closeLastDay", t.CloseLastDay)
+	if t.CloseTime != "" {
+		minute, err := time.Parse(minuteLayout, t.CloseTime)
+		f.require(err == nil, "closeTime", "must be a time in UTC such as 16:30")
+		into.CloseTime = protocol.TimeOfDayOf(minute)
+	}
+}
+
+const minuteLayout = "15:04"
 
 // hasUnknownFields finds what a binary message says that this release would otherwise ignore.
 func hasUnknownFields(m protoreflect.Message) bool {
@@ -151,6 +171,13 @@ func tradeOf(net *protocol.Network, id protocol.Identity, t protocol.Terms) *gw.
 	m := &gw.Trade{
 		TradeDate: dateText(id.TradeDate), Buyer: id.Buyer, Seller: id.Seller, TradeId: id.TradeID, Venue: id.Venue, Isin: t.ISIN, Quantity: t.Quantity,
 		SettlementDate: dateText(t.SettlementDate), LastDay: dateText(t.LastDay), Shape: uint32(t.Shape), MayHold: t.MayHold,
+		Kind: t.Kind.String(), CloseDate: dateText(t.CloseDate), CloseLastDay: dateText(t.CloseLastDay),
+	}
+	if t.CloseCash != 0 {
+		m.CloseCash = Money(net, t.CloseCash)
+	}
+	if t.CloseTime != 0 {
+		m.CloseTime = t.CloseDate.At(t.CloseTime).Format(minuteLayout)
 	}
 	if t.ISIN != "" {
 		m.Cash = Money(net, t.Cash)

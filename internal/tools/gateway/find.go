@@ -127,12 +127,12 @@ func (g *Gateway) findEntry(ctx context.Context, e *store.Entry) (finding, error
 	f.marked = e.Hold
 	// What the network has under this name may have been sent another way, with other terms.
 	switch terms := cmp.Or(f.side.Terms, f.trade.Terms); {
-	case e.Outcome == store.Unknown && f.forgotten():
+	case (e.Outcome == store.Unknown || e.Outcome == stopped) && f.forgotten():
 		record.Result = g.reread(ctx, *e, result(forgotten, protocol.Forgotten, ""))
 	case terms == protocol.Terms{}:
 	case terms != o.row.Terms || f.side.Tolerance != o.row.Side.Tolerance:
 		return finding{record: record}, nil
-	case e.Outcome != store.Unknown && e.Outcome != provisional:
+	case e.Outcome != store.Unknown && e.Outcome != provisional && e.Outcome != stopped:
 	case f.trade.FirstCycle != 0:
 		record.Result = g.reread(ctx, *e, &gw.Result{Outcome: saved, Cycle: f.trade.FirstCycle, TradeId: f.id.TradeID})
 	case f.side.State == client.Unmatched, f.side.State == client.Withdrawn, f.side.State == client.Expired, f.side.State == client.Conflict:
@@ -143,9 +143,13 @@ func (g *Gateway) findEntry(ctx context.Context, e *store.Entry) (finding, error
 
 // reread notes a result that was lost, and that the network has now borne out.
 func (g *Gateway) reread(ctx context.Context, e store.Entry, r *gw.Result) *gw.Result {
+	replaces := provisional
+	if e.Outcome == stopped {
+		replaces = stopped
+	}
 	setResult(&e, r)
 	e.Point = pointsOf(ctx).latest().String()
-	g.store.Later(ctx, func(tx *store.Tx) { tx.Conclude(&e, provisional) })
+	g.store.Later(ctx, func(tx *store.Tx) { tx.Conclude(&e, replaces) })
 	return resultOf(&e)
 }
 

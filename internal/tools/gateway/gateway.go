@@ -5,7 +5,7 @@
 //
 //   - Nothing is signed before its instruction is on the disk, counted against the daily sums or approved.
 //   - A reference names one instruction for good, and every try of it signs the same thing, or one that can undo nothing later.
-//   - Only the network's verified answer makes an outcome "saved".
+//   - Only the network's verified answer makes an outcome "saved", "declined" or "cancelled".
 //
 // To add a kind of instruction, add it to the schema's Instruction and to [Gateway.plan]. To add a read, give the schema
 // a method with no side effects, and write it here.

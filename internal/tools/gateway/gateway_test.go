@@ -25,14 +25,17 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A jammedKey counts what it is asked to sign, and signs nothing. test/watch has gateways on a network that runs.
-type jammedKey struct{ asked atomic.Int64 }
+type jammedKey struct {
+	asked   atomic.Int64
+	digests sync.Map
+}
 
 func (*jammedKey) Public() [32]byte { return [32]byte{} }
-func (k *jammedKey) Sign([32]byte) (edsig.Signature, error) {
+func (k *jammedKey) Sign(digest [32]byte) (edsig.Signature, error) {
+	k.digests.Store(digest, true)
 	k.asked.Add(1)
 	return edsig.Signature{}, errors.New("jammed")
 }
@@ -190,20 +193,32 @@ func TestNothingOverADailySumIsSignedWithoutASecondPerson(t *testing.T) {
 	f.ask("all", "Approve", `{"reference": "cash"}`, 403, "SAME_PERSON")
 	f.give("sly-hold", `"hold": {"reference": "cash"}`, "noted")
 	f.give("sly-release", `"release": {"reference": "cash"}`, "noted", "awaiting_approval")
-	f.give("end", `"cancel": {"reference": "bonds"}`, "noted")
-	for range 2 {
-		f.ask(Approve, "Decline", `{"reference": "face"}`, 200, "declined")
-	}
-	f.give("face", side(41, "1.00"), "declined")
-	for _, reference := range []string{"face", "bonds", "fits"} {
-		f.ask(Approve, "Approve", fmt.Sprintf(`{"reference": %q}`, reference), 400, "NOT_AWAITING_APPROVAL")
-	}
 	f.signatures(2)
 
 	f.ask(Approve, "Approve", `{"reference": "cash"}`, 200, `"unknown"`)
 	f.ask("all", "Decline", `{"reference": "cash"}`, 400, "NOT_AWAITING_APPROVAL")
 	f.give("rest", side(40, "40.00"), `"unknown"`)
 	f.signatures(4)
+
+	// With no network they are stopped, and not barred. The key is asked only for the attempt.
+	f.give("end", `"cancel": {"reference": "bonds"}`, `"unknown"`)
+	for range 2 {
+		f.ask(Approve, "Decline", `{"reference": "face"}`, 503)
+	}
+	f.give("face", side(41, "1.00"), "stopped")
+	for _, reference := range []string{"face", "bonds", "fits"} {
+		f.ask(Approve, "Approve", fmt.Sprintf(`{"reference": %q}`, reference), 400, "NOT_AWAITING_APPROVAL")
+	}
+	bonds := protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Transfer, ID: "bonds", From: "Ada", Postings: []protocol.Posting{{Member: "Bob", Asset: "XS0000000009", Amount: 41}}}
+	face, err := f.entry(t.Context(), "face")
+	f.must(err)
+	in, _ := instructionOf(face)
+	p, _ := f.plan(in)
+	for _, digest := range [][32]byte{f.client.Network().TransactionDigest(&bonds), f.client.Network().ObligationDigest(p.row)} {
+		if _, asked := f.key.digests.Load(digest); asked {
+			t.Error("the key was asked to sign what is stopped")
+		}
+	}
 	f.ask(Read, "GetLog", "{}", 200, "approved", "declined", "SAME_PERSON", "REFERENCE_REUSED", "40.01")
 }
 
@@ -332,20 +347,18 @@ func TestLongListsUnderWayHaveABound(t *testing.T) {
 }
 
 func TestAnOlderFolderDeclinesNoTransferThatMayBeSent(t *testing.T) {
-	knownbug.Expect(t, "gateway-older-folder", `is called declined`, func(t *testing.T) {
-		f := start(t)
-		f.give("P", `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`, "awaiting_approval")
-		older, err := f.entry(t.Context(), "P")
-		f.must(err)
-		f.ask(Approve, "Approve", `{"reference": "P"}`, 200, `"unknown"`)
-		f.store.Later(t.Context(), func(tx *store.Tx) { tx.Save(older) })
-		restored, err := New(t.Context(), f.client, f.firm, f.store, time.Minute, f.log)
-		f.must(err)
-		ctx := withPoints(context.WithValue(t.Context(), callerKey{}, &store.Caller{Name: Approve}))
-		if _, err := restored.Decline(ctx, &gw.DeclineRequest{Reference: "P"}); err == nil {
-			t.Error("an approved transfer is called declined, though the network was not asked")
-		}
-	})
+	f := start(t)
+	f.give("P", `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`, "awaiting_approval")
+	older, err := f.entry(t.Context(), "P")
+	f.must(err)
+	f.ask(Approve, "Approve", `{"reference": "P"}`, 200, `"unknown"`)
+	f.store.Later(t.Context(), func(tx *store.Tx) { tx.Save(older) })
+	restored, err := New(t.Context(), f.client, f.firm, f.store, time.Minute, f.log)
+	f.must(err)
+	ctx := withPoints(context.WithValue(t.Context(), callerKey{}, &store.Caller{Name: Approve}))
+	if _, err := restored.Decline(ctx, &gw.DeclineRequest{Reference: "P"}); err == nil {
+		t.Error("an approved transfer is called declined, though the network was not asked")
+	}
 }
 
 func TestBadInputIsRefusedAndUsesUpNothing(t *testing.T) {

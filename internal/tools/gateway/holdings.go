@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -18,7 +19,14 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 		o.Ledger = protocol.ReserveLedger
 	}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
-	return plan{worth: f.worth(t.Asset, posting.Amount), send: func(ctx context.Context, _ *store.Entry) *gw.Result {
+	// No account can hold twice the largest amount.
+	void, most := o, protocol.Posting{Member: t.To, Asset: t.Asset, Amount: math.MaxInt64}
+	void.Postings = []protocol.Posting{most, most}
+	return plan{worth: f.worth(t.Asset, posting.Amount), send: g.transfer(o), bar: barByID(g.transfer(void), protocol.Shortfall, g.transfer(o))}
+}
+
+func (g *Gateway) transfer(o protocol.Transaction) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
 		if err := g.firm.SignTransaction(&o); err != nil {
 			return ofError(err)
 		}
@@ -28,7 +36,7 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 			_ = g.firm.AwaitVersion(ctx, o.Ledger, results[0].Version)
 		}
 		return ofPlaced(results, err)
-	}}
+	}
 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
@@ -41,12 +49,18 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	*signer = cmp.Or(*signer, g.firm.Name())
 	f.require(*signer == g.firm.Name(), field, "must be this firm")
 	f.check(f.CheckRequestTerms(&q))
-	return plan{worth: f.worth(q.Asset, q.Amount), send: func(ctx context.Context, _ *store.Entry) *gw.Result {
+	// This names the reservation that was made under its own id, and there is none while that id is free.
+	void := protocol.Request{Action: protocol.Release, ID: reference, Member: *signer, Beneficiary: *signer, Asset: protocol.CashName, Amount: 1, Reservation: reference}
+	return plan{worth: f.worth(q.Asset, q.Amount), send: g.request(q), bar: barByID(g.request(void), protocol.UnknownReservation, g.request(q))}
+}
+
+func (g *Gateway) request(q protocol.Request) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
 		if err := g.firm.SignRequest(&q); err != nil {
 			return ofError(err)
 		}
 		return ofPlaced(g.firm.Reserve(ctx, q))
-	}}
+	}
 }
 
 // GetPositions implements the API.

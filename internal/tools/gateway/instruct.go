@@ -71,7 +71,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 // prepare reads the instructions, and asks the network what each that replaces something is to replace.
 func (g *Gateway) prepare(ctx context.Context, orders []*order) {
 	g.planAll(ctx, orders)
-	each(orders, func(o *order) bool { return o.fault == nil && (o.basis != nil || o.amends != "") }, func(o *order) {
+	each(orders, func(o *order) bool { return o.fault == nil && o.basis != nil }, func(o *order) {
 		var old *store.Entry
 		old, o.fault = g.entry(ctx, o.Reference)
 		if old != nil || o.fault != nil {
@@ -80,12 +80,7 @@ func (g *Gateway) prepare(ctx context.Context, orders []*order) {
 		// Half the time is left for the disk, and for the call's other instructions.
 		ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
 		defer cancel()
-		if o.amends != "" {
-			o.fault = g.confirmUnsent(ctx, o.amends)
-		}
-		if o.fault == nil && o.basis != nil {
-			o.entry.Basis, o.fault = o.basis(ctx)
-		}
+		o.entry.Basis, o.fault = o.basis(ctx)
 	})
 }
 

@@ -192,6 +192,10 @@ func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Sta
 		o.Terms = found.trade.Terms.Parts()[number-1]
 		o.PartOf = found.trade.Terms.PartOf(number - 1)
 	}
+	if o.Kind == protocol.RepoClose {
+		o.Identity = o.ForLeg(o.Kind)
+		o.BuyerReference, o.SellerReference = o.SellerReference, o.BuyerReference
+	}
 	var final time.Time
 	if o.State == client.Settled {
 		for _, ledger := range protocol.Ledgers {

@@ -22,6 +22,16 @@ func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 			m.Number = e.Basis
 			return ofMandate(g.firm.GiveMandate(ctx, &m))
 		},
+		// Only another mandate or a revocation can take its number, and nobody has asked for either.
+		bar: func(ctx context.Context, e *store.Entry) (*gw.Result, error) {
+			switch last, err := g.firm.Mandates(ctx, m.Venue); {
+			case err != nil || len(last) == 0 || last[0].Number < e.Basis:
+				return resultOf(e), err
+			case last[0].Number == e.Basis && !last[0].Revoke && last[0].Limits == m.Limits:
+				return ofMandate(nil), nil
+			}
+			return ofMandate(client.ErrOvertaken), nil
+		},
 	}
 }
 

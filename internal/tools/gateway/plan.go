@@ -28,8 +28,15 @@ type plan struct {
 
 	// It is carried out either by signing and submitting the row, together with others, or by calling send, which must be safe to repeat.
 	row  *protocol.Obligation
-	send func(context.Context, *store.Entry) *gw.Result
+	send sender
+	// bar is needed by every kind that can await approval or be withheld.
+	bar barrier
 }
+
+type sender func(context.Context, *store.Entry) *gw.Result
+
+// A barrier has the network keep a stopped instruction from ever taking effect, and then returns nil. If it cannot, it returns the instruction's result.
+type barrier func(context.Context, *store.Entry) (*gw.Result, error)
 
 // plan reads an instruction. It asks nobody, and changes nothing.
 func (g *Gateway) plan(in *gw.Instruction) (p plan, _ error) {
@@ -52,6 +59,8 @@ func (g *Gateway) plan(in *gw.Instruction) (p plan, _ error) {
 		p = g.planChange(g.target(f, kind.NotUrgent), urgentMark, false)
 	case *gw.Instruction_Cancel:
 		p = g.planCancel(f, kind.Cancel)
+	case *gw.Instruction_CancelClose:
+		p = g.planCancelClose(f, kind.CancelClose)
 	case *gw.Instruction_Mandate:
 		p = g.planMandate(f, kind.Mandate)
 	case *gw.Instruction_RevokeMandate:

@@ -20,6 +20,7 @@ const (
 	provisional = "provisional"
 	declined    = "declined"
 	cancelled   = "cancelled"
+	stopped     = "stopped"
 	noted       = "noted"
 	signed      = "signed"
 	forgotten   = "forgotten"

@@ -77,9 +77,12 @@ func (g *Gateway) ofTrade(id protocol.Identity, terms protocol.Terms, s client.S
 	if s.State == client.Waiting {
 		why = append(why, "it waits for its settlement date")
 	}
+	if s.Paused() {
+		why = append(why, "it stays due, and is not tried for now")
+	}
 	m.Why = clauses(why...)
 	for i, part := range s.Parts {
-		p := g.ofTrade(id, protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash}, part.Status)
+		p := g.ofTrade(id.ForLeg(part.Kind), protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash, Timing: protocol.Timing{Kind: part.Kind}}, part.Status)
 		p.Part = uint32(i + 1)
 		m.Parts = append(m.Parts, p)
 	}
@@ -99,7 +102,7 @@ func (g *Gateway) ofOutcomes(ctx context.Context, outcomes []client.Outcome) ([]
 				m.CounterpartyReference = o.BuyerReference
 			}
 			if m.Reference == "" {
-				for _, e := range tx.OfTrade(o.Identity.Append(nil)) {
+				for _, e := range tx.OfTrade(new(o.ForLeg(o.Kind)).Append(nil)) {
 					if e.Outcome == saved || e.Outcome == signed || e.Outcome == store.Unknown {
 						m.Reference = e.Reference
 					}

@@ -22,7 +22,7 @@ func (g *Gateway) planSide(f *form, reference string, t *gw.Trade) plan {
 	f.require(o.Side.From != 0, "buyer or seller", "must be this firm")
 	f.require(t.Venue == "" && len(t.CounterpartySignature) == 0, "A side", "has no venue and no counterpartySignature")
 	f.check(f.CheckOneSided(&o))
-	return f.planRow(&o, t.Hold)
+	return g.planRow(f, &o, t.Hold)
 }
 
 func (g *Gateway) planTrade(f *form, reference string, t *gw.Trade) plan {
@@ -44,13 +44,13 @@ func (g *Gateway) planTrade(f *form, reference string, t *gw.Trade) plan {
 		copy(o.Signature(own.Other())[:], t.CounterpartySignature)
 	}
 	f.require(t.Venue == "" || t.Venue == o.Venue, "venue", "can only be this firm")
-	return f.planRow(&o, t.Hold)
+	return g.planRow(f, &o, t.Hold)
 }
 
-func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
+func (g *Gateway) planRow(f *form, o *protocol.Obligation, hold bool) plan {
 	worth := f.worth(o.ISIN, o.Quantity)
-	worth.Cash = sum(o.Cash, o.Side.Tolerance)
-	return plan{worth: worth, hold: hold, markable: o.IsSide() && f.TakesMarkedSides(), row: o}
+	worth.Cash = max(sum(o.Cash, o.Side.Tolerance), o.CloseCash)
+	return plan{worth: worth, hold: hold, markable: o.IsSide() && f.TakesMarkedSides(), row: o, bar: g.barRow}
 }
 
 // sendRows signs and submits sides and trades. The SDK signs a venue's, in bundles.

@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -23,7 +22,11 @@ type source struct {
 
 // read gives visit each block of an audit log up to a height, and then nil. It returns the head after the last.
 func (s source) read(ctx context.Context, name auditlog.Name, height uint64, visit func(*auditlog.Reader, *auditlog.Block) error) (end auditlog.Head, _ error) {
-	file, err := os.Open(filepath.Join(s.dir, name.File()))
+	days, err := daily.Days(s.dir, 0)
+	if err != nil {
+		return end, err
+	}
+	file, err := daily.Join(daily.Parts(s.dir, days, name))
 	if err != nil {
 		return end, err
 	}

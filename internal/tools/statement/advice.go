@@ -58,7 +58,7 @@ func (s *Statement) AdvisePending(w io.Writer, reference, why string) error {
 func RefusalOf(reference string, why protocol.Reason) *iso20022.Refusal {
 	code := map[protocol.Reason]string{
 		protocol.SideChanged: "REFE", protocol.SideExists: "IIND", protocol.Conflict: "IIND", protocol.StaleTradeDate: "DTRD", protocol.FutureTradeDate: "DTRD",
-		protocol.TooLate: "LATE", protocol.SecurityDelisted: "DSEC", protocol.UnknownSecurity: "DSEC", protocol.UnknownMember: "ICAG",
+		protocol.TooLate: "LATE", protocol.NotASettlementDay: "DDAT", protocol.SecurityDelisted: "DSEC", protocol.UnknownSecurity: "DSEC", protocol.UnknownMember: "ICAG",
 	}[why]
 	return &iso20022.Refusal{Reference: reference, Code: cmp.Or(code, "OTHR"), Why: fmt.Sprintf("%s: %s", why, why.Advice())}
 }

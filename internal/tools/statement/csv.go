@@ -17,7 +17,7 @@ import (
 var OutcomeColumns = []string{
 	"cycle", "state", "trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash",
 	"first_cycle", "reason", "short_member", "short_asset", "lacked", "cause", "reference", "next",
-	"part", "parts", "trade_quantity", "trade_cash", "venue", "settlement_date", "last_day", "buyer_reference", "seller_reference",
+	"part", "parts", "trade_quantity", "trade_cash", "venue", "settlement_date", "last_day", "buyer_reference", "seller_reference", "kind",
 }
 
 // OutcomeRow returns an outcome as a row of CSV.
@@ -42,7 +42,7 @@ func OutcomeRow(o *client.Outcome) []string {
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), textfile.Inert(o.TradeID), textfile.Inert(o.Buyer), textfile.Inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
 		number(o.FirstCycle), string(o.Reason), textfile.Inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
 	}, append(partOf, textfile.Inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
-		textfile.Inert(o.BuyerReference), textfile.Inert(o.SellerReference))...)
+		textfile.Inert(o.BuyerReference), textfile.Inert(o.SellerReference), o.Kind.String())...)
 }
 
 func optionalDate(date protocol.Date) string {
@@ -58,11 +58,12 @@ func number(n uint64) string { return strconv.FormatUint(n, 10) }
 
 func (s *Statement) outcomesCSV(ctx context.Context, out io.Writer) error {
 	w := csv.NewWriter(out)
-	_ = w.Write(append(slices.Clip(OutcomeColumns), "final"))
+	final := slices.Index(OutcomeColumns, "kind") // Columns that are added go after it, so that none ever moves.
+	_ = w.Write(slices.Insert(slices.Clone(OutcomeColumns), final, "final"))
 	if err := s.eachPage(ctx, s.ExceptionsOnly, func(page client.Page) error {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
-			_ = w.Write(append(OutcomeRow(o), timestamp(s.finalAt(o.Cycle))))
+			_ = w.Write(slices.Insert(OutcomeRow(o), final, timestamp(s.finalAt(o.Cycle))))
 		}
 		return w.Error()
 	}); err != nil {

@@ -141,7 +141,7 @@ func obligationReference(o *client.Outcome) string {
 	if o.PartOf.Part == 0 {
 		return Reference(&o.Identity)
 	}
-	return fmt.Sprintf("%s-%02d", Reference(&o.Identity), o.PartOf.Part)
+	return fmt.Sprintf("%s-%02d", Reference(new(o.ForLeg(o.Kind))), o.PartOf.Part)
 }
 
 // fits reports whether a name can stand, unchanged, in a field of so many characters.

@@ -43,15 +43,34 @@ func (s *Statement) trade(o *client.Outcome) trade {
 	}
 	return trade{
 		ownID: ownID(cmp.Or(reference, o.TradeID)), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
-		pool: when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
+		pool: when(o.PartOf.Part > 0, leaf("PoolId", Reference(new(o.ForLeg(o.Kind))))),
 		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
-		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
+		payment: leaf("Pmt", paymentCode(o.Kind)), kind: leaf("SttlmParams/SctiesTxTp/Cd", s.transactionCode(o)),
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue)),
 			when(reference != "", leaf("Reference", reference))),
 	}
+}
+
+// paymentCode says whether a delivery is against payment. To the standard, a payment alone is a delivery of no units.
+func paymentCode(kind protocol.TradeKind) string {
+	if kind == protocol.FreeDelivery {
+		return "FREE"
+	}
+	return "APMT"
+}
+
+// transactionCode calls both legs a repo for the party that raises the cash, and a reverse repo for the other.
+func (s *Statement) transactionCode(o *client.Outcome) string {
+	switch {
+	case o.Kind < protocol.Repo:
+		return "TRAD"
+	case o.ForLeg(o.Kind).Seller == s.Source.Name():
+		return "REPU"
+	}
+	return "RVPO"
 }
 
 // partOf is what a supplement says of the whole trade, if the obligation is only a part of it.
@@ -66,7 +85,7 @@ func (s *Statement) partOf(o *client.Outcome) element {
 
 // price leaves out an amount that has too many digits. It is in the supplement.
 func (s *Statement) price(path string, o *client.Outcome) element {
-	return when(o.Cash <= maxAmount, tree(path, s.money("Amt", o.Cash), side(o.Seller == s.Source.Name())))
+	return when(o.Cash > 0 && o.Cash <= maxAmount, tree(path, s.money("Amt", o.Cash), side(o.Seller == s.Source.Name())))
 }
 
 // confirmation writes a sese.025 for an obligation that settled.

@@ -28,6 +28,11 @@ const (
 	LastDay
 	AcceptBy
 	MayHold
+	TradeKind
+	CloseTime
+	CloseDate
+	CloseLastDay
+	CloseCash
 	acceptByMS
 	currency
 	// Only a file of sides has these two.
@@ -42,7 +47,8 @@ const (
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "parts", "trade_quantity", "trade_cash",
+	"settlement_date", "last_day", "accept_by", "may_hold", "kind", "close_time", "close_date", "close_last_day", "close_cash",
+	"accept_by_ms", "currency", "reference", "tolerance", "parts", "trade_quantity", "trade_cash",
 }
 
 // columnNamed has the folded names, and those others that can mean nothing else. Amount, nominal and price are not among

@@ -53,6 +53,14 @@ func (f *File) CheckEnd(net *protocol.Network) error {
 	if f.lastColumn == nil || row.Fault != nil || row.Signed() {
 		return nil
 	}
+	if c := *f.lastColumn; row.Kind == protocol.FreeDelivery && c == Quantity || row.Kind == protocol.PaymentAlone && c == Cash {
+		return f.Errorf(row, c, "the file may be cut short: its last line has no end, and no price to tell by. If it is whole, end the line")
+	} else if row.Kind == protocol.FreeDelivery || row.Kind == protocol.PaymentAlone {
+		return nil
+	}
+	if *f.lastColumn == CloseCash && row.Kind == protocol.Repo && row.CloseCash < row.Cash/oddPrice {
+		return f.Errorf(row, CloseCash, "the file seems cut short: its last line has no end, and a close for far less than its open. If that is right, end the line")
+	}
 	cash, face := float64(row.Cash), float64(row.Quantity)*float64(net.FaceValue(row.ISIN))
 	if c := *f.lastColumn; c == Cash && cash*oddPrice < face || c == Quantity && face*oddPrice < cash {
 		return f.Errorf(row, c, "the file seems cut short: its last line has no end, and a price of %.3g%% of face. If that is right, end the line, or give --expect-cash",

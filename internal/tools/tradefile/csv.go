@@ -118,6 +118,9 @@ func (f *File) parseCells(row *Row, cells []string) {
 
 func (f *File) readCells(r cellReader, cells []string) *cellReader {
 	r.currency = f.options.Currency
+	if field := f.fields[TradeKind]; field > 0 {
+		_ = r.set(TradeKind, cells[field-1]) // The amounts depend on it. Its fault is found in its turn.
+	}
 	for c, field := range f.fields {
 		if field == 0 {
 			continue
@@ -169,11 +172,11 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case ISIN:
 		r.ISIN = textfile.Trim(cell)
 	case Quantity:
-		r.Quantity, err = parseAmount(text, "units")
+		r.Quantity, err = parseAmount(r.zeroIf(protocol.PaymentAlone, text), "units")
 	case tradeQuantity:
 		r.partOf.TradeQuantity, err = parseAmount(orZero(text), "units")
 	case Cash:
-		r.Cash, err = parseAmount(text, minorUnits)
+		r.Cash, err = parseAmount(r.zeroIf(protocol.FreeDelivery, text), minorUnits)
 	case tradeCash:
 		r.partOf.TradeCash, err = parseAmount(orZero(text), minorUnits)
 	case Tolerance:
@@ -184,6 +187,16 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		r.partOf.Parts, err = parseShape(text)
 	case MayHold:
 		r.MayHold, err = r.parseYesOrNo(c, text)
+	case TradeKind:
+		r.Kind, err = ParseKind(text)
+	case CloseTime:
+		r.CloseTime, err = ParseTimeOfDay(text)
+	case CloseDate:
+		r.CloseDate, err = parseDate(orZero(text))
+	case CloseLastDay:
+		r.CloseLastDay, err = parseDate(orZero(text))
+	case CloseCash:
+		r.CloseCash, err = parseAmount(orZero(text), minorUnits)
 	case Cancel:
 		r.Cancel, err = r.parseYesOrNo(c, text)
 	case BuyerSignature:
@@ -196,6 +209,14 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		}
 	}
 	return err
+}
+
+// zeroIf lets the cell be empty that a row of one kind has no use for.
+func (r *cellReader) zeroIf(kind protocol.TradeKind, text string) string {
+	if r.Kind == kind {
+		return orZero(text)
+	}
+	return text
 }
 
 // parseName tidies an id or a name, unless it is exact because an apostrophe comes first.

@@ -92,7 +92,11 @@ func (r *Row) Denies(c Column) bool { return r.denied&(1<<c) != 0 }
 
 // takeWhole makes the outcome of a part, if it is one, stand for its trade.
 func (r *Row) takeWhole(p protocol.PartOf) {
-	if p.Parts != 0 {
+	if p.Parts != 0 && (r.Kind == protocol.RepoOpen || r.Kind == protocol.RepoClose) {
+		r.OfPart = true
+		r.Identity = r.ForLeg(r.Kind)
+		r.Terms = protocol.Terms{} // One leg does not give the repo's.
+	} else if p.Parts != 0 {
 		r.OfPart = true
 		r.Shape = p.Parts
 		r.Quantity = p.TradeQuantity
@@ -124,12 +128,18 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Seller
 	case reason == protocol.BadISIN, reason == protocol.UnknownSecurity:
 		return ISIN
-	case reason == protocol.BadAmount && int64(o.Quantity) <= 0:
+	case reason == protocol.BadAmount && (int64(o.Quantity) <= 0) != (o.Kind == protocol.PaymentAlone):
 		return Quantity
 	case reason == protocol.BadAmount:
 		return Cash
 	case reason == protocol.UnknownVenue:
 		return Venue
+	case reason == protocol.BadKind, reason == protocol.NotYetInForce:
+		return TradeKind
+	case reason == protocol.BadClose && o.CloseDate != 0 && o.CloseCash == 0:
+		return CloseCash
+	case reason == protocol.BadClose:
+		return CloseDate
 	case reason == protocol.BadShape:
 		return Shape
 	case reason == protocol.BadSettlementDate:

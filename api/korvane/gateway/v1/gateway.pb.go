@@ -41,6 +41,7 @@ type Instruction struct {
 	//	*Instruction_Guarantee
 	//	*Instruction_Draw
 	//	*Instruction_ReleaseReservation
+	//	*Instruction_CancelClose
 	Kind          isInstruction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +217,15 @@ func (x *Instruction) GetReleaseReservation() *Reservation {
 	return nil
 }
 
+func (x *Instruction) GetCancelClose() *Target {
+	if x != nil {
+		if x, ok := x.Kind.(*Instruction_CancelClose); ok {
+			return x.CancelClose
+		}
+	}
+	return nil
+}
+
 type isInstruction_Kind interface {
 	isInstruction_Kind()
 }
@@ -286,6 +296,11 @@ type Instruction_ReleaseReservation struct {
 	ReleaseReservation *Reservation `protobuf:"bytes,15,opt,name=release_reservation,json=releaseReservation,proto3,oneof"`
 }
 
+type Instruction_CancelClose struct {
+	// Asks to give up the close of a repo, even if it has opened. It always awaits approval.
+	CancelClose *Target `protobuf:"bytes,16,opt,name=cancel_close,json=cancelClose,proto3,oneof"`
+}
+
 func (*Instruction_Side) isInstruction_Kind() {}
 
 func (*Instruction_Trade) isInstruction_Kind() {}
@@ -313,6 +328,8 @@ func (*Instruction_Guarantee) isInstruction_Kind() {}
 func (*Instruction_Draw) isInstruction_Kind() {}
 
 func (*Instruction_ReleaseReservation) isInstruction_Kind() {}
+
+func (*Instruction_CancelClose) isInstruction_Kind() {}
 
 type Trade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -346,8 +363,16 @@ type Trade struct {
 	Hold bool `protobuf:"varint,15,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For a member's whole trade. Without it the outcome is "signed", with a signature to give to the counterparty.
 	CounterpartySignature []byte `protobuf:"bytes,16,opt,name=counterparty_signature,json=counterpartySignature,proto3" json:"counterparty_signature,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Empty or "sale" for a sale. A "free" delivery has no cash, and a "payment" no quantity.
+	Kind string `protobuf:"bytes,17,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The seller of a "repo" buys back for close_cash, from close_date on.
+	CloseCash string `protobuf:"bytes,18,opt,name=close_cash,json=closeCash,proto3" json:"close_cash,omitempty"`
+	CloseDate string `protobuf:"bytes,19,opt,name=close_date,json=closeDate,proto3" json:"close_date,omitempty"`
+	// The time on that day, as 16:30 in UTC.
+	CloseTime     string `protobuf:"bytes,20,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
+	CloseLastDay  string `protobuf:"bytes,21,opt,name=close_last_day,json=closeLastDay,proto3" json:"close_last_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trade) Reset() {
@@ -490,6 +515,41 @@ func (x *Trade) GetCounterpartySignature() []byte {
 		return x.CounterpartySignature
 	}
 	return nil
+}
+
+func (x *Trade) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseCash() string {
+	if x != nil {
+		return x.CloseCash
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseDate() string {
+	if x != nil {
+		return x.CloseDate
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseTime() string {
+	if x != nil {
+		return x.CloseTime
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseLastDay() string {
+	if x != nil {
+		return x.CloseLastDay
+	}
+	return ""
 }
 
 // A reference alone names an instruction of this gateway. Name any other trade by its date and parties, with its
@@ -789,7 +849,8 @@ type Result struct {
 	// provisional: it is refused for now, and may yet take effect. Send the same again, or cancel it.
 	// unknown: send the same again.
 	// awaiting_approval, withheld: it is on the gateway's disk, and nothing is signed.
-	// declined, cancelled: it ended there.
+	// declined, cancelled: it ended there, and the network has barred it.
+	// stopped: it ended there, but is not barred. If the folder was ever restored or replaced, it may have been signed before.
 	// noted: it changed an instruction that had not been sent.
 	// signed: give the signature to the counterparty.
 	// forgotten: the network no longer remembers its trade date, so look in ListOutcomes.
@@ -3207,7 +3268,7 @@ var File_korvane_gateway_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\xcf\x06\n" +
+	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\x90\a\n" +
 	"\vInstruction\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12/\n" +
 	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeH\x00R\x04side\x121\n" +
@@ -3225,8 +3286,9 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06margin\x18\f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x06margin\x12?\n" +
 	"\tguarantee\x18\r \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\tguarantee\x125\n" +
 	"\x04draw\x18\x0e \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x04draw\x12R\n" +
-	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservationB\x06\n" +
-	"\x04kind\"\xc4\x03\n" +
+	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservation\x12?\n" +
+	"\fcancel_close\x18\x10 \x01(\v2\x1a.korvane.gateway.v1.TargetH\x00R\vcancelCloseB\x06\n" +
+	"\x04kind\"\xdb\x04\n" +
 	"\x05Trade\x12\x1d\n" +
 	"\n" +
 	"trade_date\x18\x01 \x01(\tR\ttradeDate\x12\x14\n" +
@@ -3245,7 +3307,15 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\bmay_hold\x18\r \x01(\bR\amayHold\x12\x1c\n" +
 	"\ttolerance\x18\x0e \x01(\tR\ttolerance\x12\x12\n" +
 	"\x04hold\x18\x0f \x01(\bR\x04hold\x125\n" +
-	"\x16counterparty_signature\x18\x10 \x01(\fR\x15counterpartySignature\"\xa4\x01\n" +
+	"\x16counterparty_signature\x18\x10 \x01(\fR\x15counterpartySignature\x12\x12\n" +
+	"\x04kind\x18\x11 \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"close_cash\x18\x12 \x01(\tR\tcloseCash\x12\x1d\n" +
+	"\n" +
+	"close_date\x18\x13 \x01(\tR\tcloseDate\x12\x1d\n" +
+	"\n" +
+	"close_time\x18\x14 \x01(\tR\tcloseTime\x12$\n" +
+	"\x0eclose_last_day\x18\x15 \x01(\tR\fcloseLastDay\"\xa4\x01\n" +
 	"\x06Target\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1d\n" +
 	"\n" +
@@ -3532,72 +3602,73 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	5,  // 10: korvane.gateway.v1.Instruction.guarantee:type_name -> korvane.gateway.v1.Reservation
 	5,  // 11: korvane.gateway.v1.Instruction.draw:type_name -> korvane.gateway.v1.Reservation
 	5,  // 12: korvane.gateway.v1.Instruction.release_reservation:type_name -> korvane.gateway.v1.Reservation
-	0,  // 13: korvane.gateway.v1.Record.instruction:type_name -> korvane.gateway.v1.Instruction
-	6,  // 14: korvane.gateway.v1.Record.result:type_name -> korvane.gateway.v1.Result
-	1,  // 15: korvane.gateway.v1.Status.trade:type_name -> korvane.gateway.v1.Trade
-	8,  // 16: korvane.gateway.v1.Status.parts:type_name -> korvane.gateway.v1.Status
-	0,  // 17: korvane.gateway.v1.InstructRequest.instructions:type_name -> korvane.gateway.v1.Instruction
-	6,  // 18: korvane.gateway.v1.InstructResponse.results:type_name -> korvane.gateway.v1.Result
-	6,  // 19: korvane.gateway.v1.ApproveResponse.result:type_name -> korvane.gateway.v1.Result
-	6,  // 20: korvane.gateway.v1.DeclineResponse.result:type_name -> korvane.gateway.v1.Result
-	2,  // 21: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
-	7,  // 22: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
-	8,  // 23: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
-	7,  // 24: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
-	8,  // 25: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
-	22, // 26: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
-	22, // 27: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
-	8,  // 28: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
-	8,  // 29: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	25, // 30: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 31: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	3,  // 32: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	30, // 33: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 34: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 35: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	47, // 36: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 37: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 38: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	43, // 39: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 40: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 41: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 42: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 43: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	17, // 44: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	19, // 45: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	21, // 46: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	24, // 47: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	27, // 48: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	29, // 49: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	32, // 50: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	34, // 51: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	36, // 52: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	38, // 53: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	40, // 54: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	42, // 55: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	45, // 56: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 57: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 58: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 59: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 60: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	18, // 61: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	20, // 62: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	23, // 63: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	26, // 64: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	28, // 65: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	31, // 66: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	33, // 67: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	35, // 68: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	37, // 69: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	39, // 70: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	41, // 71: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	44, // 72: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	46, // 73: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	2,  // 13: korvane.gateway.v1.Instruction.cancel_close:type_name -> korvane.gateway.v1.Target
+	0,  // 14: korvane.gateway.v1.Record.instruction:type_name -> korvane.gateway.v1.Instruction
+	6,  // 15: korvane.gateway.v1.Record.result:type_name -> korvane.gateway.v1.Result
+	1,  // 16: korvane.gateway.v1.Status.trade:type_name -> korvane.gateway.v1.Trade
+	8,  // 17: korvane.gateway.v1.Status.parts:type_name -> korvane.gateway.v1.Status
+	0,  // 18: korvane.gateway.v1.InstructRequest.instructions:type_name -> korvane.gateway.v1.Instruction
+	6,  // 19: korvane.gateway.v1.InstructResponse.results:type_name -> korvane.gateway.v1.Result
+	6,  // 20: korvane.gateway.v1.ApproveResponse.result:type_name -> korvane.gateway.v1.Result
+	6,  // 21: korvane.gateway.v1.DeclineResponse.result:type_name -> korvane.gateway.v1.Result
+	2,  // 22: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
+	7,  // 23: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
+	8,  // 24: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
+	7,  // 25: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
+	8,  // 26: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
+	22, // 27: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
+	22, // 28: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
+	8,  // 29: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
+	8,  // 30: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
+	25, // 31: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 32: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	3,  // 33: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	30, // 34: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 35: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 36: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	47, // 37: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 38: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 39: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	43, // 40: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 41: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 42: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 43: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 44: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	17, // 45: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	19, // 46: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	21, // 47: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	24, // 48: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	27, // 49: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	29, // 50: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	32, // 51: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	34, // 52: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	36, // 53: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	38, // 54: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	40, // 55: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	42, // 56: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	45, // 57: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 58: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 59: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 60: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 61: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	18, // 62: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	20, // 63: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	23, // 64: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	26, // 65: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	28, // 66: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	31, // 67: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	33, // 68: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	35, // 69: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	37, // 70: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	39, // 71: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	41, // 72: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	44, // 73: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	46, // 74: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	58, // [58:75] is the sub-list for method output_type
+	41, // [41:58] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -3620,6 +3691,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_Guarantee)(nil),
 		(*Instruction_Draw)(nil),
 		(*Instruction_ReleaseReservation)(nil),
+		(*Instruction_CancelClose)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[34].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),

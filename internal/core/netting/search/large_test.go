@@ -68,3 +68,14 @@ func TestALargeHostileBookFitsAlikeHoweverItIsDivided(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeBookWithAmountsOfZero(t *testing.T) {
+	for _, seed := range []uint64{2, 7} {
+		m := hostile(seed).byPrices()
+		for i := 1; i < len(m.due); i += 5 {
+			m.due[i-1].Cash = 0
+			m.due[i].Quantity = 0
+		}
+		m.checkHostile(t, ByObligation, m.fit(ByObligation))
+	}
+}

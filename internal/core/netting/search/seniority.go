@@ -10,6 +10,7 @@ import "math/bits"
 type seniority struct {
 	*Book
 	carried uint32
+	pledged []bool // by entry, or nil
 	// modest is the cash of a small obligation. Each gains up to that much times its wait, since a rejection costs its parties work.
 	modest int64
 }
@@ -22,10 +23,12 @@ const (
 	discountPercent = 14
 	// mostWorth bounds an entry's worth over its cash, in 1/one.
 	mostWorth = 7 * one
+	// A pledged entry has that, and the cash of pledgeWorth small obligations.
+	pledgeWorth = 64
 )
 
-func newSeniority(b *Book, p *problem, carried int) seniority {
-	return seniority{Book: b, carried: uint32(carried), modest: 1 + min(maxAmount, p.turnover/int64(len(b.entries)))/2}
+func newSeniority(b *Book, p *problem, carried int, pledged []bool) seniority {
+	return seniority{Book: b, carried: uint32(carried), pledged: pledged, modest: 1 + min(maxAmount, p.turnover/int64(len(b.entries)))/2}
 }
 
 // factor returns an entry's worth over its cash, in 1/one.
@@ -37,13 +40,16 @@ func (y seniority) factor(i int32) int64 {
 	ratio := uint64(y.carried) << oneBits / uint64(age+1)
 	whole := bits.Len64(ratio) - 1 - oneBits
 	halvings := int64(whole-1)*one + int64(ratio>>whole)
-	smallness := min(one, y.modest*one/y.entries[i].value())
+	smallness := min(one, y.modest*one/max(1, y.entries[i].value()))
 	long := max(0, halvings-shortWait)
 	return min(mostWorth, one-one*discountPercent/100+(agePercent*long*long/100+smallness*halvings)/one)
 }
 
 // of returns an entry's worth. It stops at the ceiling.
 func (y seniority) of(i int32) int64 {
+	if y.isPledged(i) {
+		return min(ceiling, worth(mostWorth<<(parBits-oneBits), y.entries[i].value())+pledgeWorth*y.modest)
+	}
 	return worth(y.factor(i)<<(parBits-oneBits), y.entries[i].value())
 }
 

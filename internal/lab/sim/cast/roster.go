@@ -1,6 +1,7 @@
 package cast
 
 import (
+	"errors"
 	"fmt"
 
 	"korvane.example/korvane/protocol"
@@ -25,11 +26,24 @@ func (c *Cast) Successor(id protocol.NodeID) protocol.ReplaceNode {
 // Succeed begins the next epoch, in which a seat has new keys, and returns the handover.
 func (c *Cast) Succeed(id protocol.NodeID) protocol.Handover {
 	transition := protocol.Transition{Change: c.Successor(id), Previous: c.Net.Roster().HandoverRoot()}
-	h := protocol.Handover{Attestation: c.Attest(transition.Claim(c.Net.Epoch() + 1)), Transition: transition}
+	h := c.Countersign(c.Offer(transition))
 	if err := c.Net.Learn(h); err != nil {
 		panic(fmt.Sprintf("cast: %v", err))
 	}
 	return h
+}
+
+// Offer returns the handover to the next epoch, with only the council's signatures.
+func (c *Cast) Offer(t protocol.Transition) protocol.Handover {
+	return protocol.Handover{Attestation: c.Attest(t.Claim(c.Net.Epoch() + 1)), Transition: t}
+}
+
+// Countersign adds TitleNet's signatures to a handover, if it lacks nothing else.
+func (c *Cast) Countersign(h protocol.Handover) protocol.Handover {
+	if !errors.Is(c.Net.CheckHandover(h), protocol.ErrNotCountersigned) {
+		return h
+	}
+	return h.With(c.AttestIn(h.Attestation.Epoch, h.Countersignature(protocol.TitleNet), 0, 1, 2))
 }
 
 func (c *Cast) holder(epoch uint32, id protocol.NodeID) *edsig.PrivateKey {

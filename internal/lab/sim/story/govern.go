@@ -49,7 +49,7 @@ func (w *World) HandOver() {
 	if !ok {
 		w.t.Fatal("no handover is due")
 	}
-	w.Order(protocol.Handover{Attestation: w.Attest(transition.Claim(w.Net.Epoch() + 1)), Transition: transition})
+	w.Order(w.Countersign(w.Offer(transition)))
 }
 
 // Order has every log order a handover.

@@ -198,7 +198,7 @@ function trade(f) {
 
 // matching says what the parties have sent alone: their sides, and their requests to cancel.
 function matching(f) {
-  const terms = ["isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold"].filter((_, bit) => f.sides_differ >> bit & 1);
+  const terms = ["isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold", "kind", "close_time", "close_date", "close_last_day", "close_cash"].filter((_, bit) => f.sides_differ >> bit & 1);
   const sentences = [
     f.matched && "It was matched from the parties' own sides.",
     { PARTY_BUYER: "The buyer's side waits for the seller's.", PARTY_SELLER: "The seller's side waits for the buyer's.",

@@ -12,8 +12,11 @@ const sentence = (...clauses) => clauses.filter(Boolean).join(", ");
 function describeTrade(t, info) {
   const bonds = `${figure(t.quantity)} of ${t.isin}`;
   const deal = t.buyer === info.firm ? `Buy ${bonds} from ${t.seller}` : t.seller === info.firm ? `Sell ${bonds} to ${t.buyer}` : `${t.buyer} buys ${bonds} from ${t.seller}`;
-  return sentence(t.isin && `${deal} for ${money(t.cash, info)}`, t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
+  const other = { free: () => `${t.seller} delivers ${bonds} to ${t.buyer}, FREE OF PAYMENT`, payment: () => `${t.buyer} pays ${money(t.cash, info)} to ${t.seller}, WITH NO DELIVERY of ${t.isin}` }[t.kind];
+  return sentence(other ? other() : t.isin && `${deal} for ${money(t.cash, info)}`, t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
     t.settlementDate && `to settle ${t.settlementDate}`, t.lastDay && `tried until ${t.lastDay}`, t.acceptBy && `if accepted by ${t.acceptBy}`,
+    t.closeDate && `as a REPO that ${t.seller} buys back for ${money(t.closeCash, info)} on ${t.closeDate}`, t.closeTime && `closing from ${t.closeTime} UTC`,
+    t.closeLastDay && `close tried until ${t.closeLastDay}`, t.kind === "repo-open" && "a repo's open", t.kind === "repo-close" && "a repo's close",
     t.tradeId?.length <= 64 && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
     t.mayHold && "may be held", t.hold && "on hold");
 }
@@ -22,6 +25,7 @@ const describeTarget = t => sentence(t.reference, t.tradeId, t.buyer && `${t.buy
 const kinds = {
   side: describeTrade, trade: describeTrade,
   hold: t => `Hold ${describeTarget(t)}`, release: t => `Release ${describeTarget(t)}`, cancel: t => `Cancel ${describeTarget(t)}`,
+  cancelClose: t => `GIVE UP THE CLOSE of the repo ${describeTarget(t)}, so that each party keeps what it received`,
   urgent: t => `Mark as urgent ${describeTarget(t)}`, notUrgent: t => `Mark as not urgent ${describeTarget(t)}`,
   mandate: (m, info) => `Let ${m.venue} send our trades, for cash of ${money(m.cash, info)} and a face amount of ${money(m.face, info)}`,
   revokeMandate: venue => `Revoke the mandate of ${venue}`,
