@@ -91,7 +91,7 @@ func (r *rightOfWay) end(y *yielding) {
 func (r *rightOfWay) settled(cycle uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lastSettled = cycle
+	r.lastSettled = max(r.lastSettled, cycle)
 	if y := r.current.Load(); y != nil && cycle >= y.cycle {
 		r.end(y)
 	}

@@ -65,6 +65,18 @@ func TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestNewsOfAnEarlierCycleUnsettlesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := new(rightOfWay), time.Now()
+		r.settled(5)
+		r.settled(4)
+		r.yield(t.Context(), &yielding{cycle: 5, limit: began.Add(time.Second), over: make(chan struct{})})
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("floods gave way to a settled cycle for %v", waited)
+		}
+	})
+}
+
 func TestOperatorsAndIssuersAreNeverHeld(t *testing.T) {
 	for caller, held := range map[string]bool{"mallory": true, protocol.Watcher: false, protocol.OperatorName(0): false, "": false} {
 		synctest.Test(t, func(t *testing.T) {
