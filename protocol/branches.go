@@ -1,6 +1,6 @@
 package protocol
 
-// This file lists every branch on the protocol version, each as a predicate that says what differs. All are false in version 1.
+// This file lists every branch on the protocol version, each as a predicate that says what differs. All are false in version 1, and they are in order of version.
 //
 // It matters which configuration version is asked. To settle a cycle, the council asks the one under which that cycle
 // was open, since it may be settled after a switch. To take in an entry, a state machine asks the one in force at

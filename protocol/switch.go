@@ -89,10 +89,13 @@ type SetVersion struct {
 }
 
 // SwitchTo returns the change to a protocol version that leaves the present holders of some seats behind.
+// It also names those that are left behind already, since they are cut off and can sign no readiness.
 func (n *Network) SwitchTo(version int, leftBehind ...NodeID) SetVersion {
 	c := SetVersion{Version: version}
-	for _, id := range leftBehind {
-		c.LeftBehind[id] = n.Node(id).AttestKey
+	for id := range NodeID(Nodes) {
+		if n.LeftBehind(id) || slices.Contains(leftBehind, id) {
+			c.LeftBehind[id] = n.Node(id).AttestKey
+		}
 	}
 	return c
 }

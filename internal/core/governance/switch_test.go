@@ -43,6 +43,16 @@ func TestASwitchWaitsForTheCutAndReachesEveryStateMachine(t *testing.T) {
 	story.Want(t, "the seat's next holder is left behind", w.Council.Network().LeftBehind(5), false)
 }
 
+// A node that is cut off can sign no readiness, so a switch that did not name it again would wait for ever.
+func TestASecondSwitchLeavesBehindWhoeverTheFirstDid(t *testing.T) {
+	w := story.New(t, atFirstVersion)
+	w.Enact(w.Net.SwitchTo(2, 5))
+	w.Enact(w.Council.Network().SwitchTo(3, 6))
+	net := w.Council.Network()
+	story.Want(t, "the version", net.ProtocolVersion(), 3)
+	story.Want(t, "who is left behind", fmt.Sprint(net.LeftBehind(4), net.LeftBehind(5), net.LeftBehind(6)), "false true true")
+}
+
 // The first release cannot read any of these, so it ends the block's ballots at each, and takes the block's mandates all the same.
 func TestAnythingShortOfASwitchIsAForgery(t *testing.T) {
 	w := story.New(t, atFirstVersion)

@@ -78,7 +78,7 @@ func TestATradeFromBeforeTheSwitchFreesNoPlace(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.Version, g.DatedLimit = protocol.FirstVersion, 2 })
 	trades := dated(w, protocol.Timing{SettlementDate: cast.Today.AddDays(2)}, "ada", "bob", 4)
 	w.Submit(trades[0])
-	w.Enact(w.Net.SwitchTo(protocol.Version))
+	w.Enact(w.Net.SwitchTo(2))
 	story.Want(t, "the answers", reasonsOf(w.Submit(trades[1], trades[2], w.Obligation(trades[0].Cancellation()), trades[3])), "[   OBLIGATION_LIMIT]")
 }
 

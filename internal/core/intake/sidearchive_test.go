@@ -134,7 +134,7 @@ func (f *dataFolder) compareProofs(sides []protocol.Obligation) (fromArchive int
 func TestSidesNeedNoArchivedDayThroughRestartsAndWipedDisks(t *testing.T) {
 	t.Parallel()
 	const flood = 80_000
-	for _, version := range []int{protocol.Version, protocol.FirstVersion} {
+	for version := protocol.Version; version >= protocol.FirstVersion; version-- {
 		d := newSideDays(1, version)
 		f := &dataFolder{t: t, peers: d, atHand: map[protocol.Hash]bool{}}
 		f.wipe()
@@ -157,7 +157,7 @@ func TestSidesNeedNoArchivedDayThroughRestartsAndWipedDisks(t *testing.T) {
 			fromArchive += f.compareProofs(sides[:20])
 		}, func() {
 			if version != protocol.Version && d.shard.Open() == 3 {
-				d.block(d.SwitchEntry(d.motion(protocol.SetVersion{Version: protocol.Version})))
+				d.block(d.SwitchEntry(d.motion(protocol.SetVersion{Version: version + 1})))
 			}
 		})
 		story.Want(t, "that the network is in the last version", d.shard.Network().LeavesSidesInBatches(), true)

@@ -110,7 +110,7 @@ func TestEveryVersionTellsSidesAlikeThroughASwitchAndRestarts(t *testing.T) {
 		for _, c := range []struct {
 			version int
 			midway  protocol.Change
-		}{{protocol.FirstVersion, idle}, {protocol.Version, idle}, {protocol.FirstVersion, protocol.SetVersion{Version: protocol.Version}}} {
+		}{{1, idle}, {2, idle}, {3, idle}, {1, protocol.SetVersion{Version: 2}}, {2, protocol.SetVersion{Version: 3}}} {
 			var snapshots [2][]byte
 			for i := range snapshots {
 				got, w := playSides(t, seed, c.version, c.midway, i == 1)

@@ -29,7 +29,7 @@ func (r *Report) addVersions(s *observations) {
 			v.Next = v.InForce + 1
 		}
 		if s.network.LeftBehind(id) {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s was left behind by the switch to protocol version %d, and is cut off. Stop it, and give its seat to a new node with replace-node.", id, s.network.ProtocolVersion()))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s was left behind by a switch of the protocol version, and is cut off. Stop it, and give its seat to a new node with replace-node.", id))
 		}
 	}
 	for id := protocol.NodeID(0); id < protocol.Nodes && v.Next != 0; id++ {
