@@ -122,6 +122,9 @@ type Handle struct {
 	signer edsig.Signer
 	seen   Reader
 	outbox outbox
+	// These have the numbers of unanswered mandates, and the versions that unanswered modifications were to replace.
+	unansweredMandates memo[protocol.Mandate]
+	unansweredEdits    memo[tradeEdit]
 
 	mu         sync.Mutex
 	authTokens [protocol.Nodes]*pb.Pass

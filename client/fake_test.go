@@ -364,6 +364,14 @@ func (f *fake) PlaceOrders(ctx context.Context, r *pb.PlaceOrdersRequest) (*pb.P
 	return respond(ctx, f, r.Pass, response)
 }
 
+func (f *fake) GetOrders(ctx context.Context, r *pb.GetOrdersRequest) (*pb.GetOrdersResponse, error) {
+	response := new(pb.GetOrdersResponse)
+	for _, id := range r.Ids {
+		response.Statuses = append(response.Statuses, &pb.OrderStatus{State: pb.OrderStatus_STATE_DECIDED, Result: &pb.Result{Version: 7}, Digest: new(seed(id))[:]})
+	}
+	return respond(ctx, f, r.Pass, response)
+}
+
 func (f *fake) GetPositions(ctx context.Context, r *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
 	latest, ended := f.version.Load(), false
 	v, least := latest, max(r.MinVersion, 10*r.MinCycle)

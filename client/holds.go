@@ -43,11 +43,45 @@ func (h *Handle) SetUrgent(ctx context.Context, urgent bool, identities ...proto
 }
 
 // Modify reads the member's conditions of each trade, edits them, and sends them as the next version. If that version is taken
-// meanwhile, it begins again. To replace one version and no other, sign and submit a [protocol.Identity.Modification].
+// meanwhile, it begins again, so edit must depend only on what it is given. To replace one version and no other, sign and submit a [protocol.Identity.Modification].
 //
-// To call Modify again is to ask for a second change, which could undo one from another desk. See [Handle.ModifyUpTo].
+// After an [UnansweredError], the same edit of a trade on this handle is a repeat: it leaves alone whatever another desk has
+// changed meanwhile, and is then Overtaken. Once a call has ended without an error, the next is a new change.
+// A caller who may be stopped meanwhile uses [Handle.ModifyUpTo].
 func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), identities ...protocol.Identity) ([]Modified, error) {
-	return h.ModifyUpTo(ctx, edit, slices.Repeat([]uint64{math.MaxUint64}, len(identities)), identities...)
+	effect := effectOf(edit)
+	versions := slices.Repeat([]uint64{math.MaxUint64}, len(identities))
+	for i, id := range identities {
+		if version, again := h.unansweredEdits.recall(tradeEdit{trade: id, effect: effect}); again {
+			versions[i] = version
+		}
+	}
+	results, err := h.ModifyUpTo(ctx, edit, versions, identities...)
+	for i, id := range identities {
+		if key := (tradeEdit{trade: id, effect: effect}); err == nil {
+			h.unansweredEdits.forget(key)
+		} else if maybeSaved(err) {
+			h.unansweredEdits.keep(key, min(versions[i], results[i].Before.Own.Version))
+		}
+	}
+	return results, err
+}
+
+// A tradeEdit is what a call of Modify asks for one trade.
+type tradeEdit struct {
+	trade  protocol.Identity
+	effect editEffect
+}
+
+// An editEffect is what an edit makes of all conditions that there are. Unlike functions, those can be compared.
+type editEffect [4]protocol.Conditions
+
+func effectOf(edit func(*protocol.Conditions)) editEffect {
+	effect := editEffect{{}, {Hold: true}, {Urgent: true}, {Hold: true, Urgent: true}}
+	for i := range effect {
+		edit(&effect[i])
+	}
+	return effect
 }
 
 // ModifyUpTo is Modify, but alters no conditions whose version is later than the one that is given for their trade.

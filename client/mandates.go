@@ -50,11 +50,31 @@ var ErrOvertaken = errors.New("another mandate has overtaken this one, which is 
 //
 // It signs one mandate, and never a second, which could undo a revocation from another desk. See [ErrOvertaken].
 // After any other [UnansweredError] the mandate may still come into force, until another has taken its number.
-// To learn its fate, give the mandate that was returned to [Handle.GiveMandate]. To call SetMandate again is to give a second one.
+// The same call on this handle then sends that very mandate again, until it returns nil or ErrOvertaken.
+// A caller who may be stopped meanwhile uses [Handle.NextMandate].
 func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
-	m, err := h.NextMandate(ctx, venue, limits)
-	if err == nil {
-		err = h.GiveMandate(ctx, &m)
+	return h.giveOnce(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits}, func(m protocol.Mandate, _ bool) (protocol.Mandate, error) {
+		err := h.GiveMandate(ctx, &m)
+		return m, err
+	})
+}
+
+// giveOnce has some terms given under the number of their last try, if that is unanswered, and otherwise under the next.
+func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func(m protocol.Mandate, first bool) (protocol.Mandate, error)) (m protocol.Mandate, err error) {
+	number, again := h.unansweredMandates.recall(terms)
+	m = terms
+	m.Number = number
+	if !again {
+		m, err = h.numbered(ctx, terms)
+		if err != nil {
+			return m, err
+		}
+	}
+	m, err = give(m, !again)
+	if err == nil || errors.Is(err, ErrOvertaken) {
+		h.unansweredMandates.forget(terms)
+	} else if maybeSaved(err) {
+		h.unansweredMandates.keep(terms, m.Number)
 	}
 	return m, err
 }
@@ -62,8 +82,12 @@ func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.L
 // NextMandate is the first half of [Handle.SetMandate]. It returns the mandate with its number, and signs nothing.
 // A caller who may be stopped notes that number before it goes on to [Handle.GiveMandate].
 func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
-	m := protocol.Mandate{Member: h.name, Venue: venue, Limits: limits}
-	last, err := h.lastMandate(ctx, venue)
+	return h.numbered(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits})
+}
+
+// numbered gives a mandate the next number.
+func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
+	last, err := h.lastMandate(ctx, m.Venue)
 	if err == nil {
 		m.Number = last.Number + 1
 	}
@@ -72,31 +96,46 @@ func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.
 
 // RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
 // If another mandate overtakes the revocation, it goes on until none is live, and returns the revocation that is then in force.
-// So to call it again also ends a mandate that has been given meanwhile.
+//
+// After an [UnansweredError] the same call on this handle sends that very revocation again. So it does not end
+// a mandate that has been given meanwhile, but fails with [ErrOvertaken]. The call after that is a new revocation.
 func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
-	m := protocol.Mandate{Member: h.name, Venue: venue, Revoke: true}
-	last, err := h.lastMandate(ctx, venue)
-	if err != nil {
-		return m, err
+	return h.giveOnce(ctx, protocol.Mandate{Member: h.name, Venue: venue, Revoke: true}, func(m protocol.Mandate, first bool) (protocol.Mandate, error) {
+		return h.GiveRevocation(ctx, m, first)
+	})
+}
+
+// NextRevocation is [Handle.NextMandate] for a revocation, which [Handle.GiveRevocation] then sends.
+// Even if no mandate is live, it takes the next number from any that is still on its way.
+func (h *Handle) NextRevocation(ctx context.Context, venue string) (protocol.Mandate, error) {
+	return h.numbered(ctx, protocol.Mandate{Member: h.name, Venue: venue, Revoke: true})
+}
+
+// GiveRevocation signs and sends a revocation, and returns it once it is in force, or else a later one that is.
+// If a live mandate has overtaken it, only its first try goes on to end that too. A repeat fails with [ErrOvertaken].
+func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTry bool) (protocol.Mandate, error) {
+	if !m.Revoke {
+		return m, errors.New("this mandate is no revocation")
 	}
 	for tries := 0; ; tries++ {
-		// Even if none is live, a revocation takes the next number from any mandate that is still on its way.
-		m.Number = last.Number + 1
-		err = h.GiveMandate(ctx, &m)
+		overtaken := h.GiveMandate(ctx, &m)
 		if tries > 0 {
-			err = AfterSending(protocol.Council, err)
+			overtaken = AfterSending(protocol.Council, overtaken)
 		}
-		if !errors.Is(err, ErrOvertaken) {
-			return m, err
+		if !errors.Is(overtaken, ErrOvertaken) {
+			return m, overtaken
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
-		last, err = h.lastMandate(ctx, venue)
-		if err != nil {
+		last, err := h.lastMandate(ctx, m.Venue)
+		switch {
+		case err != nil:
 			return m, AfterSending(protocol.Council, err)
-		}
-		if last.Revoke && last.Number >= m.Number {
+		case last.Revoke && last.Number >= m.Number:
 			return last, nil
+		case !firstTry:
+			return m, overtaken
 		}
+		m.Number = last.Number + 1
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 type Result struct {
 	// Answered is false only beside an error, for a row whose fate is not known.
 	Answered bool
-	// Reason says why it was refused. KeyReplaced speaks only of this signature, and another may have had the same
-	// terms carried out. So sign such a row again only under the same id.
+	// Reason says why it was refused. The signer's present key gets the result of an id, whichever of its keys signed the row.
+	// KeyReplaced uses up no id, and is all that others are told. So sign such a row again only under the same id.
 	Reason protocol.Reason
 	// Version is the version of the ledger that first reflects an applied ledger transaction.
 	Version uint64
@@ -64,6 +64,83 @@ func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, 
 	}
 	h.saw(ctx, applied.counts(ledger))
 	return results, err
+}
+
+// Decided is the state of a ledger transaction that has its result. Before that it is Unknown, or Waiting for a cycle to let go of its funds.
+const Decided State = "decided"
+
+// A TransactionStatus says what became of an id for a ledger transaction.
+type TransactionStatus struct {
+	State State
+	// Result is Answered once it is Decided.
+	Result Result
+	// Digest is then the [protocol.Network.TransactionDigest] of the terms that used the id.
+	Digest protocol.Hash
+}
+
+// Transactions says what became of the member's or the issuer's own ledger transactions, whichever of its keys signed them.
+// Two replicas agree on a result, which is final. Three agree on Unknown, which is not: a signed copy may still be on its way.
+// Beside an error it still returns the statuses that it has.
+func (h *Handle) Transactions(ctx context.Context, ledger protocol.Group, ids ...string) ([]TransactionStatus, error) {
+	statuses := make([]TransactionStatus, len(ids))
+	if !ledger.IsLedger() {
+		return statuses, errNotLedger(ledger)
+	}
+	var sendable []int
+	for i, id := range ids {
+		if carriable(id) {
+			sendable = append(sendable, i)
+		} else {
+			statuses[i].State = Unknown
+		}
+	}
+	for part := range slices.Chunk(sendable, api.MaxRequests) {
+		asked := pick(ids, part)
+		p := poll[TransactionStatus]{
+			client: h.client, group: ledger, pace: &h.client.readPace, rows: len(part), need: believed(ledger), same: equal[TransactionStatus],
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[TransactionStatus], error) {
+				return h.transactionsAt(ctx, n, pick(asked, rows))
+			},
+		}
+		got, err := p.run(h.seen.floorOf(ctx))
+		var decided floor
+		for i, row := range part {
+			statuses[row] = got[i]
+			decided.version = max(decided.version, got[i].Result.Version)
+		}
+		h.saw(ctx, decided.counts(ledger))
+		if err != nil {
+			return statuses, err
+		}
+	}
+	return statuses, nil
+}
+
+func (h *Handle) transactionsAt(ctx context.Context, n *node, ids []string) ([]ballot[TransactionStatus], error) {
+	authToken, err := h.authToken(n)
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.ledger.GetOrders(ctx, &pb.GetOrdersRequest{Pass: authToken, Ids: ids})
+	if err != nil {
+		return nil, err
+	}
+	ledger := n.id.Group()
+	ballots := make([]ballot[TransactionStatus], len(response.Statuses))
+	for i, m := range response.Statuses {
+		status, need := TransactionStatus{State: stateOf(pb.OrderStatus_State_name, int32(m.GetState()))}, believed(ledger)
+		switch {
+		case status.State == Unknown:
+			need = ledger.Quorum()
+		case status.State == Decided && m.Result != nil && len(m.Digest) == len(status.Digest):
+			status.Result = resultBallot(ledger, m.Result).value
+			status.Digest = protocol.Hash(m.Digest)
+		case status.State != Waiting:
+			return nil, falsify("it is no status of a ledger transaction")
+		}
+		ballots[i] = ballot[TransactionStatus]{value: status, need: need}
+	}
+	return ballots, nil
 }
 
 // AwaitVersion returns once three replicas have applied a version of their ledger, such as that of a [Result].

@@ -75,6 +75,7 @@ func everyCall(ctx context.Context, l *line, g protocol.Group, authToken *pb.Pas
 		return errs
 	}
 	_, errs["PlaceOrders"] = l.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: authToken})
+	_, errs["GetOrders"] = l.GetOrders(ctx, &pb.GetOrdersRequest{Pass: authToken, Ids: []string{"P1"}})
 	_, errs["GetPositions"] = l.GetPositions(ctx, &pb.GetPositionsRequest{Pass: authToken})
 	stream, err := l.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: authToken})
 	if err == nil {

@@ -167,6 +167,7 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.MandateServiceGetMandatesProcedure, authority, &pb.GetMandatesRequest{Counterparty: stolen, AfterMember: ada}},
 		{rpc.MandateServiceGetOverrunsProcedure, authority, &pb.GetOverrunsRequest{ToBatches: []uint64{0, 1}}},
 		{rpc.FundingServiceGetFundingProcedure, authority, &pb.GetFundingRequest{Point: "cycle:1,shard1:1", Day: 20270104, Skip: 1}},
+		{rpc.LedgerServiceGetOrdersProcedure, cashier, &pb.GetOrdersRequest{Ids: []string{"o"}}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {

@@ -435,6 +435,61 @@ func (Order_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29, 0}
 }
 
+type OrderStatus_State int32
+
+const (
+	OrderStatus_STATE_UNSPECIFIED OrderStatus_State = 0
+	// The id is unused so far. Believe that only from three. A signed transaction that is on its way may still use it.
+	OrderStatus_STATE_UNKNOWN OrderStatus_State = 1
+	// Its transaction waits for a cycle to let go of the funds.
+	OrderStatus_STATE_WAITING OrderStatus_State = 2
+	// It has its result, for good.
+	OrderStatus_STATE_DECIDED OrderStatus_State = 3
+)
+
+// Enum value maps for OrderStatus_State.
+var (
+	OrderStatus_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_UNKNOWN",
+		2: "STATE_WAITING",
+		3: "STATE_DECIDED",
+	}
+	OrderStatus_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_UNKNOWN":     1,
+		"STATE_WAITING":     2,
+		"STATE_DECIDED":     3,
+	}
+)
+
+func (x OrderStatus_State) Enum() *OrderStatus_State {
+	p := new(OrderStatus_State)
+	*p = x
+	return p
+}
+
+func (x OrderStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_korvane_v1_korvane_proto_enumTypes[7].Descriptor()
+}
+
+func (OrderStatus_State) Type() protoreflect.EnumType {
+	return &file_korvane_v1_korvane_proto_enumTypes[7]
+}
+
+func (x OrderStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderStatus_State.Descriptor instead.
+func (OrderStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35, 0}
+}
+
 // An auth token, which says who is calling. It is signed for the group that is called.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3093,6 +3148,165 @@ func (x *PlaceOrdersResponse) GetResults() []*Result {
 	return nil
 }
 
+type GetOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrdersRequest) Reset() {
+	*x = GetOrdersRequest{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrdersRequest) ProtoMessage() {}
+
+func (x *GetOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrdersRequest.ProtoReflect.Descriptor instead.
+func (*GetOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetOrdersRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetOrdersRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type GetOrdersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each id, in order.
+	Statuses      []*OrderStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrdersResponse) Reset() {
+	*x = GetOrdersResponse{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrdersResponse) ProtoMessage() {}
+
+func (x *GetOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrdersResponse.ProtoReflect.Descriptor instead.
+func (*GetOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetOrdersResponse) GetStatuses() []*OrderStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+// What became of an id for a ledger transaction.
+type OrderStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	State  OrderStatus_State      `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.OrderStatus_State" json:"state,omitempty"`
+	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// The digest that was signed, once it is decided.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStatus) Reset() {
+	*x = OrderStatus{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatus) ProtoMessage() {}
+
+func (x *OrderStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
+func (*OrderStatus) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *OrderStatus) GetState() OrderStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return OrderStatus_STATE_UNSPECIFIED
+}
+
+func (x *OrderStatus) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // A ledger's version is a height of its log, so all its replicas agree on what
 // each version holds. The node waits briefly for one that it has not reached.
 type GetPositionsRequest struct {
@@ -3114,7 +3328,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3340,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3353,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -3229,7 +3443,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3455,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3468,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -3298,7 +3512,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3524,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3537,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Position) GetAsset() string {
@@ -3365,7 +3579,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3591,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3604,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -3421,7 +3635,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3647,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3660,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -3492,7 +3706,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3718,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3731,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
 }
 
 type GetInfoResponse struct {
@@ -3584,7 +3798,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3810,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3823,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -3842,7 +4056,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4068,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4081,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3927,7 +4141,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4153,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4166,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{44}
 }
 
 type GetEvidenceResponse struct {
@@ -3964,7 +4178,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4190,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4203,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{42}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -4012,7 +4226,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4238,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4251,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{43}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -4325,7 +4539,21 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12)\n" +
 	"\x06orders\x18\x02 \x03(\v2\x11.korvane.v1.OrderR\x06orders\"C\n" +
 	"\x13PlaceOrdersResponse\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"\xce\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"J\n" +
+	"\x10GetOrdersRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"H\n" +
+	"\x11GetOrdersResponse\x123\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x17.korvane.v1.OrderStatusR\bstatuses\"\xdf\x01\n" +
+	"\vOrderStatus\x123\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1d.korvane.v1.OrderStatus.StateR\x05state\x12*\n" +
+	"\x06result\x18\x02 \x01(\v2\x12.korvane.v1.ResultR\x06result\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"W\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
+	"\rSTATE_WAITING\x10\x02\x12\x11\n" +
+	"\rSTATE_DECIDED\x10\x03\"\xce\x01\n" +
 	"\x13GetPositionsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
 	"\x06assets\x18\x02 \x03(\tR\x06assets\x12\x1f\n" +
@@ -4420,9 +4648,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\bGetCycle\x12\x1b.korvane.v1.GetCycleRequest\x1a\x1c.korvane.v1.GetCycleResponse\x12B\n" +
 	"\aReserve\x12\x1a.korvane.v1.ReserveRequest\x1a\x1b.korvane.v1.ReserveResponse\x12W\n" +
 	"\x0eGetReservation\x12!.korvane.v1.GetReservationRequest\x1a\".korvane.v1.GetReservationResponse\x12]\n" +
-	"\x10ListReservations\x12#.korvane.v1.ListReservationsRequest\x1a$.korvane.v1.ListReservationsResponse2\x8a\x02\n" +
+	"\x10ListReservations\x12#.korvane.v1.ListReservationsRequest\x1a$.korvane.v1.ListReservationsResponse2\xd4\x02\n" +
 	"\rLedgerService\x12N\n" +
-	"\vPlaceOrders\x12\x1e.korvane.v1.PlaceOrdersRequest\x1a\x1f.korvane.v1.PlaceOrdersResponse\x12Q\n" +
+	"\vPlaceOrders\x12\x1e.korvane.v1.PlaceOrdersRequest\x1a\x1f.korvane.v1.PlaceOrdersResponse\x12H\n" +
+	"\tGetOrders\x12\x1c.korvane.v1.GetOrdersRequest\x1a\x1d.korvane.v1.GetOrdersResponse\x12Q\n" +
 	"\fGetPositions\x12\x1f.korvane.v1.GetPositionsRequest\x1a .korvane.v1.GetPositionsResponse\x12V\n" +
 	"\rWatchVerdicts\x12 .korvane.v1.WatchVerdictsRequest\x1a!.korvane.v1.WatchVerdictsResponse0\x012\xa1\x01\n" +
 	"\vNodeService\x12B\n" +
@@ -4441,8 +4670,8 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_korvane_proto_rawDescData
 }
 
-var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Party)(0),                        // 0: korvane.v1.Party
 	(Verdict)(0),                      // 1: korvane.v1.Verdict
@@ -4451,130 +4680,140 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(ReservationRequest_Action)(0),    // 4: korvane.v1.ReservationRequest.Action
 	(GetReservationResponse_State)(0), // 5: korvane.v1.GetReservationResponse.State
 	(Order_Kind)(0),                   // 6: korvane.v1.Order.Kind
-	(*Pass)(nil),                      // 7: korvane.v1.Pass
-	(*Refusal)(nil),                   // 8: korvane.v1.Refusal
-	(*Obligation)(nil),                // 9: korvane.v1.Obligation
-	(*Match)(nil),                     // 10: korvane.v1.Match
-	(*Bundle)(nil),                    // 11: korvane.v1.Bundle
-	(*SubmitRequest)(nil),             // 12: korvane.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 13: korvane.v1.SubmitResponse
-	(*Answer)(nil),                    // 14: korvane.v1.Answer
-	(*Identity)(nil),                  // 15: korvane.v1.Identity
-	(*GetStatusRequest)(nil),          // 16: korvane.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 17: korvane.v1.GetStatusResponse
-	(*Status)(nil),                    // 18: korvane.v1.Status
-	(*Conditions)(nil),                // 19: korvane.v1.Conditions
-	(*PartStatus)(nil),                // 20: korvane.v1.PartStatus
-	(*Shortfall)(nil),                 // 21: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 22: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 23: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 24: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 25: korvane.v1.Netting
-	(*Attempt)(nil),                   // 26: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 27: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 28: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 29: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 30: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 31: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 32: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 33: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 34: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 35: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 36: korvane.v1.Order
-	(*Posting)(nil),                   // 37: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 38: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 39: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 40: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 41: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 42: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 43: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 44: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 45: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 46: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 47: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 48: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 49: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 50: korvane.v1.Evidence
+	(OrderStatus_State)(0),            // 7: korvane.v1.OrderStatus.State
+	(*Pass)(nil),                      // 8: korvane.v1.Pass
+	(*Refusal)(nil),                   // 9: korvane.v1.Refusal
+	(*Obligation)(nil),                // 10: korvane.v1.Obligation
+	(*Match)(nil),                     // 11: korvane.v1.Match
+	(*Bundle)(nil),                    // 12: korvane.v1.Bundle
+	(*SubmitRequest)(nil),             // 13: korvane.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 14: korvane.v1.SubmitResponse
+	(*Answer)(nil),                    // 15: korvane.v1.Answer
+	(*Identity)(nil),                  // 16: korvane.v1.Identity
+	(*GetStatusRequest)(nil),          // 17: korvane.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 18: korvane.v1.GetStatusResponse
+	(*Status)(nil),                    // 19: korvane.v1.Status
+	(*Conditions)(nil),                // 20: korvane.v1.Conditions
+	(*PartStatus)(nil),                // 21: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 22: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 23: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 24: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 25: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 26: korvane.v1.Netting
+	(*Attempt)(nil),                   // 27: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 28: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 29: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 30: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 31: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 32: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 33: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 34: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 35: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 36: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 37: korvane.v1.Order
+	(*Posting)(nil),                   // 38: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 39: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 40: korvane.v1.PlaceOrdersResponse
+	(*GetOrdersRequest)(nil),          // 41: korvane.v1.GetOrdersRequest
+	(*GetOrdersResponse)(nil),         // 42: korvane.v1.GetOrdersResponse
+	(*OrderStatus)(nil),               // 43: korvane.v1.OrderStatus
+	(*GetPositionsRequest)(nil),       // 44: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 45: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 46: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 47: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 48: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 49: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 50: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 51: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 52: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 53: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 54: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	0,  // 0: korvane.v1.Obligation.sender:type_name -> korvane.v1.Party
-	7,  // 1: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
-	9,  // 2: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
-	11, // 3: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
-	14, // 4: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
-	8,  // 5: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
-	10, // 6: korvane.v1.Answer.match:type_name -> korvane.v1.Match
-	8,  // 7: korvane.v1.Answer.kept:type_name -> korvane.v1.Refusal
-	7,  // 8: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
-	15, // 9: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
-	18, // 10: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
+	8,  // 1: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
+	10, // 2: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
+	12, // 3: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
+	15, // 4: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
+	9,  // 5: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
+	11, // 6: korvane.v1.Answer.match:type_name -> korvane.v1.Match
+	9,  // 7: korvane.v1.Answer.kept:type_name -> korvane.v1.Refusal
+	8,  // 8: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
+	16, // 9: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
+	19, // 10: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
 	2,  // 11: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	21, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
-	8,  // 13: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	20, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	22, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	9,  // 13: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
+	21, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
 	0,  // 15: korvane.v1.Status.unmatched_sides:type_name -> korvane.v1.Party
 	0,  // 16: korvane.v1.Status.cancellation_requested_by:type_name -> korvane.v1.Party
 	0,  // 17: korvane.v1.Status.held_by:type_name -> korvane.v1.Party
 	0,  // 18: korvane.v1.Status.on_hold_by:type_name -> korvane.v1.Party
-	19, // 19: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
-	9,  // 20: korvane.v1.Status.terms:type_name -> korvane.v1.Obligation
-	18, // 21: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	7,  // 22: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	20, // 19: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
+	10, // 20: korvane.v1.Status.terms:type_name -> korvane.v1.Obligation
+	19, // 21: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	8,  // 22: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
 	3,  // 23: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	26, // 24: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	25, // 25: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	27, // 24: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	26, // 25: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
 	1,  // 26: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	22, // 27: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	23, // 27: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
 	4,  // 28: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	7,  // 29: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	27, // 30: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	30, // 31: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	8,  // 32: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	7,  // 33: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	8,  // 29: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	28, // 30: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	31, // 31: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	9,  // 32: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	8,  // 33: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
 	5,  // 34: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	27, // 35: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	28, // 35: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
 	1,  // 36: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	22, // 37: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	7,  // 38: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	35, // 39: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	23, // 37: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	8,  // 38: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	36, // 39: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
 	6,  // 40: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	37, // 41: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	7,  // 42: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	36, // 43: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	30, // 44: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	7,  // 45: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	42, // 46: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	7,  // 47: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 48: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	47, // 49: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	50, // 50: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	12, // 51: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	16, // 52: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	23, // 53: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	28, // 54: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	31, // 55: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	33, // 56: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	38, // 57: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	40, // 58: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	43, // 59: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	45, // 60: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	48, // 61: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	13, // 62: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	17, // 63: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	24, // 64: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	29, // 65: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	32, // 66: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	34, // 67: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	39, // 68: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	41, // 69: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	44, // 70: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	46, // 71: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	49, // 72: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	62, // [62:73] is the sub-list for method output_type
-	51, // [51:62] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 41: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	8,  // 42: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	37, // 43: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	31, // 44: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	8,  // 45: korvane.v1.GetOrdersRequest.pass:type_name -> korvane.v1.Pass
+	43, // 46: korvane.v1.GetOrdersResponse.statuses:type_name -> korvane.v1.OrderStatus
+	7,  // 47: korvane.v1.OrderStatus.state:type_name -> korvane.v1.OrderStatus.State
+	31, // 48: korvane.v1.OrderStatus.result:type_name -> korvane.v1.Result
+	8,  // 49: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	46, // 50: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	8,  // 51: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 52: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	51, // 53: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	54, // 54: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	13, // 55: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	17, // 56: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	24, // 57: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	29, // 58: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	32, // 59: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	34, // 60: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	39, // 61: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	41, // 62: korvane.v1.LedgerService.GetOrders:input_type -> korvane.v1.GetOrdersRequest
+	44, // 63: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	47, // 64: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	49, // 65: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	52, // 66: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	14, // 67: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	18, // 68: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	25, // 69: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	30, // 70: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	33, // 71: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	35, // 72: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	40, // 73: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	42, // 74: korvane.v1.LedgerService.GetOrders:output_type -> korvane.v1.GetOrdersResponse
+	45, // 75: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	48, // 76: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	50, // 77: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	53, // 78: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	67, // [67:79] is the sub-list for method output_type
+	55, // [55:67] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -4583,7 +4822,7 @@ func file_korvane_v1_korvane_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_msgTypes[7].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[33].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[36].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -4592,8 +4831,8 @@ func file_korvane_v1_korvane_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   44,
+			NumEnums:      8,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -55,11 +55,17 @@ func readDecided(r *wire.Reader) (d decided) {
 
 // Answer returns the answer to a ledger transaction, once one with its id has been decided.
 func (l *Ledger) Answer(o *protocol.Transaction) (Answer, bool) {
-	d, ok := machine.Lookup(l.records, transactionKey(o), readDecided)
-	if ok && d.digest != l.net.TransactionDigest(o) {
-		d.Reason = protocol.IDReused
+	answer, digest, ok := l.Decided(o.From, o.ID)
+	if ok && digest != l.net.TransactionDigest(o) {
+		answer.Reason = protocol.IDReused
 	}
-	return d.Answer, ok
+	return answer, ok
+}
+
+// Decided returns the answer and the digest of the ledger transaction that was decided under a signer's id. The issuer has no name.
+func (l *Ledger) Decided(signer, id string) (Answer, protocol.Hash, bool) {
+	d, ok := machine.Lookup(l.records, transactionKey(&protocol.Transaction{From: signer, ID: id}), readDecided)
+	return d.Answer, d.digest, ok
 }
 
 // Took reports whether it was this very transaction, with this signature, that was decided under its id.

@@ -116,7 +116,7 @@ var rooms = [roomCount]struct {
 	Overruns:      {calls: "`GetOverruns`", size: 4 << 10, share: 32},
 	Funding:       {calls: "`GetFunding`", size: 8 << 10, share: 64},
 	Relays:        {calls: "a read about one shard that is passed on to a worker", size: 16 << 10, share: 256},
-	Positions:     {calls: "`GetPositions`: one for each 64 assets", size: 16 << 10, share: 1 << 10},
+	Positions:     {calls: "`GetPositions`: one for each 64 assets; `GetOrders`: its ids", size: 16 << 10, share: 1 << 10},
 	Statements:    {calls: "`GetMovements`, `GetBalances`, `GetFinality`", size: 4 << 10, share: 32},
 	Verdicts:      {calls: "`WatchVerdicts`; when it is full, the member with the most streams loses its oldest", size: 32 << 10, share: 512, ofStreams: true},
 	AuditLogCalls: {calls: "`SignTape`, `ReadTape`", size: 2 * protocol.Authorities * 64, share: 64, audience: stewards},

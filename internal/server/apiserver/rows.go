@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -32,6 +33,34 @@ func Sure(net *protocol.Network, authToken *pb.Pass, reason protocol.Reason) pro
 		return protocol.NotReady
 	}
 	return reason
+}
+
+// A Caller is the sender of one call. It is for one goroutine at a time.
+type Caller struct {
+	token protocol.AuthToken
+	at    protocol.NodeID
+	came  time.Time
+	// holds says whether the auth token holds in checkedIn.
+	checkedIn *protocol.Network
+	holds     bool
+}
+
+// CallerOf returns the sender of a call that has just come.
+func CallerOf(n *replica.Node, authToken *pb.Pass) *Caller {
+	return &Caller{token: api.ToAuthToken(authToken, n.Group), at: n.ID, came: n.Now()}
+}
+
+// Is reports whether the caller has shown the key that a signer has in this configuration version.
+// That a call was let in does not say so, since it can outlast its key.
+func (c *Caller) Is(net *protocol.Network, signer string) bool {
+	if c.token.Member != signer {
+		return false
+	}
+	if c.checkedIn != net {
+		c.checkedIn = net
+		c.holds = net.CheckAuthToken(&c.token, c.at, c.came)
+	}
+	return c.holds
 }
 
 // InFlight lets one row at a time with each id be on its way from this node to the log. Only the first row
@@ -70,13 +99,19 @@ func Decide[R Row, M Decider[R, Out], Out any](ctx context.Context, n *replica.N
 	f.View(func(m M) { net = m.Network() })
 	faults := check(net)
 	// A row whose key is replaced keeps its result if it was taken. Any other such row could be a thief's probe of
-	// its owner's ids, terms, quota or funds, and so is not looked at.
+	// its owner's ids, terms, quota or funds. So only the owner's present key is told what became of its id.
+	caller := CallerOf(n, authToken)
 	follow := func(m M, i int) (*pb.Result, bool) {
 		replaced := faults[i] == protocol.KeyReplaced || m.Network().SignerReplaced(n.Group, rows[i].Signer(), net.ConfigVersion)
-		if replaced && !m.Took(&rows[i]) {
-			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
+		if !replaced || m.Took(&rows[i]) {
+			return look(m, &rows[i])
 		}
-		return look(m, &rows[i])
+		if caller.Is(m.Network(), rows[i].Signer()) {
+			if result, ordered := look(m, &rows[i]); ordered {
+				return result, true
+			}
+		}
+		return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
 	}
 
 	results := make([]*pb.Result, len(rows))

@@ -69,7 +69,7 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 		answer, ok := l.Answer(o)
 		switch {
 		case ok:
-			return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
+			return resultOf(answer), true
 		case l.Waiting(o):
 			return lockWait.Result(), true
 		case l.Postponed(o):
@@ -92,11 +92,13 @@ func (s *service) counts(l *ledger.Ledger) apiserver.Counts {
 	return apiserver.Counts{api.VersionMark(s.node.Group): l.Version(), api.TakenMark(s.node.Group): l.Taken(), api.CycleMark: l.Settled()}
 }
 
+func (s *service) latestCounts() (latest apiserver.Counts) {
+	s.books.View(func(l *ledger.Ledger) { latest = s.counts(l) })
+	return latest
+}
+
 func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
-	apiserver.AwaitPoint(ctx, func() (latest apiserver.Counts) {
-		s.books.View(func(l *ledger.Ledger) { latest = s.counts(l) })
-		return latest
-	})
+	apiserver.AwaitPoint(ctx, s.latestCounts)
 	leave, err := s.reads.Enter(ctx, request.Pass, len(request.Assets)/apiserver.RowsPerView, api.MaxRows/apiserver.RowsPerView)
 	if err != nil {
 		return nil, err

@@ -185,6 +185,15 @@ func (s *falseLedger) PlaceOrders(_ context.Context, request *pb.PlaceOrdersRequ
 	return &pb.PlaceOrdersResponse{Results: falseResults(len(request.Orders))}, nil
 }
 
+// GetOrders calls every id unused.
+func (s *falseLedger) GetOrders(_ context.Context, request *pb.GetOrdersRequest) (*pb.GetOrdersResponse, error) {
+	response := new(pb.GetOrdersResponse)
+	for range request.Ids {
+		response.Statuses = append(response.Statuses, &pb.OrderStatus{State: pb.OrderStatus_STATE_UNKNOWN})
+	}
+	return response, nil
+}
+
 // GetPositions lies to a member who asks for an asset. The replay compares all the
 // replicas unconfirmed at its end, so a read of everything gets the truth.
 func (s *falseLedger) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {

@@ -54,6 +54,8 @@ const (
 	ClearingServiceListReservationsProcedure = "/korvane.v1.ClearingService/ListReservations"
 	// LedgerServicePlaceOrdersProcedure is the procedure name of the LedgerService's PlaceOrders RPC.
 	LedgerServicePlaceOrdersProcedure = "/korvane.v1.LedgerService/PlaceOrders"
+	// LedgerServiceGetOrdersProcedure is the procedure name of the LedgerService's GetOrders RPC.
+	LedgerServiceGetOrdersProcedure = "/korvane.v1.LedgerService/GetOrders"
 	// LedgerServiceGetPositionsProcedure is the procedure name of the LedgerService's GetPositions RPC.
 	LedgerServiceGetPositionsProcedure = "/korvane.v1.LedgerService/GetPositions"
 	// LedgerServiceWatchVerdictsProcedure is the procedure name of the LedgerService's WatchVerdicts
@@ -323,6 +325,13 @@ var (
 			Procedure:  LedgerServicePlaceOrdersProcedure,
 		}
 	})
+	ledgerServiceGetOrdersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_korvane_proto.Services().ByName("LedgerService").Methods().ByName("GetOrders"),
+			Procedure:  LedgerServiceGetOrdersProcedure,
+		}
+	})
 	ledgerServiceGetPositionsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -343,6 +352,8 @@ var (
 type LedgerServiceClient interface {
 	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
+	// Says what became of up to 1,024 of the caller's own ledger transactions, whichever of its keys signed them.
+	GetOrders(context.Context, *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error)
 	// Reads the caller's positions.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Streams the certificates on cycles that this ledger has applied, in order.
@@ -380,6 +391,8 @@ func (s LedgerServiceWatchVerdictsClientStream) Close() error {
 type LedgerServiceHandler interface {
 	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
+	// Says what became of up to 1,024 of the caller's own ledger transactions, whichever of its keys signed them.
+	GetOrders(context.Context, *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error)
 	// Reads the caller's positions.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Streams the certificates on cycles that this ledger has applied, in order.
@@ -392,6 +405,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 	adapter := ledgerServiceHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: ledgerServicePlaceOrdersSpec(), Handler: adapter.placeOrders},
+		connect.Method{Spec: ledgerServiceGetOrdersSpec(), Handler: adapter.getOrders},
 		connect.Method{Spec: ledgerServiceGetPositionsSpec(), Handler: adapter.getPositions},
 		connect.Method{Spec: ledgerServiceWatchVerdictsSpec(), Handler: adapter.watchVerdicts},
 	)
@@ -420,6 +434,10 @@ func (UnimplementedLedgerServiceHandler) PlaceOrders(context.Context, *v1.PlaceO
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.LedgerService.PlaceOrders is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) GetOrders(context.Context, *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.LedgerService.GetOrders is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.LedgerService.GetPositions is not implemented")
 }
@@ -435,6 +453,14 @@ type ledgerServiceClient struct {
 func (c *ledgerServiceClient) PlaceOrders(ctx context.Context, req *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error) {
 	var res v1.PlaceOrdersResponse
 	if err := c.client.CallUnary(ctx, ledgerServicePlaceOrdersSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetOrders(ctx context.Context, req *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error) {
+	var res v1.GetOrdersResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetOrdersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -464,6 +490,18 @@ func (h ledgerServiceHandler) placeOrders(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.PlaceOrders(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getOrders(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetOrdersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetOrders(ctx, &req)
 	if err != nil {
 		return err
 	}
