@@ -14,13 +14,13 @@ import (
 // These two have no part in the workload.
 const buyer, seller = "the buyer", "the seller"
 
-// A business is one of each thing that can stay open. It is begun on the release's nodes, and ended under version 2.
+// A business is one of each thing that can stay open. It is begun on the release's nodes, and ended under the latest version.
 //
 // The two members have no bonds. So a trade can settle only beside its opposite, and adds no leg that the workload's record would lack.
 type business struct {
 	*roll
 	carried, waiting, held, unmatched protocol.Obligation
-	// opposites are signed under version 1, and first sent under version 2.
+	// opposites are signed under the old version, and first sent under the latest.
 	opposites []protocol.Obligation
 	margin    protocol.Request
 }

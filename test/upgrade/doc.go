@@ -4,6 +4,7 @@
 //
 //   - histories.tar.zst has exports, each with its genesis, the audit's report, and the hashes of checkpoints, or of its last state. One has proofs.
 //   - folders.tar.zst has a whole network that was killed between a lock and its verdict, and what the release answered once it was restarted.
+//   - recovered.tar.zst has an export across the recovery of a ledger and of the council, and gateway.tar.zst a gateway's folder. Version 1 has neither.
 //
 // A failure here means that stored data no longer opens as it did. Put the change behind a branch in protocol/branches.go, and leave the fixtures alone.
 package upgrade

@@ -27,6 +27,8 @@ func TestOldHistoriesMeanWhatTheyDid(t *testing.T) {
 	})
 }
 
+func TestOldRecoveriesStillPassTheirAudit(t *testing.T) { eachRelease(t, "recovered", sameReport) }
+
 // sameReport audits an export, which makes every digest again. The report may have gained figures since.
 func sameReport(t *testing.T, dir string) {
 	type report struct {

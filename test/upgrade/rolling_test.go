@@ -28,19 +28,28 @@ type roll struct {
 	ctx      context.Context
 	sdk      *client.Client
 	old, new string // the programs
+	from     int    // the old one's protocol version
 }
 
 // straggler is the authority that goes back to the old program, and so holds the switch up.
 var straggler = protocol.Council.Node(5)
 
 // The record must keep every promise, and one audit must pass from the genesis to beyond the switch.
-func TestANetworkOfTheLastReleaseRollsToVersionTwo(t *testing.T) {
-	r := &roll{t: t, old: buildRelease(t, lastRelease), new: harness.Korvane(t)}
+func TestANetworkOfEachReleaseRollsToTheLatestVersion(t *testing.T) {
+	t.Parallel()
+	for version := protocol.FirstVersion; version < protocol.Version; version++ {
+		t.Run(releases[version], func(t *testing.T) { rollFrom(t, version) })
+	}
+}
+
+func rollFrom(t *testing.T, version int) {
+	t.Parallel()
+	r := &roll{t: t, old: buildRelease(t, releases[version]), new: harness.Korvane(t), from: version}
 	w := harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations = 20, 4000, 1000 })
 	harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
 		Timeout: hung, Venues: 0.3, OneSided: 0.1,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
-			g.Version = protocol.FirstVersion
+			g.Version = version
 			g.Shards = 2
 			g.DeadlineMS = hung.Milliseconds() // A lock is to stand throughout the switch.
 			g.Members = append(g.Members, protocol.MemberInfo{Name: buyer}, protocol.MemberInfo{Name: seller})
@@ -69,7 +78,9 @@ func TestANetworkOfTheLastReleaseRollsToVersionTwo(t *testing.T) {
 }
 
 func (r *roll) upgrade(first uint64) {
-	r.removeNewMarks()
+	if r.from == protocol.FirstVersion {
+		r.removeNewMarks()
+	}
 	open := r.openBusiness()
 	r.installEverywhere()
 	r.goBack()
@@ -78,11 +89,16 @@ func (r *roll) upgrade(first uint64) {
 	before := open.answers()
 	r.switchUnderFaults()
 	same(r.t, "the answers about what is open", open.answers(), before)
+	for version := r.from + 2; version <= protocol.Version; version++ {
+		must(r.t, r.Enact(r.ctx, r.sdk, protocol.SetVersion{Version: version}))
+		r.settle()
+		same(r.t, fmt.Sprint("the answers under version ", version), open.answers(), before)
+	}
 	open.finish()
 	r.t.Logf("all had ended by cycle %d", r.settle()-first+1)
 }
 
-// removeNewMarks leaves the folders as the release would have laid them out.
+// removeNewMarks leaves the folders as the first release would have laid them out.
 func (r *roll) removeNewMarks() {
 	marks, _ := filepath.Glob(filepath.Join(filepath.Dir(r.GenesisPath()), "*", "data", "founding"))
 	for _, mark := range marks {
@@ -150,28 +166,31 @@ func (r *roll) wantNoCycleMissed(first uint64) {
 	}
 }
 
-// switchUnderFaults has the switch enacted while TitleNet holds a lock of version 1, ReserveLedger is cut off, and nodes die.
+// switchUnderFaults has the switch enacted while TitleNet holds a lock of the old version, ReserveLedger is cut off, and nodes die.
 func (r *roll) switchUnderFaults() {
-	motion := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{protocol.SetVersion{Version: 2}}}
+	motion := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{protocol.SetVersion{Version: r.from + 1}}}
 	must(r.t, r.Approve(r.ctx, r.sdk, motion, 0, 1, 2, 3, 4))
 	await(r.ctx, r.t, "all but the straggler to be ready", func() (bool, error) { return len(r.versions().Ready) == protocol.Nodes-1, nil })
 	r.settle()
-	same(r.t, "the version while one authority has the old program", r.versions().InForce, protocol.FirstVersion)
+	same(r.t, "the version while one authority has the old program", r.versions().InForce, r.from)
 
 	var reserve []protocol.NodeID
 	for i := range protocol.Replicas {
 		reserve = append(reserve, protocol.ReserveLedger.Node(i))
 	}
 	held, locks := r.strandALock(reserve)
+	if locks == 0 {
+		r.t.Fatal("the load ended before any bonds could be locked for the switch")
+	}
 
 	down := []protocol.NodeID{protocol.Council.Node(0), protocol.TitleNet.Node(0)}
 	r.each(r.Kill, down...)
 	r.install(r.new, r.Kill, straggler)
 	await(r.ctx, r.t, "the switch", func() (bool, error) {
 		err := r.sdk.Refresh(r.ctx)
-		return r.sdk.Network().ProtocolVersion() == 2, err
+		return r.sdk.Network().ProtocolVersion() == r.from+1, err
 	})
-	r.t.Logf("cycle %d has %d bonds locked, and version 2 begins with cycle %d", held.Cycle, locks, r.sdk.Network().Since)
+	r.t.Logf("cycle %d has %d bonds locked, and the next version begins with cycle %d", held.Cycle, locks, r.sdk.Network().Since)
 	// Every authority now starts again on a history that has the switch, and a lock from before it.
 	council := localnet.All()[:protocol.Authorities]
 	r.each(r.Kill, council...)

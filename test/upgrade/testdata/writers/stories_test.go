@@ -153,3 +153,68 @@ func TestFreezePeeled(t *testing.T) {
 	story.Want(t, "that some are carried", w.Council.Cycle(1).Carried > 0, true)
 	freeze(t, "peeled", w)
 }
+
+// Such a book is drafted, staged and repaired.
+func TestFreezeDrafted(t *testing.T) {
+	w, r := market(t, 30, 4), rand.New(rand.NewPCG(3, 3))
+	mostly := func(owed uint64) uint64 {
+		if r.IntN(10) == 0 {
+			return owed / 2
+		}
+		return owed + 1<<28
+	}
+	trade(t, w, r, netting.DefaultLimits().Small/protocol.MaxParts+100, protocol.MaxParts, mostly)
+	for range 2 {
+		w.Draft()
+		trade(t, w, r, 20, 0, func(uint64) uint64 { return 0 })
+	}
+	w.CheckBalances()
+	w.Run()
+	w.Settle()
+	w.Settle()
+	freeze(t, "drafted", w)
+}
+
+// After an outage cycles are late, and a venue's trades queue for their mandate. Some are still queued at the end.
+func TestFreezeOutage(t *testing.T) {
+	w := withVenue(t)
+	w.Trade("dee", "bob", "GILT", 1, 10)
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+9))
+	w.Run()
+	var last protocol.Obligation
+	for range 12 {
+		last = w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 40)
+		w.SubmitBundle(last)
+	}
+	w.Settle()
+	w.Settle()
+	story.Want(t, "that the last is queued", w.Status(last).Queued(), true)
+	freeze(t, "outage", w)
+}
+
+// Dated trades are open at the switch from version 1, and then take turns.
+func TestFreezeSwitched(t *testing.T) {
+	h := crowdedHistory{Rand: rand.New(rand.NewPCG(4, 4))}
+	h.World = story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
+		g.Version, g.Shards, g.CycleMS, g.TradeDays, g.FailDays = protocol.FirstVersion, 2, 6*3_600_000, 1, 1
+	})
+	for _, member := range cast.Members[:3] {
+		h.Give(h.NextMandate(member, cast.Venues[0], 30, protocol.NoLimit))
+	}
+	for range 30 {
+		h.act()
+	}
+	for range 2 {
+		h.Submit(h.Reshape(h.NewDatedTrade(protocol.Timing{LastDay: h.Today().AddDays(2)}, "dee", "eve", "OAT", 1<<16, 1<<16), 12))
+	}
+	h.Enact(protocol.SetVersion{Version: 2})
+	h.Enact(protocol.SetTotal{Total: protocol.BookTotal, Count: 12})
+	deferred := 0
+	for range 60 {
+		h.act()
+		deferred = max(deferred, h.Council.Overview().Deferred)
+	}
+	h.Settle()
+	story.Want(t, "that some took turns", deferred > 0, true)
+	freeze(t, "switched", h.World)
+}
