@@ -185,7 +185,7 @@ func describeStatus(s client.Status) string {
 			why += " (the amount is that of cycle " + fmt.Sprint(s.Cycle) + ")"
 		}
 		if s.TriedUntil != 0 {
-			return fmt.Sprintf("failing since cycle %d, and to be tried until %d%s", s.Cycle, s.TriedUntil, why)
+			return fmt.Sprintf("failing, for the same reason since cycle %d, and to be tried until %d%s", s.Cycle, s.TriedUntil, why)
 		}
 		return fmt.Sprintf("carried on from cycle %d%s", s.Cycle, why)
 	}

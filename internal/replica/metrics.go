@@ -65,10 +65,9 @@ func (n *Node) exportSettlement() {
 		settled, _ := read()
 		return max(0, n.Now().Sub(n.Net().FallsDue(settled+1)).Seconds())
 	})
-	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. A restart begins it again.", func() float64 {
-		if _, since := read(); !since.IsZero() {
-			return n.Now().Sub(since).Seconds()
-		}
-		return 0
+	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. If the node did not see it begin, it counts from that cycle's cut-off.", func() float64 {
+		_, lock := read()
+		age, _ := lock.Age(n.Net(), n.Now())
+		return age.Seconds()
 	})
 }

@@ -166,6 +166,13 @@ func (m *lagMeter) behind(own standing, now time.Time) error {
 	return nil
 }
 
+// trails reports whether the peers had applied a later block longer ago than a limit.
+func (m *lagMeter) trails(applied uint64, limit time.Duration, now time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.ofPeers.overdue(applied, limit, now) != 0
+}
+
 // isolated returns an error unless the node and the peers that have lately reported make a quorum.
 func (m *lagMeter) isolated(g protocol.Group, now time.Time) error {
 	m.mu.Lock()
@@ -183,6 +190,7 @@ type Health struct {
 	registrar *Registrar
 	role      Role
 	lag       lagMeter
+	attention attention
 
 	// Only reviewRest uses these.
 	heard   []protocol.NodeID
@@ -213,6 +221,7 @@ func (h *Health) measureLag(ctx context.Context) error {
 	for ctx.Err() == nil {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
+		h.reviewAttention(own, time.Now())
 		h.followers.orderer.log.Applied(own.applied)
 		h.reviewRest(own)
 		if h.mirror == nil && telling.Due(h.Resting()) {

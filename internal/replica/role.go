@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"math"
-	"time"
 
 	"korvane.example/korvane/protocol"
 )
@@ -18,19 +17,18 @@ type Role interface {
 	Timely([]protocol.Mandate) bool
 	// Saw is told when a cut is ordered, and when a receipt has its quorum.
 	Saw(protocol.Slot)
-	// Settlement returns the last cycle that is committed here, and the time since which
-	// something has been locked for a cycle, which is zero if nothing is.
-	Settlement() (settled uint64, lockedSince time.Time)
+	// Settlement returns the last cycle that is committed here, and the oldest lock.
+	Settlement() (settled uint64, _ OpenLock)
 }
 
 // noRole is the role of a node with a mirror, which vets no entries and settles no cycles.
 type noRole struct{}
 
-func (noRole) Spent(protocol.Claim) bool       { return false }
-func (noRole) Answered([]byte) bool            { return false }
-func (noRole) Timely([]protocol.Mandate) bool  { return false }
-func (noRole) Saw(protocol.Slot)               {}
-func (noRole) Settlement() (uint64, time.Time) { return 0, time.Time{} }
+func (noRole) Spent(protocol.Claim) bool      { return false }
+func (noRole) Answered([]byte) bool           { return false }
+func (noRole) Timely([]protocol.Mandate) bool { return false }
+func (noRole) Saw(protocol.Slot)              {}
+func (noRole) Settlement() (uint64, OpenLock) { return 0, OpenLock{} }
 
 // Siblings are the other processes that run state machines behind this node's log.
 type Siblings interface {

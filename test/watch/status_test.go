@@ -182,7 +182,8 @@ func TestATimelineOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	c := create(t, localnet.Options{})
 	c.start(0)
-	own, cycle := c.sdk.AsWatcher(ours, config.WatchKeysBeside(c.GenesisPath())[0].Signer()), c.Network().Due(time.Now())+1
+	own := c.sdk.AsWatcher(ours, config.WatchKeysBeside(c.GenesisPath())[0].Signer())
+	var cycle uint64
 	read := func() (timelines []*pb.Timeline) {
 		await(t, "the cycle to be final", func() bool {
 			timelines, _ = own.Timelines(t.Context(), cycle, 1)
@@ -190,6 +191,13 @@ func TestATimelineOutlastsARestart(t *testing.T) {
 		})
 		return timelines
 	}
+	// An authority times nothing just after its start, or after the host has kept it waiting.
+	await(t, "a cycle whose every step the authority has timed", func() bool {
+		cycle++
+		told := read()[0]
+		a := told.Attempts[0]
+		return min(told.CutMs, a.ProposedMs, a.DecidedMs, a.Titlenet.AnsweredMs, a.Titlenet.AppliedMs, a.Reserve.AnsweredMs, a.Reserve.AppliedMs) > 0
+	})
 	await(t, "the log to tell of the cycle, which it does once the timeline is saved", func() bool {
 		log, _ := os.ReadFile(c.LogPath(ours))
 		return strings.Contains(string(log), fmt.Sprintf("msg=final node=%s cycle=%d ", ours, cycle))

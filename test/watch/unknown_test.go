@@ -111,7 +111,7 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 	pasted := failing
 	pasted.TradeID += " "
 	p.find(pasted)
-	p.shows("#found", "failing since cycle", ", Ada lacked 1,000.00", "without the spaces", "By authority/0, at ")
+	p.shows("#found", "failing, for the same reason since cycle", ", Ada lacked 1,000.00", "without the spaces", "By authority/0, at ")
 	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 600_00)
 	p.shows("#shortfalls", ada, "1,000.00 EUR in cycle ")
 	c.mintAs("more", protocol.ReserveLedger, ada, protocol.CashName, 500_00)

@@ -21,7 +21,7 @@ func findsByReference(c *cluster, p page) {
 	_, err := c.as(ada).SendSides(c.t.Context(), o.AsSide(protocol.BuyerParty, "OURS"))
 	check(c.t, err)
 	find("buyer", "OURS", "That side is unmatched.")
-	find("seller", "OURS", "No side has that reference.")
+	find("seller", "OURS", "No side without a trade id has that reference")
 	_, err = c.as(bob).SendSides(c.t.Context(), o.AsSide(protocol.SellerParty, "THEIRS"))
 	check(c.t, err)
 	find("buyer", "OURS", "and settled in cycle")

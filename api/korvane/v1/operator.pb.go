@@ -86,9 +86,11 @@ type GetOverviewResponse struct {
 	// Obligations whose settlement dates have not come.
 	Waiting uint64 `protobuf:"varint,9,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// From protocol version 2.
-	Used          *TotalsUsed `protobuf:"bytes,10,opt,name=used,proto3" json:"used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Used *TotalsUsed `protobuf:"bytes,10,opt,name=used,proto3" json:"used,omitempty"`
+	// The authority did not see that attempt begin, so lock_age_ms counts from its cycle's cut-off.
+	LockAgeIsBound bool `protobuf:"varint,11,opt,name=lock_age_is_bound,json=lockAgeIsBound,proto3" json:"lock_age_is_bound,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -189,6 +191,13 @@ func (x *GetOverviewResponse) GetUsed() *TotalsUsed {
 		return x.Used
 	}
 	return nil
+}
+
+func (x *GetOverviewResponse) GetLockAgeIsBound() bool {
+	if x != nil {
+		return x.LockAgeIsBound
+	}
+	return false
 }
 
 // How much of the common part of each total is used, in percent, in the fullest shard. The book's is of its whole total.
@@ -710,7 +719,7 @@ func (x *GetExposureRequest) GetPass() *Pass {
 
 type GetExposureResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the undecided attempt asks each ledger to lock.
+	// What each ledger was asked to lock, until it reports that attempt's certificate.
 	Locks []*OpenLock `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The largest reservations that are held, of cash and then of securities.
 	Reservations []*HeldReservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty"`
@@ -874,17 +883,20 @@ func (x *OpenMotion) GetLapsesMs() float64 {
 }
 
 type OpenLock struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Ledger  string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Cycle   uint64                 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Cycle  uint64                 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// This is 0 if the authority has restarted since the verdict, and no longer knows the legs or the state.
+	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// "asked", "locked" or "refused".
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	Legs  uint64 `protobuf:"varint,5,opt,name=legs,proto3" json:"legs,omitempty"`
 	// The net debits, at ReserveLedger. An attempt after a shortfall locks cover as well.
 	Cash uint64 `protobuf:"varint,6,opt,name=cash,proto3" json:"cash,omitempty"`
 	// A few of the debits: the largest of cash, and the largest of a sample of securities.
-	Debits        []*Debit `protobuf:"bytes,7,rep,name=debits,proto3" json:"debits,omitempty"`
+	Debits []*Debit `protobuf:"bytes,7,rep,name=debits,proto3" json:"debits,omitempty"`
+	// This is set once the attempt is decided.
+	Verdict       Verdict `protobuf:"varint,8,opt,name=verdict,proto3,enum=korvane.v1.Verdict" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +978,13 @@ func (x *OpenLock) GetDebits() []*Debit {
 		return x.Debits
 	}
 	return nil
+}
+
+func (x *OpenLock) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
 }
 
 type Debit struct {
@@ -1230,7 +1249,9 @@ type ShortAccount struct {
 	// It was short only because others did not pay or deliver to the member.
 	KnockOn bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	// This is an earlier cycle than was asked for if that obligation is dated, and has failed unchanged since.
-	LackedCycle   uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
+	LackedCycle uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
+	// The least that it then lacked for all those obligations together.
+	LackedForAll  uint64 `protobuf:"varint,8,opt,name=lacked_for_all,json=lackedForAll,proto3" json:"lacked_for_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1331,13 @@ func (x *ShortAccount) GetKnockOn() bool {
 func (x *ShortAccount) GetLackedCycle() uint64 {
 	if x != nil {
 		return x.LackedCycle
+	}
+	return 0
+}
+
+func (x *ShortAccount) GetLackedForAll() uint64 {
+	if x != nil {
+		return x.LackedForAll
 	}
 	return 0
 }
@@ -1443,7 +1471,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x19korvane/v1/operator.proto\x12\n" +
 	"korvane.v1\x1a\x18korvane/v1/korvane.proto\x1a\x19korvane/v1/matching.proto\":\n" +
 	"\x12GetOverviewRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xda\x02\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\x85\x03\n" +
 	"\x13GetOverviewResponse\x12!\n" +
 	"\fclosed_cycle\x18\x01 \x01(\x04R\vclosedCycle\x12#\n" +
 	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\x12\x18\n" +
@@ -1455,7 +1483,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\ropen_requests\x18\b \x01(\x04R\fopenRequests\x12\x18\n" +
 	"\awaiting\x18\t \x01(\x04R\awaiting\x12*\n" +
 	"\x04used\x18\n" +
-	" \x01(\v2\x16.korvane.v1.TotalsUsedR\x04used\"n\n" +
+	" \x01(\v2\x16.korvane.v1.TotalsUsedR\x04used\x12)\n" +
+	"\x11lock_age_is_bound\x18\v \x01(\bR\x0elockAgeIsBound\"n\n" +
 	"\n" +
 	"TotalsUsed\x12 \n" +
 	"\vobligations\x18\x01 \x01(\rR\vobligations\x12\x14\n" +
@@ -1516,7 +1545,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x18\n" +
 	"\achanges\x18\x04 \x03(\tR\achanges\x12\x1c\n" +
 	"\tapprovals\x18\x05 \x03(\rR\tapprovals\x12\x1b\n" +
-	"\tlapses_ms\x18\x06 \x01(\x01R\blapsesMs\"\xbb\x01\n" +
+	"\tlapses_ms\x18\x06 \x01(\x01R\blapsesMs\"\xea\x01\n" +
 	"\bOpenLock\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x18\n" +
@@ -1524,7 +1553,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x12\n" +
 	"\x04legs\x18\x05 \x01(\x04R\x04legs\x12\x12\n" +
 	"\x04cash\x18\x06 \x01(\x04R\x04cash\x12)\n" +
-	"\x06debits\x18\a \x03(\v2\x11.korvane.v1.DebitR\x06debits\"M\n" +
+	"\x06debits\x18\a \x03(\v2\x11.korvane.v1.DebitR\x06debits\x12-\n" +
+	"\averdict\x18\b \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\"M\n" +
 	"\x05Debit\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -1542,7 +1572,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"d\n" +
 	"\x16ListShortfallsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.korvane.v1.ShortAccountR\baccounts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"\xc8\x01\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"\xee\x01\n" +
 	"\fShortAccount\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -1550,7 +1580,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\acarried\x18\x04 \x01(\x04R\acarried\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\x04R\brejected\x12\x19\n" +
 	"\bknock_on\x18\x06 \x01(\bR\aknockOn\x12!\n" +
-	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycle\"\xb8\x01\n" +
+	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycle\x12$\n" +
+	"\x0elacked_for_all\x18\b \x01(\x04R\flackedForAll\"\xb8\x01\n" +
 	"\x15FindObligationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
 	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\x12)\n" +
@@ -1620,28 +1651,29 @@ var file_korvane_v1_operator_proto_depIdxs = []int32{
 	13, // 10: korvane.v1.GetExposureResponse.reservations:type_name -> korvane.v1.HeldReservation
 	10, // 11: korvane.v1.GetExposureResponse.motions:type_name -> korvane.v1.OpenMotion
 	12, // 12: korvane.v1.OpenLock.debits:type_name -> korvane.v1.Debit
-	19, // 13: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
-	16, // 14: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
-	19, // 15: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
-	21, // 16: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
-	22, // 17: korvane.v1.FindObligationRequest.sender:type_name -> korvane.v1.Party
-	23, // 18: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
-	24, // 19: korvane.v1.FindObligationResponse.side:type_name -> korvane.v1.SideStatus
-	0,  // 20: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
-	3,  // 21: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
-	8,  // 22: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
-	14, // 23: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
-	17, // 24: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
-	1,  // 25: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
-	4,  // 26: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
-	9,  // 27: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
-	15, // 28: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
-	18, // 29: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 13: korvane.v1.OpenLock.verdict:type_name -> korvane.v1.Verdict
+	19, // 14: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
+	16, // 15: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
+	19, // 16: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
+	21, // 17: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
+	22, // 18: korvane.v1.FindObligationRequest.sender:type_name -> korvane.v1.Party
+	23, // 19: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
+	24, // 20: korvane.v1.FindObligationResponse.side:type_name -> korvane.v1.SideStatus
+	0,  // 21: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
+	3,  // 22: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
+	8,  // 23: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
+	14, // 24: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
+	17, // 25: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
+	1,  // 26: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
+	4,  // 27: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
+	9,  // 28: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
+	15, // 29: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
+	18, // 30: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_operator_proto_init() }

@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -178,12 +177,12 @@ func (a *authority) Spent(s protocol.Claim) bool {
 func (a *authority) Answered(row []byte) bool { return reservation.Answered(a.council.Records(), row) }
 
 // Saw implements [replica.Role].
-func (a *authority) Saw(slot protocol.Slot) { a.watch.Saw(slot, a.node.Now()) }
+func (a *authority) Saw(slot protocol.Slot) { a.watch.Saw(slot, a.node.Health.Witnessed()) }
 
 // Settlement implements [replica.Role].
-func (a *authority) Settlement() (settled uint64, lockedSince time.Time) {
-	overview, _, lockedSince := a.watch.Now()
-	return overview.Settled, lockedSince
+func (a *authority) Settlement() (settled uint64, _ replica.OpenLock) {
+	overview, _, lock := a.watch.Now()
+	return overview.Settled, lock
 }
 
 // runJob does the council's job, if it has one. The council can be read meanwhile.

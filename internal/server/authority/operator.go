@@ -48,7 +48,7 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 		return nil, err
 	}
 	defer leave()
-	o, _, lockedSince := s.watch.Now()
+	o, _, lock := s.watch.Now()
 	apiserver.Name(ctx, apiserver.Counts{api.CycleMark: o.Settled})
 	response := &pb.GetOverviewResponse{
 		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt,
@@ -58,9 +58,9 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 		fill := s.node.Monitor.Intake.Backlog().Join(s.scheduler.staffing().Backlog).Fill
 		response.Used = &pb.TotalsUsed{Obligations: fill.Obligations, Dated: fill.Dated, Sides: fill.Sides, Book: uint32(100 * bookUsed(net, o))}
 	}
-	if !lockedSince.IsZero() {
-		response.LockAgeMs = s.node.Now().Sub(lockedSince).Seconds() * 1000
-	}
+	age, bound := lock.Age(s.node.Net(), s.node.Now())
+	response.LockAgeMs = age.Seconds() * 1000
+	response.LockAgeIsBound = bound
 	for _, ledger := range protocol.Ledgers {
 		if o.Ledgers[ledger].Received < o.Ledgers[ledger].Awaited {
 			response.Awaited = append(response.Awaited, ledger.String())
@@ -130,20 +130,19 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 	var held []*reservation.Holding
 	var motionStatuses []governance.MotionStatus
 	var net *protocol.Network
+	var locks []timeline.Lock
 	at := s.viewCycles(func(c *council.Council) {
-		o := c.Overview()
 		held, response.ReservedCash = c.Reservations().Holdings(maxLookedAt)
 		net = c.Network()
+		locks = s.watch.Locks()
 		motionStatuses = c.Governance().MotionStatuses()
-		response.Sampled = len(held) < o.Reservations
-		if o.Attempt != 0 {
-			for _, ledger := range protocol.Ledgers {
-				response.Locks = append(response.Locks, describeLock(c, o, ledger))
-			}
-		}
+		response.Sampled = len(held) < c.Overview().Reservations
 	})
 	apiserver.Name(ctx, at)
 
+	for _, lock := range locks {
+		response.Locks = append(response.Locks, describeLock(net, lock))
+	}
 	for _, d := range motionStatuses {
 		if d.State == governance.Open {
 			response.Motions = append(response.Motions, describeMotion(d))
@@ -176,21 +175,21 @@ func describeMotion(d governance.MotionStatus) *pb.OpenMotion {
 	return m
 }
 
-func describeLock(c *council.Council, o council.Overview, ledger protocol.Group) *pb.OpenLock {
-	legs, outcome := c.Locks(ledger)
-	lock := &pb.OpenLock{Ledger: ledger.String(), Cycle: o.Settled + 1, Attempt: o.Attempt, Legs: uint64(len(legs)), State: "asked"}
-	switch outcome {
+func describeLock(net *protocol.Network, l timeline.Lock) *pb.OpenLock {
+	legs := l.Legs
+	lock := &pb.OpenLock{Ledger: l.Ledger.String(), Cycle: l.Cycle, Attempt: l.Attempt, Legs: uint64(len(legs)), State: "asked", Verdict: pb.Verdict(l.Verdict)}
+	switch l.Reply {
 	case protocol.Locked:
 		lock.State = "locked"
 	case protocol.Refused:
 		lock.State = "refused"
 	}
-	if ledger == protocol.ReserveLedger { // It has one leg for each member at most.
+	if l.Ledger == protocol.ReserveLedger { // It has one leg for each member at most.
 		for _, leg := range legs {
 			lock.Cash += uint64(max(-leg.Amount, 0))
 		}
 	}
-	lock.Debits = largestDebits(c.Network(), legs[:min(len(legs), maxLookedAt)])
+	lock.Debits = largestDebits(net, legs[:min(len(legs), maxLookedAt)])
 	return lock
 }
 
@@ -223,7 +222,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	net := s.node.Net()
 	var accounts []*outcome.ShortAccount
 	if replica.Recall(ctx, replica.ArchivePatience, s.council.History(), func(records machine.Records) {
-		accounts = outcome.ShortfallsIn(records, request.Cycle, net.Shards)
+		accounts = outcome.ShortfallsIn(records, request.Cycle, net.ForCycle(request.Cycle, nil))
 	}) != nil {
 		return nil, api.ArchiveAway()
 	}
@@ -232,7 +231,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{
 			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
-			Lacked: uint64(a.ShortfallAmount), LackedCycle: a.AmountCycle, Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
+			Lacked: uint64(a.ShortfallAmount), LackedForAll: uint64(a.ForAll), LackedCycle: a.AmountCycle, Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
 		})
 	}
 	return response, nil

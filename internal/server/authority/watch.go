@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,11 +63,12 @@ func (w *watch) observe(c *council.Council, restored bool) {
 		}
 		w.repaired[ledger] = repaired
 	}
+	defer w.NoteLocks(c.Locks)
 	if restored {
-		w.Restart(c.Overview(), w.node.Now())
+		w.Restart(c.Overview())
 		return
 	}
-	for _, cycle := range w.Observe(c.Overview(), w.node.Now(), w.node.Ready()) {
+	for _, cycle := range w.Observe(c.Overview(), w.node.Health.Witnessed(), w.node.Ready()) {
 		select {
 		case w.finished <- cycle:
 		default: // The disk is stuck, and a gap in a plot is the least of that.
@@ -140,10 +142,11 @@ func (w *watch) run(ctx context.Context) error {
 			}
 			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "excluded", story.Netting.Excluded, "steps", story.Netting.Steps)
 		}
+		var ms slog.Attr // An empty one is left out of the line.
 		if took, ok := times.Finality(n.Net().Cutoff(cycle)); ok {
 			finality.Observe(took.Seconds())
-			n.Log.Info("final", "cycle", cycle, "ms", took.Milliseconds(), "attempts", len(story.Attempts),
-				"settled", story.Settled, "carried", story.Carried, "rejected", story.Rejected)
+			ms = slog.Int64("ms", took.Milliseconds())
 		}
+		n.Log.Info("final", "cycle", cycle, ms, "attempts", len(story.Attempts), "settled", story.Settled, "carried", story.Carried, "rejected", story.Rejected)
 	}
 }

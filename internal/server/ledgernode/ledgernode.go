@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -93,7 +92,7 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 	p.scheduler.Settled(l.Settled())
 	p.timekeeper.observe(l)
 	p.instructions.Taken(l.Taken())
-	p.progress.observe(l, n.Now())
+	p.progress.observe(l, n.Health.Witnessed())
 	if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
 		n.Log.Debug("held", "cents", l.Held())
 	}
@@ -113,4 +112,4 @@ func (p *process) Answered(row []byte) bool { return ledger.Answered(p.books.Rec
 func (*process) Saw(protocol.Slot) {}
 
 // Settlement implements [replica.Role].
-func (p *process) Settlement() (settled uint64, lockedSince time.Time) { return p.progress.read() }
+func (p *process) Settlement() (settled uint64, _ replica.OpenLock) { return p.progress.read() }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
@@ -66,6 +67,8 @@ type pending struct {
 	index   int
 	since   time.Time
 	commits bool
+	// locks are empty if it was decided before the checkpoint from which this process began.
+	locks [len(protocol.Groups)]Lock
 }
 
 func (p *pending) attempt() *Attempt { return &p.times.Attempts[p.index] }
@@ -79,8 +82,13 @@ func New(earlier []Times) *Recorder {
 	return r
 }
 
-// Millis writes a time as a timeline does.
-func Millis(t time.Time) float64 { return float64(t.UnixMicro()) / 1000 }
+// Millis writes a time as a timeline does. Everywhere here, the zero time is one that is not known.
+func Millis(t time.Time) float64 {
+	if t.IsZero() {
+		return 0
+	}
+	return float64(t.UnixMicro()) / 1000
+}
 
 // Saw notes that a cut was ordered, or that a receipt has its quorum. The council takes each a
 // little later, and for a receipt that is after members have seen its effect.
@@ -108,11 +116,11 @@ func seenAt(sightings *[recent]sighting, number uint64, otherwise float64) float
 func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finished []uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	before, at := r.overview, 0.0
-	r.overview = o
-	if live {
-		at = Millis(now)
+	if !live {
+		now = time.Time{}
 	}
+	before, at := r.overview, Millis(now)
+	r.overview = o
 	if o.Settled != before.Settled || o.Attempt != before.Attempt {
 		if before.Attempt != 0 {
 			p := r.open[len(r.open)-1]
@@ -122,7 +130,7 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 				p.attempt().Ledgers[ledger].Certificate = o.Ledgers[ledger].Issued
 			}
 		}
-		r.begin(now, at)
+		r.begin(now)
 	}
 
 	r.open = slices.DeleteFunc(r.open, func(p *pending) bool {
@@ -150,37 +158,41 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 }
 
 // Restart takes the state of a council that has been restored from a checkpoint.
-func (r *Recorder) Restart(o council.Overview, now time.Time) {
+func (r *Recorder) Restart(o council.Overview) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.overview = o
 	r.open = nil
 	r.final = o.Settled
 	// No earlier commit can be outstanding, since the last one needed both ledgers' locks.
-	if r.resume(now, true, func(e council.Exchange) uint64 { return e.LastCommit }) {
+	if r.resume(true, func(e council.Exchange) uint64 { return e.LastCommit }) {
 		r.final--
 	}
-	r.resume(now, false, func(e council.Exchange) uint64 { return e.LastVerdict })
-	r.begin(now, 0)
+	r.resume(false, func(e council.Exchange) uint64 { return e.LastVerdict })
+	r.begin(time.Time{})
 }
 
 // resume opens an attempt that was decided before a checkpoint, if a ledger has yet to report its certificate. Its times are not kept.
-func (r *Recorder) resume(now time.Time, commits bool, certificate func(council.Exchange) uint64) (outstanding bool) {
+func (r *Recorder) resume(commits bool, certificate func(council.Exchange) uint64) (outstanding bool) {
 	var a Attempt
 	for _, ledger := range protocol.Ledgers {
 		e := r.overview.Ledgers[ledger]
 		a.Ledgers[ledger].Certificate = certificate(e)
-		outstanding = outstanding || e.Received < certificate(e)
+		outstanding = outstanding || e.Received < certificate(e) && commits == (certificate(e) == e.LastCommit)
 	}
 	if outstanding {
-		r.open = append(r.open, &pending{times: &Times{Cycle: r.overview.Settled, Attempts: []Attempt{a}}, since: now, commits: commits})
+		cycle := r.overview.Settled
+		if !commits {
+			cycle++
+		}
+		r.open = append(r.open, &pending{times: &Times{Cycle: cycle, Attempts: []Attempt{a}}, commits: commits})
 	}
 	return outstanding
 }
 
 // begin opens the attempt that is undecided, if there is one.
-func (r *Recorder) begin(now time.Time, at float64) {
-	o := r.overview
+func (r *Recorder) begin(now time.Time) {
+	o, at := r.overview, Millis(now)
 	if o.Attempt == 0 {
 		return
 	}
@@ -190,9 +202,10 @@ func (r *Recorder) begin(now time.Time, at float64) {
 	case times == nil:
 		times = &Times{Cycle: cycle}
 		// A later cut closes this cycle too.
-		for number := cycle; number <= min(o.Closed, cycle+recent) && times.Cut == 0 && at != 0; number++ {
+		for number := cycle; number <= min(o.Closed, cycle+recent) && at != 0; number++ {
 			if seen := r.cuts[number%recent]; seen.number == number {
 				times.Cut = seen.at
+				break
 			}
 		}
 		r.cycles[cycle] = times
@@ -210,15 +223,14 @@ func (r *Recorder) begin(now time.Time, at float64) {
 	r.open = append(r.open, &pending{times: times, index: len(times.Attempts) - 1, since: now})
 }
 
-// Now returns the council's last state, the last cycle that both ledgers have applied, and since
-// when a ledger may have held locks, which is zero if none does.
-func (r *Recorder) Now() (o council.Overview, final uint64, lockedSince time.Time) {
+// Now returns the council's last state, the last cycle that both ledgers have applied, and the oldest lock.
+func (r *Recorder) Now() (o council.Overview, final uint64, lock replica.OpenLock) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.open) > 0 {
-		lockedSince = r.open[0].since
+		lock = replica.OpenLock{Cycle: r.open[0].times.Cycle, Witnessed: r.open[0].since}
 	}
-	return r.overview, r.final, lockedSince
+	return r.overview, r.final, lock
 }
 
 // Times returns a copy of what is known of a cycle, after complete has added to the original.

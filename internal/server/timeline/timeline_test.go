@@ -44,11 +44,11 @@ func TestAbortsAndOverlappingCycles(t *testing.T) {
 		t.Errorf("got %+v, final after %v", got, took)
 	}
 	// Cycle 2 is committed, but its locks stand until the ledgers say otherwise.
-	if _, final, since := r.Now(); final != 1 || since.UnixMilli() != 30 {
+	if _, final, since := r.Now(); final != 1 || since.Cycle != 2 || since.Witnessed.UnixMilli() != 30 {
 		t.Errorf("cycle %d is final, and locks stand since %v", final, since)
 	}
 	r.Observe(at(2, 2, 0, 4, 4), time.UnixMilli(50), true)
-	if _, final, since := r.Now(); final != 2 || !since.IsZero() {
+	if _, final, since := r.Now(); final != 2 || since.Cycle != 0 {
 		t.Errorf("cycle %d is final, and locks stand since %v", final, since)
 	}
 }
@@ -59,7 +59,7 @@ func TestCatchingUpInventsNoTimesAndLosesNone(t *testing.T) {
 	seen := first.Times(1, func(*Attempt) {})
 
 	again := New([]Times{first.Times(1, func(*Attempt) {})})
-	again.Restart(council.Overview{}, time.UnixMilli(1000))
+	again.Restart(council.Overview{})
 	if finished := play(again, 1000, false); finished != nil || !reflect.DeepEqual(again.Times(1, func(*Attempt) {}), seen) {
 		t.Errorf("cycles %v finished again, and the first is now %+v", finished, again.Times(1, func(*Attempt) {}))
 	}
@@ -91,15 +91,15 @@ func TestARestartForgetsNoLedgerThatOwesAReceipt(t *testing.T) {
 			r.Observe(o, now, true)
 		}
 		restarted = append(restarted, New(nil))
-		restarted[step].Restart(o, now)
+		restarted[step].Restart(o)
 		_, wantFinal, wantSince := steady.Now()
 		for when, r := range restarted {
-			if _, final, since := r.Now(); final != wantFinal || !since.Equal(wantSince) {
+			if _, final, since := r.Now(); final != wantFinal || since.Cycle != wantSince.Cycle || len(r.Locks()) != len(steady.Locks()) {
 				t.Errorf("after step %d and a restart at step %d, cycle %d is final and locks stand since %v; want %d and %v", step, when, final, since, wantFinal, wantSince)
 			}
 		}
 	}
-	if _, final, since := steady.Now(); final != 2 || !since.IsZero() {
+	if _, final, since := steady.Now(); final != 2 || since.Cycle != 0 {
 		t.Errorf("in the end cycle %d is final, and locks stand since %v", final, since)
 	}
 }

@@ -61,10 +61,23 @@ func settledCycle(i client.Info) uint64 { return i.SettledCycle }
 
 func (s *observations) settled(g protocol.Group) uint64 { return s.vouched(g, settledCycle) }
 
+// side lists a node, and those of its group with which it is linked both ways.
+func (s *observations) side(id protocol.NodeID) []protocol.NodeID {
+	return nodesOf(id.Group(), func(other protocol.NodeID) bool {
+		return other == id || s.infos[id].Hears[other] && s.infos[other].Hears[id]
+	})
+}
+
+// cutOff spares those on the largest side, who are not to blame even if the others together are more.
+func (s *observations) cutOff(id protocol.NodeID) bool {
+	answering, side := nodesOf(id.Group(), func(other protocol.NodeID) bool { return s.errs[other] == nil }), s.side(id)
+	return 2*len(side) <= len(answering) && slices.ContainsFunc(answering, func(other protocol.NodeID) bool {
+		return !slices.Contains(side, other) && len(s.side(other)) >= len(side)
+	})
+}
+
 func (s *observations) health(id protocol.NodeID) Health {
 	g, info := id.Group(), s.infos[id]
-	answering := nodesOf(g, func(other protocol.NodeID) bool { return s.errs[other] == nil })
-	linked := nodesOf(g, func(other protocol.NodeID) bool { return other == id || info.Hears[other] && s.infos[other].Hears[id] })
 	switch {
 	case s.equivocated[id]:
 		return Equivocated
@@ -74,7 +87,7 @@ func (s *observations) health(id protocol.NodeID) Health {
 		return OtherGenesis
 	case !info.Signing:
 		return s.unsigning(id)
-	case 2*len(linked) <= len(answering): // Those on the larger side are not to blame.
+	case s.cutOff(id):
 		return CutOff
 	case info.Behind || info.SettledCycle+1 < s.settled(g):
 		return Behind
@@ -281,6 +294,7 @@ func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 		Source:         id.String(),
 		Current:        s.signs(id),
 		LockAgeSeconds: o.LockAgeMs / 1000,
+		LockAgeIsBound: o.LockAgeIsBound,
 		Carried:        o.Carried,
 		Waiting:        o.Waiting,
 		Reservations:   o.Reservations,

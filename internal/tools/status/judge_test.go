@@ -61,6 +61,9 @@ func TestJudge(t *testing.T) {
 		"four and three": {func(s *observations) {
 			s.edit(0, 3, func(i *client.Info) { clear(i.Hears[4:7]) })
 		}, Stalled, -1, "0 1 2 3 - - -  4 cut off, 5 cut off, 6 cut off"},
+		"four alone, and three together": {func(s *observations) {
+			s.edit(0, 3, func(i *client.Info) { clear(i.Hears[:]) })
+		}, Stalled, -2, "- - - - 4 5 6  0 cut off, 1 cut off, 2 cut off, 3 cut off\n"},
 		"behind, new, of another genesis and equivocating": {func(s *observations) {
 			s.infos[0].SettledCycle, s.infos[1].Signing, s.infos[7].GenesisHash[0], s.equivocated[11] = 8, false, 1, true
 		}, Settling, 0, "authority/0 (behind), authority/1 (catching up)"},

@@ -79,7 +79,9 @@ func (r Report) String() string {
 		fmt.Fprintf(&b, "What is locked, carried and reserved is not known, because %s does not keep up with the council.\n", c.Source)
 	} else if c != nil {
 		locks := "nothing is locked for a cycle"
-		if c.LockAgeSeconds > 0 {
+		if c.LockAgeIsBound {
+			locks = fmt.Sprintf("the oldest lock is at most %.1f s old", c.LockAgeSeconds)
+		} else if c.LockAgeSeconds > 0 {
 			locks = fmt.Sprintf("the oldest lock is %.1f s old", c.LockAgeSeconds)
 		}
 		fmt.Fprintf(&b, "By %s, %s.\nObligations carried: %d. Reservations held: %d, with %d requests open. Obligations waiting for their dates: %d.\n",

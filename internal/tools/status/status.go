@@ -110,10 +110,12 @@ type Council struct {
 	// Current is false if that authority is behind, cut off or catching up. Its figures may then be of any age.
 	Current        bool    `json:"current"`
 	LockAgeSeconds float64 `json:"lock_age_seconds"`
-	Carried        uint64  `json:"carried"`
-	Waiting        uint64  `json:"waiting"`
-	Reservations   uint64  `json:"reservations"`
-	OpenRequests   uint64  `json:"open_requests"`
+	// LockAgeIsBound says that the lock may be younger, since that authority did not see it begin.
+	LockAgeIsBound bool   `json:"lock_age_is_bound,omitempty"`
+	Carried        uint64 `json:"carried"`
+	Waiting        uint64 `json:"waiting"`
+	Reservations   uint64 `json:"reservations"`
+	OpenRequests   uint64 `json:"open_requests"`
 	// Totals is nil in the first protocol version.
 	Totals *Totals `json:"totals_used_percent,omitempty"`
 }

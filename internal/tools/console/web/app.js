@@ -6,8 +6,10 @@ const refresh = 500, padding = 36;
 const maxSilence = 6000, maxCall = 20_000, askAgain = 2000;
 const $ = id => document.getElementById(id);
 
+const cycleInAddress = () => location.hash.match(/^#cycle=0*(\d+)$/)?.[1] ?? "";
+
 // All that the page knows. The cycle that is pinned is shown in place of the latest.
-const page = { state: null, silent: false, cycles: [], final: 0, pinned: location.hash.match(/^#cycle=(\d+)$/)?.[1] ?? "",
+const page = { state: null, silent: false, cycles: [], final: 0, pinned: cycleInAddress(),
   listed: null, resting: false, fetched: null, selected: null, shortfalls: null, found: null };
 
 async function call(path, fields, method = "GET") {
@@ -132,6 +134,17 @@ onSubmit("login", form => call("login", form, "POST").then(() => {
 
 onSubmit("search", form => {
   askObligation(Object.fromEntries(form), true);
+  render();
+});
+
+// An answer must not stay under an identity that it is not about.
+$("search").addEventListener("input", () => {
+  askObligation();
+  render();
+});
+
+addEventListener("hashchange", () => {
+  page.pinned = cycleInAddress();
   render();
 });
 

@@ -69,13 +69,13 @@ export function timeline(cycle, width, now) {
           h("span.muted", `${count(a.legs)} legs · digest `, h("code", hex(a.digest).slice(0, 10)),
             a.signers.length > 0 && ` · certificate signed by authorities ${a.signers.join(", ")}`)),
         lane("Council", [
-          i === 0 && cycle.cut_ms > 0 && [span("cut", start, cycle.cut_ms, "cut"), span("net", cycle.cut_ms, a.proposed_ms, "net")],
+          i === 0 && cycle.cut_ms > 0 && [span("cut", start, cycle.cut_ms, "cut"), span("net", cycle.cut_ms, a.proposed_ms, "wait and net")],
           span("decide", a.cause !== "deadline" && answered, a.decided_ms, "decide"),
           a.cause === "deadline" && span("cut", a.proposed_ms, a.decided_ms, "waited"),
         ], signers(a.signers, 7)),
         ledger("TitleNet", a.titlenet), ledger("ReserveLedger", a.reserve));
     }),
-    h("p.legend", [["cut", "cut"], ["net", "net"], ["lock", "lock"], ["decide", "decide"], ["commit", "apply"], ["abort", "unlock"]]
+    h("p.legend", [["cut", "cut"], ["net", "wait for a halt or earlier cycles, and net"], ["lock", "lock"], ["decide", "decide"], ["commit", "apply"], ["abort", "unlock"]]
       .map(([kind, name]) => h(`span.${kind}`, name))),
   ];
 }

@@ -13,6 +13,10 @@ const valueShare = (c, part) => percent(Number(c[part]) / Number(c.value_due));
 const hasValue = c => isCommitted(c) && Number(c.value_due) > 0;
 const isCommitted = c => c.attempts.at(-1)?.verdict === "VERDICT_COMMIT";
 
+// Only a council with its quorum can say that a cycle is not committed.
+const uncommitted = ({ status }, cycle) => status.groups[0].spare >= 0 && status.committed_cycle < cycle;
+const noneFinal = state => uncommitted(state, 1) ? "No cycle is final yet." : "Not known.";
+
 function finalityOf(c) {
   const last = c.attempts.at(-1);
   if (c.final && last?.titlenet.applied_ms && last.reserve.applied_ms) return Math.max(last.titlenet.applied_ms, last.reserve.applied_ms, c.cutoff_ms + 1) - c.cutoff_ms;
@@ -58,7 +62,7 @@ export function verdict({ state: { status }, cycles, silent }) {
       h("p.headline", h("span.state", status.state), status.headline),
       h("ul", [...status.waiting_for, ...status.warnings].map(line => h("li", line)))),
     figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
-    figure("obligations settled", last && count(last.settled)),
+    figure("settled in that cycle", last && count(last.settled)),
     figure("carried", council && count(council.carried)),
     figure("waiting for a date", council && count(council.waiting)),
     figure("rows waiting at intake", vouched(status.intake.waiting_rows + status.intake.reported_rows, count)),
@@ -82,9 +86,9 @@ export function groups({ state: { status, harmed, controls } }) {
     : "When the demo has told its story, it restarts all 15 nodes, and this page is red for some seconds. Then you can kill nodes and cut them off here.")];
 }
 
-export function finality({ cycles, selected }, width) {
+export function finality({ state, cycles, selected }, width) {
   const done = cycles.filter(c => c.final), times = done.map(finalityOf).filter(Boolean).sort((a, b) => a - b);
-  if (!times.length) return [heading("Cut-off to finality"), none("No cycle has been timed yet.")];
+  if (!times.length) return [heading("Cut-off to finality"), none(done.length ? "This authority has no times for these cycles." : noneFinal(state))];
   const rank = share => duration(times[Math.ceil(share * times.length) - 1]), most = times.at(-1);
   // After an outage, only a logarithmic scale still shows the ordinary cycles.
   const wide = most > 20 * times[0], low = Math.ceil(Math.log10(times[0])) - 1, high = Math.ceil(Math.log10(most)), gap = step(most, 4);
@@ -96,9 +100,9 @@ export function finality({ cycles, selected }, width) {
   })];
 }
 
-export function share({ cycles, selected }, width) {
+export function share({ state, cycles, selected }, width) {
   const done = cycles.filter(c => c.final), shares = done.map(shareOf).filter(s => s !== undefined);
-  if (!shares.length) return [heading("Share settled"), none("No cycle has had an obligation yet.")];
+  if (!shares.length) return [heading("Share settled"), none(done.length ? `No obligation was tried in cycles ${done[0].cycle} to ${done.at(-1).cycle}.` : noneFinal(state))];
   const sum = field => done.reduce((total, c) => total + Number(c[field]), 0);
   return [heading("Share settled", `${count(sum("settled"))} settled · ${count(sum("rejected"))} rejected · least ${percent(Math.min(...shares))}`), bars({
     width, ticks: [0, 0.25, 0.5, 0.75, 1], scale: s => s, format: s => `${s * 100}%`, selected: selected?.cycle,
@@ -109,12 +113,13 @@ export function share({ cycles, selected }, width) {
 export function story({ selected: c, pinned, fetched, state }, width) {
   const unpin = pinned && h("button", { "data-cycle": "" }, "Follow the latest");
   if (!c && pinned) return [heading(`Cycle ${pinned}`, unpin), none(fetched?.error ?? "Asking…")];
-  if (!c) return [heading("Timeline"), none(state.status.council?.current ? "No cycle is final yet." : "Not known.")];
+  if (!c) return [heading("Timeline"), none(noneFinal(state))];
   const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : "under way";
   return [
     heading(`Cycle ${c.cycle}`, `cut-off ${day(c.cutoff_ms)} ${clock(c.cutoff_ms)} UTC · ${outcome}`, unpin),
     hasValue(c) && h("p.muted", `Of ${amount(c.value_due, "CASH")} due it settled ${amount(c.value_settled, "CASH")}. Members' funds allowed at most ${amount(c.value_bound, "CASH")}.`),
-    c.attempts.some(a => !a.proposed_ms) && none("This authority was away or catching up then, so it lacks some times and signers."),
+    (c.attempts.some(a => !a.proposed_ms) || c.final && !finalityOf(c)) &&
+      none("Some times and signers are not known. An authority has those that it saw as they happened, for its last 2,016 cycles."),
     timeline(c, Math.max(width, 480), Date.parse(state.status.at)),
   ];
 }
@@ -130,19 +135,29 @@ export function list({ listed: cycles, selected, resting }) {
 
 export function shortfalls(page) {
   const cycle = shortCycle(page), s = page.shortfalls, title = `Shortfalls in cycle ${cycle}`;
-  if (!cycle) return [heading("Shortfalls"), none(page.pinned ? `Not known until cycle ${page.pinned} is committed.` : "No cycle is known to have settled.")];
+  if (!cycle) return [heading("Shortfalls"), none(!page.pinned ? "No cycle is known to have settled."
+    : uncommitted(page.state, page.pinned) ? `Not known until cycle ${page.pinned} is committed.` : "Not known.")];
   if (!s?.accounts?.length) return [heading(title), none(s ? s.error ?? "Nobody was short." : "Asking…")];
-  const lacked = a => amount(a.lacked, a.asset) + (Number(a.lacked_cycle) && a.lacked_cycle !== cycle ? ` in cycle ${a.lacked_cycle}` : "");
+  // An authority of an earlier release gives only the most that one obligation lacked.
+  const lacked = a => amount(Number(a.lacked_for_all) ? a.lacked_for_all : a.lacked, a.asset) + (Number(a.lacked_cycle) && a.lacked_cycle !== cycle ? ` in cycle ${a.lacked_cycle}` : "");
   return [
     heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`),
     s.accounts.length < s.total && h("p.lock-line.muted", `These are the ${s.accounts.length} that held back the most obligations.`),
-    table(["Member", "Asset", "Cause", "#Short by up to", "#Carried", "#Rejected"],
+    table(["Member", "Asset", "Cause", "#Short by at least", "#Carried", "#Rejected"],
       s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", lacked(a), count(a.carried), count(a.rejected)])),
   ];
 }
 
 // lastKnown heads a panel of locks or motions that is not current.
 const lastKnown = state => none(`Not known.${state.exposure ? ` It was last known at ${clock(state.exposure_at)} UTC.` : ""}`);
+
+function lock(l) {
+  const verdict = { VERDICT_COMMIT: "commit", VERDICT_ABORT: "abort" }[l.verdict], unreported = verdict && ` That ledger has yet to report the ${verdict}.`;
+  if (!l.attempt) return h("p.lock-line", h("span.pill.undecided", "not known"), `${ledgers[l.ledger]}, cycle ${l.cycle}: this authority has restarted since the verdict, and no longer has the legs.`, unreported);
+  return h("p.lock-line", h(`span.pill.${{ locked: "commit", refused: "abort" }[l.state] ?? "risk"}`, l.state),
+    `${ledgers[l.ledger]}, cycle ${l.cycle}, attempt ${l.attempt}: ${count(l.legs)} legs`, l.cash !== "0" && `, ${amount(l.cash, "CASH")} in cash`, ".", unreported,
+    l.debits.length > 0 && ` The legs include ${l.debits.map(d => `${d.member}'s ${holding(d.amount, d.asset)}`).join(", ")}.`);
+}
 
 export function exposure({ state }) {
   const { exposure: e, exposure_current: current, status: { council } } = state, title = "Open locks and reservations";
@@ -151,10 +166,8 @@ export function exposure({ state }) {
   return [
     heading(title, current && `${count(council.reservations)} held · ${amount(e.reserved_cash, "CASH")} in cash`),
     !current && lastKnown(state),
-    e.locks.map(l => h("p.lock-line", h(`span.pill.${{ locked: "commit", refused: "abort" }[l.state] ?? "risk"}`, l.state),
-      `${ledgers[l.ledger]}, cycle ${l.cycle}, attempt ${l.attempt}: ${count(l.legs)} legs`, l.cash !== "0" && `, ${amount(l.cash, "CASH")} in cash`,
-      l.debits.length > 0 && `. They include ${l.debits.map(d => `${d.member}'s ${holding(d.amount, d.asset)}`).join(", ")}.`)),
-    current && h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
+    e.locks.map(lock),
+    current && h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${council.lock_age_is_bound ? "at most " : ""}${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
     partial && h("p.lock-line.muted", `These are only the ${e.reservations.length} largest reservations${e.sampled ? " of a sample" : ""}, with cash first.`),
     e.reservations.length ? table(["Member", "For", "Id", "Asset", "#Amount", "#Since"],
       e.reservations.map(r => [r.member, r.beneficiary, r.id, r.asset, amount(r.amount, r.asset), r.since_cycle])) : current && none("No reservation is held."),
@@ -165,11 +178,15 @@ const lapse = m => m.lapses_ms ? `${new Date(m.lapses_ms).toISOString().slice(0,
 const maxMotionLife = 30 * 24 * 60 * 60 * 1000;
 const repairRisk = m => m.lapses_ms > Date.now() + maxMotionLife ? "A repair of the schedule can make it lapse at once. " : "";
 
+function approvals({ approvals: given }) {
+  if (given.length >= 5) return [h("span.pill.commit", "passed"), h("span.muted", `Approved by authorities ${given.join(", ")}. It waits for a cut.`)];
+  return [h("span.pill.risk", `${given.length} of 5 approvals`), h("span.muted", `Yet to approve: authorities ${[0, 1, 2, 3, 4, 5, 6].filter(i => !given.includes(i)).join(", ")}`)];
+}
+
 export function governance({ state }) {
   const { exposure: e, exposure_current: current } = state;
   return [heading("Pending governance", e?.motions.length > 0 && `${e.motions.length} open`), !current && lastKnown(state), !e?.motions.length ? current && none("No motion is open.") : h("div", e.motions.map(m => h("div.motion",
-    h("h3", h("span.pill.risk", `${m.approvals.length} of 5 approvals`),
-      h("span.muted", `Yet to approve: authorities ${[0, 1, 2, 3, 4, 5, 6].filter(i => !m.approvals.includes(i)).join(", ")}`)),
+    h("h3", approvals(m)),
     h("code", hex(m.digest)),
     h("ul", m.changes.map(change => h("li", change))),
     h("p.muted", `Moved by authority/${m.mover}, and lapses ${lapse(m)}. ${repairRisk(m)}`, m.note && h("q", m.note)))))];
@@ -186,7 +203,7 @@ export function found({ found: f }) {
 
 function side(s) {
   if (s.state === "STATE_UNSPECIFIED") return h("p.bad", s.refusal.message);
-  return h("p", s.state === "STATE_UNKNOWN" ? "No side has that reference. One that has a trade id is found only by that." : `That side is ${s.state.slice(6).toLowerCase()}.`);
+  return h("p", s.state === "STATE_UNKNOWN" ? "No side without a trade id has that reference, between those parties on that date. One with a trade id is found only by that id." : `That side is ${s.state.slice(6).toLowerCase()}.`);
 }
 
 function trade(f) {
@@ -225,7 +242,7 @@ function obligation(f, label = "") {
     STATE_FORGOTTEN: ["undecided", "That trade date is no longer remembered. If the trade was saved, it is among its parties' outcomes of that time."],
     STATE_PENDING: ["risk", "Saved for ", link(f.first_cycle), ", which has no verdict yet."],
     STATE_WAITING: ["undecided", "Saved for ", link(f.first_cycle), `, and waiting for its settlement date. Its last day is ${f.last_day}.`],
-    STATE_CARRIED: f.last_day ? ["risk", "Saved for ", link(f.first_cycle), ", and failing since ", link(f.cycle), `. Its last day is ${f.last_day}.`]
+    STATE_CARRIED: f.last_day ? ["risk", "Saved for ", link(f.first_cycle), ", and failing, for the same reason since ", link(f.cycle), `. Its last day is ${f.last_day}.`]
       : ["risk", "Saved for ", link(f.first_cycle), ", and last excluded from ", link(f.cycle), "."],
     STATE_SETTLED: ["commit", "Saved for ", link(f.first_cycle), ", and settled in ", link(f.cycle), "."],
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
