@@ -65,11 +65,43 @@ func (c SetIssuerKey) apply(n *Network) (err error) {
 	return err
 }
 
+// RevokeIssuerKey stops the key of a ledger's issuer before there is a new one. It needs no consent, since it lets nobody mint.
+// The key can still consent to what five operators then approve, or an issuer with no recovery key could never replace it.
+type RevokeIssuerKey struct{ Ledger Group }
+
+// Append implements Change.
+func (c RevokeIssuerKey) Append(b []byte) []byte {
+	return appendFramed(b, tagRevokeIssuerKey, []byte{byte(c.Ledger)})
+}
+
+func readRevokeIssuerKey(r *wire.Reader) RevokeIssuerKey {
+	return RevokeIssuerKey{Ledger: Group(r.Byte())}
+}
+
+// String implements Change.
+func (c RevokeIssuerKey) String() string {
+	return fmt.Sprintf("Revoke the key of the issuer on %s, for good. Nobody can mint, burn or export there until that key is replaced.", c.Ledger)
+}
+
+func (c RevokeIssuerKey) check() error { return SetIssuerKey{Ledger: c.Ledger}.check() }
+
+func (c RevokeIssuerKey) apply(n *Network) error {
+	is := &n.issuers[c.Ledger]
+	if is.revoked {
+		return fmt.Errorf("the key of the issuer on %s is already revoked", c.Ledger)
+	}
+	is.former = is.withKeyRetired(n)
+	is.revoked = true
+	return nil
+}
+
 // An issuer is the keys of one ledger's issuer. It never changes.
 type issuer struct {
 	key      *edsig.PublicKey
 	recovery *edsig.PublicKey // nil until one is named
 	former   []formerKey      // oldest first
+	// revoked says that key is among the former ones, and is good only for a consent.
+	revoked bool
 	// lineage is the encoded changes so far. Their consents prove the keys to a reader who has only the genesis.
 	lineage string
 }
@@ -103,9 +135,17 @@ func (is issuer) after(n *Network, c SetIssuerKey) (issuer, error) {
 		is.recovery = key
 		return is, nil
 	}
-	is.former = append(slices.Clip(is.former), formerKey{key: is.key, until: n.ConfigVersion - 1})
+	is.former = is.withKeyRetired(n)
 	is.key = key
+	is.revoked = false
 	return is, nil
+}
+
+func (is issuer) withKeyRetired(n *Network) []formerKey {
+	if is.revoked {
+		return is.former
+	}
+	return append(slices.Clip(is.former), formerKey{key: is.key, until: n.ConfigVersion - 1})
 }
 
 // issuerBy follows a lineage from the genesis, and returns the issuer's key at its end.

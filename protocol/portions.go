@@ -110,6 +110,8 @@ func (n *Network) Reads(m Motion) bool {
 			return c.Total == BookTotal && !n.HoldsTheMarket()
 		case SetIssuerKey, Recovery:
 			return !n.Recovers()
+		case RevokeIssuerKey:
+			return !n.RevokesIssuerKeys()
 		}
 		return false
 	})

@@ -16,7 +16,8 @@ const (
 	tagSetWeight    = 65
 	tagSetIssuerKey = 66
 	tagRecovery     = 67
-	lastKnownTag    = tagRecovery
+	tagRevokeIssuerKey = 68
+	lastKnownTag    = tagRevokeIssuerKey
 	maxFramedBytes  = 1 << 10
 )
 
@@ -35,6 +36,8 @@ func readFramedChange(tag byte, r *wire.Reader) Change {
 		return parseFramed(r, body, readSetIssuerKey)
 	case tagRecovery:
 		return parseFramed(r, body, readRecovery)
+	case tagRevokeIssuerKey:
+		return parseFramed(r, body, readRevokeIssuerKey)
 	}
 	return UnknownChange{Tag: tag, Body: body}
 }

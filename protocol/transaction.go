@@ -86,7 +86,11 @@ func (n *Network) CheckTransactions(ledger Group, transactions []Transaction) []
 		if reason := n.CheckTransactionTerms(ledger, o); reason != OK {
 			return signedDigests, reason
 		}
-		return append(signedDigests, edsig.SignedDigest{Key: n.signerKey(ledger, o.From), Digest: n.TransactionDigest(o), Signature: o.Signature}), OK
+		key := n.signerKey(ledger, o.From)
+		if key == nil {
+			return signedDigests, BadSignature
+		}
+		return append(signedDigests, edsig.SignedDigest{Key: key, Digest: n.TransactionDigest(o), Signature: o.Signature}), OK
 	})
 	return n.blameKeys(ledger, reasons, func(i int) (string, Hash, edsig.Signature) {
 		return transactions[i].From, n.TransactionDigest(&transactions[i]), transactions[i].Signature
@@ -139,7 +143,7 @@ func (n *Network) signerKey(g Group, name string) *edsig.PublicKey {
 	if m, ok := n.Member(name); ok {
 		return n.memberKeys[m]
 	}
-	if name == "" && g.IsLedger() {
+	if name == "" && g.IsLedger() && !n.issuers[g].revoked {
 		return n.issuers[g].key
 	}
 	return nil

@@ -64,6 +64,8 @@ func matter(change protocol.Change) any {
 		return protocol.ReplaceOperator{Authority: c.Authority}
 	case protocol.SetIssuerKey:
 		return protocol.SetIssuerKey{Ledger: c.Ledger}
+	case protocol.RevokeIssuerKey:
+		return protocol.SetIssuerKey{Ledger: c.Ledger}
 	case protocol.Recovery:
 		return protocol.Recovery{Group: c.Group}
 	case protocol.ReplaceNode:

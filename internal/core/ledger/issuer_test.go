@@ -115,3 +115,46 @@ func TestVersionOneKeepsItsIssuers(t *testing.T) {
 		t.Error("an earlier release could not read that motion")
 	}
 }
+
+func TestARevokedIssuersKeyMovesNothingAndCanStillBeReplaced(t *testing.T) {
+	w := story.New(t)
+	buyer, seller, bond := cast.Members[0], cast.Members[1], w.Net.Securities[0]
+	w.Deposit(buyer, protocol.CashName, 100)
+	w.Deposit(seller, bond, 1)
+	w.Trade(buyer, seller, bond, 1, 100)
+	w.Cut()
+	w.Instruct(protocol.ReserveLedger)
+	burn, mint := w.NewTransaction(protocol.Burn, "", buyer, protocol.CashName, 60), w.NewTransaction(protocol.Mint, "", buyer, protocol.CashName, 5)
+	w.Block(protocol.ReserveLedger, cast.FromMembers(&burn))
+	books := w.Ledgers[protocol.ReserveLedger]
+	story.Want(t, "the thief's burn waits for the lock", books.Waiting(&burn), true)
+
+	revocation := protocol.RevokeIssuerKey{Ledger: protocol.ReserveLedger}
+	w.Enact(revocation, protocol.Halt{})
+	w.Expire()
+	w.Run()
+	w.Block(protocol.ReserveLedger, cast.FromMembers(&mint, &burn))
+	w.Holds(buyer, protocol.CashName, 100, 0)
+	story.Want(t, "the answer to the thief", books.Network().CheckTransactions(protocol.ReserveLedger, []protocol.Transaction{mint})[0], protocol.KeyReplaced)
+	story.Want(t, "junk", len(w.Junk), 0)
+	w.Deposit(seller, bond, 1)
+	w.Holds(seller, bond, 2, 0)
+
+	// A second motion to revoke must not hit the new key.
+	leftover := w.Motion(revocation)
+	w.Approve(leftover, 0, 1, 2, 3)
+	w.Enact(issuerKey(w, "second", false, firstIssuer))
+	w.Approve(leftover, 4)
+	w.Cut()
+	w.Run()
+	w.Block(protocol.ReserveLedger, cast.FromMembers(&burn))
+	w.Block(protocol.ReserveLedger, cast.FromMembers(new(signedAs(w, "second", mint))))
+	w.Holds(buyer, protocol.CashName, 105, 0)
+}
+
+func TestEarlierVersionsRevokeNoIssuersKey(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Version = 2 })
+	if w.Net.Allows(w.Motion(protocol.RevokeIssuerKey{Ledger: protocol.TitleNet})) == nil {
+		t.Error("an earlier release could not read that motion")
+	}
+}
