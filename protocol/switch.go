@@ -11,14 +11,14 @@ import (
 
 // A change whose tag is firstFramedTag or above has its length next, so that a client which does not know it can skip it.
 const (
-	firstFramedTag  = 64
-	tagSetVersion   = 64
-	tagSetWeight    = 65
-	tagSetIssuerKey = 66
-	tagRecovery     = 67
+	firstFramedTag     = 64
+	tagSetVersion      = 64
+	tagSetWeight       = 65
+	tagSetIssuerKey    = 66
+	tagRecovery        = 67
 	tagRevokeIssuerKey = 68
-	lastKnownTag    = tagRevokeIssuerKey
-	maxFramedBytes  = 1 << 10
+	lastKnownTag       = tagRevokeIssuerKey
+	maxFramedBytes     = 1 << 10
 )
 
 func appendFramed(b []byte, tag byte, body []byte) []byte {
