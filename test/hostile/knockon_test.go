@@ -63,12 +63,17 @@ func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 		proofs++
 	}
 	outcome := must(c.sdk.Network().VerifyOutcome(must(protocol.ParseOutcomeProof(proved.Proof))))
-	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: outcome.Cycle}, ToCycle: outcome.Cycle}))
-	if outcome.Reason != protocol.Shortfall || len(page.Outcomes) != 1 {
+	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: 1}, ToCycle: outcome.Cycle}))
+	// A late cycle carries the trade, and has an outcome too.
+	if outcome.Reason != protocol.Shortfall || uint64(len(page.Outcomes)) != outcome.Cycle-proved.Status.FirstCycle+1 {
 		t.Fatalf("Mallory has a proof of %+v, and the page %v", outcome, page)
 	}
-	status := page.Outcomes[0].Status
-	if !proto.Equal(status, proved.Status) || status.Shortfall.Lacked != 0 || strings.Contains(status.Refusal.Message, "876544") {
+	if status := page.Outcomes[len(page.Outcomes)-1].Status; !proto.Equal(status, proved.Status) {
 		t.Errorf("Mallory is told %v in her feed, and %v with her proof", status, proved.Status)
+	}
+	for _, told := range page.Outcomes {
+		if told.Status.Shortfall.Lacked != 0 || strings.Contains(told.Status.GetRefusal().GetMessage(), "876544") {
+			t.Errorf("Mallory is told %v", told)
+		}
 	}
 }

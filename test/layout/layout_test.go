@@ -25,7 +25,7 @@ var pure = strings.Fields(`
 // harmless lists packages that know nothing of the world outside the process.
 var harmless = strings.Fields(`
 	bytes cmp container/heap container/list crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
-	errors fmt hash/crc32 internal/base/scatter io iter maps math math/big math/bits slices sort strconv strings sync sync/atomic unicode unicode/utf8`)
+	errors fmt hash/crc32 io iter maps math math/big math/bits slices sort strconv strings sync sync/atomic unicode unicode/utf8`)
 
 // partly lists all that pure code may use of some other packages.
 var partly = map[string][]string{
@@ -101,6 +101,8 @@ func TestTheStateMachinesHaveNoEngineClockDiskOrSocket(t *testing.T) {
 				// Checking signatures in a batch takes random weights, which do not change the answer.
 			case s.pkg == "internal/base/lanes" && within(imported, "crypto/rand", "math/rand/v2", "unsafe", "golang.org/x/sys/cpu"):
 				// Nor does the kind of processor, or where in memory a vector lies.
+			case s.name == "internal/core/intake/unmatched.go" && imported == "internal/base/scatter":
+				// That hash differs in each process. It only picks the slot of a table that is never gone through in order.
 			case partly[imported] != nil:
 				for _, used := range s.uses(imported) {
 					if !slices.Contains(partly[imported], used) {

@@ -39,8 +39,7 @@ const (
 var loopTurns atomic.Int64
 
 // deepAndPriced stands, in net and climb, for the Deep effort of version 2.
-// To save time, its books stop at pricedRows.
-const deepAndPriced, pricedRows = Quick + 1, 6001
+const deepAndPriced = Quick + 1
 
 // A bill is what one book cost.
 type bill struct{ rows, steps, budget, turns int64 }
@@ -49,9 +48,6 @@ type bill struct{ rows, steps, budget, turns int64 }
 // In a book of an odd length, the older half is carried.
 func net(t *testing.T, p hostilebook.Pattern, rows int, effort Effort) (cost bill) {
 	t.Helper()
-	if effort == deepAndPriced {
-		rows = min(rows, pricedRows)
-	}
 	m, _ := market{}.beside(p, hostilebook.Strangers(0, 1), rows, false)
 	m.effort = effort
 	if effort == deepAndPriced {
