@@ -33,6 +33,8 @@ const (
 	MaxDistance = 500 * time.Millisecond
 	// Operators are told of a node that is later than the quorum by namedFrom, and has shown it afresh after being slow for namedAfter.
 	namedAfter, namedFrom = 30 * time.Second, 100 * time.Millisecond
+	// A peer's usual distance is no news to them. That is its quickest trip in this period of distanceKept, and the last.
+	distanceKept = 24 * time.Hour
 	// reviewEvery is how long a judgement is used.
 	reviewEvery = 50 * time.Millisecond
 
@@ -57,6 +59,7 @@ type peer struct {
 	// quickest is the least of the trips. All but an eighth take usual at most, so one pause does not move that, and stuttering or loss does.
 	// All but one take rare at most. A suspect is judged by that, so that a lucky spell on a lossy link does not clear it.
 	quickest, usual, rare time.Duration
+	distance              distance
 	note
 	// tripAt is when a trip last took as long as rare, and syncAt when it last told of a new sync.
 	// On an idle network the figures outlast the spell that they were taken in, a disk's by a whole cycle.
@@ -64,6 +67,24 @@ type peer struct {
 	slowSince      time.Time // Zero unless it is slow.
 	glaredAt       time.Time // When it last showed itself later than the quorum by namedFrom, if it still seems so.
 }
+
+// A distance has the quickest trip of the period that began at since, and of the one before.
+type distance struct {
+	since           time.Time
+	current, before time.Duration
+}
+
+func (d *distance) note(trip time.Duration) {
+	if d.since.IsZero() {
+		d.current = trip
+	}
+	if time.Since(d.since) >= distanceKept {
+		*d = distance{since: time.Now(), current: trip, before: d.current}
+	}
+	d.current = min(d.current, trip)
+}
+
+func (p *peer) usualDistance() time.Duration { return min(p.distance.current, p.distance.before) }
 
 // shownAt returns when the greater part of a peer's lateness was last seen.
 func (p *peer) shownAt() time.Time {
@@ -131,6 +152,7 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	p := &m.peers[from]
 	p.says(said)
 	p.heardAt = time.Now()
+	p.distance.note(roundTrip)
 	p.trips = keepLast(keptTrips, p.trips, roundTrip)
 	sorted := append(make([]time.Duration, 0, keptTrips), p.trips...)
 	slices.Sort(sorted)
@@ -247,6 +269,7 @@ func (m *Meter) suspect() {
 	if len(m.turns) > 0 {
 		quorum = max(quorum, slices.Min(m.turns))
 	}
+	_, quorumDistance := m.figures(g, (*peer).usualDistance)
 	for i := range g.Size() {
 		p := &m.peers[g.Node(i)]
 		p.glaredAt = time.Time{}
@@ -258,7 +281,7 @@ func (m *Meter) suspect() {
 			excess += p.rare - p.usual
 			allowed -= margin / 2
 		}
-		if excess >= namedFrom {
+		if excess-max(p.usualDistance()-quorumDistance, 0) >= namedFrom {
 			p.glaredAt = p.shownAt()
 		}
 		if excess > allowed {

@@ -68,7 +68,9 @@ func TestSlowNodesArePassedOverNamedAndCleared(t *testing.T) {
 	for name, every := range map[string]int{"far": 1, "lossy": 4} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := newCouncil(linksOf(230*time.Millisecond, every, 1, 4))
+				c := newCouncil(linksOf(usualTrip, 1))
+				c.run(1)
+				c.trip = linksOf(230*time.Millisecond, every, 1, 4)
 				c.run(keptTrips)
 				c.want(t, (*Meter).Slow, 1, 4)
 				c.want(t, (*Meter).Named)
@@ -83,6 +85,22 @@ func TestSlowNodesArePassedOverNamedAndCleared(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeIsNotNamedForItsUsualDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minute = int(time.Minute / beatEvery)
+		c := newCouncil(linksOf(230*time.Millisecond, 1, 4))
+		c.run(minute)
+		c.want(t, (*Meter).Slow, 4)
+		c.want(t, (*Meter).Named)
+		c.trip = linksOf(430*time.Millisecond, 1, 4)
+		for _, named := range [][]int{{4}, {4}, nil} {
+			c.run(minute)
+			c.want(t, (*Meter).Named, named...)
+			time.Sleep(24 * time.Hour)
+		}
+	})
 }
 
 func TestASlowDiskCountsAndAHiccupDoesNot(t *testing.T) {
