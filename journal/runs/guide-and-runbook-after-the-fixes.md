@@ -46,7 +46,7 @@ One authority ran under `strace` for 12 s, while it caught up and settled a trad
 
 A script checked that every link and heading, and every name, flag, reason and test that README.md and docs/ quote, exists. None was missing. Some 150 limits that name a constant were compared with its definition, and no difference was found. The changes since bfd13bc were read, and those to the schemas were compared with PROTOCOL.md.
 
-- The only rows of [the list of promises](../../docs/PROMISE-LIST.md) that are narrower are the four that [intake-3](../bugs/intake-3.md) names.
+- The only rows of [the list of promises](../../test/independent/COVERAGE.md) that are narrower are the four that [intake-3](../bugs/intake-3.md) names.
 - Two items under "Not promised" had grown by a phrase: that an acknowledged obligation may be over `dated_total`, and that a heavy load can spend a node's allowance for forwarding. Both phrases are gone from there, and both facts still hold.
   The first is how a total is judged, which L1 now says. The second is flow control, and is in OPERATING.md and in [known-forwarders-warning](../bugs/known-forwarders-warning.md).
 - The README sent readers to [25 Reviews](25-reviews.md) for the present limits, though seven of those had been fixed. Each now says so.

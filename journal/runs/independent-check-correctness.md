@@ -1,7 +1,7 @@
 # The independent check, after the fixes since bfd13bc
 
 [The check](../../test/independent/README.md) passed at bfd13bc, while all the bugs in [journal/bugs/](../bugs) were there. It had no lying node and no failing disk, no days passed in it,
-and it hardly used the SDK or the command line. It was widened by people who wrote none of the service, and is held against [the list of promises](../../docs/PROMISE-LIST.md).
+and it hardly used the SDK or the command line. It was widened by people who wrote none of the service, and is held against [the list of promises](../../test/independent/COVERAGE.md).
 That list is as it was drawn up at bfd13bc. Its only narrowing is that of [intake-3](../bugs/intake-3.md), in G2, G3, T1 and T2, and six rows were added.
 
 ## The runs

@@ -38,7 +38,7 @@ A second reader has checked the three mendings of the check (fb46fd74, 6c092be7,
 
 ## What is newly promised
 
-[The list](../../docs/PROMISE-LIST.md) has every promise, and what the check sees of each. The brief's five were judged and kept in all four finished markets.
+[The list](../../test/independent/COVERAGE.md) has every promise, and what the check sees of each. The brief's five were judged and kept in all four finished markets.
 
 | promise | does the check judge it? |
 | --- | --- |

@@ -1,6 +1,6 @@
 # The independent check of version 2
 
-Somebody who wrote none of the service brought [the list of promises](../../docs/PROMISE-LIST.md) up to date, and ran [the check](../../test/independent/README.md) on real processes.
+Somebody who wrote none of the service brought [the list of promises](../../test/independent/COVERAGE.md) up to date, and ran [the check](../../test/independent/README.md) on real processes.
 Every seed was new, and every run is listed. The host was busy, with a load average of 100 to 390 on 32 cores, so no time here is a measurement.
 
 The list had no rows for L1 to L3, advice, untidy files, founding, going back to the last release, or what `status` does not know. It also said "no" of a dozen rows that the clerks,

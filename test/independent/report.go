@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// A promise is a row of the table in README.md. Its label is that of docs/PROMISE-LIST.md.
+// A promise is a row of the table in README.md. Its label is that of COVERAGE.md.
 type promise int
 
 const (
