@@ -120,6 +120,8 @@ type SideStatus struct {
 	// Terms are as the sender signed them. Only the sender is told its Tolerance.
 	Terms     protocol.Terms
 	Tolerance uint64
+	// Hold says that it was sent on hold. HoldTold is false for the counterparty, and if authorities of an earlier release have answered.
+	Hold, HoldTold bool
 	// Differs names the terms in which an unmatched side differs from the opposite one with its trade id. In a
 	// Conflict it names those in which it differs from the saved trade.
 	Differs protocol.TermSet
@@ -210,7 +212,7 @@ func (h *Handle) sidesAt(ctx context.Context, n *node, shard int, ids []protocol
 	for i, m := range response.Statuses {
 		s := SideStatus{
 			State: stateOf(pb.SideStatus_State_name, int32(m.GetState())), Reason: reasonOf(m.GetRefusal()),
-			Terms: api.ToTerms(m.GetTerms()), Tolerance: m.GetTerms().GetTolerance(),
+			Terms: api.ToTerms(m.GetTerms()), Tolerance: m.GetTerms().GetTolerance(), Hold: m.GetHold(), HoldTold: m.Hold != nil,
 			Differs: protocol.TermSet(m.GetDiffers()), CounterpartWithdrawn: m.GetCounterpartWithdrawn(), ExpiresMS: m.GetExpiresMs(),
 			Match: api.ToMatch(m.GetMatch()), FirstCycle: m.GetFirstCycle(), number: m.GetNumber(),
 		}

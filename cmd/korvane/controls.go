@@ -3,12 +3,10 @@ package main
 import (
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/internal/tools/tradefile"
-	"korvane.example/korvane/protocol"
 )
 
 // fileFlags say what the caller knows of a file, apart from what the file says.
@@ -28,13 +26,37 @@ func (o *fileFlags) takeFile(cmd *cobra.Command) {
 	annotate(cmd, aboveZero, "expect-rows")
 }
 
-// checkTotals holds a file against the control totals. Without one for cash, it looks for signs that the file was cut short.
-func (o *fileFlags) checkTotals(f *tradefile.File, net *protocol.Network) error {
+// checkWhole holds a file against the control totals, and looks for a cut that those would not show.
+func (o *fileFlags) checkWhole(c *caller, f *tradefile.File) error {
+	if err := o.checkTotals(f); err != nil {
+		return err
+	}
+	doubt, err := f.CheckEnd(tradefile.EndCheck{RowsCounted: o.expectRows != 0, CashAdded: o.expectCash != "", FaceValue: c.faceValue})
+	if doubt != "" {
+		c.warn("%s", doubt)
+	}
+	return err
+}
+
+// faceValue returns that of a unit of a security, which a motion may have listed. It is 0 if none has.
+func (c *caller) faceValue(isin string) (uint64, error) {
+	if _, listed := c.network.Asset(isin); !listed {
+		if err := c.refresh(c.cmd.Context()); err != nil {
+			return 0, fmt.Errorf("%s does not list %q, and the amendments could not be fetched: %w", c.genesis, isin, err)
+		}
+	}
+	if _, listed := c.network.Asset(isin); !listed {
+		return 0, nil
+	}
+	return c.network.FaceValue(isin), nil
+}
+
+func (o *fileFlags) checkTotals(f *tradefile.File) error {
 	if o.expectRows != 0 && o.expectRows != len(f.Rows) {
 		return fmt.Errorf("%s has %d rows, and --expect-rows says %d", f.Name, len(f.Rows), o.expectRows)
 	}
 	if o.expectCash == "" {
-		return f.CheckEnd(net)
+		return nil
 	}
 	if !wholeNumber.MatchString(o.expectCash) {
 		return usageErrorf("--expect-cash: write a whole number of minor units, in decimal digits and nothing else")
@@ -57,7 +79,7 @@ func refuseRepeats(f *tradefile.File, signs func(*tradefile.Row) bool) error {
 	for i, first := range f.Repeats() {
 		row, earlier := &f.Rows[i], &f.Rows[first]
 		switch {
-		case first == i || !signs(row):
+		case first == i, !signs(row) && !signs(earlier), row.Outcome && row.Fault != nil && earlier.Fault == nil:
 			kept = append(kept, *row)
 		case !row.Outcome || row.ISIN != earlier.ISIN || row.Quantity != earlier.Quantity || row.Cash != earlier.Cash:
 			repeats = append(repeats, f.Errorf(row, tradefile.TradeID,
@@ -66,26 +88,4 @@ func refuseRepeats(f *tradefile.File, signs func(*tradefile.Row) bool) error {
 	}
 	f.Rows = kept
 	return firstOf(repeats)
-}
-
-func everyRow(*tradefile.Row) bool { return true }
-
-// refuseUncancelled finds fault with the rows that a file sets apart from those to cancel. In a signed file
-// that marks none, the column only says that the signatures are on the trades.
-func refuseUncancelled(f *tradefile.File) {
-	marksSome := slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return row.Cancel })
-	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Fault == nil && !row.Cancel && (marksSome || row.Denies(tradefile.Cancel) && !row.Signed()) {
-			row.Fault = f.Errorf(row, tradefile.Cancel, "the file does not mark this row to be cancelled: delete the row, or mark it true")
-		}
-	}
-}
-
-// refuseParts finds fault with the rows that would book a whole shaped trade again, though they tell of one part.
-func refuseParts(f *tradefile.File) {
-	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Fault == nil && row.OfPart {
-			row.Fault = f.Errorf(row, tradefile.Quantity, "this is the outcome of one part of a trade, and no trade: write what is to be booked in a file of trades")
-		}
-	}
 }

@@ -105,11 +105,8 @@ only with that --replaces, or it could undo a change that another desk has made 
 	named.nameTrade(cmd)
 	cmd.Flags().StringVar(&replaces, "replaces", "", "alter no conditions later than these `versions`, one for each row; 0:40,2 is forty of 0 and then a 2")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.namedTrades(named.readToAct(&c, args))
+		f, err := faultless(named.read(&c, args, toModify))
 		if err != nil {
-			return err
-		}
-		if err := cmp.Or(c.requireOwnTerms(ctx, f), faultsOf(f)); err != nil {
 			return err
 		}
 		identities := identitiesOf(obligationsOf(f.Rows))

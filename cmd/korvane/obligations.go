@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,7 @@ with other terms is a conflict, and the command then exits with 3.`,
 	named.nameTrade(cmd)
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until each that is saved is settled or rejected")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.namedTrades(named.read(&c, args))
+		f, err := faultless(named.read(&c, args, toAskOfTrades))
 		if err != nil {
 			return err
 		}
@@ -76,17 +77,18 @@ type tradeLine struct {
 	description string
 }
 
-func (c *caller) lineOfTrade(row *tradefile.Row, saved client.Trade) tradeLine {
-	if differs := c.differences(row, saved.Terms); differs != 0 {
+func (c *caller) lineOfTrade(row *tradefile.Row, saved savedTrade) tradeLine {
+	compared := c.compareTrade(row, saved)
+	if differs := compared.differs; differs != "" {
 		return tradeLine{
-			TradeID: row.TradeID, Status: client.Status{State: client.Conflict, Reason: protocol.Conflict}, Differs: differs.String(),
+			TradeID: row.TradeID, Status: client.Status{State: client.Conflict, Reason: protocol.Conflict}, Differs: differs,
 			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s for %d",
 				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, saved.Terms.Cash),
 		}
 	}
 	return tradeLine{
 		TradeID: row.TradeID, Status: saved.Status, description: describeTradeStatus(saved.Status, row.PartyOf(c.member) != 0),
-		Uncompared: saved.FirstCycle > 0 && saved.Terms == protocol.Terms{} && row.Terms != protocol.Terms{},
+		Uncompared: compared.incomplete,
 	}
 }
 
@@ -99,19 +101,13 @@ func (l tradeLine) text(w io.Writer) {
 	fmt.Fprintf(w, "trade %q: %s%s%s\n", l.TradeID, first, notes, l.description[len(first):])
 }
 
-// namedTrades completes the identities of rows that have just been read, and fails if any has a fault.
-func (c *caller) namedTrades(f *tradefile.File, err error) (*tradefile.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	c.claimForVenue(f)
-	return f, faultsOf(f)
-}
-
 // trades returns what is saved under each row's identity. It can wait for those that are the rows' own to end.
-func (c *caller) trades(ctx context.Context, rows []tradefile.Row, wait bool) (all []client.Trade, _ error) {
+func (c *caller) trades(ctx context.Context, rows []tradefile.Row, wait bool) (all []savedTrade, _ error) {
 	var done atomic.Int64
 	defer c.showProgress("Asking", func() (int64, int64) { return done.Load(), int64(len(rows)) })()
+	if slices.ContainsFunc(rows, hasReference) {
+		ctx = client.WithReader(ctx, new(client.Reader)) // A side must be read no earlier than its trade.
+	}
 	for len(all) < len(rows) {
 		some := rows[len(all):min(len(all)+rowsPerStep, len(rows))]
 		asking, cancel := c.limit(ctx)
@@ -120,8 +116,13 @@ func (c *caller) trades(ctx context.Context, rows []tradefile.Row, wait bool) (a
 		if err != nil {
 			return nil, err
 		}
-		for i, t := range trades {
-			if wait && t.FirstCycle > 0 && !t.Final() && c.differences(&some[i], t.Terms) == 0 {
+		sides, err := c.sides(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		for i := range trades {
+			t := savedTrade{Trade: trades[i], side: sides[i]}
+			if wait && t.FirstCycle > 0 && !t.Final() && c.compareTrade(&some[i], t).differs == "" {
 				err = idle.For(ctx, 250*time.Millisecond)
 				break
 			}

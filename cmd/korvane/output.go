@@ -17,6 +17,11 @@ import (
 	"korvane.example/korvane/internal/base/progress"
 )
 
+// warn says something on standard error that does not end the command.
+func (c *caller) warn(format string, args ...any) {
+	c.cmd.PrintErrf("%s: %s\n", c.cmd.CommandPath(), fmt.Sprintf(format, args...))
+}
+
 // longWork is how long work goes on before its progress is shown.
 const longWork = time.Second
 

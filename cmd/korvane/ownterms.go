@@ -12,11 +12,28 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// differences names the terms in which a row is not the trade that is saved under its identity.
-// A row that is not yet ready to be sent may lack terms that were added when it was signed, and flags give none.
-func (c *caller) differences(row *tradefile.Row, saved protocol.Terms) protocol.TermSet {
-	if saved == (protocol.Terms{}) {
-		return 0
+// A comparison holds a row against what is saved under its name.
+type comparison struct {
+	// differs names the columns in which the row is something else.
+	differs string
+	// incomplete says that the authorities did not tell all that is to be compared.
+	incomplete bool
+}
+
+func (c *comparison) note(columns string) {
+	c.differs = strings.Trim(c.differs+", "+columns, ", ")
+}
+
+// A savedTrade is what is saved under a row's identity and, if the row has a reference, under that.
+type savedTrade struct {
+	client.Trade
+	side client.SideStatus
+}
+
+// compareTrade allows for a row that is not yet ready to be sent. That may lack terms which were added when it was signed, and flags give none.
+func (c *caller) compareTrade(row *tradefile.Row, saved savedTrade) (result comparison) {
+	if saved.Terms == (protocol.Terms{}) {
+		return comparison{incomplete: saved.FirstCycle > 0 && row.Terms != protocol.Terms{}}
 	}
 	given := protocol.Differences(row.Terms, protocol.Terms{})
 	switch {
@@ -27,19 +44,85 @@ func (c *caller) differences(row *tradefile.Row, saved protocol.Terms) protocol.
 	case row.Denies(tradefile.MayHold):
 		given |= protocol.TermMayHold
 	}
-	return given & protocol.Mismatch(row.Terms, saved, row.Side.Tolerance)
+	result.note((given & protocol.Mismatch(row.Terms, saved.Terms, row.Side.Tolerance)).String())
+	if result.differs == "" && row.Side.Reference != "" && saved.side.State != client.Matched {
+		result.note("reference")
+	}
+	return result
 }
 
-// requireOwnTerms finds fault with the rows under whose identity another trade is saved, lest a command act on that one.
-func (c *caller) requireOwnTerms(ctx context.Context, f *tradefile.File) error {
+// compareSide allows for nothing but a row without terms, since a side is sent just as it is written.
+func compareSide(row *protocol.Obligation, saved client.SideStatus) (result comparison) {
+	if none := (protocol.Terms{}); row.Terms == none || saved.Terms == none {
+		return result
+	}
+	result.note(protocol.Differences(row.Terms, saved.Terms).String())
+	if row.Side.Tolerance != saved.Tolerance {
+		result.note("tolerance")
+	}
+	if saved.HoldTold && row.Side.Hold != saved.Hold {
+		result.note("hold")
+	}
+	result.incomplete = !saved.HoldTold
+	return result
+}
+
+const incompleteComparison = "the authorities did not tell whether it has all of this row's terms"
+
+// compare returns a comparison for each row.
+func (c *caller) compare(ctx context.Context, rows []tradefile.Row, kind tradefile.Kind) (results []comparison, _ error) {
+	if kind.OfSides() {
+		sides, err := c.sides(ctx, rows)
+		for i := range sides {
+			results = append(results, compareSide(&rows[i].Obligation, sides[i]))
+		}
+		return results, err
+	}
+	trades, err := c.trades(ctx, rows, false)
+	for i := range trades {
+		results = append(results, c.compareTrade(&rows[i], trades[i]))
+	}
+	return results, err
+}
+
+func hasReference(row tradefile.Row) bool { return row.Side.Reference != "" }
+
+// sides returns the status of the member's own side under each row's reference, if it has one.
+func (c *caller) sides(ctx context.Context, rows []tradefile.Row) ([]client.SideStatus, error) {
+	if !slices.ContainsFunc(rows, hasReference) {
+		return make([]client.SideStatus, len(rows)), nil
+	}
+	var all []client.SideStatus
+	for some := range slices.Chunk(rows, rowsPerStep) {
+		asking, cancel := c.limit(ctx)
+		statuses, err := c.SideStatus(asking, sideIDs(obligationsOf(some))...)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, statuses...)
+	}
+	return all, nil
+}
+
+// requireOwnTerms finds fault with the rows under whose name something else is saved, lest a command act on that.
+func (c *caller) requireOwnTerms(ctx context.Context, f *tradefile.File, kind tradefile.Kind) error {
 	if !slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return row.Fault == nil && row.Terms != protocol.Terms{} }) {
 		return nil
 	}
-	trades, err := c.trades(ctx, f.Rows, false)
-	for i, trade := range trades {
-		row := &f.Rows[i]
-		if differs := c.differences(row, trade.Terms); row.Fault == nil && differs != 0 {
-			row.Fault = f.Errorf(row, tradefile.TradeID, "the saved trade differs in %s: %w", differs, &client.RefusedError{Reason: protocol.Conflict})
+	what, refusal := "trade", &client.RefusedError{Reason: protocol.Conflict}
+	if kind.OfSides() {
+		what = "side"
+		refusal.Reason = protocol.SideChanged
+	}
+	results, err := c.compare(ctx, f.Rows, kind)
+	for i, result := range results {
+		switch row := &f.Rows[i]; {
+		case row.Fault != nil:
+		case result.differs != "":
+			row.Fault = f.Errorf(row, tradefile.TradeID, "the saved %s differs in %s, and was left alone: %w", what, result.differs, refusal)
+		case result.incomplete:
+			c.warn("row %d: a %s has this name, but %s", i+1, what, incompleteComparison)
 		}
 	}
 	return beforeWriting(err)

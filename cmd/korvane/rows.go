@@ -26,12 +26,9 @@ type rowFlags struct {
 	fileFlags
 
 	// key is the flag without which a file is read.
-	key  string
-	kind tradefile.Kind
+	key string
 	// fillsTerms says that the command gives the rows of a file those of fillingFlags that they lack.
 	fillsTerms bool
-	// worksOffline says that the command does without the authorities if they are out of reach.
-	worksOffline bool
 }
 
 // fillingFlags are the terms that sign applies to a whole file.
@@ -57,9 +54,6 @@ func tradeDateFlag(cmd *cobra.Command, date *protocol.Date) {
 // nameTrade adds the flags that name a trade.
 func (r *rowFlags) nameTrade(cmd *cobra.Command) {
 	r.key = "trade-id"
-	if !r.fillsTerms {
-		r.kind = tradefile.SavedTrades
-	}
 	r.takeFile(cmd)
 	identityFlags(cmd, &r.Identity)
 	if r.fillsTerms {
@@ -72,7 +66,6 @@ func (r *rowFlags) nameTrade(cmd *cobra.Command) {
 // nameSide adds the flags that name one of the member's sides.
 func (r *rowFlags) nameSide(cmd *cobra.Command) {
 	r.key = "reference"
-	r.kind = tradefile.Sides
 	r.takeFile(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&r.Side.Reference, "reference", "", "your own name for the side")
@@ -100,29 +93,28 @@ func (r *rowFlags) giveTerms(cmd *cobra.Command) {
 // given reports whether the flags describe a row.
 func (r *rowFlags) given(cmd *cobra.Command) bool { return r.key != "" && cmd.Flags().Changed(r.key) }
 
-// read returns the one row that the flags describe, or else those of a file.
-func (r *rowFlags) read(c *caller, args []string) (*tradefile.File, error) {
-	f, err := r.parse(c, args)
+// read returns the one row that the flags describe, or else those of a file, as they are vetted for a purpose.
+func (r *rowFlags) read(c *caller, args []string, p purpose) (*tradefile.File, error) {
+	f, err := r.parse(c, args, p)
 	if err != nil {
 		return nil, err
 	}
-	return f, c.keepSavedIDs(c.cmd.Context(), f, r)
+	return f, c.vet(c.cmd.Context(), f, p)
 }
 
-// parse is read without a look at what is saved.
-func (r *rowFlags) parse(c *caller, args []string) (f *tradefile.File, err error) {
+func (r *rowFlags) parse(c *caller, args []string, p purpose) (f *tradefile.File, err error) {
 	r.AcceptByMS, err = tradefile.ParseTime(r.acceptBy)
 	if err != nil {
 		return nil, usageErrorf("--accept-by: %w", err)
 	}
-	if r.kind == tradefile.SavedTrades && r.key != "" {
+	if p.kind == tradefile.SavedTrades && r.key != "" {
 		r.key, err = r.reference.key(c.cmd)
 		if err != nil {
 			return nil, err
 		}
 	}
 	if !r.given(c.cmd) {
-		return r.readFile(c, args)
+		return r.readFile(c, args, p.kind)
 	}
 	if len(args) > 0 {
 		return nil, usageErrorf("give either a file or --%s", r.key)
@@ -130,29 +122,19 @@ func (r *rowFlags) parse(c *caller, args []string) (f *tradefile.File, err error
 	if err := refuseFlags(c.cmd, "without a file", fileFlagNames...); err != nil {
 		return nil, err
 	}
+	if p.signs != nil && !c.cmd.Flags().Changed("trade-date") {
+		if err := c.assume("trade-date", r.TradeDate); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.reference.resolve(c, &r.Identity); err != nil {
 		return nil, err
 	}
 	return &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: r.Obligation}}}, nil
 }
 
-// readToAct is read for a command that signs the rows. It refuses a file with repeats, and names a trade date that it has assumed.
-func (r *rowFlags) readToAct(c *caller, args []string) (*tradefile.File, error) {
-	f, err := r.parse(c, args)
-	if err == nil {
-		err = refuseRepeats(f, everyRow)
-	}
-	if err == nil {
-		err = c.keepSavedIDs(c.cmd.Context(), f, r)
-	}
-	if err == nil && r.given(c.cmd) && !c.cmd.Flags().Changed("trade-date") {
-		err = c.assume("trade-date", r.TradeDate)
-	}
-	return f, err
-}
-
 // readFile reads a file or standard input. Its rows take --trade-date and --venue where they have none.
-func (r *rowFlags) readFile(c *caller, args []string) (_ *tradefile.File, err error) {
+func (r *rowFlags) readFile(c *caller, args []string, kind tradefile.Kind) (_ *tradefile.File, err error) {
 	cmd := c.cmd
 	var date protocol.Date
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
@@ -172,7 +154,7 @@ func (r *rowFlags) readFile(c *caller, args []string) (_ *tradefile.File, err er
 		return nil, err
 	}
 	f, err := tradefile.Parse(name, data, tradefile.Options{
-		Kind: r.kind, Date: date, Currency: c.network.Currency.Code, Ignore: r.ignore, SignatureHolds: c.signatureChecker(cmd.Context()),
+		Kind: kind, Date: date, Currency: c.network.Currency.Code, Ignore: r.ignore, SignatureHolds: c.signatureChecker(cmd.Context()),
 	})
 	if err != nil {
 		return nil, err
@@ -182,7 +164,7 @@ func (r *rowFlags) readFile(c *caller, args []string) (_ *tradefile.File, err er
 			return nil, exitError{error: err, code: exitUsage}
 		}
 	}
-	return f, r.checkTotals(f, c.network)
+	return f, r.checkWhole(c, f)
 }
 
 // completeIdentity gives a row the trade date and the venue that the flags name, if they do. It fails if the row is of another trade.
@@ -233,8 +215,10 @@ func (c *caller) warnOfAbsent(ctx context.Context, rows []protocol.Obligation, i
 	defer cancel()
 	statuses, _ := c.Status(ctx, identitiesOf(rows)...) // One that goes unanswered has no state.
 	for i, status := range statuses {
-		if status.State == client.Unknown {
-			c.cmd.PrintErrf("%s: row %d: no %s had been saved. One with another name is not affected.\n", c.cmd.CommandPath(), into[i].Row, describeIdentity(rows[i].Identity))
+		if trade := describeIdentity(rows[i].Identity); status.State == client.Unknown {
+			c.warn("row %d: no %s had been saved. One with another name is not affected.", into[i].Row, trade)
+		} else if status.State == "" && status.Reason == protocol.OK {
+			c.warn("row %d: it could not be checked in time whether a %s had been saved. One with another name is not affected.", into[i].Row, trade)
 		}
 	}
 }

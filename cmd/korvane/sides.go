@@ -13,45 +13,14 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/statement"
-	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 
 const sideFileHelp = `
 
 A file of sides is a file of trades, as for sign, with a column for your own reference. It needs
-no trade_id. A buyer may add a column for its tolerance, in minor units up to 2,500.`
-
-// ownSides makes the member's sides of rows that have just been read.
-func (c *caller) ownSides(f *tradefile.File, err error) (*tradefile.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	expect(f, false, "ask for it with 'korvane request-cancel'")
-	c.requireParty(f)
-	for i := range f.Rows {
-		row := &f.Rows[i]
-		own := row.PartyOf(c.member)
-		switch {
-		case row.Fault != nil:
-		case row.Side.Modify:
-			row.Fault = f.Errorf(row, tradefile.Reference, "this is a modification, and no side: use 'korvane hold' or 'korvane urgent'")
-		case row.Side.From != 0 && row.Side.From != own:
-			row.Fault = f.Errorf(row, tradefile.Reference, "%s is the %s, and the row names another sender", c.member, own)
-		}
-		row.Side.From = own
-	}
-	return f, nil
-}
-
-// requireParty finds fault with the rows to which the member is no party.
-func (c *caller) requireParty(f *tradefile.File) {
-	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Fault == nil && row.PartyOf(c.member) == 0 {
-			row.Fault = f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
-		}
-	}
-}
+no trade_id. A buyer may add a column for its tolerance, in minor units up to 2,500.
+The column hold says whether a side is on hold from its match on.`
 
 func sideIDs(rows []protocol.Obligation) []protocol.SideID {
 	ids := make([]protocol.SideID, len(rows))
@@ -80,19 +49,14 @@ under the same trade date.` + sideFileHelp,
 		Args: cobra.MaximumNArgs(1),
 	}
 	side.nameSide(cmd)
-	side.kind = tradefile.NewSides
 	side.giveTerms(cmd)
 	cmd.Flags().Uint8Var(&side.Shape, "shape", 0, "divide the trade into so many `parts`, from 2 to 16")
 	cmd.Flags().Uint64Var(&side.Side.Tolerance, "tolerance", 0, "as the buyer, how far the seller's cash may be from yours, in minor units")
+	cmd.Flags().BoolVar(&side.Side.Hold, "hold", false, "hold the trade from its match on, before any cycle can settle it")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.ownSides(side.readToAct(&c, args))
+		f, err := side.read(&c, args, toMatch)
 		if err != nil {
 			return err
-		}
-		for i := range f.Rows {
-			if row := &f.Rows[i]; row.Fault == nil && row.Side.Withdraw {
-				row.Fault = f.Errorf(row, tradefile.Reference, "this is a withdrawal, and no side: use 'korvane withdraw'")
-			}
 		}
 		noteEnds := c.watchForRetries(ctx)
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
@@ -126,7 +90,8 @@ func withdrawCommand() *cobra.Command {
 		Short: "Withdraw your unmatched sides for good",
 		Long: `Withdraw ends your sides in FILE or standard input, or the one that the flags name. A side that is
 withdrawn can never be matched. To correct a side, send another with a new reference once it is
-withdrawn. One that has been matched is refused as ALREADY_MATCHED.
+withdrawn. One that has been matched is refused as ALREADY_MATCHED. A row must have the terms of the
+side that it names. If the file marks rows in the column cancel, the others are left alone.
 
 A side's trade date and trade id are part of its name. A name under which none has arrived is
 "barred": none can be matched under it later, but a side with another name stays live. In a file
@@ -137,7 +102,7 @@ bar a side that is still on its way.`,
 	}
 	side.nameSide(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.ownSides(side.readToAct(&c, args))
+		f, err := side.read(&c, args, toWithdraw)
 		if err != nil {
 			return err
 		}
@@ -153,17 +118,22 @@ bar a side that is still on its way.`,
 				into[i].take(answer, c.json)
 				into[i].takeMatch(&rows[i], answer)
 			}
-			return cmp.Or(err, c.noteWithdrawn(ctx, sideIDs(rows), into))
+			return cmp.Or(err, c.noteWithdrawn(ctx, rows, into))
 		})
 	})
 }
 
 // noteWithdrawn tells the acknowledged withdrawals that have ended a side from those that have only barred a name.
-func (c *caller) noteWithdrawn(ctx context.Context, ids []protocol.SideID, into []*answered) error {
+func (c *caller) noteWithdrawn(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+	ids := sideIDs(rows)
 	statuses, err := c.SideStatus(ctx, ids...)
 	for i, a := range into {
+		differs := compareSide(&rows[i], statuses[i]).differs
 		switch status := statuses[i]; {
 		case a.Answer != "acknowledged":
+		case differs != "":
+			a.Answer = "barred"
+			a.Advice = fmt.Sprintf("a %s arrived just before this withdrawal, and has ended, though it differs in %s", describeSideID(ids[i]), differs)
 		case status.Terms != protocol.Terms{}:
 			a.Answer = "withdrawn"
 		case status.State == "":
@@ -214,13 +184,8 @@ Either request is too late for a trade that is seen to have ended.`,
 	}
 	named.nameTrade(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := named.readToAct(&c, args)
+		f, err := named.read(&c, args, toRequestCancellation)
 		if err != nil {
-			return err
-		}
-		c.requireParty(f)
-		refuseUncancelled(f)
-		if err := c.requireOwnTerms(ctx, f); err != nil {
 			return err
 		}
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
@@ -243,6 +208,7 @@ type sideLine struct {
 	Reference string         `json:"reference"`
 	outcomeTerms
 	Tolerance uint64          `json:"tolerance,omitzero"`
+	Hold      bool            `json:"hold,omitzero"`
 	State     client.State    `json:"state"`
 	Reason    protocol.Reason `json:"reason,omitzero"`
 	// Code is the one of sese.024.
@@ -253,24 +219,28 @@ type sideLine struct {
 	SavedAs    string `json:"saved_as,omitzero"`
 	SavedCash  uint64 `json:"saved_cash,omitzero,string"`
 	FirstCycle uint64 `json:"first_cycle,omitzero"`
+	// Uncompared says that the authorities did not tell whether the side was sent on hold.
+	Uncompared bool `json:"uncompared,omitzero"`
 }
 
 func lineOfSide(s client.SideStatus) sideLine {
 	return sideLine{
 		TradeDate: s.TradeDate, TradeID: s.TradeID, Buyer: s.Buyer, Seller: s.Seller, Sender: s.From, Reference: s.Reference,
-		outcomeTerms: outcomeTerms(s.Terms), Tolerance: s.Tolerance, State: s.State, Reason: s.Reason, Code: s.Code(), Differs: s.Differs.String(),
+		outcomeTerms: outcomeTerms(s.Terms), Tolerance: s.Tolerance, Hold: s.Hold, State: s.State, Reason: s.Reason, Code: s.Code(), Differs: s.Differs.String(),
 		ExpiresMS: s.ExpiresMS, SavedAs: s.Trade.TradeID, SavedCash: s.Match.Cash, FirstCycle: s.FirstCycle,
 	}
 }
 
 // lineOfOwnSide is lineOfSide for a row, which is not the side under its name if that has other terms.
 func lineOfOwnSide(row *protocol.Obligation, s client.SideStatus) sideLine {
-	none := protocol.Terms{}
-	if row.Terms == none || s.Terms == none || row.Terms == s.Terms && row.Side.Tolerance == s.Tolerance {
-		return lineOfSide(s)
+	compared := compareSide(row, s)
+	if compared.differs == "" {
+		line := lineOfSide(s)
+		line.Uncompared = compared.incomplete
+		return line
 	}
-	line := lineOfSide(client.SideStatus{SideID: s.SideID, Reason: protocol.SideChanged, Terms: row.Terms, Tolerance: row.Side.Tolerance})
-	line.Differs = cmp.Or(protocol.Differences(row.Terms, s.Terms).String(), "tolerance")
+	line := lineOfSide(client.SideStatus{SideID: s.SideID, Reason: protocol.SideChanged, Terms: row.Terms, Tolerance: row.Side.Tolerance, Hold: row.Side.Hold})
+	line.Differs = compared.differs
 	return line
 }
 
@@ -284,6 +254,12 @@ func (s sideLine) text(w io.Writer) {
 	}
 	if s.SettlementDate != 0 {
 		fmt.Fprintf(w, " on %d", s.SettlementDate)
+	}
+	if s.Hold {
+		fmt.Fprint(w, ", sent on hold")
+	}
+	if s.Uncompared {
+		fmt.Fprintf(w, " (%s)", incompleteComparison)
 	}
 	switch {
 	case s.Reason == protocol.SideChanged:
@@ -318,19 +294,14 @@ which 'korvane obligation' finds the trade.`,
 	}
 	side.nameSide(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.ownSides(side.read(&c, args))
-		if err == nil {
-			err = faultsOf(f)
-		}
+		f, err := faultless(side.read(&c, args, toAskOfSides))
 		if err != nil {
 			return err
 		}
 		var refusal error
 		out := c.table(nil)
 		for rows := range slices.Chunk(f.Rows, rowsPerStep) {
-			asking, cancel := c.limit(ctx)
-			statuses, err := c.SideStatus(asking, sideIDs(obligationsOf(rows))...)
-			cancel()
+			statuses, err := c.sides(ctx, rows)
 			if err != nil {
 				return cmp.Or(out.flush(), err)
 			}

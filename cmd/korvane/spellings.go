@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -57,15 +59,15 @@ func (c *caller) signedAsTrade(cancellation protocol.Obligation) bool {
 
 // keepSavedIDs gives a row its ids back as they are written, if something is saved under those. Tidied, a retry
 // would be a second trade, and a cancellation would miss.
-func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, flags *rowFlags) error {
+func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, p purpose) error {
 	var doubtful []*tradefile.Row
 	for i := range f.Rows {
 		if row := &f.Rows[i]; row.Written != nil && (c.isVenue() || row.PartyOf(c.member) != 0) {
 			doubtful = append(doubtful, row)
 		}
 	}
-	if len(doubtful) == 0 || flags.worksOffline && !c.isOnline(ctx) {
-		return nil
+	if len(doubtful) > 0 && p.offline && !c.isOnline(ctx) {
+		return c.tidyUnchecked(f, doubtful)
 	}
 	for rows := range slices.Chunk(doubtful, rowsPerStep) {
 		ids := make([]protocol.SideID, len(rows))
@@ -76,7 +78,7 @@ func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, flags *row
 				ids[i].Venue = cmp.Or(row.Venue, c.member)
 			}
 		}
-		saved, err := c.areSaved(ctx, ids, flags.kind.OfSides())
+		saved, err := c.areSaved(ctx, ids, p.kind.OfSides())
 		if err != nil {
 			return beforeWriting(err)
 		}
@@ -90,8 +92,24 @@ func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, flags *row
 	return nil
 }
 
+// tidyUnchecked says which ids were tidied without a look at what is saved. It refuses them if the network began
+// at version 1, whose commands signed the ids of such a file just as they are written.
+func (c *caller) tidyUnchecked(f *tradefile.File, rows []*tradefile.Row) error {
+	var doubts []error
+	for _, row := range rows {
+		doubts = append(doubts, f.Errorf(row, tradefile.TradeID,
+			"%+q is read as %+q, and the authorities could not be asked whether it is saved as it is written, which would make this a second trade", row.Written.TradeID, row.TradeID))
+	}
+	untidy := func(row *tradefile.Row) bool { return row.Written.TradeID != textfile.Inert(row.TradeID) }
+	if c.network.Genesis.Version < 2 && slices.ContainsFunc(rows, untidy) {
+		return fmt.Errorf("%w\nTidy each such id, or put an apostrophe before it to keep it as it is", firstOf(doubts))
+	}
+	c.warn("%v", firstOf(doubts))
+	return nil
+}
+
 func (c *caller) isOnline(ctx context.Context) bool {
-	ctx, cancel := c.asideLimit(ctx)
+	ctx, cancel := c.limit(ctx)
 	defer cancel()
 	_, err := c.connections.LastCommitted(ctx)
 	return err == nil

@@ -174,14 +174,8 @@ A row that a party has signed stays the trade that was signed, whoever submits i
 	annotate(cmd, aboveZero, "trade-date")
 	named.takeFile(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := named.read(&c, args)
+		f, err := named.read(&c, args, toSubmit)
 		if err != nil {
-			return err
-		}
-		c.claimForVenue(f)
-		expect(f, false, "submit it with 'korvane cancel'")
-		refuseParts(f)
-		if err := refuseRepeats(f, (*tradefile.Row).FromVenue); err != nil {
 			return err
 		}
 		noteEnds := c.watchForRetries(ctx)
@@ -217,12 +211,10 @@ it does nothing to one with another date, id or venue.`,
 	}
 	file.takeFile(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := file.read(&c, args)
+		f, err := file.read(&c, args, toCancel)
 		if err != nil {
 			return err
 		}
-		expect(f, true, "have both parties sign it with --cancel")
-		c.requireParty(f)
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			c.warnOfAbsent(ctx, rows, into)
 			results, err := c.Cancel(ctx, rows...)

@@ -33,7 +33,7 @@ const (
 
 func signCommand() *cobra.Command {
 	var c caller
-	o := rowFlags{fillsTerms: true, worksOffline: true}
+	o := rowFlags{fillsTerms: true}
 	var cancel bool
 	var parts uint8
 	cmd := &cobra.Command{
@@ -69,14 +69,13 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 		case cancel && o.given(cmd) && !cmd.Flags().Changed("trade-date"):
 			return usageErrorf("give the --trade-date of the trade that is to be cancelled")
 		}
-		f, err := o.readToAct(&c, args)
+		p := toSign
+		if cancel {
+			p = toSignCancellations
+		}
+		f, err := o.read(&c, args, p)
 		if err != nil {
 			return err
-		}
-		if cancel {
-			refuseUncancelled(f)
-		} else {
-			refuseParts(f)
 		}
 		for i := range f.Rows {
 			row := &f.Rows[i]
@@ -94,13 +93,13 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 				row.Obligation = row.Cancellation()
 			}
 		}
-		return c.signAll(ctx, f, cancel, protocol.MissingSignature)
+		return c.signAll(ctx, f, protocol.MissingSignature)
 	})
 }
 
 func countersignCommand() *cobra.Command {
 	var c caller
-	file := rowFlags{worksOffline: true}
+	var file rowFlags
 	var cancel bool
 	cmd := &cobra.Command{
 		Use:   "countersign [FILE]",
@@ -115,17 +114,20 @@ party's signature, it prints none, and says where. It sends nothing.` + tradeFil
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "the rows are cancellations")
 	file.takeFile(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := file.readToAct(&c, args)
+		p := toSign
+		if cancel {
+			p = toCountersignCancellations
+		}
+		f, err := file.read(&c, args, p)
 		if err != nil {
 			return err
 		}
-		return c.signAll(ctx, f, cancel, protocol.OK)
+		return c.signAll(ctx, f, protocol.OK)
 	})
 }
 
 // signAll signs every row and prints them, unless one has a fault other than the one allowed.
-func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, allowed protocol.Reason) error {
-	expect(f, cancel, "use --cancel for cancellations, and only for those")
+func (c *caller) signAll(ctx context.Context, f *tradefile.File, allowed protocol.Reason) error {
 	var done atomic.Int64
 	end := c.showProgress("Signing", func() (int64, int64) { return done.Load(), int64(len(f.Rows)) })
 	chunks, reasons := slices.Collect(slices.Chunk(f.Rows, rowsPerChunk)), make([]protocol.Reason, len(f.Rows))
@@ -175,14 +177,12 @@ func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, al
 	return errors.Join(f.Write(w), w.Flush())
 }
 
-// expect finds fault with the rows that are cancellations, or with those that are not.
-func expect(f *tradefile.File, cancellations bool, advice string) {
-	what := map[bool]string{true: "a cancellation", false: "not a cancellation"}
-	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Fault == nil && row.Cancel != cancellations {
-			row.Fault = f.Errorf(row, tradefile.Cancel, "this is %s: %s", what[row.Cancel], advice)
-		}
+// faultless fails if any of the rows that have just been read has a fault.
+func faultless(f *tradefile.File, err error) (*tradefile.File, error) {
+	if err != nil {
+		return nil, err
 	}
+	return f, faultsOf(f)
 }
 
 // faultsOf lists the first of a file's faults, for commands that cannot skip a row.

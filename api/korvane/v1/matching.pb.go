@@ -297,8 +297,10 @@ type SideStatus struct {
 	// While it is unmatched: the latest cut-off of a cycle for which it can be matched, in Unix milliseconds.
 	ExpiresMs int64 `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Once it is matched: the trade's first cycle, and how it was matched.
-	FirstCycle    uint64 `protobuf:"varint,8,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
-	Match         *Match `protobuf:"bytes,9,opt,name=match,proto3" json:"match,omitempty"`
+	FirstCycle uint64 `protobuf:"varint,8,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
+	Match      *Match `protobuf:"bytes,9,opt,name=match,proto3" json:"match,omitempty"`
+	// Whether it was sent on hold. Only its sender is told, beside its terms.
+	Hold          *bool `protobuf:"varint,10,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *SideStatus) GetMatch() *Match {
 		return x.Match
 	}
 	return nil
+}
+
+func (x *SideStatus) GetHold() bool {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return false
 }
 
 // A place in a list of sides, which is in the order in which the other parties became members, and then by number.
@@ -611,7 +620,7 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12(\n" +
 	"\x05sides\x18\x03 \x03(\v2\x12.korvane.v1.SideIdR\x05sides\"F\n" +
 	"\x10GetSidesResponse\x122\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x16.korvane.v1.SideStatusR\bstatuses\"\x9a\x04\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x16.korvane.v1.SideStatusR\bstatuses\"\xbc\x04\n" +
 	"\n" +
 	"SideStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.korvane.v1.SideStatus.StateR\x05state\x12-\n" +
@@ -624,7 +633,9 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vfirst_cycle\x18\b \x01(\x04R\n" +
 	"firstCycle\x12'\n" +
-	"\x05match\x18\t \x01(\v2\x11.korvane.v1.MatchR\x05match\"\xaa\x01\n" +
+	"\x05match\x18\t \x01(\v2\x11.korvane.v1.MatchR\x05match\x12\x17\n" +
+	"\x04hold\x18\n" +
+	" \x01(\bH\x00R\x04hold\x88\x01\x01\"\xaa\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x13\n" +
@@ -633,7 +644,8 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"\x0fSTATE_WITHDRAWN\x10\x04\x12\x11\n" +
 	"\rSTATE_EXPIRED\x10\x05\x12\x12\n" +
 	"\x0eSTATE_CONFLICT\x10\x06\x12\x13\n" +
-	"\x0fSTATE_FORGOTTEN\x10\a\":\n" +
+	"\x0fSTATE_FORGOTTEN\x10\aB\a\n" +
+	"\x05_hold\":\n" +
 	"\n" +
 	"SideCursor\x12\x14\n" +
 	"\x05other\x18\x01 \x01(\rR\x05other\x12\x16\n" +
@@ -711,6 +723,7 @@ func file_korvane_v1_matching_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_init()
+	file_korvane_v1_matching_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

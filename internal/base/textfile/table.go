@@ -9,7 +9,9 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 
+	"golang.org/x/text/currency"
 	"golang.org/x/text/transform"
 )
 
@@ -25,6 +27,8 @@ const (
 type Table struct {
 	// Header has the names of the columns, without spaces around them. It is nil if the file is empty.
 	Header []string
+	// Titles has the rows above the header.
+	Titles []string
 	// Offset is where in the undecoded file the rows begin, for [Table.Part]. It is 0 if they need decoding.
 	Offset int64
 	// Separator is the character between cells.
@@ -52,12 +56,15 @@ func NewTable(file io.Reader, known func(folded string) bool) (*Table, error) {
 
 	t.reader.LazyQuotes = true
 	for range titles {
-		if title, err := t.Next(); err != nil {
+		cells, err := t.Next()
+		if err != nil {
 			return nil, err
-		} else if !isTitle(title, known) {
-			return nil, fmt.Errorf("line %d: %.80q is above the header, and is more than a title: move it into the table, or delete it",
-				t.Line(0), strings.Join(title, string(t.Separator)))
 		}
+		title := strings.Join(cells, string(t.Separator))
+		if !isTitle(cells, known) {
+			return nil, fmt.Errorf("line %d: %.80q is above the header, and is more than a title: move it into the table, or delete it", t.Line(0), title)
+		}
+		t.Titles = append(t.Titles, title)
 	}
 	t.reader.LazyQuotes = false
 	header, err := t.Next()
@@ -111,7 +118,32 @@ func isTitle(cells []string, known func(string) bool) bool {
 		label := cell[:strings.IndexAny(cell+":", ":=0123456789")]
 		return known(Fold(strings.TrimLeft(label, "#")))
 	}
-	return len(filled) <= 2 && strings.Trim(filled[0], "0123456789.") != "" && !slices.ContainsFunc(filled, namesColumn)
+	return len(filled) <= 2 && strings.Trim(filled[0], "0123456789.") != "" && !slices.ContainsFunc(filled, namesColumn) &&
+		!givesValue(strings.Join(filled, " "), known)
+}
+
+// wordsInName is the most words that a column's name has.
+const wordsInName = 3
+
+// givesValue reports whether a text has a column's name with a value after it. A name of one word may be only prose, as in "Cash trades".
+func givesValue(text string, known func(string) bool) bool {
+	words := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	for next := range words {
+		for first := max(0, next-wordsInName); first < next; first++ {
+			name := strings.Join(words[first:next], "")
+			if known(Fold(name)) && (next-first > 1 || isValue(words[next], name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isValue reports whether a word is a number, a code, a yes or a no.
+func isValue(word, after string) bool {
+	_, notMoney := currency.ParseISO(word)
+	return notMoney == nil || strings.ContainsFunc(word, unicode.IsDigit) || word == strings.ToUpper(word) && after != strings.ToUpper(after) ||
+		slices.Contains([]string{"true", "false", "yes", "no"}, strings.ToLower(word))
 }
 
 func isEmpty(cell string) bool { return Trim(cell) == "" }

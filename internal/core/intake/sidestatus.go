@@ -11,9 +11,10 @@ import (
 type SideStatus struct {
 	// Answer is what the side would be told if it were sent again. It is NotSaved if the shard has not seen the side.
 	protocol.Answer
-	// Terms and Tolerance are as the sender signed them. They are zero if only a withdrawal has arrived.
+	// Terms, Tolerance and Hold are as the sender signed them. They are zero if only a withdrawal has arrived.
 	Terms     protocol.Terms
 	Tolerance uint64
+	Hold      bool
 	// While the side is unmatched, Number gives its age, and ExpiresMS the latest cut-off of a cycle for which it can be matched.
 	Number    uint64
 	ExpiresMS int64
@@ -38,6 +39,7 @@ func (s *Shard) FindSide(id *protocol.SideID) (status SideStatus) {
 		status.Reason = protocol.SideExpired
 		status.Terms = history.first.Terms(s.net)
 		status.Tolerance = history.first.Side.Tolerance
+		status.Hold = history.first.Side.Hold
 	}
 	if s.waits(trail.waiting) {
 		u := s.matching.unmatched.at(trail.waiting)

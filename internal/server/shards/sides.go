@@ -81,6 +81,7 @@ var statesOfSides = map[protocol.Reason]pb.SideStatus_State{
 // A foundSide is a side's status, or else why the question was refused.
 type foundSide struct {
 	intake.SideStatus
+	toSender    bool
 	refusal     protocol.Reason
 	particulars string
 }
@@ -100,7 +101,7 @@ func findSide(shard *intake.Shard, request *pb.GetSidesRequest, id protocol.Side
 	if reader != id.From {
 		status.Tolerance = 0
 	}
-	return foundSide{SideStatus: status}
+	return foundSide{SideStatus: status, toSender: reader == id.From}
 }
 
 func (f *foundSide) message() *pb.SideStatus {
@@ -114,6 +115,9 @@ func (f *foundSide) message() *pb.SideStatus {
 	if f.Terms != (protocol.Terms{}) {
 		m.Terms = termsMessage(f.Terms)
 		m.Terms.Tolerance = f.Tolerance
+		if f.toSender {
+			m.Hold = &f.Hold
+		}
 	}
 	return m
 }

@@ -30,9 +30,10 @@ const (
 	MayHold
 	acceptByMS
 	currency
-	// Only a file of sides has these two.
+	// Only a file of sides has these three.
 	Reference
 	Tolerance
+	Hold
 	// Only a list of outcomes has these three.
 	parts
 	tradeQuantity
@@ -42,7 +43,7 @@ const (
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "parts", "trade_quantity", "trade_cash",
+	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "hold", "parts", "trade_quantity", "trade_cash",
 }
 
 // columnNamed has the folded names, and those others that can mean nothing else. Amount, nominal and price are not among
@@ -58,12 +59,31 @@ var columnNamed = func() map[string]Column {
 	return named
 }()
 
+// takes reports whether a file of this kind may have a column, unless it is a list of outcomes.
+func (k Kind) takes(c Column) bool {
+	switch c {
+	case Reference, Tolerance:
+		return k != Trades
+	case Hold:
+		return k.OfSides()
+	}
+	return c < parts
+}
+
+// required lists the columns in which every row needs a value.
+func (k Kind) required() []Column {
+	if k.OfSides() {
+		return []Column{TradeDate, Reference, Buyer, Seller, ISIN, Quantity, Cash}
+	}
+	return []Column{TradeDate, TradeID, Buyer, Seller, ISIN, Quantity, Cash}
+}
+
 // outcomeNotes has the folded names under which a list of outcomes says what became of a trade, in CSV or JSON.
 var outcomeNotes = strings.Fields(`cycle state firstcycle reason shortmember shortasset lacked cause reference next part buyerreference sellerreference final
 	shortfall trieduntil matched heldby`)
 
 // sideNotes is outcomeNotes for a list of sides, which is JSON.
-var sideNotes = strings.Fields("state reason code differs expiresms savedas savedcash firstcycle")
+var sideNotes = strings.Fields("state reason code differs expiresms savedas savedcash firstcycle uncompared")
 
 // listsOutcomes reports whether these are the names in a list of outcomes.
 func listsOutcomes(header []string) bool {

@@ -1,38 +1,13 @@
 package tradefile
 
 import (
+	"fmt"
 	"math/big"
+	"slices"
+	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
-	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/internal/base/textfile"
 )
-
-// Repeats returns, for each row, the index of the first with its identity. That is its own index, unless it is a repeat.
-func (f *File) Repeats() []int {
-	first, seen := make([]int, len(f.Rows)), make(map[protocol.SideID]int, len(f.Rows))
-	for i := range f.Rows {
-		first[i] = i
-		row := &f.Rows[i]
-		if row.Fault != nil {
-			continue
-		}
-		id := protocol.SideID{Identity: row.Identity}
-		if f.options.Kind == Sides || f.options.Kind == NewSides && row.TradeID == "" {
-			id.Reference = row.Side.Reference
-		}
-		if !row.Signed() { // Nobody who reads the file could tell two ways of writing an accent apart.
-			id.TradeID = norm.NFC.String(id.TradeID)
-			id.Reference = norm.NFC.String(id.Reference)
-		}
-		if earlier, ok := seen[id]; ok {
-			first[i] = earlier
-		} else {
-			seen[id] = i
-		}
-	}
-	return first
-}
 
 // TotalCash adds up the cash of all rows.
 func (f *File) TotalCash() *big.Int {
@@ -43,20 +18,100 @@ func (f *File) TotalCash() *big.Int {
 	return total
 }
 
+// An openEnd is the cell in which a file stops, with no end to its line. Many programs save files so, and so does a cut.
+type openEnd struct {
+	column Column
+	text   string
+	// alwaysFilled says that there are several other rows, and that each has a value there.
+	alwaysFilled bool
+	// narrow says that the header and every other row go on beyond it.
+	narrow bool
+}
+
+func (f *File) openEndOf(records []record, width int) *openEnd {
+	others, last := records[:len(records)-1], records[len(records)-1].cells
+	column := Column(slices.Index(f.fields[:], len(last)))
+	if column < 0 {
+		return nil
+	}
+	lacks := func(r record) bool { return len(r.cells) < len(last) || textfile.Trim(r.cells[len(last)-1]) == "" }
+	return &openEnd{
+		column: column, text: textfile.Trim(last[len(last)-1]), alwaysFilled: len(others) > 1 && !slices.ContainsFunc(others, lacks),
+		narrow: len(last) < width && !slices.ContainsFunc(others, func(r record) bool { return len(r.cells) <= len(last) }),
+	}
+}
+
+// judge says what the form of the cell shows: that no other value begins so, or that it is not how a whole one ends. It may show neither.
+func (e *openEnd) judge() (whole, cut bool) {
+	if e.text == "" {
+		return false, e.alwaysFilled || e.narrow
+	}
+	if last, _ := utf8.DecodeLastRuneInString(e.text); last == utf8.RuneError {
+		return false, true
+	}
+	switch e.column {
+	case Cancel, MayHold, Hold, currency, BuyerSignature, SellerSignature:
+		return true, false
+	case ISIN:
+		whole = len(e.text) >= len("XS0000000009")
+	case acceptByMS:
+		whole = len(e.text) >= len("1800000000000")
+	case TradeDate, SettlementDate, LastDay:
+		_, noLonger := parseDate(e.text + "0")
+		_, noLater := parseDate(e.text + "1")
+		whole = noLonger != nil && noLater != nil
+	case AcceptBy:
+		_, noLonger := parseTime(e.text + "00")
+		whole = noLonger != nil
+	default:
+		return false, e.narrow
+	}
+	none := e.text == "0" // That may also be the start of 04.01.2027.
+	return whole && !none, !whole && !none
+}
+
 // oddPrice is how many times too low a last amount must be to count as cut short. A lost digit makes it ten times.
 const oddPrice = 5
 
-// CheckEnd fails if a file seems to have been cut short within its last amount. Many programs end no last line, and
-// some bonds are far from par, so it takes both. A signature vouches for its row.
-func (f *File) CheckEnd(net *protocol.Network) error {
-	row := &f.Rows[len(f.Rows)-1]
-	if f.lastColumn == nil || row.Fault != nil || row.Signed() {
-		return nil
+// An EndCheck is what the caller can hold the end of a file against.
+type EndCheck struct {
+	// RowsCounted and CashAdded say which control totals the file has met.
+	RowsCounted, CashAdded bool
+	// FaceValue returns that of a unit of a security, or 0 if it is not listed.
+	FaceValue func(isin string) (uint64, error)
+}
+
+// CheckEnd looks for a cut within the last cell, which only a signature, a total or the cell's form can rule out. With any control total
+// it fails unless one does. Without, it fails only on a sign of a cut, and returns a doubt if there is no sign to look for.
+func (f *File) CheckEnd(against EndCheck) (doubt string, _ error) {
+	row, end := &f.Rows[len(f.Rows)-1], f.end
+	if end == nil || row.Fault != nil {
+		return "", nil
 	}
-	cash, face := float64(row.Cash), float64(row.Quantity)*float64(net.FaceValue(row.ISIN))
-	if c := *f.lastColumn; c == Cash && cash*oddPrice < face || c == Quantity && face*oddPrice < cash {
-		return f.Errorf(row, c, "the file seems cut short: its last line has no end, and a price of %.3g%% of face. If that is right, end the line, or give --expect-cash",
-			100*cash/face)
+	whole, cut := end.judge()
+	covered := against.CashAdded && end.column == Cash
+	sign := fmt.Sprintf("stops at %.80q", end.text)
+	switch {
+	case whole, covered, row.Signed() && f.options.SignatureHolds != nil && f.options.SignatureHolds(&row.Obligation):
+		return "", nil
+	case against.RowsCounted || against.CashAdded:
+		return "", f.Errorf(row, end.column, "the file may have been cut short: its last line has no end, and no total covers this cell. End the line")
+	case end.column == Cash || end.column == Quantity:
+		unit, err := against.FaceValue(row.ISIN)
+		if err != nil {
+			return "", err
+		} else if unit == 0 {
+			break
+		}
+		cash, face := float64(row.Cash), float64(row.Quantity)*float64(unit)
+		cut = end.column == Cash && cash*oddPrice < face || end.column == Quantity && face*oddPrice < cash
+		if !cut {
+			return "", nil
+		}
+		sign = fmt.Sprintf("a price of %.3g%% of face", 100*cash/face)
 	}
-	return nil
+	if cut {
+		return "", f.Errorf(row, end.column, "the file seems cut short: its last line has no end, and %s. If that is right, end the line", sign)
+	}
+	return f.Errorf(row, end.column, "the last line has no end, so it could not be checked that %.80q is the whole cell", end.text).Error(), nil
 }

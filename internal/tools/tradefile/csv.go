@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
+
+	iso4217 "golang.org/x/text/currency"
 
 	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/protocol"
@@ -27,6 +31,10 @@ func (f *File) parseCSV(text []byte) error {
 	if err := f.parseHeader(table.Header, table.Line(0), outcomes); err != nil {
 		return err
 	}
+	if err := f.checkTitles(table.Titles); err != nil {
+		return err
+	}
+	var records []record
 	for {
 		cells, err := table.Next()
 		if e, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -36,16 +44,48 @@ func (f *File) parseCSV(text []byte) error {
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", f.Name, err)
 		}
-		row := Row{Line: table.Line(0), Outcome: outcomes}
+		records = append(records, record{line: table.Line(0), cells: slices.Clone(cells)})
+	}
+	widest := f.widest(table.Header, records)
+	for _, r := range records {
+		row := Row{Line: r.line, Outcome: outcomes}
 		row.TradeDate = f.options.Date
-		row.Fault = f.checkWidth(row.Line, cells, table.Header)
+		row.Fault = f.checkWidth(r, table.Header, widest)
 		if row.Fault == nil {
-			f.parseCells(&row, cells)
+			f.parseCells(&row, r.cells)
+		}
+		if row.Fault != nil {
+			row.aliases = f.aliasesOfCells(r.cells, len(table.Header))
+			row.MayBeMarked = f.fields[Cancel] > 0 && !row.Denies(Cancel)
 		}
 		f.Rows = append(f.Rows, row)
 	}
-	if last := Column(slices.Index(f.fields[:], len(table.Header))); last >= 0 && !bytes.HasSuffix(text, []byte("\n")) {
-		f.lastColumn = &last
+	lastLine := string(text[bytes.LastIndexByte(text, '\n')+1:])
+	if len(records) > 0 && textfile.Trim(strings.ReplaceAll(lastLine, string(table.Separator), "")) != "" {
+		f.end = f.openEndOf(records, len(table.Header))
+	}
+	return nil
+}
+
+// A record is a row that has only been split.
+type record struct {
+	line  int
+	cells []string
+}
+
+// termInTitle finds a settlement period, or what may be the code of a currency.
+var termInTitle = regexp.MustCompile(`\b(T ?\+ ?[0-9]+|[A-Z]{3})\b`)
+
+// checkTitles refuses a title that gives all rows a term without naming its column.
+func (f *File) checkTitles(titles []string) error {
+	for _, title := range titles {
+		for _, word := range termInTitle.FindAllString(title, -1) {
+			_, notMoney := iso4217.ParseISO(word)
+			foreign := notMoney == nil && word != f.options.Currency && word != "ALL" && word != "TOP"
+			if foreign || strings.Contains(word, "+") {
+				return fmt.Errorf("%s: %.80q is above the header, and its %q cannot be honoured there: move it into the table, or delete it", f.Name, title, word)
+			}
+		}
 	}
 	return nil
 }
@@ -56,7 +96,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		c, known := columnNamed[textfile.Fold(name)]
 		switch {
 		case name == "", f.options.ignores(name), f.options.ignoresNumber(i + 1), outcomes && slices.Contains(outcomeNotes, textfile.Fold(name)):
-		case !known, c >= parts && !outcomes, (c == Reference || c == Tolerance) && f.options.Kind == Trades:
+		case !known, !f.options.Kind.takes(c) && (c < parts || !outcomes):
 			unknown = append(unknown, fmt.Sprintf("column %d (%.80q)", i+1, name))
 		case f.fields[c] > 0, c == AcceptBy && f.fields[acceptByMS] > 0, c == acceptByMS && f.fields[AcceptBy] > 0:
 			return fmt.Errorf("%s, line %d, column %d: %s is there twice", f.Name, line, i+1, names[c])
@@ -64,10 +104,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 			f.fields[c] = i + 1
 		}
 	}
-	required := []Column{TradeDate, TradeID, Buyer, Seller, ISIN, Quantity, Cash}
-	if f.options.Kind.OfSides() {
-		required[1] = Reference
-	}
+	required := f.options.Kind.required()
 	var needed []string
 	for _, c := range required {
 		needed = append(needed, names[c])
@@ -85,8 +122,32 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 	return nil
 }
 
+// widest returns how many cells a row may have, empty ones included. A stray separator pushes the last value out of its column.
+// That shows by itself only if there must be such a value. Otherwise one more empty cell is the only sign of it.
+func (f *File) widest(header []string, records []record) int {
+	named := len(header)
+	for header[named-1] == "" {
+		named--
+	}
+	if slices.Contains(f.options.Kind.required(), Column(slices.Index(f.fields[:], named))) && !f.options.ignoresNumber(named+1) {
+		return math.MaxInt
+	}
+	widest := len(header)
+	for _, r := range records {
+		if len(r.cells) >= named {
+			widest = min(widest, len(r.cells))
+		}
+	}
+	return widest
+}
+
 // checkWidth wants a cell for each column that has a name, and no value without one.
-func (f *File) checkWidth(line int, cells, header []string) error {
+func (f *File) checkWidth(r record, header []string, widest int) error {
+	line, cells := r.line, r.cells
+	if len(cells) > widest {
+		return fmt.Errorf("%s, line %d, column %d: the row has %d columns, and the header %d: a separator within a value, as in 990,000, moves all that follows",
+			f.Name, line, widest+1, len(cells), widest)
+	}
 	for i := range max(len(cells), len(header)) {
 		switch named := i < len(header) && header[i] != ""; {
 		case named && i >= len(cells), i >= len(header) && textfile.Trim(cells[i]) != "":
@@ -184,6 +245,8 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		r.partOf.Parts, err = parseShape(text)
 	case MayHold:
 		r.MayHold, err = r.parseYesOrNo(c, text)
+	case Hold:
+		r.Side.Hold, err = r.parseYesOrNo(c, text)
 	case Cancel:
 		r.Cancel, err = r.parseYesOrNo(c, text)
 	case BuyerSignature:

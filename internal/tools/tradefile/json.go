@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+var cancelKey = regexp.MustCompile(`(?i)"(cancel|withdraw)"\s*:`)
+
 func (f *File) parseJSON(text []byte) {
 	number := 0
 	for line := range bytes.Lines(text) {
@@ -25,6 +28,8 @@ func (f *File) parseJSON(text []byte) {
 		row := Row{Line: number}
 		if err := f.parseObject(&row, line); err != nil {
 			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
+			row.aliases = f.aliasesOfObject(line)
+			row.MayBeMarked = cancelKey.Match(line)
 		} else if row.OneSided() && !f.options.Kind.OfSides() {
 			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
 		}
@@ -60,6 +65,9 @@ func (f *File) parseObject(row *Row, line []byte) error {
 			if value == "false" {
 				row.denied |= 1 << c
 			}
+		case folded == "withdraw" && value == "false":
+			row.denied |= 1 << Cancel
+			fallthrough
 		default:
 			quoted, _ := json.Marshal(key) // A string cannot fail.
 			kept = append(kept, string(quoted)+":"+value)

@@ -60,8 +60,7 @@ type File struct {
 
 	options Options
 	fields  [columns]int // where each column is, from 1, or 0 if it is absent
-	// lastColumn is the one in which a CSV file ends, if its last line has no end.
-	lastColumn *Column
+	end     *openEnd     // nil, unless a CSV file stops in a cell that is read
 }
 
 // A Row is one obligation or cancellation.
@@ -73,10 +72,14 @@ type Row struct {
 	// Outcome says that the row is from a list of outcomes, which has a trade once for each cycle and part, and lacks some terms.
 	// If it is OfPart, it has the amounts of the whole trade.
 	Outcome, OfPart bool
+	// MayBeMarked says that the row cannot be read, and may be one that the file marks to be cancelled.
+	MayBeMarked bool
 	// Written has the ids as they stand in the file, if they have been tidied and no signature says which was meant.
 	Written *IDs
 
 	denied uint32 // a bit for each column in which the row says false
+	// aliases are the names that a row which cannot be read may have been meant to have. A date that cannot be read is 0.
+	aliases []protocol.SideID
 }
 
 // IDs are the parts of a row's name that its parties choose freely.

@@ -54,7 +54,7 @@ var dateLayouts = []string{
 }
 
 func parseDate(text string) (date protocol.Date, _ error) {
-	if number, err := strconv.ParseUint(text, 10, 32); err == nil {
+	if number, err := strconv.ParseUint(text, 10, 32); err == nil && (text == "0" || len(text) == len("20270104") && text[0] != '0') {
 		return protocol.Date(number), nil // Whether there is such a day is checked with the other terms.
 	}
 	for _, midnight := range []string{" 00:00:00", "T00:00:00", "T00:00:00Z", " 00:00"} {
