@@ -35,6 +35,32 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 		})
 }
 
+// AwaitRequest sends a request again until five authorities have its result. Any three include one of them, so from then on
+// [Handle.Reservation] and [Handle.Reservations] show it through every handle, unless an authority lies. Only [AtLeast] rules that out too.
+func (h *Handle) AwaitRequest(ctx context.Context, q protocol.Request) error {
+	quorum := protocol.Council.Quorum()
+	p := poll[Result]{
+		client: h.client, group: protocol.Council, pace: &h.client.reservePace, rows: 1, need: quorum, write: true, same: alike[Result],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Result], error) {
+			authToken, err := h.authToken(n)
+			if err != nil {
+				return nil, err
+			}
+			response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: []*pb.ReservationRequest{api.FromRequest(q)}})
+			var ballots []ballot[Result]
+			for _, m := range response.GetResults() {
+				b := resultBallot(protocol.Council, m)
+				b.needReached = quorum
+				b.reached = b.value.Answered && !b.dated
+				ballots = append(ballots, b)
+			}
+			return ballots, err
+		},
+	}
+	_, err := p.run(ctx)
+	return AfterSending(protocol.Council, err)
+}
+
 // The states of a reservation, beside Unknown.
 const (
 	Locking  State = "locking"

@@ -34,9 +34,8 @@ func exitCodesTopic() *cobra.Command {
        history or a promise does not hold; a node has equivocated; cycles are not settling, or intake
        is overloaded; or a key or a disk may not be destroyed yet.
     4  No answer, and nothing was saved.
-    5  Something may have been saved. Send the same again: that never acts twice,
-       if you add the --id, --number, --replaces or --trade-date that the command has named. Only mandate --revoke
-       does: it also ends a mandate that has been given meanwhile. Once anything has been sent,
+    5  Something may have been saved. Send the same again: that never acts twice. On another computer,
+       add the --id, --number, --replaces or --trade-date that the command has named. Once anything has been sent,
        every failure ends so, such as output that cannot be written, or the refusal of a whole call with BAD_PASS.
     6  A trade date is forgotten, which is no refusal. Look the trade up in korvane outcomes.
     7  Cycles are settling, but korvane status has a warning.
@@ -53,6 +52,8 @@ type exitError struct {
 }
 
 func (e exitError) ExitCode() int { return e.code }
+
+var errForgotten = exitError{error: errors.New("a trade has a forgotten date, and may have settled long ago"), code: exitForgotten}
 
 // reported is an error that the command has already told of, in its own form.
 type reported struct{ error }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,11 +32,17 @@ With --cycle it shows the last moment before the next cycle settled, and says so
 		if cmd.Flags().Changed("cycle") {
 			q.Cycle = &cycle
 		}
+		catchingUp, stop := context.WithTimeout(ctx, min(c.timeout/2, 15*time.Second))
+		defer stop()
+		behind := c.CatchUp(catchingUp)
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
 		got, err := c.Positions(ctx, q)
 		if err != nil {
 			return err
+		}
+		if behind != nil {
+			c.warn("these positions may be old, since too few replicas said how far their ledger has come: %v", behind)
 		}
 		shown := showPositions(c.member, got, q.Cycle != nil)
 		return c.print(shown, shown.text)
@@ -115,6 +122,9 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 	amountFlags(cmd, &p.Asset, &p.Amount)
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if err := c.recall(nil); err != nil {
+			return err
+		}
 		chosen, err := id.choose(&c)
 		if err != nil {
 			return err
@@ -125,10 +135,10 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 		}
 		return c.place(ctx, o.Ledger, o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), func(ctx context.Context) ([]client.Result, error) {
 			results, err := c.SubmitTransactions(ctx, o.Ledger, o)
-			if err != nil || !results[0].Applied() || kind == protocol.Mint {
+			if err != nil || !results[0].Applied() {
 				return results, err
 			}
-			// The next command has another handle, and its funding read must not count on what has left.
+			// The next command has another handle, and its reads must show this.
 			return results, client.AfterSending(o.Ledger, c.AwaitVersion(ctx, o.Ledger, results[0].Version))
 		})
 	}, accountFlag, "asset", "amount")

@@ -68,6 +68,8 @@ type modifiedLine struct {
 	// Overtaken says that the change was not made, since the conditions were of a later version than --replaces names.
 	Overtaken bool          `json:"overtaken,omitzero"`
 	Before    client.Status `json:"before"`
+	// Repeat says that the trade has ended since an earlier try, which may have made the change.
+	Repeat bool `json:"earlier_try_unknown,omitzero"`
 }
 
 func lineOfModified(tradeID string, m client.Modified) modifiedLine {
@@ -88,6 +90,8 @@ func (m modifiedLine) text(w io.Writer) {
 			m.TradeID, m.Reason, m.Reason.Advice())
 	case m.Reason != protocol.OK:
 		fmt.Fprintf(w, "trade %q: not changed: %s: %s\n", m.TradeID, m.Reason, m.Reason.Advice())
+	case m.Repeat:
+		fmt.Fprintf(w, "trade %q: not changed by this try, though an earlier one may have changed it: it is %s\n", m.TradeID, describeStatus(m.Before))
 	default:
 		fmt.Fprintf(w, "trade %q: not changed, since it is %s\n", m.TradeID, describeStatus(m.Before))
 	}
@@ -99,8 +103,9 @@ func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.C
 	var replaces string
 	cmd.Long += `
 
-Before it sends anything, the command names the versions of your conditions that it has read. Repeat it
-only with that --replaces, or it could undo a change that another desk has made meanwhile.`
+Before it sends anything, the command names the versions of your conditions that it has read. Until it has
+had its answer, the same command uses them again, and so undoes no change from another desk. On
+another computer, give them as --replaces.`
 	cmd.Args = cobra.MaximumNArgs(1)
 	named.nameTrade(cmd)
 	cmd.Flags().StringVar(&replaces, "replaces", "", "alter no conditions later than these `versions`, one for each row; 0:40,2 is forty of 0 and then a 2")
@@ -129,8 +134,10 @@ only with that --replaces, or it could undo a change that another desk has made 
 					continue
 				}
 				line := lineOfModified(some[i].TradeID, result)
+				line.Repeat = replaces != "" && !result.Answered && !result.Overtaken && result.Before.Final()
+				c.provisional = c.provisional || line.Provisional
 				if result.Forgotten() || result.Before.State == client.Forgotten {
-					forgotten = exitError{error: errors.New("a trade has a forgotten date, and may have settled long ago"), code: exitForgotten}
+					forgotten = errForgotten
 				} else if !line.Saved {
 					refusal = exitError{error: errors.New("a trade was not changed"), code: exitNo}
 				}

@@ -73,9 +73,9 @@ carried ones included. Whoever holds the venue's key can use all of both limits 
 
 Trades that the venue has already saved still settle, even if you lower a limit or revoke.
 
-Before it gives a mandate, the command names its number. Repeat it only with that --number,
-or it gives a second mandate, which would undo a revocation that has been made meanwhile.
-A revocation has no such guard: repeated, it also ends a mandate that has been given meanwhile.`,
+Before it sends a mandate or a revocation, the command names its number. Until it has had its
+answer, the same command uses that number again, and so undoes nothing that another desk has done
+meanwhile. On another computer, give it as --number.`,
 		Example: `  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000
   korvane mandate --member M0001 XAMS --revoke`,
 		Args: cobra.ExactArgs(1),
@@ -85,24 +85,17 @@ A revocation has no such guard: repeated, it also ends a mandate that has been g
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the venue's authority")
 	cmd.Flags().Uint64Var(&number, "number", 0, "the mandate's number; repeating it is safe (default the next)")
 	annotate(cmd, aboveZero, "number")
-	cmd.MarkFlagsMutuallyExclusive("number", "revoke")
 	cmd.MarkFlagsRequiredTogether("cash", "face")
 	cmd.MarkFlagsOneRequired("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
-	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		if !revoke && !cmd.Flags().Changed("cash") {
 			return usageErrorf("give either --cash and --face, or --revoke")
 		}
-		var m protocol.Mandate
-		if revoke {
-			c.repeat = "repeat the command, which also ends any mandate that has been given meanwhile"
-			err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
-				m, err = c.RevokeMandate(ctx, args[0])
-				return err
-			})
-		} else {
-			m, err = c.grant(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)}, number)
+		if err := c.recall(args); err != nil {
+			return err
 		}
+		m, err := c.giveMandate(ctx, protocol.Mandate{Venue: args[0], Number: number, Revoke: revoke, Limits: protocol.Limits{Cash: uint64(cash), Face: uint64(face)}})
 		if err != nil {
 			return err
 		}
@@ -116,30 +109,45 @@ A revocation has no such guard: repeated, it also ends a mandate that has been g
 	})
 }
 
-// grant gives the mandate with this number. For 0 it gives the next one, and first names its number.
-func (c *caller) grant(ctx context.Context, venue string, limits protocol.Limits, number uint64) (protocol.Mandate, error) {
+// giveMandate gives a mandate or a revocation. One without a number gets the next, which is named first.
+func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
 	reading, cancel := c.limit(ctx)
 	defer cancel()
-	m, err := c.NextMandate(reading, venue, limits)
+	next, err := c.NextMandate(reading, m.Venue, m.Limits)
+	m.Member = c.member
+	firstTry := m.Number == 0
 	switch {
 	case err != nil:
 		return m, beforeWriting(err)
-	case number > m.Number:
+	case m.Number > next.Number:
 		// Whoever saw it could keep it until its turn, which may come after a revocation.
-		return m, exitError{error: fmt.Errorf("the next mandate has the number %d, so nothing was signed", m.Number), code: exitNo}
-	case number > 0:
-		m.Number = number
-		c.repeat = fmt.Sprint("repeat the command with --number ", number)
+		return m, exitError{error: fmt.Errorf("the next mandate has the number %d, so nothing was signed", next.Number), code: exitNo}
+	case !firstTry:
+		c.repeat = fmt.Sprint("repeat the command with --number ", m.Number)
 	default:
+		m.Number = next.Number
 		if err := c.assume("number", m.Number); err != nil {
 			return m, err
 		}
 	}
-	err = c.send(ctx, protocol.Council, func(ctx context.Context) error { return c.GiveMandate(ctx, &m) })
-	if errors.Is(err, client.ErrOvertaken) {
-		c.repeat = ""
+	err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
+		if !m.Revoke {
+			return c.GiveMandate(ctx, &m)
+		}
+		m, err = c.GiveRevocation(ctx, m, firstTry)
+		return err
+	})
+	if !errors.Is(err, client.ErrOvertaken) {
+		return m, err
 	}
-	return m, err
+	c.repeat = ""
+	c.overtaken = true
+	if _, numbered := c.order.Given["number"]; numbered {
+		return m, err
+	}
+	// The same line is a new order from now on, so the exit code must not ask for it again.
+	c.answered = true
+	return m, exitError{error: client.ErrOvertaken, code: exitNo}
 }
 
 // A mandateLine is a client.MandateStatus as it is printed.

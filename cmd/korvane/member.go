@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -39,6 +40,15 @@ type caller struct {
 	// sent says that something may have been saved, and repeat how the command can then be repeated safely.
 	sent   bool
 	repeat string
+	// answered says that the last call which was sent has had its answer, and provisional that some refusal can still end.
+	answered, provisional bool
+	// overtaken says that what was sent can take effect no more, though it may have.
+	overtaken bool
+	order     *order
+
+	// patience is the timer of patiently, while that runs. It ends nothing while the command is writing.
+	patience *time.Timer
+	writing  atomic.Bool
 }
 
 // bind gives the command the flags that all callers share, and has it run act.
@@ -221,6 +231,7 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 		return err
 	}
 	r := results[0]
+	c.provisional = r.Fate() == client.FateProvisional
 	err = c.print(struct {
 		ID      string          `json:"id"`
 		Applied bool            `json:"applied"`
@@ -229,7 +240,7 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 		Advice  string          `json:"advice,omitzero"`
 		// Provisional says that the refusal can end, and that this very request may then be carried out.
 		Provisional bool `json:"provisional,omitzero"`
-	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice(), Provisional: r.Provisional()}, func(w io.Writer) {
+	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice(), Provisional: c.provisional}, func(w io.Writer) {
 		if r.Applied() {
 			fmt.Fprintf(w, "%s (id %s)\n", done, id)
 		}
@@ -246,7 +257,7 @@ func refusalOf(id string, reason protocol.Reason) error {
 	refused := &client.RefusedError{Reason: reason}
 	switch {
 	case reason.Dated():
-		return fmt.Errorf("%w An amendment could still let this very row through, so repeat the command only with --id %q", refused, id)
+		return fmt.Errorf("%w An amendment could still let this very row through, so put it right only with --id %q, under which one result is final", refused, id)
 	case reason == protocol.KeyReplaced:
 		return fmt.Errorf("%w Repeat the command only with --id %q", refused, id)
 	}

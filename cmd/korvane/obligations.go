@@ -48,7 +48,7 @@ with other terms is a conflict, and the command then exits with 3.`,
 		if err != nil {
 			return err
 		}
-		var refusal error
+		var refusal, forgotten error
 		out := c.table(nil)
 		for i, first := range f.Repeats() {
 			line := c.lineOfTrade(&f.Rows[i], trades[i])
@@ -57,10 +57,12 @@ with other terms is a conflict, and the command then exits with 3.`,
 			}
 			if line.State == "" || line.State == client.Conflict {
 				refusal = &client.RefusedError{Reason: line.Reason}
+			} else if line.State == client.Forgotten {
+				forgotten = errForgotten
 			}
 			out.add(line, nil, line.text)
 		}
-		return cmp.Or(out.flush(), refusal)
+		return cmp.Or(out.flush(), forgotten, refusal)
 	})
 }
 

@@ -41,17 +41,36 @@ func showLongWork(out io.Writer, name string, count func() (done, total int64)) 
 }
 
 // patiently runs work of any length, and ends it only if it does not call moved within each --timeout.
+// The time for which a table waits for its own reader does not count.
 func (c *caller) patiently(ctx context.Context, work func(ctx context.Context, moved func()) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("nothing came for %v", c.timeout)) })
+	timer := time.AfterFunc(c.timeout, func() {
+		if !c.writing.Load() {
+			cancel(fmt.Errorf("nothing came for %v", c.timeout))
+		}
+	})
 	defer timer.Stop()
 	moved := func() { timer.Reset(c.timeout) }
+	c.patience = timer
 	err := work(client.WithProgress(ctx, moved), moved)
+	c.patience = nil
 	if e, ok := errors.AsType[*client.UnansweredError](err); ok && ctx.Err() != nil {
 		e.Cause = context.Cause(ctx)
 	}
 	return err
+}
+
+// An output is the command's standard output, whose reader may take as long as it likes.
+type output struct{ *caller }
+
+func (o output) Write(data []byte) (int, error) {
+	o.writing.Store(true)
+	defer o.writing.Store(false)
+	if o.patience != nil {
+		defer o.patience.Reset(o.timeout)
+	}
+	return o.cmd.OutOrStdout().Write(data)
 }
 
 // bindTable is bind for a command whose rows can also be had as CSV.
@@ -70,7 +89,7 @@ type table struct {
 }
 
 func (c *caller) table(columns []string) *table {
-	t := &table{out: bufio.NewWriter(c.cmd.OutOrStdout())}
+	t := &table{out: bufio.NewWriter(output{caller: c})}
 	if c.json {
 		t.json = json.NewEncoder(t.out)
 	} else if c.csv {

@@ -45,8 +45,13 @@ func (c *caller) compareTrade(row *tradefile.Row, saved savedTrade) (result comp
 		given |= protocol.TermMayHold
 	}
 	result.note((given & protocol.Mismatch(row.Terms, saved.Terms, row.Side.Tolerance)).String())
-	if result.differs == "" && row.Side.Reference != "" && saved.side.State != client.Matched {
+	switch {
+	case result.differs != "" || row.Side.Reference == "":
+	case saved.side.State != client.Matched:
 		result.note("reference")
+	default:
+		saved.side.HoldTold = false // A file that names trades has no such column.
+		result.note(compareSide(&row.Obligation, saved.side).differs)
 	}
 	return result
 }

@@ -21,7 +21,9 @@ type purpose struct {
 	asParty, asVenue bool
 	// byName says that what is sent has only the row's name. So the row must first be seen to be what is saved under that.
 	byName bool
-	// offline says that the command does without the authorities if they are out of reach.
+	// readsVersions says that what is sent also depends on what is saved at that moment.
+	readsVersions bool
+	// offline says that the command sends nothing, and does without the authorities if they are out of reach.
 	offline bool
 }
 
@@ -52,8 +54,10 @@ var (
 	toAskOfSides = purpose{kind: tradefile.Sides, instead: "ask 'korvane obligation', or name the column in --ignore-columns", asParty: true}
 
 	toRequestCancellation = purpose{kind: tradefile.SavedTrades, cancel: cancelsMarked, signs: everyRow, asParty: true, byName: true}
-	toModify              = purpose{kind: tradefile.SavedTrades, instead: "ask for it with 'korvane request-cancel'", signs: everyRow, asParty: true, byName: true}
-	toAskOfTrades         = purpose{kind: tradefile.SavedTrades, cancel: asksOfEither, asVenue: true}
+	toModify              = purpose{
+		kind: tradefile.SavedTrades, instead: "ask for it with 'korvane request-cancel'", signs: everyRow, asParty: true, byName: true, readsVersions: true,
+	}
+	toAskOfTrades = purpose{kind: tradefile.SavedTrades, cancel: asksOfEither, asVenue: true}
 )
 
 func everyRow(*tradefile.Row) bool { return true }

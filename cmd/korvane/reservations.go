@@ -33,6 +33,9 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 	cmd.Flags().BoolVar(&guarantee, "guarantee", false, "make it a guarantee, and not margin")
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if err := c.recall(nil); err != nil {
+			return err
+		}
 		q.Action = protocol.Margin
 		q.Member = c.member
 		if guarantee {
@@ -50,7 +53,13 @@ func (c *caller) request(ctx context.Context, q protocol.Request, id *requestID,
 	if err := c.SignRequest(&q); err != nil {
 		return err
 	}
-	return c.place(ctx, protocol.Council, q.ID, done, func(ctx context.Context) ([]client.Result, error) { return c.Reserve(ctx, q) })
+	return c.place(ctx, protocol.Council, q.ID, done, func(ctx context.Context) ([]client.Result, error) {
+		results, err := c.Reserve(ctx, q)
+		if err != nil || !results[0].Applied() {
+			return results, err
+		}
+		return results, c.AwaitRequest(ctx, q) // The next command's reads must show it.
+	})
 }
 
 func (c *caller) findReservation(ctx context.Context, holder, id string) (client.Reservation, error) {
@@ -90,6 +99,9 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 	cmd.Flags().StringVar(&holder, "holder", "", "the member who made the reservation")
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		if err := c.recall(args); err != nil {
+			return err
+		}
 		r, err := c.findReservation(ctx, holder, args[0])
 		if err != nil {
 			return beforeWriting(err)
@@ -164,8 +176,7 @@ func reservationsCommand() *cobra.Command {
 		Use:   "reservations",
 		Short: "List the open reservations that you made, or that are in your favour",
 		Long: `Reservations prints one line for each that a ledger holds. Three authorities agree
-on every page, which may lag like any read. One that is made or ended just before
-the list is read, or meanwhile, may be missing.`,
+on every page. One that is made or ended while the list is read may be missing.`,
 		Example: "  korvane reservations --member M0002 --holder M0001",
 		Args:    cobra.NoArgs,
 	}

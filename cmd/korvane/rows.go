@@ -114,13 +114,22 @@ func (r *rowFlags) parse(c *caller, args []string, p purpose) (f *tradefile.File
 		}
 	}
 	if !r.given(c.cmd) {
-		return r.readFile(c, args, p.kind)
+		f, err = r.readFile(c, args, p.kind)
+		if err == nil && p.readsVersions {
+			err = c.recall(identitiesOf(obligationsOf(f.Rows)))
+		}
+		return f, err
 	}
 	if len(args) > 0 {
 		return nil, usageErrorf("give either a file or --%s", r.key)
 	}
 	if err := refuseFlags(c.cmd, "without a file", fileFlagNames...); err != nil {
 		return nil, err
+	}
+	if p.signs != nil && !p.offline {
+		if err := c.recall(nil); err != nil {
+			return nil, err
+		}
 	}
 	if p.signs != nil && !c.cmd.Flags().Changed("trade-date") {
 		if err := c.assume("trade-date", r.TradeDate); err != nil {

@@ -23,6 +23,9 @@ func (c *caller) repeatBy(how, afterwards string) error {
 
 // assume is repeatBy for a flag that was not given, and whose value the command has made up. There may be several.
 func (c *caller) assume(flag string, value any) error {
+	if c.order != nil {
+		c.order.MadeUp[flag] = fmt.Sprint(value)
+	}
 	given := fmt.Sprintf("--%s %v", flag, value)
 	return c.repeatBy("add "+given, cmp.Or(c.repeat, "repeat the command with")+" "+given)
 }
@@ -32,9 +35,13 @@ func (c *caller) assume(flag string, value any) error {
 func (c *caller) send(ctx context.Context, group protocol.Group, call func(context.Context) error) error {
 	// A closed pipe must be an error like any other, and not the end of the process.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if err := c.order.save(); err != nil {
+		return err
+	}
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
 	err := call(ctx)
+	c.answered = err == nil
 	if c.sent {
 		return client.AfterSending(group, err)
 	}
@@ -48,10 +55,22 @@ func (c *caller) send(ctx context.Context, group protocol.Group, call func(conte
 func (c *caller) conclude(err error) error {
 	err = withExitCode(err)
 	chosen, _ := errors.AsType[exitError](err)
-	if err == nil || !c.sent || chosen.code == exitNo || chosen.code == exitForgotten {
+	told := err == nil || chosen.code == exitNo || chosen.code == exitForgotten
+	c.answered = c.answered || chosen.code == exitForgotten // No repeat could learn more.
+	if c.order != nil && c.order.recalled && !c.overtaken {
+		c.repeat = fmt.Sprintf("%s, or delete %s to give that order up", cmp.Or(c.repeat, "repeat the command"), c.order.note)
+	}
+	if stuck := c.order.end(!c.sent || told && c.answered && !c.provisional || c.overtaken); stuck != nil {
+		c.warn("the same command will be taken for a repeat of this one until its note is deleted: %v", stuck)
+	}
+	// A repeat that is refused before it has sent anything has not learnt what became of the first run.
+	isRepeat := c.order != nil && c.order.recalled
+	if err == nil || !c.sent || told && (c.answered || !isRepeat) {
 		return err
 	}
-	if chosen.code != exitMaybeSaved {
+	if chosen.code != exitMaybeSaved && isRepeat {
+		err = fmt.Errorf("%w; what the earlier run sent may have been saved all the same", err)
+	} else if chosen.code != exitMaybeSaved {
 		err = fmt.Errorf("%w; what was sent may have been saved all the same", err)
 	}
 	if c.repeat != "" {

@@ -298,7 +298,7 @@ which 'korvane obligation' finds the trade.`,
 		if err != nil {
 			return err
 		}
-		var refusal error
+		var refusal, forgotten error
 		out := c.table(nil)
 		for rows := range slices.Chunk(f.Rows, rowsPerStep) {
 			statuses, err := c.sides(ctx, rows)
@@ -309,11 +309,13 @@ which 'korvane obligation' finds the trade.`,
 				line := lineOfOwnSide(&rows[i].Obligation, status)
 				if line.State == "" {
 					refusal = &client.RefusedError{Reason: line.Reason}
+				} else if line.State == client.Forgotten {
+					forgotten = errForgotten
 				}
 				out.add(line, nil, line.text)
 			}
 		}
-		return cmp.Or(out.flush(), refusal)
+		return cmp.Or(out.flush(), forgotten, refusal)
 	})
 }
 

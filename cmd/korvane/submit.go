@@ -273,6 +273,8 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 			a.SameAs = 0 // It is a conflict, or no trade at all.
 		}
 		out.add(a, a.fields, a.text)
+		// Waiting ends none of these three, and the same command must not be tied to its date for good.
+		c.provisional = c.provisional || a.Provisional && a.Reason != protocol.StaleTradeDate && a.Reason != protocol.TooLate && a.Reason != protocol.NotSaved
 		if a.Answer == "refused" || a.Answer == "too late" || a.Answer == "partly cancelled" || a.Answer == "barred" && a.Line > 0 {
 			failed++
 		} else if a.Answer == "forgotten" {

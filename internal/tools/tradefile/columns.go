@@ -46,6 +46,9 @@ var names = [columns]string{
 	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "hold", "parts", "trade_quantity", "trade_cash",
 }
 
+// ColumnNames lists every column that some file may have.
+func ColumnNames() []string { return slices.Clone(names[:]) }
+
 // columnNamed has the folded names, and those others that can mean nothing else. Amount, nominal and price are not among
 // them, since they may be in other units.
 var columnNamed = func() map[string]Column {

@@ -54,6 +54,9 @@ func (f *File) parseCSV(text []byte) error {
 		if row.Fault == nil {
 			f.parseCells(&row, r.cells)
 		}
+		if row.Fault != nil && isHeader(r.cells) {
+			return fmt.Errorf("%s, line %d: this is a second header, under which the columns may mean other things: give each table as a file of its own", f.Name, r.line)
+		}
 		if row.Fault != nil {
 			row.aliases = f.aliasesOfCells(r.cells, len(table.Header))
 			row.MayBeMarked = f.fields[Cancel] > 0 && !row.Denies(Cancel)
@@ -71,6 +74,17 @@ func (f *File) parseCSV(text []byte) error {
 type record struct {
 	line  int
 	cells []string
+}
+
+// isHeader reports whether a row has more names of columns than ids and notes could account for.
+func isHeader(cells []string) bool {
+	count := 0
+	for _, cell := range cells {
+		if _, known := columnNamed[textfile.Fold(cell)]; known {
+			count++
+		}
+	}
+	return count > 3
 }
 
 // termInTitle finds a settlement period, or what may be the code of a currency.

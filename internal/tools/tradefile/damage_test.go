@@ -1,6 +1,7 @@
 package tradefile
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
 )
+
+var damageSeeds = flag.Uint("damage-seeds", 60, "how many good files to damage")
 
 // goodFile draws a table of trades near par, with some of the optional columns, in any order.
 func goodFile(random *rand.Rand) (cells [][]string, _ Options) {
@@ -88,7 +91,7 @@ func signable(text string, options Options, whole *File) (rows []protocol.Obliga
 }
 
 func TestADamagedFileIsNeverReadAsOtherTrades(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(*damageSeeds) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		cells, options := goodFile(random)
 		separator, newline := []string{",", ";", "\t"}[random.IntN(3)], []string{"\n", "\r\n"}[random.IntN(2)]

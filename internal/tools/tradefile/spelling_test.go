@@ -39,6 +39,7 @@ func TestASettlementDateIsHonouredHoweverItIsSpelt(t *testing.T) {
 }
 
 func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
+	const twoTables = header + "20270104,A,a,b,X,1,1\ntrade_date,trade_id,seller,buyer,isin,quantity,cash\n20270104,B,b,a,X,1,1\n"
 	for text, want := range map[string]string{
 		withColumn("Due", "20270128"):               `cannot honour column 8 ("Due")`,
 		withColumn("hold", "true"):                  `cannot honour column 8 ("hold")`,
@@ -53,6 +54,10 @@ func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
 		header + "20270104,T,a,b,X,1,1.23457E+11":   "may have been rounded",
 		"Value date: 2027-01-28\n" + header:         "is above the header",
 		`{"cash": "1", "Cash": "2"}`:                "duplicate field",
+		`{"cash": "9950.00"}`:                       "has a point",
+		`{"cash": 9950.00}`:                         "has a point",
+		`{"quantity": "1.000"}`:                     "has a point",
+		twoTables:                                   "a second header",
 		`{"desk": "rates"}`:                         `unknown field "desk"`,
 		`{"currency": "USD"}`:                       "settles only EUR",
 	} {

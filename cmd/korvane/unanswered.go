@@ -1,0 +1,217 @@
+package main
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+// A command that makes up a value notes it on disk before it sends anything, and removes the note once it has printed
+// a final result. Meanwhile the same command finds the note, and is the same order. Each note is a folder that its
+// command keeps locked, so commands that run at the same time never share one.
+
+var (
+	// madeUpFlags are those whose values a command may make up.
+	madeUpFlags = []string{"id", "trade-date", "number", "replaces"}
+	// incidentalFlags may differ between an order and its repeat.
+	incidentalFlags = append([]string{"genesis", "key", "timeout", "json", "csv"}, fileFlagNames...)
+)
+
+const (
+	notesFolder = "unanswered"
+	noteFile    = "order.json"
+)
+
+// An order is what one command asks for, with the values that make a repeat of it the same request.
+type order struct {
+	Command string    `json:"command"`
+	Since   time.Time `json:"since"`
+	// Given and MadeUp have the values of madeUpFlags.
+	Given  map[string]string `json:"given,omitempty"`
+	MadeUp map[string]string `json:"made_up"`
+
+	// line is a hash of all else that the command says. It begins the names of its notes.
+	line string
+	// places are the folders in which notes are looked for. A new one goes in the first that takes it.
+	places []string
+	// note is the folder of its note, once it has one, and recalled says that an earlier run wrote that.
+	note     string
+	lock     io.Closer
+	recalled bool
+}
+
+// placesOfNotes names a folder beside the genesis, which may be read-only, and one in the user's own state.
+func placesOfNotes(genesis string) []string {
+	places := []string{filepath.Join(filepath.Dir(genesis), notesFolder)}
+	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
+		places = append(places, filepath.Join(state, "korvane", notesFolder))
+	}
+	if home, err := os.UserHomeDir(); err == nil {
+		places = append(places, filepath.Join(home, ".local", "state", "korvane", notesFolder))
+	}
+	return places
+}
+
+// recall must come before any value is made up. If the same order is unanswered, it gives the command
+// that order's values as flags. The subject is what the order says apart from its flags.
+func (c *caller) recall(subject any) error {
+	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, places: placesOfNotes(c.genesis)}
+	c.cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		switch value := flag.Value.String(); {
+		case !flag.Changed || slices.Contains(incidentalFlags, flag.Name):
+		case slices.Contains(madeUpFlags, flag.Name):
+			o.Given[flag.Name] = value
+		case value != flag.DefValue:
+			o.Command += fmt.Sprintf(" --%s=%q", flag.Name, value)
+		}
+	})
+	hash := sha256.New()
+	if err := json.NewEncoder(hash).Encode([]any{c.network.ID, o.Command, subject}); err != nil {
+		return err
+	}
+	o.line = fmt.Sprintf("%.16x-", hash.Sum(nil))
+	c.order = o
+	if err := o.claimNote(); err != nil {
+		return fmt.Errorf("an earlier run of this command may be unanswered, and its note cannot be read: %w", err)
+	}
+	if !o.recalled {
+		return nil
+	}
+	c.sent = true
+	flags := ""
+	for _, name := range slices.Sorted(maps.Keys(o.MadeUp)) {
+		flags += fmt.Sprintf(" --%s %s", name, o.MadeUp[name])
+		if err := c.cmd.Flags().Set(name, o.MadeUp[name]); err != nil {
+			return fmt.Errorf("%s: %w", o.note, err)
+		}
+	}
+	c.warn("this command has had no final result since %s, so this is that order again, with%s, and no second one", o.Since.Format(time.RFC3339), flags)
+	return nil
+}
+
+// claimNote takes over the oldest note of this order that no running command has, if there is one.
+func (o *order) claimNote() error {
+	for _, place := range o.places {
+		notes, err := os.ReadDir(place)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+			return err
+		}
+		for _, note := range notes {
+			if o.recalled || !strings.HasPrefix(note.Name(), o.line) {
+				continue
+			}
+			err := o.claim(filepath.Join(place, note.Name()))
+			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrLocked) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// claim reads before it locks, lest another command pass over its own note while this one only looks at it.
+func (o *order) claim(note string) error {
+	path := filepath.Join(note, noteFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var earlier order
+	if err := json.Unmarshal(text, &earlier); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if !o.repeats(&earlier) {
+		return nil
+	}
+	lock, err := disk.Lock(note)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(path); err != nil { // It has just had its result.
+		return errors.Join(err, lock.Close())
+	}
+	o.Since = earlier.Since
+	maps.Copy(o.MadeUp, earlier.MadeUp)
+	o.note = note
+	o.lock = lock
+	o.recalled = true
+	return nil
+}
+
+// repeats reports whether an order gives the flags of an earlier one, and at most adds what that one made up.
+func (o *order) repeats(earlier *order) bool {
+	own := maps.Clone(o.Given)
+	maps.DeleteFunc(own, func(name, value string) bool { return earlier.MadeUp[name] == value })
+	return maps.Equal(own, earlier.Given)
+}
+
+// save writes the order's note, if it needs one and has none.
+func (o *order) save() error {
+	if o == nil || o.note != "" || len(o.MadeUp) == 0 {
+		return nil
+	}
+	o.Since = time.Now().UTC()
+	var failures []error
+	for _, place := range o.places {
+		err := o.saveIn(place)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err, o.end(true))
+	}
+	return fmt.Errorf("nothing was sent, since what a safe repeat needs could not be saved: give --%s yourself, or let this be written:\n%w",
+		strings.Join(slices.Sorted(maps.Keys(o.MadeUp)), " and --"), errors.Join(failures...))
+}
+
+// saveIn gives the note its name only once it is whole and locked.
+func (o *order) saveIn(place string) error {
+	text, _ := json.Marshal(o) // Texts and a time cannot fail.
+	if err := disk.MkdirAll(place); err != nil {
+		return err
+	}
+	draft, err := os.MkdirTemp(place, "draft-")
+	if err != nil {
+		return err
+	}
+	o.lock, err = disk.Lock(draft)
+	if err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	o.note = draft
+	if err := disk.WriteFile(filepath.Join(draft, noteFile), text); err != nil {
+		return err
+	}
+	named := filepath.Join(place, fmt.Sprint(o.line, o.Since.UnixNano(), "-", rand.Text()))
+	if err := os.Rename(draft, named); err != nil {
+		return err
+	}
+	o.note = named
+	return disk.SyncDir(place)
+}
+
+// end lets go of the order's note, and removes it if the order is over.
+func (o *order) end(over bool) (err error) {
+	if o == nil || o.note == "" {
+		return nil
+	}
+	if over {
+		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
+	}
+	o.note = ""
+	return errors.Join(err, o.lock.Close())
+}

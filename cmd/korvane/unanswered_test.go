@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
+func sendUnanswered(dir string) (*caller, string, error) {
+	c := &caller{cmd: &cobra.Command{Use: "transfer"}, genesis: filepath.Join(dir, "genesis.json"), network: new(protocol.Network), timeout: time.Minute}
+	c.cmd.SetErr(io.Discard)
+	var id requestID
+	id.flag(c.cmd)
+	if err := c.recall(nil); err != nil {
+		return c, "", err
+	}
+	chosen, _ := id.choose(c)
+	sent := ""
+	err := c.send(context.Background(), protocol.ReserveLedger, func(context.Context) error {
+		sent = chosen
+		return &client.UnansweredError{MaybeSaved: true, Cause: context.DeadlineExceeded}
+	})
+	return c, sent, err
+}
+
+func TestCommandsThatRunAtTheSameTimeShareNoID(t *testing.T) {
+	dir := t.TempDir()
+	first, firstID, err := sendUnanswered(dir)
+	second, secondID, _ := sendUnanswered(dir)
+	if firstID == "" || firstID == secondID {
+		t.Fatalf("two commands have sent %q and %q: %v", firstID, secondID, err)
+	}
+	_ = first.conclude(err)
+	_ = second.conclude(err)
+	ids := map[string]bool{}
+	for range 3 {
+		c, id, _ := sendUnanswered(dir)
+		t.Cleanup(func() { _ = c.conclude(err) })
+		ids[id] = true
+	}
+	if len(ids) != 3 || !ids[firstID] || !ids[secondID] {
+		t.Errorf("%s and %s are unanswered, and three commands send %v", firstID, secondID, ids)
+	}
+}
+
+func TestNothingIsSentBeforeItsIDIsOnDisk(t *testing.T) {
+	dir := t.TempDir()
+	blocked := filepath.Join(dir, notesFolder)
+	if err := os.WriteFile(blocked, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("XDG_STATE_HOME", "")
+	t.Setenv("HOME", blocked)
+	if _, id, err := sendUnanswered(dir); id != "" || err == nil {
+		t.Errorf("with nowhere to note it, %q is sent: %v", id, err)
+	}
+	t.Setenv("HOME", t.TempDir())
+	c, id, err := sendUnanswered(dir)
+	note := filepath.Join(c.order.note, noteFile)
+	_ = c.conclude(err)
+	c, again, err := sendUnanswered(dir)
+	if _ = c.conclude(err); id == "" || again != id {
+		t.Errorf("with a note in the user's home, %q is repeated as %q", id, again)
+	}
+	if err := os.Truncate(note, 10); err != nil {
+		t.Fatal(err)
+	}
+	if _, id, err := sendUnanswered(dir); id != "" || err == nil {
+		t.Errorf("beside a damaged note, %q is sent: %v", id, err)
+	}
+}
+
+type slowReader struct{}
+
+func (slowReader) Write(data []byte) (int, error) {
+	time.Sleep(time.Hour)
+	return len(data), nil
+}
+
+func TestOnlyTheNodesSilenceEndsAList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := caller{cmd: &cobra.Command{}, timeout: time.Minute, json: true}
+		c.cmd.SetOut(slowReader{})
+		out := c.table(nil)
+		_ = c.patiently(t.Context(), func(ctx context.Context, _ func()) error {
+			out.add("a row", nil, nil)
+			if err := errors.Join(out.flush(), context.Cause(ctx)); err != nil {
+				t.Errorf("a slow reader has ended the list: %v", err)
+			}
+			time.Sleep(2 * time.Minute)
+			if ctx.Err() == nil {
+				t.Error("silent nodes have not")
+			}
+			return nil
+		})
+	})
+}
