@@ -207,9 +207,9 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 		{line: "withdraw" + buyer, prepare: sentBy("match" + buyer), probe: "side" + buyer, sign: ": withdrawn", same: "cancel part" + signatures},
 		{line: "obligation" + buyer, prepare: matched, sign: "shaped", same: "cancel false part" + signatures},
 		{line: "request-cancel" + buyer, prepare: matched, probe: "obligation" + buyer, sign: "has asked to cancel", same: "cancel part" + signatures},
-		{line: "hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"version":1`, same: "false part" + signatures},
-		{line: "release-hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"version":1`, same: "false part" + signatures},
-		{line: "urgent" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"version":1`, same: "false part" + signatures},
+		{line: "hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
+		{line: "release-hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
+		{line: "urgent" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
 	}
 	for _, cmd := range rootCommand().Commands() {
 		tested := slices.ContainsFunc(uses, func(u use) bool { return strings.HasPrefix(u.line, cmd.Name()+" ") })
@@ -225,6 +225,9 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 			for name, change := range changes {
 				row := u.prepare(d, tradeOf(fmt.Sprint(i, name), now).with(sheet{"shape": "2", "may_hold": "true"}))
 				changed := row.with(change)
+				if name == "trade_id" {
+					changed[name] += row[name]
+				}
 				if name == "part" && row["reference"] != "" { // A list of outcomes has a reference of its own.
 					changed["our_ref"] = row["reference"]
 				}
