@@ -487,7 +487,8 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 // taken, and asks the other group for the first shares that are missing.
 func (in *Inbox) repair(ctx context.Context) error {
 	var asking idle.Routine
-	for idle.Beat(ctx, RetryInterval) == nil {
+	var pulse idle.Pulse
+	for pulse.Beat(ctx, RetryInterval) == nil {
 		if !in.Ready() {
 			continue
 		}

@@ -218,6 +218,7 @@ func (h *Health) standing() standing {
 // measureLag tells the peers how far this node is, and notes how far they and its own log are. It tells the log as well.
 func (h *Health) measureLag(ctx context.Context) error {
 	var telling idle.Routine
+	var pulse idle.Pulse
 	for ctx.Err() == nil {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
@@ -229,7 +230,7 @@ func (h *Health) measureLag(ctx context.Context) error {
 				h.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
 			}
 		}
-		idle.Beat(ctx, RetryInterval)
+		pulse.Beat(ctx, RetryInterval)
 	}
 	return nil
 }

@@ -330,7 +330,8 @@ func (r *Registrar) askAround(ctx context.Context) error {
 	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
 	const rounds = 3
 	var asking idle.Routine
-	for turn := 0; idle.Beat(ctx, RetryInterval) == nil; {
+	var pulse idle.Pulse
+	for turn := 0; pulse.Beat(ctx, RetryInterval) == nil; {
 		if !asking.Due(r.Resting()) {
 			continue
 		}

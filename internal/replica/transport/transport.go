@@ -353,7 +353,8 @@ func (m *Transport) Rest(resting bool) { m.resting.Store(resting) }
 // keepTime is the one timer of a healthy transport, so an idle node seldom wakes.
 func (m *Transport) keepTime() {
 	var testing idle.Routine
-	for idle.Beat(m.ctx, tick) == nil {
+	var pulse idle.Pulse
+	for pulse.Beat(m.ctx, tick) == nil {
 		due := testing.Due(m.resting.Load())
 		for _, p := range m.table() {
 			p.tick(due)
