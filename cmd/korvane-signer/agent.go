@@ -5,8 +5,10 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -14,6 +16,8 @@ import (
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
+
+	"korvane.example/korvane/internal/base/serving"
 )
 
 // listen makes a socket that only this user can reach. It replaces one that a killed signer has left.
@@ -34,11 +38,19 @@ func listen(socket string) (net.Listener, error) {
 	return net.Listen("unix", socket)
 }
 
+const (
+	// maxConnections is far more than the signatures that callers ask for at once. Past it, the oldest connection is closed.
+	maxConnections = 512
+	// maxRequest has room for a key and a digest.
+	maxRequest = 4 << 10
+)
+
 // serve answers until the context ends.
 func serve(ctx context.Context, listener net.Listener, key ssh.Signer) error {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })() // Accept then fails.
+	port := serving.NewPort(listener, serving.Limits{Strangers: serving.Room{Connections: maxConnections}})
 	for {
-		connection, err := listener.Accept()
+		connection, err := port.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
@@ -46,9 +58,31 @@ func serve(ctx context.Context, listener net.Listener, key ssh.Signer) error {
 		}
 		go func() {
 			defer connection.Close()
-			_ = agent.ServeAgent(oneKey{key: key}, connection) // It logs each failure, and ends when the caller leaves.
+			_ = agent.ServeAgent(oneKey{key: key}, &shortRequests{Conn: connection}) // It logs each failure, and ends when the caller leaves.
 		}()
 	}
+}
+
+// shortRequests fails a request that is too long, before the agent has made room for it.
+type shortRequests struct {
+	net.Conn
+	request bytes.Buffer
+}
+
+func (s *shortRequests) Read(b []byte) (int, error) {
+	if s.request.Len() == 0 {
+		var length uint32
+		if err := binary.Read(io.TeeReader(s.Conn, &s.request), binary.BigEndian, &length); err != nil {
+			return 0, err
+		}
+		if length > maxRequest {
+			return 0, fmt.Errorf("a request of %d bytes is too long", length)
+		}
+		if _, err := io.CopyN(&s.request, s.Conn, int64(length)); err != nil {
+			return 0, err
+		}
+	}
+	return s.request.Read(b)
 }
 
 // A oneKey is an [agent.Agent] whose key nobody can change.

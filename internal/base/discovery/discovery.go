@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
 	"golang.org/x/time/rate"
+
+	"korvane.example/korvane/internal/base/serving"
 )
 
 const (
@@ -60,6 +62,7 @@ func ration(pace *rate.Limiter) connect.ServerInterceptor {
 	return func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 			if spec.StreamType == connect.StreamTypeBidi {
+				serving.CallOf(ctx).Duplex()
 				stream = &rationed{ServerStream: stream, turn: func() error { return pace.Wait(ctx) }}
 			}
 			return next(ctx, spec, stream)

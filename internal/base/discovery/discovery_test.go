@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	pb "google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
+
+	"korvane.example/korvane/internal/base/serving"
 )
 
 // serve returns a stock gRPC client of a server that is ready while the flag is set.
@@ -26,7 +29,9 @@ func serve(t *testing.T, ready *atomic.Bool) *grpc.ClientConn {
 		}
 		return nil
 	})
-	server := httptest.NewUnstartedServer(mux)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = serving.NewServer(mux, slog.Default())
+	server.Listener = serving.NewPort(server.Listener, serving.Limits{Strangers: serving.Room{Connections: 8, Bytes: 32 << 20}})
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()

@@ -103,3 +103,6 @@ func (c *Pool) Weight() int {
 	defer c.mu.Unlock()
 	return c.weight
 }
+
+// Limit returns what they may weigh.
+func (c *Pool) Limit() int { return c.limit }

@@ -71,9 +71,13 @@ func (t *Turnstile) leave(address string, l *line) {
 	}
 }
 
-// Address names the party at the other end of a TCP connection. One party usually has a whole /64 of IPv6.
+// Address names the party at the other end of a connection. One party usually has a whole /64 of IPv6.
 func Address(c net.Conn) string {
-	address := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	remote, isTCP := c.RemoteAddr().(*net.TCPAddr)
+	if !isTCP {
+		return "local"
+	}
+	address := remote.AddrPort().Addr().Unmap()
 	prefix, _ := address.Prefix(min(address.BitLen(), 64))
 	return prefix.String()
 }

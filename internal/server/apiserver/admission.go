@@ -21,7 +21,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/discovery"
-	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,13 +31,15 @@ const (
 	// envelopeSize is what gRPC and Connect's streams put before a message.
 	envelopeSize = 5
 
-	// These bound the bytes of the requests in progress: of all members, of one, and of callers who have
-	// not shown an auth token. A call counts for callBytes more, for its headers, buffers and goroutine.
-	allMembersBytes      = 256 << 20
-	oneMemberBytes       = 20 << 20
-	unauthenticatedBytes = 32 << 20
-	callBytes            = 16 << 10
+	// oneMemberBytes bounds the requests in progress of one member.
+	oneMemberBytes = 20 << 20
 )
+
+// portLimits are for callers who have not shown a good auth token, and for all who have.
+var portLimits = serving.Limits{
+	Strangers: serving.Room{Connections: 2048, Bytes: 32 << 20},
+	Known:     serving.Room{Connections: 8192, Bytes: 256 << 20},
+}
 
 // An admissionFilter decides, from the start of a request, whose memory it is to take up.
 //
@@ -47,20 +49,18 @@ const (
 // by newer ones. When members' calls together take too much, the member that has the most loses its oldest,
 // so a league that fills the memory keeps out nobody who has less.
 type admissionFilter struct {
-	next            http.Handler
-	check           func(*pb.Pass) protocol.Reason
-	refusals        *connecthttp.ErrorWriter
-	shares          memberBytes
-	members         *eviction.Pool
-	unauthenticated *eviction.Pool
-	unsent          *unsent
-	scheduler       *Scheduler
+	next      http.Handler
+	check     func(*pb.Pass) protocol.Reason
+	refusals  *connecthttp.ErrorWriter
+	shares    memberBytes
+	unsent    *unsent
+	scheduler *Scheduler
 }
 
 func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, s *Scheduler) *admissionFilter {
 	return &admissionFilter{
 		next: next, check: check, refusals: connecthttp.NewErrorWriter(), scheduler: s, unsent: newUnsent(),
-		shares: memberBytes{held: map[string]int{}}, members: eviction.NewPool(allMembersBytes), unauthenticated: eviction.NewPool(unauthenticatedBytes),
+		shares: memberBytes{held: map[string]int{}},
 	}
 }
 
@@ -84,9 +84,9 @@ func (m *memberBytes) add(member string, bytes int) bool {
 // A visit is one call, from its first byte until its response is sent.
 type visit struct {
 	admissionFilter *admissionFilter
-	connection      *connection
-	place           eviction.Place // among the unauthenticated clients
-	asMember        eviction.Place
+	connection      *secureConnection
+	call            *serving.Call
+	evict           func()
 	size            int
 	known           bool
 	member          string
@@ -109,20 +109,11 @@ type (
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
 func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	control := http.NewResponseController(w)
-	v := &visit{admissionFilter: d, procedure: r.URL.Path, connection: r.Context().Value(connectionKey{}).(*connection)}
-	v.place.Evict = func() {
-		past := time.Unix(1, 0)
-		// These fail only if the connection has gone.
-		_ = control.SetReadDeadline(past)
-		_ = control.SetWriteDeadline(past)
-	}
-	d.unauthenticated.Join(&v.place, v.connection.address, callBytes)
+	call := serving.CallOf(r.Context())
+	v := &visit{admissionFilter: d, procedure: r.URL.Path, connection: r.Context().Value(connectionKey{}).(*secureConnection), call: call, evict: call.Evict}
 	defer func() {
-		d.unauthenticated.Leave(&v.place)
 		if v.known {
-			d.members.Leave(&v.asMember)
-			d.shares.add(v.member, -callBytes-v.size)
+			d.shares.add(v.member, -serving.CallBytes-v.size)
 		}
 		v.responseSent()
 	}()
@@ -139,12 +130,6 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = d.refusals.Write(w, r, refusal) // it fails only if the caller has gone
 	}
-	// A caller that does not read must go on paying for its call. To wait here costs a
-	// frame, which is spared where the number of connections is bound enough.
-	// gRPC waits anyway, and HTTP/1 has only one call to a connection.
-	if r.ProtoMajor > 1 && !(v.known && v.connection.usual) && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
-		_ = control.Flush()
-	}
 }
 
 // serve runs a call's handler, and sends its response.
@@ -156,8 +141,8 @@ func (v *visit) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	response := &heldResponse{ResponseWriter: w, visit: v}
 	d.next.ServeHTTP(response, r)
-	if v.known && v.size > callBytes {
-		d.members.Join(&v.asMember, v.member, callBytes) // The request is freed, and must not have the response evicted.
+	if v.known && v.size > serving.CallBytes {
+		v.call.Weigh(0) // The request is freed, and must not have the response evicted.
 	}
 	response.send(d.unsent)
 }
@@ -188,7 +173,7 @@ func (v *visit) waitOut(ctx context.Context, y *yielding, since time.Time) {
 func (v *visit) begin(r *http.Request) (io.Reader, error) {
 	if discovery.Serves(r.URL.Path) { // It has no auth token, and its head may not come until it is answered.
 		v.size = discovery.MaxBodyBytes
-		v.admissionFilter.unauthenticated.Join(&v.place, v.connection.address, callBytes+v.size)
+		v.call.Weigh(v.size)
 		return r.Body, nil
 	}
 	head := make([]byte, headSize)
@@ -214,7 +199,7 @@ func (v *visit) begin(r *http.Request) (io.Reader, error) {
 	}
 
 	if m := leadingAuthToken(message, strings.Contains(kind, "json")); m == nil {
-		v.admissionFilter.unauthenticated.Join(&v.place, v.connection.address, callBytes+v.size)
+		v.call.Weigh(v.size)
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
 		return nil, api.Error(reason)
 	} else {
@@ -256,13 +241,13 @@ func (v *visit) identify(member string) bool {
 	if v.known {
 		return true
 	}
-	v.connection.belongsTo(member)
-	v.known = v.admissionFilter.shares.add(member, callBytes+v.size)
+	v.connection.earn()
+	v.call.Conn.BelongsTo(member)
+	v.known = v.admissionFilter.shares.add(member, serving.CallBytes+v.size)
 	if v.known {
 		v.member = member
-		v.admissionFilter.unauthenticated.Leave(&v.place)
-		v.asMember.Evict = v.place.Evict
-		v.admissionFilter.members.Join(&v.asMember, member, callBytes+v.size)
+		v.call.BelongsTo(member)
+		v.call.Weigh(v.size)
 	} else {
 		v.admissionFilter.scheduler.rightOfWay.floods.exceeded(member, v.procedure)
 	}

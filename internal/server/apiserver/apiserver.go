@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"path"
@@ -23,14 +22,13 @@ import (
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/discovery"
 	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
 const (
-	// readTimeout is how long a request may take to arrive.
-	readTimeout = 30 * time.Second
 	// RowsPerView is how many rows a call looks up before it lets the state machine take a block.
 	RowsPerView = 64
 	// ResubmitInterval is how long a call waits to see its entry ordered before it submits it again.
@@ -81,17 +79,13 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 		if err != nil {
 			return err
 		}
-		server := &http.Server{
-			Handler:           newAdmissionFilter(withVersions(n.Net, withSlowness(n, mux)), anyAuthToken(n), s),
-			Protocols:         bothProtocols(),
-			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
-			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
-			BaseContext: func(net.Listener) context.Context { return ctx },
-			ConnContext: withConnection,
-			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
-		}
+		server := serving.NewServer(newAdmissionFilter(withVersions(n.Net, withSlowness(n, mux)), anyAuthToken(n), s), n.Log)
+		server.Protocols = bothProtocols()
+		server.HTTP2.MaxReceiveBufferPerConnection = 4<<20 - 1
+		server.BaseContext = func(net.Listener) context.Context { return ctx }
+		server.ConnContext = withConnection
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.Serve(newSecureListener(port, tlspin.Server(n.Config.Keys.Link, n.Config.PublicAddress()))); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(n.Config.Keys.Link, n.Config.PublicAddress()))); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -99,7 +93,7 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 }
 
 func withConnection(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, c.(*secureConnection).below)
+	return context.WithValue(serving.WithConn(ctx, c), connectionKey{}, c)
 }
 
 // bothProtocols says "unencrypted" because TLS lies below what net/http is given.

@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
 )
 
@@ -45,12 +46,9 @@ func codecs(cores *Cores) []connect.Codec {
 
 // UnmarshalRead implements connect.Codec.
 func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) (err error) {
-	data, buffered := src.(*bytes.Buffer)
-	if !buffered {
-		data = new(bytes.Buffer)
-		if _, err := data.ReadFrom(src); err != nil {
-			return err
-		}
+	data, err := serving.Whole(src)
+	if err != nil {
+		return err
 	}
 	decode := func() {
 		if err = errTooManyParts; c.parts(data.Bytes(), message) <= maxParts {
@@ -86,10 +84,10 @@ func binaryParts(data []byte, message any) (parts int) {
 		return maxParts + 1
 	}
 	_, nested := message.(*pb.PlaceOrdersRequest)
-	eachField(data, func(number protowire.Number, value []byte) bool {
+	serving.EachField(data, func(number protowire.Number, value []byte) bool {
 		parts++
 		if nested && number == transactions {
-			eachField(value, func(number protowire.Number, _ []byte) bool {
+			serving.EachField(value, func(number protowire.Number, _ []byte) bool {
 				if number == postings {
 					parts++
 				}
@@ -105,7 +103,7 @@ func binaryParts(data []byte, message any) (parts int) {
 // can hold millions, and the decoder copies all that it has so far for each further field, so they need a bound of their own.
 func batchNumbers(data []byte) (count int) {
 	const toBatches = 2
-	eachField(data, func(number protowire.Number, packed []byte) bool {
+	serving.EachField(data, func(number protowire.Number, packed []byte) bool {
 		if number == toBatches {
 			count += max(1, packedNumbers(packed))
 		}
@@ -123,47 +121,12 @@ func packedNumbers(packed []byte) (count int) {
 	return count
 }
 
-// eachField gives the number of each field, and its value if that has a length.
-func eachField(data []byte, more func(protowire.Number, []byte) bool) {
-	for len(data) > 0 {
-		number, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			return
-		}
-		var value []byte
-		if kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(data)
-			value, _ = protowire.ConsumeBytes(data[tag:])
-		}
-		data = data[size:]
-		if !more(number, value) {
-			return
-		}
-	}
-}
-
 // rowValues is the most values in a row. Many encoders write every field, and an obligation has the most.
 var rowValues = new(pb.Obligation).ProtoReflect().Descriptor().Fields().Len()
 
 // jsonParts counts the objects and arrays of a request, or else the rows that its values would fill.
 func jsonParts(data []byte, _ any) int {
-	opened := 0
-	commas := 0
-	quoted := false
-	for i := 0; i < len(data); i++ {
-		switch c := data[i]; {
-		case c == '"':
-			quoted = !quoted
-		case quoted:
-			if c == '\\' {
-				i++
-			}
-		case c == '{' || c == '[':
-			opened++
-		case c == ',':
-			commas++
-		}
-	}
+	opened, commas := serving.JSONParts(data)
 	return max(opened, commas/rowValues)
 }
 

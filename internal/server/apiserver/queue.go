@@ -60,7 +60,7 @@ func (q *Queue) enter(ctx context.Context, v *visit, caller string, rows int) (l
 	} else if q.streams == nil {
 		return stay.workDone, nil
 	}
-	place := &eviction.Place{Evict: v.place.Evict}
+	place := &eviction.Place{Evict: v.evict}
 	q.streams.Join(place, caller, 1)
 	return func() {
 		q.streams.Leave(place)

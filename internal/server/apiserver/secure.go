@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -21,35 +23,37 @@ const (
 
 // A secureListener does TLS for the API, so that it can ration the handshakes and see the frames of HTTP/2.
 type secureListener struct {
-	listener
+	*serving.Port
 	config    *tls.Config
 	turnstile *overhead.Turnstile
 }
 
-func newSecureListener(port net.Listener, config *tls.Config) secureListener {
-	return secureListener{listener: newListener(port), config: config, turnstile: overhead.NewTurnstile()}
+func newSecureListener(port *serving.Port, config *tls.Config) secureListener {
+	return secureListener{Port: port, config: config, turnstile: overhead.NewTurnstile()}
 }
 
 // A secureConnection is what net/http reads. It hides its TLS, which net/http would otherwise read for itself.
 type secureConnection struct {
 	net.Conn
 	secure    *overhead.TLS
-	below     *connection
+	below     *serving.Conn
 	turnstile *overhead.Turnstile
 	meter     overhead.Meter
 	greeted   bool
+	// credit is the overhead, in nanoseconds, that its members' calls have earned and it has not spent.
+	credit atomic.Int64
 }
 
 func (l secureListener) Accept() (net.Conn, error) {
-	accepted, err := l.listener.Accept()
+	accepted, err := l.Port.Accept()
 	if err != nil {
 		return nil, err
 	}
-	below := accepted.(*connection)
+	below := accepted.(*serving.Conn)
 	config := l.config.Clone()
 	// This is called once the client has spoken, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return tlspin.ForSibling(l.config, hello), l.turnstile.Wait(hello.Context(), below.address)
+		return tlspin.ForSibling(l.config, hello), l.turnstile.Wait(hello.Context(), below.Address)
 	}
 	c := &secureConnection{below: below, turnstile: l.turnstile, meter: overhead.FromClient()}
 	c.secure = overhead.Server(below, config, c.charge)
@@ -60,34 +64,44 @@ func (l secureListener) Accept() (net.Conn, error) {
 func (c *secureConnection) Read(b []byte) (int, error) {
 	if !c.greeted {
 		c.greeted = true
-		ctx, cancel := context.WithTimeout(c.below.open, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(c.below.Open, handshakeTimeout)
 		defer cancel()
 		if err := c.secure.HandshakeContext(ctx); err != nil {
 			return 0, err
 		}
 		if _, sibling := tlspin.PeerKey(c.secure.ConnectionState()); sibling {
-			c.below.belongsToSibling()
+			c.below.Exempt() // The council process passes all members' calls on to a worker over it.
 		}
 	}
 	if err := c.charge(0); err != nil {
 		return 0, err
 	}
 	n, err := c.Conn.Read(b)
-	c.below.credit.Add(-int64(c.meter.Cost(b[:n])))
+	c.credit.Add(-int64(c.meter.Cost(b[:n])))
 	return n, err
 }
 
 // charge takes from the connection's credit, and waits for turns until it owes no more than one.
 func (c *secureConnection) charge(cost time.Duration) error {
-	c.below.credit.Add(-int64(cost))
-	for c.below.credit.Load() < -int64(overhead.Turn) {
-		if err := c.turnstile.Wait(c.below.open, c.below.address); err != nil {
+	c.credit.Add(-int64(cost))
+	for c.credit.Load() < -int64(overhead.Turn) {
+		if err := c.turnstile.Wait(c.below.Open, c.below.Address); err != nil {
 			return net.ErrClosed
 		}
-		c.below.credit.Add(int64(overhead.Turn))
+		c.credit.Add(int64(overhead.Turn))
 	}
 	return nil
 }
 
 // CloseWrite lets an HTTP/1 client that is still writing read its refusal.
 func (c *secureConnection) CloseWrite() error { return c.secure.CloseWrite() }
+
+// NetConn is how package serving finds its own connection.
+func (c *secureConnection) NetConn() net.Conn { return c.below }
+
+// earn is called for each call with a good auth token.
+func (c *secureConnection) earn() {
+	if c.credit.Load() < int64(maxCallCredit) {
+		c.credit.Add(int64(callCredit))
+	}
+}

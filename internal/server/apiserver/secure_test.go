@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -25,7 +25,7 @@ func securePort(t *testing.T) (*overhead.Turnstile, func() *tls.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := newSecureListener(port, tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""))
+	l := newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""))
 	server := &http.Server{Handler: http.NotFoundHandler(), Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute}
 	go server.Serve(l)
 	t.Cleanup(func() { server.Close() })
@@ -103,18 +103,17 @@ func TestAMemberCannotHaveTheCouncilsConnectionToAWorkerClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	l := newSecureListener(port, tlspin.Server(key, ""))
-	l.members = eviction.NewPool(2)
-	served := make(chan *connection, 1)
+	l := newSecureListener(serving.NewPort(port, serving.Limits{Strangers: portLimits.Strangers, Known: serving.Room{Connections: 2}}), tlspin.Server(key, ""))
+	served := make(chan *serving.Conn, 1)
 	server := &http.Server{ConnContext: withConnection, Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		c := r.Context().Value(connectionKey{}).(*connection)
-		c.belongsTo("mallory")
+		c := r.Context().Value(connectionKey{}).(*secureConnection).below
+		c.BelongsTo("mallory")
 		served <- c
 	})
 	go server.Serve(l)
 	defer server.Close()
-	call := func(config *tls.Config) *connection {
+	call := func(config *tls.Config) *serving.Conn {
 		client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
 		response, err := client.Get("https://" + port.Addr().String())
 		if err != nil {
@@ -127,8 +126,8 @@ func TestAMemberCannotHaveTheCouncilsConnectionToAWorkerClosed(t *testing.T) {
 	council, own := call(tlspin.Sibling(key)), call(tlspin.Anyone())
 	call(tlspin.Anyone())
 	call(tlspin.Anyone())
-	if council.open.Err() != nil || own.open.Err() == nil {
-		t.Errorf("the council's connection has met %v, and the member's oldest %v", council.open.Err(), own.open.Err())
+	if council.Open.Err() != nil || own.Open.Err() == nil {
+		t.Errorf("the council's connection has met %v, and the member's oldest %v", council.Open.Err(), own.Open.Err())
 	}
 	_, otherKey, _ := ed25519.GenerateKey(nil)
 	impostor := tlspin.Sibling(otherKey)

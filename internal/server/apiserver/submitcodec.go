@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/serving"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // It takes only the usual encoding. If it reports false it has left the request empty, and the generated code has the last word.
 func decodeSubmit(data []byte, request *pb.SubmitRequest) bool {
 	count := 0
-	eachField(data, func(number protowire.Number, _ []byte) bool {
+	serving.EachField(data, func(number protowire.Number, _ []byte) bool {
 		if number == obligationsField {
 			count++
 		}

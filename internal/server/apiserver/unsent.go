@@ -137,7 +137,8 @@ func (h *heldResponse) Unwrap() http.ResponseWriter { return h.ResponseWriter }
 // send writes the body, or breaks the stream if it may not be kept.
 func (h *heldResponse) send(u *unsent) {
 	if len(h.body) > 0 {
-		r := &unsentResponse{member: h.visit.member, bytes: len(h.body), evict: h.visit.place.Evict}
+		r := &unsentResponse{member: h.visit.member, bytes: len(h.body), evict: h.visit.evict}
+		h.visit.call.Answers(len(h.body))
 		if !u.take(r) {
 			panic(http.ErrAbortHandler)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -15,7 +16,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
 )
 
@@ -41,6 +42,7 @@ func (r *slowReader) SetWriteDeadline(time.Time) error {
 
 // slowReaders calls a filter, whose handler gives every call a response of one length.
 type slowReaders struct {
+	port   *serving.Port
 	filter *admissionFilter
 	reads  chan struct{}
 	calls  sync.WaitGroup
@@ -49,19 +51,20 @@ type slowReaders struct {
 func newSlowReaders(responseBytes int) *slowReaders {
 	response := make([]byte, responseBytes)
 	respond := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(response) })
-	return &slowReaders{reads: make(chan struct{}), filter: newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil))}
+	return &slowReaders{port: serving.NewPort(nil, portLimits), reads: make(chan struct{}), filter: newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil))}
 }
 
 // call returns once the response is made.
 func (s *slowReaders) call(member string, requestBytes int) *slowReader {
 	head, _ := proto.Marshal(&pb.SubmitRequest{Pass: &pb.Pass{Member: member}})
-	ctx := context.WithValue(context.Background(), connectionKey{}, &connection{listener: newListener(nil)})
+	socket, _ := net.Pipe()
+	ctx := withConnection(context.Background(), &secureConnection{below: s.port.Admit(socket)})
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(append(head, make([]byte, headSize)...)))
 	request.ContentLength = int64(requestBytes)
 	reader := &slowReader{ResponseWriter: httptest.NewRecorder(), reads: s.reads}
 	s.calls.Go(func() {
 		defer func() { reader.lost = recover() != nil || reader.lost }()
-		s.filter.ServeHTTP(reader, request)
+		serving.Counted(s.filter).ServeHTTP(reader, request)
 	})
 	synctest.Wait()
 	return reader
@@ -146,7 +149,7 @@ func TestUnreadResponsesAreBoundedHoweverLargeTheLeague(t *testing.T) {
 func TestALeaguesUnreadRowsPushNoResponseOutOfALimiter(t *testing.T) {
 	g := roomOf(maxWindow, maxWindow)
 	answer := func(member string, rows int, evict func()) {
-		leave, err := g.enter(t.Context(), &visit{place: eviction.Place{Evict: evict}}, member, rows)
+		leave, err := g.enter(t.Context(), &visit{evict: evict}, member, rows)
 		if err != nil {
 			t.Fatal(err)
 		}

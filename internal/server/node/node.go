@@ -16,9 +16,9 @@ import (
 
 	"korvane.example/korvane/internal/base/lanes"
 	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/internal/server/ledgernode"
 	"korvane.example/korvane/internal/server/shardrouter"
@@ -33,8 +33,8 @@ const exitRestart = 75
 // exitRetired is EX_CONFIG: the seat has gone to other keys, and starting again is useless.
 const exitRetired = 78
 
-// maxScrapers keeps callers of the metrics from using up the files that the node needs.
-const maxScrapers = 64
+// scrapers keeps callers of the metrics and profiles from using up the files and memory that the node needs.
+var scrapers = serving.Limits{Strangers: serving.Room{Connections: 64, Bytes: 32 << 20}}
 
 // A Process says how to run a node.
 type Process struct {
@@ -75,15 +75,21 @@ func (p Process) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		server := &http.Server{Handler: watched, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute}
+		server := serving.NewServer(watched, log)
+		server.WriteTimeout = 30 * time.Second
 		go func() {
-			log.Warn("metrics are not served", "err", server.Serve(apiserver.Limit(port, maxScrapers)))
+			log.Warn("metrics are not served", "err", server.Serve(serving.NewPort(port, scrapers)))
 		}()
 	}
 	if c.DebugListen != "" {
 		http.Handle("/", watched)
-		server := &http.Server{Addr: c.DebugListen, ReadHeaderTimeout: 10 * time.Second}
-		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
+		go func() {
+			port, err := net.Listen("tcp", c.DebugListen)
+			if err == nil {
+				err = serving.NewServer(http.DefaultServeMux, log).Serve(serving.NewPort(port, scrapers))
+			}
+			log.Warn("profiles are not served", "err", err)
+		}()
 	}
 
 	log.Info("signatures and hashes", "path", lanes.Best().String())

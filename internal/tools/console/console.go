@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/tools/site"
 	"korvane.example/korvane/internal/tools/status"
 	"korvane.example/korvane/protocol"
@@ -39,6 +39,7 @@ func Files() fs.FS {
 const (
 	cookieName     = "korvane-session"
 	maxConnections = 512
+	maxCallBytes   = 64 << 20
 	maxBody        = 4 << 10
 )
 
@@ -110,11 +111,10 @@ func Start(o Options) (*Console, error) {
 	}
 	c := &Console{URL: "http://" + port.Addr().String(), options: o, feed: f, guest: &site.Session{Token: rand.Text()}}
 	c.sessions = site.NewSessions(cookieName, o.Users, time.Now)
-	c.server = &http.Server{
-		Handler: c.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
-	}
-	port = apiserver.Limit(port, maxConnections)
+	c.server = serving.NewServer(c.routes(), o.Log)
+	c.server.WriteTimeout = time.Minute
+	room := serving.Room{Connections: maxConnections, Bytes: maxCallBytes}
+	port = serving.NewPort(port, serving.Limits{Strangers: room, Known: room})
 	if o.Certificate != nil {
 		c.URL = "https://" + port.Addr().String()
 		port = tls.NewListener(port, &tls.Config{Certificates: []tls.Certificate{*o.Certificate}, MinVersion: tls.VersionTLS12})
@@ -174,6 +174,7 @@ func (c *Console) api(handle func(*http.Request, *site.Session) (any, error)) ht
 			site.Reply(w, nil, err)
 			return
 		}
+		serving.CallOf(r.Context()).BelongsTo(s.User)
 		ctx, cancel := context.WithTimeout(r.Context(), askTimeout)
 		defer cancel()
 		answer, err := handle(r.WithContext(ctx), s)

@@ -21,6 +21,7 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
@@ -250,9 +251,9 @@ func TestVersionOneInYen(t *testing.T) {
 
 func TestRequestsUnderWayHaveABound(t *testing.T) {
 	f := start(t)
-	routes := f.routes(nil)
+	routes := serving.Counted(f.routes(nil))
 	serve := func(method string, body io.Reader) *httptest.ResponseRecorder {
-		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), welcomeKey{}, func() {}), http.MethodPost, procedures+method, body)
+		request := httptest.NewRequestWithContext(connected(t), http.MethodPost, procedures+method, body)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.tokens["all"]}}
 		answer := httptest.NewRecorder()
 		routes.ServeHTTP(answer, request)
@@ -299,10 +300,10 @@ func (r slowReader) Write(p []byte) (int, error) {
 
 func TestLongListsUnderWayHaveABound(t *testing.T) {
 	f := start(t)
-	routes := f.routes(nil)
+	routes := serving.Counted(f.routes(nil))
 	fits := func(method string, limit int, wait func()) bool {
 		body := strings.NewReader(fmt.Sprintf(`{"limit": %d}`, limit))
-		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), welcomeKey{}, func() {}), http.MethodPost, procedures+method, body)
+		request := httptest.NewRequestWithContext(connected(t), http.MethodPost, procedures+method, body)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.tokens[Read]}}
 		answer := slowReader{httptest.NewRecorder(), sync.OnceFunc(wait)}
 		routes.ServeHTTP(answer, request)

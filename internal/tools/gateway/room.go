@@ -21,57 +21,81 @@ const (
 	maxStatements = 4
 	// listRoom is the rows of all lists under way, beyond the first page of each.
 	listRoom = 2 * maxListed
+	// decodedRoom is the instructions of all requests under way, beyond the first fewInstructions of each.
+	decodedRoom, fewInstructions = 10 * MaxInstructions, 16
 )
 
 func noRoom(what string) error {
 	return connect.Errorf(connect.CodeUnavailable, "%s: too many %s are under way already", protocol.RetryLater, what)
 }
 
-// withinRoom turns away the calls that would need too much memory together. None waits, since an unread
+// A room is what all calls under way may hold together.
+type room struct{ requests, statements, lists, decoded *semaphore.Weighted }
+
+func newRoom() room {
+	return room{
+		requests: semaphore.NewWeighted(requestRoom), statements: semaphore.NewWeighted(maxStatements),
+		lists: semaphore.NewWeighted(listRoom), decoded: semaphore.NewWeighted(decodedRoom),
+	}
+}
+
+// within turns away the calls that would need too much memory together. None waits, since an unread
 // request would hold up the others on its connection.
-func withinRoom(next http.Handler) http.HandlerFunc {
-	requests, statements := semaphore.NewWeighted(requestRoom), semaphore.NewWeighted(maxStatements)
-	lists := semaphore.NewWeighted(listRoom)
+func (all room) within(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == gatewayv1connect.GatewayServiceGetStatementProcedure {
-			if !statements.TryAcquire(1) {
+			if !all.statements.TryAcquire(1) {
 				_ = errorWriter.Write(w, r, noRoom("statements")) // It fails only if the caller has gone.
 				return
 			}
-			defer statements.Release(1)
+			defer all.statements.Release(1)
 		}
-		body := &countedBody{ReadCloser: r.Body, room: requests, weight: 1}
+		body := &countedBody{ReadCloser: r.Body, lease: lease{room: all.requests}, weight: 1}
 		if cmp.Or(r.Header.Get("Content-Encoding"), "identity") != "identity" || cmp.Or(r.Header.Get("Grpc-Encoding"), "identity") != "identity" {
 			body.weight = maxInflation
 		}
-		defer func() { requests.Release(body.taken) }()
-		rows := &listedRows{room: lists}
-		defer func() { lists.Release(rows.taken) }()
-		counted := r.WithContext(context.WithValue(r.Context(), listedKey{}, rows))
+		defer body.lease.end()
+		rows := &callRows{listed: lease{room: all.lists}, decoded: lease{room: all.decoded}}
+		defer rows.listed.end()
+		defer rows.decoded.end()
+		counted := r.WithContext(context.WithValue(r.Context(), rowsKey{}, rows))
 		counted.Body = body
 		next.ServeHTTP(w, counted)
 	}
 }
 
-// listedRows is the room that a call's lists have, until its answer is written.
-type listedRows struct {
+// A lease is one call's part of a room, until its answer is written.
+type lease struct {
 	room  *semaphore.Weighted
 	taken int64
 }
 
-type listedKey struct{}
+// take reports whether there was room for more, which there is for none or less.
+func (l *lease) take(more int64) bool {
+	more = max(more, 0)
+	if !l.room.TryAcquire(more) {
+		return false
+	}
+	l.taken += more
+	return true
+}
+
+func (l *lease) end() { l.room.Release(l.taken) }
+
+// callRows are the rows of a call's lists, and those of its request.
+type callRows struct{ listed, decoded lease }
+
+type rowsKey struct{}
+
+func rowsOf(ctx context.Context) *callRows { return ctx.Value(rowsKey{}).(*callRows) }
 
 // listLimit returns how long each of a call's lists may be, and takes the room for them.
 func listLimit(ctx context.Context, asked uint32, lists int64) (int, error) {
 	if asked > maxListed {
 		return 0, refuse(badField, "limit must be at most %d.", maxListed)
 	}
-	if more := lists * (int64(asked) - pageSize); more > 0 {
-		rows := ctx.Value(listedKey{}).(*listedRows)
-		if !rows.room.TryAcquire(more) {
-			return 0, noRoom("long lists")
-		}
-		rows.taken += more
+	if !rowsOf(ctx).listed.take(lists * (int64(asked) - pageSize)) {
+		return 0, noRoom("long lists")
 	}
 	return int(cmp.Or(asked, pageSize)), nil
 }
@@ -79,18 +103,15 @@ func listLimit(ctx context.Context, asked uint32, lists int64) (int, error) {
 // A countedBody takes room as it is read.
 type countedBody struct {
 	io.ReadCloser
-	room                *semaphore.Weighted
-	weight, read, taken int64
+	lease        lease
+	weight, read int64
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.read += int64(n)
-	if more := min(b.read*b.weight, maxRequest) - smallRequest - b.taken; more > 0 {
-		if !b.room.TryAcquire(more) {
-			return 0, noRoom("large requests")
-		}
-		b.taken += more
+	if !b.lease.take(min(b.read*b.weight, maxRequest) - smallRequest - b.lease.taken) {
+		return 0, noRoom("large requests")
 	}
 	return n, err
 }

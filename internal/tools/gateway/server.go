@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -18,7 +17,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/proto"
 
 	"korvane.example/korvane/api"
@@ -26,20 +24,23 @@ import (
 	"korvane.example/korvane/api/korvane/gateway/v1/gatewayv1connect"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/discovery"
-	"korvane.example/korvane/internal/base/eviction"
-	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/internal/tools/site"
 )
 
 const (
 	maxRequest = 4 << 20
-	// maxStrangers bounds the connections on which nobody has yet shown who they are.
-	maxStrangers = 1024
-	maxStreams   = 4096
+	maxStreams = 4096
 	// transferTime is how long a caller may take to send a request, or to take an answer.
 	transferTime = 30 * time.Second
 )
+
+// portLimits are for those who have not yet shown who they are, and for all who have.
+var portLimits = serving.Limits{
+	Strangers: serving.Room{Connections: 1024, Bytes: 32 << 20},
+	Known:     serving.Room{Connections: 8192, Bytes: 512 << 20},
+}
 
 // rights has what each procedure with side effects needs. One that is missing here is open to nobody.
 var rights = map[string]string{
@@ -62,18 +63,16 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 	if err != nil {
 		return err
 	}
-	strangers := eviction.NewPool(maxStrangers)
+	port = serving.NewPort(port, portLimits)
 	sessions := site.NewSessions(fmt.Sprint("korvane-gateway-", port.Addr().(*net.TCPAddr).Port), &g.callers, time.Now)
-	server := &http.Server{
-		Handler: g.routes(sessions), Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: transferTime},
-		ReadHeaderTimeout: transferTime, ReadTimeout: g.timeout + transferTime, WriteTimeout: g.timeout + transferTime,
-		IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10, ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			place := &eviction.Place{Evict: func() { go c.Close() }}
-			strangers.Join(place, overhead.Address(c), 1)
-			return context.WithValue(ctx, welcomeKey{}, sync.OnceFunc(func() { strangers.Leave(place) }))
-		},
-	}
+	server := serving.NewServer(g.routes(sessions), g.log)
+	server.HTTP2.MaxConcurrentStreams = maxStreams
+	server.HTTP2.WriteByteTimeout = transferTime
+	server.ReadHeaderTimeout = transferTime
+	server.ReadTimeout = g.timeout + transferTime
+	server.WriteTimeout = g.timeout + transferTime
+	server.MaxHeaderBytes = 64 << 10
+	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -105,24 +104,19 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 	return err
 }
 
-// welcomeKey finds the function that takes a connection from among the strangers.
-type welcomeKey struct{}
-
 var errorWriter = connecthttp.NewErrorWriter()
 
 func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	services := connect.NewServer(g.intercept)
 	gatewayv1connect.RegisterGatewayServiceHandler(services, g)
-	// A misspelt field, such as a settlement date, must not vanish.
-	strictJSON := connectproto.NewJSONCodec()
-	strictJSON.UnmarshalOptions.DiscardUnknown = false
 	procedures := http.NewServeMux()
 	connecthttp.Mount(procedures, services, connecthttp.WithReadMaxBytes(maxRequest), connecthttp.WithCompressMinBytes(1<<20),
-		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), strictJSON))
+		connecthttp.WithCodecs(codecs()...))
 
 	mux := http.NewServeMux()
-	mux.Handle("/"+gatewayv1connect.GatewayServiceName+"/", g.forCallers(sessions, withinRoom(procedures)))
-	mux.Handle("POST /iso20022", g.forCallers(sessions, g.serveXML(Instruct, g.takeMessage)))
+	room := newRoom()
+	mux.Handle("/"+gatewayv1connect.GatewayServiceName+"/", g.forCallers(sessions, room.within(procedures)))
+	mux.Handle("POST /iso20022", g.forCallers(sessions, room.within(g.serveXML(Instruct, g.takeMessage))))
 	mux.Handle("GET /iso20022", g.forCallers(sessions, g.serveXML(Read, g.advise)))
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "openapi.json", time.Time{}, bytes.NewReader(gw.OpenAPI))
@@ -152,7 +146,7 @@ func (g *Gateway) forCallers(sessions *site.Sessions, next http.Handler) http.Ha
 			_ = errorWriter.Write(w, r, coded(err)) // It fails only if the caller has gone.
 			return
 		}
-		r.Context().Value(welcomeKey{}).(func())()
+		serving.CallOf(r.Context()).BelongsTo(caller.Name)
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
 	}
 }
@@ -220,6 +214,9 @@ type exchange struct {
 
 func (e *exchange) Receive(message any) error {
 	err := e.ServerStream.Receive(message)
+	if refused, ok := errors.AsType[*undecoded](err); ok {
+		return refused.why
+	}
 	if err == nil && hasUnknownFields(message.(proto.Message).ProtoReflect()) {
 		return refuse(badField, "The request has a field that this gateway does not know.")
 	}
