@@ -87,6 +87,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [79 Kudzu](79-kudzu.md) | CometBFT stays | An engine on Kudzu's rules, with blocks that need no leader | That took a third off finality across distance, but had no handovers and no way to switch to it |
 | [81 The gateway](81-gateway.md) | Record before signing, in one SQLite folder that gateways share; references in sorted runs | The database's own index; no state, or a folder each (reasoned) | Two gateways on a host act as one |
 | [82 Recovery](82-recovery.md) | A handover of all a group's seats, vouched for by the groups that are left | Operators' signatures alone; copying a checkpoint (both reasoned) | A receipt in flight voided the first drill's recovery |
+| [88 One serving layer](88-serving.md) | Calls that cannot be freed count against their connection, while it takes no bytes | A timeout on writes; closing at each eviction (both reasoned) | net/http keeps a call past its handler, and does not say for how long |
 | [83 Instructions and tokens](83-instructions-and-tokens.md) | Refuse whatever no reader takes; a side that carries its hold; a signer that is an SSH agent | Structs from the schema; holding after the match (both reasoned) | A sese.023 in 0.2 ms |
 
 ## Bugs
