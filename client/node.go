@@ -73,7 +73,7 @@ type node struct {
 
 func newNode(network *protocol.Network, id protocol.NodeID, through dialer) *node {
 	roster := network.Roster()
-	return dial(network, roster, id, network.Located(id).APIAddress, tlspin.Client(roster.Node(id).LinkKey), through)
+	return dial(network, roster, id, network.LocatedIn(roster, id).APIAddress, tlspin.Client(roster.Node(id).LinkKey), through)
 }
 
 // worker returns a connection to another process of the same authority.

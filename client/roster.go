@@ -132,6 +132,16 @@ func (n *node) learn(ctx context.Context) error {
 	}
 }
 
+// LearnRoster asks one node, once, for the handovers and moves that it can prove. Calls that need a quorum do that by themselves.
+// It is for one who wants to hear from every node, as with [Client.UnconfirmedInfo].
+func (c *Client) LearnRoster(ctx context.Context, from protocol.NodeID) error {
+	n, err := c.node(from)
+	if err != nil {
+		return err
+	}
+	return n.learn(ctx)
+}
+
 // probes is the last probe for each group.
 type probes struct {
 	mu    sync.Mutex

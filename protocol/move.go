@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
@@ -50,31 +51,51 @@ func (m *Move) UnmarshalText(text []byte) error {
 	return err
 }
 
-// A knownMove is verified, and counts for as long as its signer holds the seat.
+// A knownMove is verified. It counts for its signer alone.
 type knownMove struct {
 	Move
 	signer Key
 }
 
 // MoveOf returns the latest known move of a seat's present holder, or the zero value.
-func (n *Network) MoveOf(id NodeID) Move {
-	if known := n.rosters.moves[id].Load(); known != nil && known.signer == n.Node(id).AttestKey {
-		return known.Move
+func (n *Network) MoveOf(id NodeID) Move { return n.MoveIn(n.Roster(), id) }
+
+// MoveIn returns the latest known move of the node that has a seat in a roster, or the zero value.
+func (n *Network) MoveIn(r *Roster, id NodeID) Move {
+	if moves := n.rosters.moves[id].Load(); moves != nil {
+		for _, known := range *moves {
+			if known.signer == r.nodes[id].AttestKey {
+				return known.Move
+			}
+		}
 	}
 	return Move{}
 }
 
-// Located is [Network.Node], with the addresses to which that has moved.
-func (n *Network) Located(id NodeID) NodeInfo {
-	node := n.Node(id)
-	if m := n.MoveOf(id); m.Serial > 0 {
+// Located is [Network.LocatedIn] the latest roster.
+func (n *Network) Located(id NodeID) NodeInfo { return n.LocatedIn(n.Roster(), id) }
+
+// LocatedIn is [Roster.Node], with the addresses to which that has moved. Whoever dials a node finds it here.
+func (n *Network) LocatedIn(r *Roster, id NodeID) NodeInfo {
+	node := r.Node(id)
+	if m := n.MoveIn(r, id); m.Serial > 0 {
 		node.PeerAddress = m.PeerAddress
 		node.APIAddress = m.APIAddress
 	}
 	return node
 }
 
-// KnownMoves returns the latest of each node that has moved.
+// lastHolders returns a roster of a seat's present holder, and then one of its predecessor, whose votes a log may still need.
+func (n *Network) lastHolders(id NodeID) []*Roster {
+	latest := n.Roster()
+	if latest.Since(id) == 0 {
+		return []*Roster{latest}
+	}
+	before, _ := n.RosterOf(latest.Since(id) - 1)
+	return []*Roster{latest, before}
+}
+
+// KnownMoves returns the latest of each present holder that has moved.
 func (n *Network) KnownMoves() (moves []Move) {
 	for id := range NodeID(Nodes) {
 		if m := n.MoveOf(id); m.Serial > 0 {
@@ -88,27 +109,45 @@ func (n *Network) KnownMoves() (moves []Move) {
 func (n *Network) LearnMove(m Move) bool {
 	n.rosters.mu.Lock()
 	defer n.rosters.mu.Unlock()
-	roster := n.Roster()
-	if m.Serial <= n.MoveOf(m.Node).Serial || (NodeInfo{PeerAddress: m.PeerAddress, APIAddress: m.APIAddress}).checkAddresses() != nil ||
-		!plainText(m.PeerAddress+m.APIAddress) || !n.signedBy(roster.attestKeys[m.Node], n.MoveDigest(m), m.Signature) {
+	if (NodeInfo{PeerAddress: m.PeerAddress, APIAddress: m.APIAddress}).checkAddresses() != nil || !plainText(m.PeerAddress+m.APIAddress) {
 		return false
 	}
-	n.rosters.moves[m.Node].Store(&knownMove{Move: m, signer: roster.nodes[m.Node].AttestKey})
-	return true
+	holders := n.lastHolders(m.Node)
+	var moves []knownMove
+	for _, r := range holders {
+		moves = append(moves, knownMove{Move: n.MoveIn(r, m.Node), signer: r.nodes[m.Node].AttestKey})
+	}
+	if slices.ContainsFunc(moves, func(known knownMove) bool { return known.Move == m }) {
+		return false
+	}
+	for i, r := range holders {
+		if m.Serial > moves[i].Serial && n.signedBy(r.attestKeys[m.Node], n.MoveDigest(m), m.Signature) {
+			moves[i].Move = m
+			n.rosters.moves[m.Node].Store(&moves)
+			return true
+		}
+	}
+	return false
 }
 
 // EncodeMoves returns the known moves end to end, which is nothing if there are none.
-func (n *Network) EncodeMoves() (list []byte) {
-	for _, m := range n.KnownMoves() {
-		list = m.Append(list)
+// Predecessors' come last, since earlier releases read no more moves than there are seats.
+func (n *Network) EncodeMoves() []byte {
+	var lists [2][]byte
+	for id := range NodeID(Nodes) {
+		for i, r := range n.lastHolders(id) {
+			if m := n.MoveIn(r, id); m.Serial > 0 {
+				lists[i] = m.Append(lists[i])
+			}
+		}
 	}
-	return list
+	return slices.Concat(lists[:]...)
 }
 
 // LearnMoves takes what anybody says that EncodeMoves gave, and reports whether any of it was news.
 func (n *Network) LearnMoves(list []byte) (news bool) {
 	r := wire.NewReader(list)
-	for i := 0; i < Nodes && r.Len() > 0; i++ {
+	for i := 0; i < 2*Nodes && r.Len() > 0; i++ {
 		if m := readMove(r); !r.Failed() && n.LearnMove(m) {
 			news = true
 		}

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"bytes"
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -31,8 +32,21 @@ func TestOnlyASeatsHolderMovesIt(t *testing.T) {
 			t.Errorf("%s is taken", name)
 		}
 	}
+	then := c.Net.Roster()
 	c.Succeed(seat)
-	if c.Net.LearnMoves(move("successor 0", 7, "retired.example:1")) || c.Net.Located(seat) != c.Net.Node(seat) {
+	if c.Net.LocatedIn(then, seat).PeerAddress != "there.example:1" || !bytes.Equal(c.Net.EncodeMoves(), good) {
+		t.Error("a node is lost once it is retired, though its log may need its vote")
+	}
+	c.Net.LearnMoves(move("successor 0", 7, "retired.example:1"))
+	if c.Net.Located(seat) != c.Net.Node(seat) || len(c.Net.KnownMoves()) > 0 {
 		t.Error("a retired key's move counts for its successor")
+	}
+	c.Net.LearnMoves(move("successor 1", 1, "heir.example:1"))
+	if c.Net.Located(seat).PeerAddress != "heir.example:1" || c.Net.LocatedIn(then, seat).PeerAddress != "retired.example:1" {
+		t.Error("one holder's move has displaced the other's")
+	}
+	c.Succeed(seat)
+	if c.Net.LearnMoves(move("successor 0", 8, "ancient.example:1")) {
+		t.Error("a move is taken of a key that no log can need")
 	}
 }

@@ -185,7 +185,7 @@ func (r *Roster) lists(k Key) bool {
 type rosters struct {
 	mu    sync.Mutex // is held to add one
 	known atomic.Pointer[[]*Roster]
-	moves [Nodes]atomic.Pointer[knownMove] // the latest of each seat
+	moves [Nodes]atomic.Pointer[[]knownMove] // the latest of each seat's last two holders
 }
 
 func newRosters(first *Roster) *rosters {

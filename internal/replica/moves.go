@@ -55,6 +55,9 @@ func (n *Node) followMoves() error {
 // announceMove signs a move if this node's settings give other addresses than it is known by.
 func (n *Node) announceMove() (err error) {
 	net, c := n.Net(), n.Config
+	if until, _ := c.HoldsSeat(); until != 0 {
+		return nil // Nobody hears a retired key but the log.
+	}
 	known := net.Located(n.ID)
 	if c.Worker != 0 || c.PeerAddress == "" || known.PeerAddress == c.PeerAddress && known.APIAddress == c.APIAddress {
 		return nil

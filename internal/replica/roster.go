@@ -107,7 +107,8 @@ type Registrar struct {
 	forgotten atomic.Pointer[protocol.Roster]
 
 	roster *protocol.Roster // the last that the node has acted on
-	posted [3]uint32        // the epochs by which the notice and the outgoing validator were chosen
+	posted [3]uint32        // the epochs by which the notice was chosen
+	hosted transport.Peer   // the outgoing validator
 }
 
 // newRegistrar must come before the log is opened.
@@ -302,7 +303,9 @@ func (r *Registrar) steerLog() (behind bool) {
 	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
 		r.posted = epochs
 		r.Links.Post(appendHandovers(wire.AppendUint(nil, claimed), r.Net().HandoversAfter(0)))
-		outgoing := r.outgoing(deciding)
+	}
+	if outgoing := r.outgoing(deciding); outgoing != r.hosted { // Its move may be learned after the handover.
+		r.hosted = outgoing
 		r.Links.Link(outgoingValidator, outgoing)
 		r.hosting.Store(outgoing != transport.Peer{})
 	}
@@ -318,7 +321,7 @@ func (r *Registrar) outgoing(epoch uint32) transport.Peer {
 	then, known := r.Net().RosterOf(epoch)
 	for _, h := range r.Net().HandoversAfter(epoch) {
 		if seat := h.Change.Node; known && h.Recovery == nil && seat.Group() == r.Group && seat != r.ID && !then.Keeps(r.roster, seat) {
-			return transport.Peer{Key: then.Node(seat).LinkKey, Address: then.Node(seat).PeerAddress, OtherAddress: r.Config.Override(seat), Only: TopicLog}
+			return transport.Peer{Key: then.Node(seat).LinkKey, Address: r.Net().LocatedIn(then, seat).PeerAddress, OtherAddress: r.Config.Override(seat), Only: TopicLog}
 		}
 	}
 	return transport.Peer{}

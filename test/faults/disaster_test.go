@@ -5,7 +5,6 @@ package faults
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -456,16 +455,7 @@ func TestDrillNodesMoveWhileTheirPeersRun(t *testing.T) {
 		d.kill(reserve[:3]...)
 		var addresses []string
 		for _, id := range reserve[:2] {
-			// A successor that is never started lends its ports.
-			spare, err := d.Local.Nominate(id)
-			d.must(err)
-			to := spare.Change.Info
-			settings := config.FileBeside(id, to.PeerAddress, to.APIAddress)
-			settings.PeerAddress, settings.APIAddress = to.PeerAddress, to.APIAddress
-			d.must(settings.Write(d.Local.ConfigPath(id)))
-			moved := exec.CommandContext(d.ctx, d.program, "node", "--config", d.Local.ConfigPath(id), "--exit-with-stdin")
-			_, err = moved.StdinPipe()
-			d.must(errors.Join(err, moved.Start()))
+			moved, to := d.startElsewhere(id)
 			defer moved.Wait()
 			defer moved.Process.Kill()
 			addresses = append(addresses, to.APIAddress)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
@@ -173,20 +174,43 @@ func keepCopy(network *protocol.Network, path string) error {
 // SaveGenesis writes a network's genesis with its handovers. It keeps any later ones that the file has, or retired keys would count again.
 // It replaces nothing but a genesis of the same network, or an empty file.
 func SaveGenesis(network *protocol.Network, path string) error {
+	_, err := saveGenesis(network, path, true)
+	return err
+}
+
+// SaveForEveryRelease is SaveGenesis for a network that is up to date. While that runs version 1, the first release may still be in
+// use, which refuses a file with moves. So it adds none to a file that has none, but writes a second file with them, and returns its path.
+func SaveForEveryRelease(network *protocol.Network, path string) (withMoves string, _ error) {
+	leftOut, err := saveGenesis(network, path, network.ProtocolVersion() > 1)
+	if err != nil || !leftOut {
+		return "", err
+	}
+	withMoves = strings.TrimSuffix(path, ".json") + ".moved.json"
+	return withMoves, SaveGenesis(network, withMoves)
+}
+
+func saveGenesis(network *protocol.Network, path string, withMoves bool) (leftOut bool, _ error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		before, err := config.ReadGenesis(path)
 		if err != nil || before.ID != network.ID {
-			return fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
+			return false, fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
 		}
 		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return false, fmt.Errorf("%s: %w", path, err)
 		}
 		network.LearnMoves(before.EncodeMoves())
+		withMoves = withMoves || len(before.Moves) > 0
+	} else if err == nil && !info.Mode().IsRegular() {
+		withMoves = true // A pipe has nothing beside it.
 	}
 	genesis := network.Original().Genesis
 	genesis.Handovers = network.HandoversAfter(0)
 	genesis.Moves = network.KnownMoves()
-	return WritePublic(path, genesis)
+	leftOut = !withMoves && len(genesis.Moves) > 0
+	if leftOut {
+		genesis.Moves = nil
+	}
+	return leftOut, WritePublic(path, genesis)
 }
 
 // addWorker makes a worker's folder, with a copy of its authority's keys.

@@ -7,6 +7,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -149,10 +150,12 @@ func Take(ctx context.Context, c *client.Client, timeout time.Duration, watchers
 }
 
 func look(ctx context.Context, c *client.Client, timeout time.Duration, watchers []*client.Watcher) *observations {
-	for {
+	for first := true; ; first = false {
 		// If the answers told of a node that has been replaced, it was its predecessor that was asked.
-		epoch := c.Network().Epoch()
-		if s := ask(ctx, c, timeout, watchers); c.Network().Epoch() == epoch {
+		// One that has moved is asked again only once, since a liar could move without end.
+		epoch, moves := c.Network().Epoch(), c.Network().KnownMoves()
+		s := ask(ctx, c, timeout, watchers)
+		if moved := first && !slices.Equal(moves, c.Network().KnownMoves()); c.Network().Epoch() == epoch && !moved {
 			return s
 		}
 	}
@@ -167,6 +170,7 @@ func ask(ctx context.Context, c *client.Client, timeout time.Duration, watchers 
 	var mu sync.Mutex
 	for id := range protocol.NodeID(protocol.Nodes) {
 		calls.Go(func() { s.infos[id], s.errs[id] = c.UnconfirmedInfo(ctx, id) })
+		calls.Go(func() { _ = c.LearnRoster(ctx, id) }) // Any node that answers can tell where the others are.
 		calls.Go(func() {
 			equivocations, _ := c.Evidence(ctx, id) // The other call tells of a node that is silent.
 			mu.Lock()
