@@ -18,6 +18,8 @@ The hard part is in net/http: a stream of HTTP/2 ends only when its last frame i
 Reading net/http showed three more ways to hold memory, none of which was tried on real processes. A connection keeps a buffer for its longest frame, so frames now have 64 KiB. A stream buffers 1 MiB of a request that
 nobody reads, so the request is closed when the answer begins. Hundreds of headers take three times what a call was counted for.
 
+The first version waited for an answer to be read only after a member's own share had been given back. `TestANodeUnderSiegeStillServes` caught that, at 804 MB.
+
 ## What is left
 
 A connection with 1,024 handlers running may queue the headers of 4,096 more streams that it has reset. Strangers have room for two such connections. Buffers in the kernel are not counted.

@@ -31,6 +31,8 @@ type Call struct {
 	owner    string
 	bytes    int
 	duplex   bool
+	// multiplexed says that it came by HTTP/2.
+	multiplexed bool
 
 	// These need Conn.mu.
 	counted, elsewhere int // in its room, and by its handler
@@ -48,21 +50,27 @@ func Counted(next http.Handler) http.Handler {
 		conn := r.Context().Value(connKey{}).(*Conn)
 		c := &Call{Conn: conn, control: http.NewResponseController(w), overhead: overheadOf(r), room: &conn.port.strangers, owner: conn.Address}
 		c.place.Evict = c.Evict
+		c.multiplexed = r.ProtoMajor > 1
 		conn.change(func() { conn.running += c.overhead })
 		defer c.end()
 		c.Weigh(0)
 		a := &answer{ResponseWriter: w, call: c}
-		if r.ProtoMajor > 1 {
+		if c.multiplexed {
 			a.unread = r.Body
 		}
 		next.ServeHTTP(a, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
-		// A caller that does not read must go on paying for its call. To wait here costs a
-		// frame, which is spared where the number of connections is bound enough.
-		// gRPC waits anyway, and HTTP/1 has only one call to a connection.
-		if r.ProtoMajor > 1 && !c.usual() && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
-			a.Flush()
-		}
+		c.Finish(a)
 	})
+}
+
+// Finish waits until what has been written is sent, since a caller that does not read must go on paying for its call.
+// A handler that keeps counts of its own does this before it gives them up.
+func (c *Call) Finish(w http.ResponseWriter) {
+	// To wait costs a frame, which is spared where the number of connections is bound enough.
+	// gRPC waits anyway, and HTTP/1 has only one call to a connection.
+	if c.multiplexed && !c.usual() && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
+		_ = http.NewResponseController(w).Flush() // It fails only if the caller has gone.
+	}
 }
 
 func overheadOf(r *http.Request) int {

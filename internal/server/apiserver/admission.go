@@ -130,6 +130,7 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = d.refusals.Write(w, r, refusal) // it fails only if the caller has gone
 	}
+	call.Finish(w)
 }
 
 // serve runs a call's handler, and sends its response.
