@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
@@ -140,4 +141,25 @@ func takeRoomSteps(t *testing.T, version, limit int, steps []roomStep) {
 		answer, _ := transferEach(c, l, step.kind, step.first, step.end)
 		story.Want(t, fmt.Sprintf("%+v", step), answer.Reason, step.want)
 	}
+}
+
+// The ledger has one account less than the number at which transfers stop. The payer has paid the payee before, who may have been emptied since.
+func TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied(t *testing.T) {
+	knownbug.Expect(t, "full-ledger-count-leaks", `the answer to a later transfer`, func(t *testing.T) {
+		probe := func(burned uint64) protocol.Reason {
+			c := cast.New(cast.WithSize(30, 1))
+			l := ledger.New(c.Net, titleNet, machine.Memory{})
+			l.SetMaxAccounts(20)
+			transferEach(c, l, protocol.Mint, 0, 1)
+			transferEach(c, l, protocol.Transfer, 1, 3)
+			burn := c.Transaction(protocol.Transaction{Ledger: titleNet, Kind: protocol.Burn, ID: "burn",
+				Postings: []protocol.Posting{{Member: c.Net.Members[burned].Name, Asset: c.Net.Securities[0], Amount: 1}}})
+			l.Apply(l.Version()+1, []machine.Entry{{Items: [][]byte{burn.Append(nil)}}})
+			transferEach(c, l, protocol.Mint, 3, 15)
+			transferEach(c, l, protocol.Transfer, 1, 2)
+			answer, _ := transferEach(c, l, protocol.Transfer, 1, 2)
+			return answer.Reason
+		}
+		story.Want(t, "the answer to a later transfer", probe(1), probe(2))
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // countFetches loads a block, and counts the blobs that it asks for.
@@ -260,4 +261,12 @@ func TestStaleEntriesAndJunkCountAsWaste(t *testing.T) {
 	story.Want(t, "the same instruction again", wasted(5, entry), len(entry))
 	entry = machine.Entry{Attestation: protocol.Attestation{Claim: protocol.Claim{Slot: protocol.Slot{Kind: protocol.NewRoster}}}, Items: [][]byte{make([]byte, 1<<10)}}.Encode()
 	story.Want(t, "junk in the form of a handover, which no ledger reads", wasted(6, entry), len(entry))
+}
+
+func TestAForgeryBehindAStreamsLimitIsReported(t *testing.T) {
+	knownbug.Expect(t, "misconduct-unreported", `junk behind the limit`, func(t *testing.T) {
+		c, batch := cast.New(), make([]byte, machine.MaxStreamBlobBytes)
+		loaded, _ := countFetches(t, c, protocol.Council, all, batch, batchEntry(c, 0), batchEntry(c, 1, 0, 1))
+		story.Want(t, "junk behind the limit", loaded.Junk(), machine.Forged)
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // An otherSearch is what seven authorities could run in place of the search. It excludes some positions, and
@@ -267,4 +268,17 @@ func TestALongChoiceIsRecordedInPieces(t *testing.T) {
 		})
 		story.Want(t, "that one block has all of it", len(read) == 1 && bytes.Equal(read[0], long), true)
 	}
+}
+
+func TestAFalseExcuseFailsTheAudit(t *testing.T) {
+	knownbug.Expect(t, "audit-takes-netting-excuses", `passes an unfair choice`, func(t *testing.T) {
+		w, _ := contested(t)
+		w.CheckBalances()
+		w.Run()
+		w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: func(f *netting.Fit) { f.Spenders = []protocol.Member{2} }})
+		w.Settle()
+		if exportOf(t, w).audit().Passed {
+			t.Error("the audit passes an unfair choice, on the word that two trades have spent netting's budget")
+		}
+	})
 }
