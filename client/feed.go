@@ -90,7 +90,8 @@ type Page struct {
 
 // Outcomes yields what each cycle did with the member's obligations, from the cursor to the end
 // of the last cycle, and waits for cycles to come. An obligation appears once for each cycle that
-// carried it, and then once as settled or rejected. Three authorities agree on every page, and
+// carried it (a dated one only if its state or its short account changed), and then once as settled or rejected.
+// Three authorities agree on every page, and
 // which three does not matter, so there is no gap or repeat however nodes come and go. It ends after
 // yielding an error.
 func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Seq2[Page, error] {
