@@ -51,3 +51,6 @@ func (n *Network) Recovers() bool { return n.ProtocolVersion() >= 2 }
 
 // RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.
 func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
+
+// EndsBlocksAtCommits reports whether a ledger takes no further instruction in a block that has committed a cycle. A recovered ledger then closes each cycle where the lost one did.
+func (n *Network) EndsBlocksAtCommits() bool { return n.ProtocolVersion() >= 3 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,9 +42,9 @@ over another, so give each day's parts a new folder, and compare them with audit
 A large history can be divided among hosts. One exports with --shards none, which gives all
 but the shards' audit logs. After that, each of the others exports only some shards.
 
-With --disk it reads its group's part from one stopped node, and needs no key and no network.
-It says how much of that a quorum has signed. It opens the folders as a start would, so after
-a disaster work on a copy.`,
+With --disk it reads a group's part from stopped nodes, and needs no key and no network.
+Name every disk that is left: what one lacks is taken from another. It says how far they go,
+and how much of that a quorum has signed. It changes nothing on them.`,
 		Example: `  korvane export --history history
   korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
   korvane export --history history --genesis genesis.json --as reserve --key issuer.key
@@ -58,7 +59,7 @@ a disaster work on a copy.`,
 	cmd.Flags().StringVar(&shards, "shards", "all", "export only these `shards`, such as 0-3,8; or with none, everything else")
 	cmd.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait without progress")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list of files as JSON")
-	cmd.Flags().StringArrayVar(&disks, "disk", nil, "the node.toml `file` of a stopped node; give it again for each of its workers")
+	cmd.Flags().StringArrayVar(&disks, "disk", nil, "the node.toml `file` of a stopped node; give it again for each worker, and each other node of the group")
 	cmd.MarkFlagsRequiredTogether("as", "key")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -122,8 +123,7 @@ func onlyShards(parts []audit.Part, text string, network *protocol.Network) ([]a
 }
 
 func auditCommand() *cobra.Command {
-	var genesis, dir, shards, reports, earlier string
-	var cycle uint64
+	var genesis, dir, shards, reports, earlier, balances string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "audit --history DIR",
@@ -143,7 +143,8 @@ one host, and audit the rest there with --reports alone. Reports are believed, s
 them only from your own hosts, and compare the hashes that both steps print.
 
 With --balances it prints, as CSV, what each member held just after that cycle settled, as
-its statement closes, and puts its report on standard error.
+its statement closes, and puts its report on standard error. With --balances end it prints what
+each holds where the ledgers' histories end. Only that list is fit for a new genesis.
 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
@@ -159,7 +160,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
 	cmd.Flags().StringVar(&earlier, "extends", "", "`folder` of an earlier export, which this one must extend")
-	cmd.Flags().Uint64Var(&cycle, "balances", 0, "print the balances at the end of this `cycle`, if the history is sound")
+	cmd.Flags().StringVar(&balances, "balances", "", "print the balances at the end of this `cycle`, or with \"end\" the last ones, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.Flags().Bool("salvaged", false, "take parts that export --disk wrote, though no quorum has signed their ends")
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
@@ -180,18 +181,14 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 			}
 			return tellVerdict(cmd.OutOrStdout(), asJSON, report, passed)
 		}
-		var balancesOf *uint64
-		if cmd.Flags().Changed("balances") {
-			balancesOf = &cycle
-		}
-		report, passed, err := auditAll(cmd, network, dir, reports, earlier, balancesOf)
+		report, passed, err := auditAll(cmd, network, dir, reports, earlier, balances)
 		if err != nil {
 			return err
 		}
-		if balancesOf == nil {
+		if balances == "" {
 			return tellVerdict(cmd.OutOrStdout(), asJSON, report, passed)
 		}
-		return tellBalances(cmd, asJSON, report, cycle)
+		return tellBalances(cmd, asJSON, report)
 	}
 	return cmd
 }
@@ -204,7 +201,7 @@ func tellVerdict(out io.Writer, asJSON bool, report fmt.Stringer, passed bool) e
 }
 
 // tellBalances prints the balances of a sound history. In JSON they are part of the report.
-func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle uint64) error {
+func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report) error {
 	out := cmd.ErrOrStderr()
 	if asJSON {
 		out = cmd.OutOrStdout()
@@ -212,10 +209,12 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle u
 	switch err := tellVerdict(out, asJSON, report, report.Passed); {
 	case err != nil:
 		return err
-	case cycle > report.Figures.Cycles:
-		return exitError{error: fmt.Errorf("the history ends with cycle %d, so it has no balances of cycle %d", report.Figures.Cycles, cycle), code: exitNo}
+	case report.Figures.NoBalances != "":
+		return exitError{error: errors.New(report.Figures.NoBalances), code: exitNo}
 	case asJSON:
 		return nil
+	case report.Figures.MovedSince:
+		fmt.Fprintln(out, "Balances have moved since that cycle. For what members hold now, give --balances end.")
 	}
 	rows := [][]string{{"member", "asset", "balance", "pledged"}}
 	for _, b := range report.Figures.Balances {
@@ -224,7 +223,7 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report, cycle u
 	return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
 }
 
-func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier string, balancesOf *uint64) (_ *audit.Report, passed bool, _ error) {
+func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, balances string) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
 	if err == nil && reports != "" {
 		err = a.UseReports(reports)
@@ -238,8 +237,13 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	if salvaged, _ := cmd.Flags().GetBool("salvaged"); salvaged {
 		a.AllowSalvaged()
 	}
-	if balancesOf != nil {
-		a.ListBalances(*balancesOf)
+	switch cycle, notANumber := strconv.ParseUint(balances, 10, 64); {
+	case balances == "end":
+		a.ListLastBalances()
+	case notANumber == nil:
+		a.ListBalances(cycle)
+	case cmd.Flags().Changed("balances"):
+		return nil, false, usageErrorf(`--balances takes a cycle's number or "end", and not %q`, balances)
 	}
 	end := showAudit(cmd, a)
 	report, err := a.Run(cmd.Context())

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/vfs"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/recovery"
 	"korvane.example/korvane/protocol"
 )
@@ -69,7 +74,7 @@ func (r *rescuer) bind(cmd *cobra.Command, begins bool, act func(ctx context.Con
 }
 
 func (r *rescuer) open(begins bool) error {
-	if _, err := os.Lstat(r.path); begins && err == nil {
+	if begins && isThere(r.path) {
 		return fmt.Errorf("%s is there already, and may have signatures: name another file", r.path)
 	} else if begins {
 		return nil
@@ -104,7 +109,49 @@ func (r *rescuer) check(ctx context.Context, history string) error {
 	if err = cmp.Or(err, change.OwnsUpTo(marks)); err != nil || history == "" {
 		return err
 	}
-	return r.plan.Check(ctx, r.network, history, marks)
+	if err := r.plan.Check(ctx, r.network, history, marks); err != nil {
+		return err
+	}
+	return r.plan.Rehearse(ctx, r.network, history, warnings(r.cmd))
+}
+
+// rehearse makes sure that the council could be recovered from a history, before it is dismissed. If the folder
+// lacks a ledger's part, and that issuer's key lies beside a test network's genesis, it exports the part for the occasion.
+func (r *rescuer) rehearse(ctx context.Context, history string) error {
+	marks, err := r.survey(ctx, protocol.Council)
+	if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(audit.AllParts(r.genesis), func(part audit.Part) bool {
+		return !part.Group.IsLedger() || isThere(filepath.Join(history, auditlog.Ledger(part.Group).File()))
+	})
+	if slices.ContainsFunc(lacking, func(part audit.Part) bool { return !isThere(part.KeyFile) }) {
+		return fmt.Errorf("%s needs new exports of both ledgers, so that the recovery can be tried before the council is dismissed", history)
+	}
+	if len(lacking) > 0 {
+		dir, err := os.MkdirTemp("", "korvane-trial-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		trial := filepath.Join(dir, "history")
+		if err := vfs.Shadow(history, trial); err != nil {
+			return err
+		}
+		if err := audit.Export(ctx, r.connections, trial, lacking, r.timeout, r.cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		history = trial
+	}
+	if err := recovery.RehearseDismissal(ctx, r.network, history, marks, warnings(r.cmd)); err != nil {
+		return fmt.Errorf("the council could not be recovered from this history, so its dismissal is not signed: %w", err)
+	}
+	return nil
+}
+
+func isThere(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // tell describes the plan, once it is saved if it has changed.
@@ -194,20 +241,24 @@ func showPlanCommand() *cobra.Command {
 func signPlanCommand() *cobra.Command {
 	var r rescuer
 	var authority, history string
+	var forGood bool
 	cmd := &cobra.Command{
 		Use:   "sign --key FILE [--authority NUMBER] [--history DIR] FILE",
 		Short: "Add your signature to a plan or a dismissal",
 		Long: `A ledger's issuer signs its plan, with any gap and the deposits that it lists. The operators then
 approve that as a motion. Five operators sign the council's dismissal, and later its plan, and pass
 the file on. Read it first with korvane recover show: a signature cannot be taken back.
-Sign works a plan out again from --history, and so does not trust whoever planned it.`,
+Sign works a plan out again from --history, and so does not trust whoever planned it. It then
+tries the restore, in the temporary folder. For a dismissal it tries both the plan and the restore.`,
 		Example: `  korvane recover sign --key issuer.key --history history plan.json
-  korvane recover sign --key operator.key --authority 3 dismissal.json`,
+  korvane recover sign --key operator.key --authority 3 --history history dismissal.json`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&r.key, "key", "", "the issuer's or the operator's private key `file`")
 	cmd.Flags().StringVar(&authority, "authority", "", "the `number` of the authority whose operator you are")
-	cmd.Flags().StringVar(&history, "history", "", "`folder` of the export from which the plan was made; a dismissal needs none")
+	cmd.Flags().StringVar(&history, "history", "", "`folder` of the export from which the group is to be recovered")
+	cmd.Flags().BoolVar(&forGood, "without-recovery", false, "sign a dismissal untried, to shut out a council that a new genesis will replace")
+	cmd.MarkFlagsMutuallyExclusive("history", "without-recovery")
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	return r.bind(cmd, false, func(ctx context.Context, _ []string) error {
 		seat, noOperator := parseAuthority(authority)
@@ -216,12 +267,16 @@ Sign works a plan out again from --history, and so does not trust whoever planne
 			return usageErrorf("operators approve a ledger's recovery with korvane motion, once its issuer has signed")
 		case !r.plan.OfLedger() && noOperator != nil:
 			return usageErrorf("--authority: %w", noOperator)
-		case r.plan.Recovery() != nil && history == "":
-			return usageErrorf("give --history, so that the plan can be checked before you sign it")
+		case history == "" && (r.plan.Recovery() != nil || !forGood):
+			return usageErrorf("give --history, so that the recovery can be tried before you sign")
 		}
 		key, err := config.ReadKey(r.key)
-		if err == nil {
+		switch {
+		case err != nil:
+		case r.plan.Recovery() != nil:
 			err = r.check(ctx, history)
+		case !forGood:
+			err = r.rehearse(ctx, history)
 		}
 		switch {
 		case err != nil:

@@ -101,8 +101,10 @@ type checkpoints struct {
 	standby   atomic.Bool
 	starting  atomic.Bool // until the first contents are loaded
 	scrubSoon chan struct{}
-	saving    sync.WaitGroup
-	hurry     context.CancelFunc // ends the wait before the last save
+	// Each of these is used only by its own scrub.
+	recentWants, archivedWants wantList
+	saving                     sync.WaitGroup
+	hurry                      context.CancelFunc // ends the wait before the last save
 
 	inventory inventory
 	poll      poll

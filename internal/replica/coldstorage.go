@@ -42,6 +42,7 @@ var (
 // which is slow, full, away or late, so nothing but a read of those days ever depends on it.
 type coldStorage struct {
 	dir      string
+	chosen   bool                       // by an operator, as archive_dir
 	folder   atomic.Pointer[coldFolder] // nil while there is none
 	changing sync.Mutex                 // It is held to open, write to or close the folder, and may be held for long.
 	archived chan time.Time             // all that was written before this may move

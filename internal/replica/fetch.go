@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -71,6 +72,7 @@ func openFetcher(self *Self, siblings Siblings) (*Fetcher, error) {
 		Self: self, Blobs: blobs, lasting: lasting, siblings: siblings, recalling: make(chan struct{}, 1),
 		coldStorage: newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive"))),
 	}
+	f.coldStorage.chosen = c.ArchiveDir != ""
 	self.Go(f.watchColdStorage)
 	self.Links.Serve(TopicBlobs, self.ForPeers(f.ServeBlobs))
 	return f, f.Unordered.Open(filepath.Join(c.DataDir, "blobs", "unordered"))
@@ -328,17 +330,31 @@ func (f *Fetcher) gather(ctx context.Context, hashes []protocol.Hash, perCall in
 
 // gatherInto gets blobs from the peers, and puts them.
 func (f *Fetcher) gatherInto(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int) error {
+	_, err := f.gatherWithin(ctx, put, hashes, perCall, math.MaxInt64)
+	return err
+}
+
+// gatherWithin is gatherInto that gives up those blobs for which it has asked in vain for so long, and returns them.
+func (f *Fetcher) gatherWithin(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int, patience time.Duration) ([]protocol.Hash, error) {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(f.Group.Size())
-	for some := range slices.Chunk(hashes, perCall) {
+	left := slices.Collect(slices.Chunk(hashes, perCall))
+	for i := range left {
 		calls.Go(func() (err error) {
-			for len(some) > 0 && err == nil {
-				some, err = f.fetchBlobs(ctx, put, some, bulkTimeout)
+			for progressed := time.Now(); len(left[i]) > 0 && err == nil; {
+				before := len(left[i])
+				left[i], err = f.fetchBlobs(ctx, put, left[i], bulkTimeout)
+				if len(left[i]) < before {
+					progressed = time.Now()
+				} else if time.Since(progressed) >= patience {
+					break
+				}
 			}
 			return err
 		})
 	}
-	return calls.Wait()
+	err := calls.Wait()
+	return slices.Concat(left...), err
 }
 
 // ServeBlobs answers a request for blobs from what is on this node's disks. The caller's next request may be for today's

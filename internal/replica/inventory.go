@@ -38,8 +38,8 @@ type inventory struct {
 	losses uint64
 	// garbled counts the blobs of unknown days that a move gave up, and sought those of them since which the scrub has read every recent day.
 	garbled, sought uint64
-	// repairing is the recent day for which the scrub is asking the peers, or 0.
-	repairing uint32
+	// repairing has the recent days for which the scrub is asking the peers.
+	repairing []uint32
 	// folder is the archive folder that the list is about, or nil. Only whoever saves the list uses it.
 	folder fs.FileInfo
 	// departures is the cold storage's count as of that folder. Another may come, take a move and go between two looks.
@@ -77,7 +77,7 @@ func (v *inventory) beginRecentRound(lossPath string) (finish func() error) {
 		defer v.copying.Unlock()
 		v.mu.Lock()
 		v.sought = garbled
-		lostSince := v.garbled != garbled
+		lostSince := v.garbled != garbled || len(v.repairing) > 0
 		v.mu.Unlock()
 		if lostSince {
 			return nil
@@ -105,8 +105,10 @@ func (v *inventory) beginRepair(date uint32, lossPath string) error {
 	v.copying.Lock()
 	defer v.copying.Unlock()
 	v.mu.Lock()
-	begun := v.repairing == date
-	v.repairing = date
+	begun := slices.Contains(v.repairing, date)
+	if !begun {
+		v.repairing = append(v.repairing, date)
+	}
 	v.setLocked(date, false)
 	v.mu.Unlock()
 	if begun {
@@ -116,11 +118,11 @@ func (v *inventory) beginRepair(date uint32, lossPath string) error {
 }
 
 // endRepair reports whether one had begun.
-func (v *inventory) endRepair() bool {
+func (v *inventory) endRepair(date uint32) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	begun := v.repairing != 0
-	v.repairing = 0
+	begun := slices.Contains(v.repairing, date)
+	v.repairing = slices.DeleteFunc(v.repairing, func(other uint32) bool { return other == date })
 	return begun
 }
 
@@ -128,7 +130,7 @@ func (v *inventory) endRepair() bool {
 func (v *inventory) enterUnlessSuspect(date uint32) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.setLocked(date, v.repairing != date && v.sought == v.garbled)
+	v.setLocked(date, !slices.Contains(v.repairing, date) && v.sought == v.garbled)
 }
 
 // doubt takes every day off the list, and removes the data folder's copy, without which the other names no day. That needs no room for data.

@@ -23,7 +23,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	links := logLinks{Self: n.Self, hosting: &n.Registrar.hosting}
 	n.Lateness = lateness.New(n.ID)
 	log, err := n.Registrar.openResumed(n.recovered, consensus.Config{
-		Dir:        cmp.Or(o.logDir, filepath.Join(o.Config.DataDir, "log")),
+		Dir:        filepath.Join(o.Config.DataDir, "log"),
 		Chain:      fmt.Sprintf("%s-%x", n.Group, n.Net().ID[:16]),
 		Self:       n.ID.Index(),
 		Validators: n.Registrar.validators(0),

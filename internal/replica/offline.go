@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
@@ -24,6 +25,9 @@ type Workshop struct {
 	log     *slog.Logger
 	fail    context.CancelCauseFunc
 	closers []io.Closer
+	// The folders are of one group, and what one lacks is taken from another. Open them all before any state machine runs.
+	fetchers []*Fetcher
+	voters   []*Node // those that have a log
 }
 
 // Offline lends work a workshop. What would stop a node, or have it wait for a peer, ends the work with an error.
@@ -60,42 +64,92 @@ func (w *Workshop) options(c *config.Node) Options {
 	}}
 }
 
-// OpenStopped opens the folder of a node that has run, as a start would. Its log is read from a copy, so its votes are left alone.
-func (w *Workshop) OpenStopped(c *config.Node, logCopy string) (*Node, error) {
+// OpenStopped opens the folder of a node that has run, as a start would. It fails if the log contradicts that of another folder.
+func (w *Workshop) OpenStopped(c *config.Node) (*Node, error) {
 	kept, err := loadSealed(rostersPath(c), w.log, readHandovers)
 	if err != nil {
 		return nil, err
 	}
 	learnFrom(c.Network, kept)
-	o := w.options(c)
-	o.logDir = logCopy
-	alone := &lastResort{fail: w.fail}
-	n, err := Open(o, noRole{}, alone)
+	n, err := Open(w.options(c), noRole{}, lastResort{workshop: w})
 	if err != nil {
 		return nil, err
 	}
 	w.closers = append(w.closers, n.history.log)
-	w.adopt(n, alone)
+	w.adopt(n)
+	for _, other := range w.voters {
+		height := min(n.history.log.Height(), other.history.log.Height())
+		own, pruned := n.history.log.Hash(height)
+		theirs, alsoPruned := other.history.log.Hash(height)
+		if n.recovered != other.recovered || pruned == nil && alsoPruned == nil && own != theirs {
+			return nil, fmt.Errorf("the disks of %s and %s have different histories at block %d: export each to a folder of its own", other.ID, n.ID, height)
+		}
+	}
+	w.voters = append(w.voters, n)
 	return n, nil
 }
 
-// OpenBehind opens a folder whose state machines read another's log, or none.
-func (w *Workshop) OpenBehind(c *config.Node, log Log) (*Node, error) {
-	alone := &lastResort{fail: w.fail}
-	n, err := OpenMirror(w.options(c), stillMirror{Log: log}, alone)
+// OpenBehind opens a folder that has no log.
+func (w *Workshop) OpenBehind(c *config.Node) (*Node, error) {
+	n, err := OpenMirror(w.options(c), stillMirror{}, lastResort{workshop: w})
 	if err != nil {
 		return nil, err
 	}
-	w.adopt(n, alone)
+	w.adopt(n)
 	return n, nil
 }
 
-func (w *Workshop) adopt(n *Node, alone *lastResort) {
-	alone.fetcher = n.Fetcher
+func (w *Workshop) adopt(n *Node) {
+	w.fetchers = append(w.fetchers, n.Fetcher)
 	w.closers = append(w.closers, stoppedNode{Node: n})
 	if err := n.Fetcher.coldStorage.look(); err != nil {
 		w.log.Warn("cannot read the archive folder", "err", err)
 	}
+}
+
+// Blob returns a blob from whichever folder has it intact. It gives a slow archive folder its time.
+func (w *Workshop) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	for _, f := range w.fetchers {
+		data, ok := f.atHand(hash)
+		if !ok {
+			data, ok = f.Unordered.Get(hash)
+		}
+		if !ok {
+			data, ok = f.coldStorage.get(ctx, hash)
+		}
+		if ok {
+			return data, nil
+		}
+	}
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("blob %x %w", hash, errOnNoDisk))
+}
+
+var errOnNoDisk = errors.New("is missing or damaged in every folder that was given")
+
+// block returns a block from whichever log has it intact.
+func (w *Workshop) block(ctx context.Context, height uint64) (consensus.Block, error) {
+	failure := io.EOF
+	for _, n := range w.voters {
+		if n.history.log.Height() < height {
+			continue
+		}
+		reading, cancel := context.WithTimeout(ctx, damagePatience)
+		block, err := n.history.log.Read(reading, height)
+		cancel()
+		if err == nil {
+			return block, nil
+		}
+		failure = fmt.Errorf("the block %w: %w", errOnNoDisk, err)
+	}
+	return consensus.Block{}, cmp.Or(ctx.Err(), failure)
+}
+
+// HeldHeads returns the signed heads of the folders' own group that they hold. They are not verified.
+func (w *Workshop) HeldHeads() (all []protocol.KeptHead) {
+	for _, n := range w.voters {
+		all = append(all, n.HeldHeads(n.Group)...)
+	}
+	return all
 }
 
 type stoppedNode struct{ *Node }
@@ -118,34 +172,27 @@ func (noLinks) Send(int, transport.Lane, transport.Topic, []byte)        {}
 func (noLinks) Watch(transport.Watcher)                                  {}
 func (noLinks) Alive(int) bool                                           { return false }
 
-// A stillMirror is a log that does not grow. It may be nil.
+// A stillMirror is a log with no blocks.
 type stillMirror struct{ Log }
 
-func (m stillMirror) Height() uint64 {
-	if m.Log == nil {
-		return 0
-	}
-	return m.Log.Height()
-}
+func (stillMirror) Height() uint64                       { return 0 }
+func (stillMirror) Head(context.Context) (uint64, error) { return 0, nil }
+func (stillMirror) Blame(uint64, int, int)               {}
+func (stillMirror) Current() bool                        { return false }
+func (stillMirror) Readiness() error                     { return nil }
 
-func (m stillMirror) Head(context.Context) (uint64, error) { return m.Height(), nil }
-func (stillMirror) Blame(uint64, int, int)                 {}
-func (stillMirror) Current() bool                          { return false }
-func (stillMirror) Readiness() error                       { return nil }
-
-// lastResort is asked for the blobs that a node lacks. It gives a slow archive folder its time, and then gives up.
+// lastResort is asked for the blobs that a node lacks. It tries the other folders, and then gives up.
 type lastResort struct {
 	Alone
-	fetcher *Fetcher
-	fail    func(error)
+	workshop *Workshop
 }
 
-func (l *lastResort) AskForBlobs(ctx context.Context, request []byte, accept func([]byte) bool) {
+func (l lastResort) AskForBlobs(ctx context.Context, request []byte, accept func([]byte) bool) {
 	hashes, _ := wire.Parse(request, readHashes) // This node made the request.
-	if data, ok := l.fetcher.coldStorage.get(ctx, hashes[0]); ok {
+	if data, err := l.workshop.Blob(ctx, hashes[0]); err == nil {
 		accept(wire.AppendChunks(nil, [][]byte{data}))
 	} else {
-		l.fail(fmt.Errorf("blob %x is missing or damaged in %s and its archive folder", hashes[0], l.fetcher.Config.DataDir))
+		l.workshop.fail(err)
 	}
 }
 
@@ -161,15 +208,37 @@ func (f *Follower[M, Out]) Reopen(ctx context.Context) error {
 	return f.restore(ctx, saved)
 }
 
-// Drain applies the blocks that follow, for as far as the log is whole. It takes no checkpoint.
-func (f *Follower[M, Out]) Drain(ctx context.Context) error {
-	for log := f.node.Orderer.log; f.Applied() < log.Height(); {
-		reading, cancel := context.WithTimeout(ctx, damagePatience)
-		block, err := log.Read(reading, f.Applied()+1)
-		cancel()
-		if err != nil {
-			f.node.Log.Warn("the log has later blocks, but not the next one", "state_machine", f.name, "height", f.Applied()+1, "err", err)
-			return ctx.Err()
+// Saved returns the height of the checkpoint that Reopen would restore.
+func (f *Follower[M, Out]) Saved() (uint64, error) {
+	saved, err := f.newest()
+	return saved.height, err
+}
+
+// Drain applies the blocks that follow, up to a height, for as far as the workshop has them and all that they name. It takes no checkpoint.
+func (f *Follower[M, Out]) Drain(ctx context.Context, w *Workshop, upTo uint64) error {
+	for n := f.node; f.Applied() < upTo; {
+		block, err := w.block(ctx, f.Applied()+1)
+		if err == nil {
+			_, err = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.stateMachine, func(hash protocol.Hash) ([]byte, error) {
+				data, err := n.Fetcher.Blobs.Get(hash)
+				if err == nil {
+					return data, nil
+				}
+				data, err = w.Blob(ctx, hash)
+				if err != nil {
+					return nil, err
+				}
+				return data, n.Fetcher.put(data)
+			})
+		}
+		switch {
+		case errors.Is(err, errOnNoDisk):
+			n.Log.Warn("the log goes on, but its next block cannot be applied", "state_machine", f.name, "height", f.Applied()+1, "err", err)
+			return nil
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
 		}
 		if err := f.apply(ctx, block); err != nil {
 			return err

@@ -24,7 +24,7 @@ const (
 // scrub reads the days that are not archived, slowly and over and over. Reading a blob checks
 // it, and one that fails is fetched from a peer, so damage is found while there are good copies.
 func (c *checkpoints) scrub(ctx context.Context) error {
-	for wait := firstScrub; c.untilScrub(ctx, wait, nil); wait = scrubEvery {
+	for wait := firstScrub; c.untilScrub(ctx, wait, nil, &c.recentWants); wait = scrubEvery {
 		if err := c.scrubRecentDays(ctx); err != nil {
 			return err
 		}
@@ -36,8 +36,10 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
 	finish := c.inventory.beginRecentRound(c.lossPath())
 	contents := c.loaded()
+	c.recentWants.hashes = nil
 	for _, day := range contents.Days() {
 		if day.Date < contents.From {
+			c.inventory.endRepair(day.Date) // The day is off the list, and the other scrub sees to it.
 			continue
 		}
 		lacks := func() {
@@ -45,10 +47,11 @@ func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
 				c.self.Fatal(fmt.Errorf("noting a lost blob of %s: %w", c.name, err))
 			}
 		}
-		if err := c.scrubDay(ctx, contents, day, lacks); err != nil {
+		whole, err := c.scrubDay(ctx, contents, day, &c.recentWants, lacks)
+		if err != nil {
 			return err
 		}
-		if c.inventory.endRepair() && day.Date < c.loaded().From {
+		if whole && c.inventory.endRepair(day.Date) && day.Date < c.loaded().From {
 			c.scrubArchivedSoon()
 		}
 	}
@@ -61,7 +64,7 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	_ = c.fetcher.coldStorage.look() // The folder's watcher reports any failure.
 	c.followFolder()
 	go c.keepInventory(ctx)
-	for wait := firstScrub; c.untilScrub(ctx, wait, c.scrubSoon); {
+	for wait := firstScrub; c.untilScrub(ctx, wait, c.scrubSoon, &c.archivedWants); {
 		wait = scrubArchivedEvery
 		if err := c.scrubArchivedDays(ctx); errors.Is(err, disk.ErrUnknownFormat) {
 			return err
@@ -87,32 +90,44 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	}
 	first := rand.N(len(whole) + 1)
 	days := slices.Concat(missing, whole[first:], whole[:first])
+	wants := &c.archivedWants
+	wants.hashes = nil
 	for _, day := range days {
+		if wants.turnedUp(ctx, c.fetcher) {
+			c.scrubArchivedSoon()
+		}
 		if len(c.scrubSoon) > 0 {
 			return nil
 		}
 		lacks := func() { c.inventory.set(day.Date, false) }
 		confirm := c.inventory.beginCheck(day.Date)
-		if err := c.scrubDay(ctx, contents, day, lacks); err != nil {
+		here, err := c.scrubDay(ctx, contents, day, wants, lacks)
+		if err != nil {
 			return err
 		}
-		if !confirm() {
+		if here && !confirm() {
 			c.scrubArchivedSoon()
 			return nil
 		}
 	}
-	if len(days) > 0 {
+	if len(days) > 0 && len(wants.hashes) == 0 {
 		c.self.Log.Info("all archived history is here", "state_machine", c.name, "days", len(days))
 	}
 	return nil
 }
 
-// untilScrub waits so long, or until it is told to begin sooner, and then until there are contents to read.
-func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner <-chan struct{}) bool {
-	select {
-	case <-time.After(wait):
-	case <-sooner:
-	case <-ctx.Done():
+// untilScrub waits so long, or until it is told to begin sooner or a wanted blob turns up, and then until there are contents to read.
+func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner <-chan struct{}, wants *wantList) bool {
+	due := time.After(wait)
+	for waiting := true; waiting; {
+		waiting = false
+		select {
+		case <-due:
+		case <-sooner:
+		case <-ctx.Done():
+		case <-wants.untilAsking():
+			waiting = !wants.turnedUp(ctx, c.fetcher)
+		}
 	}
 	return c.awaitContents(ctx) == nil && ctx.Err() == nil
 }
@@ -126,16 +141,19 @@ func (c *checkpoints) scrubArchivedSoon() {
 }
 
 // scrubDay reads a day's list, its volumes and the blobs that they keep, and puts each where it belongs if it is not there.
-// It calls lacks before it asks the peers for any.
-func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, lacks func()) error {
+// It calls lacks before it asks the peers for any. What none of them gives goes on the list of wants, and the day is then not whole.
+func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, wants *wantList, lacks func()) (whole bool, _ error) {
 	f := c.fetcher
 	// A lasting blob goes to its own store when its file is moved.
-	lasting := scrubber{fetcher: f, put: f.put, lacks: lacks, archived: func() bool { return false }}
+	lasting := scrubber{fetcher: f, put: f.put, lacks: lacks, wants: wants, gaveUp: new(bool), archived: func() bool { return false }}
 	serial := lasting
 	serial.archived = func() bool { return shelf.Date < c.loaded().From } // A round may take days.
 	if shelf.Date < contents.From {
 		lasting.put = f.putLasting
 		serial.put = f.coldStorage.put
+		if f.coldStorage.chosen {
+			serial.put = f.coldStorage.putIfMarked
+		}
 		// The node will say that it has this day, and a copy in memory is no proof of that.
 		f.Blobs.ForgetRecent()
 		f.lasting.ForgetRecent()
@@ -150,11 +168,17 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 		err = lasting.check(ctx, day.Lasting...)
 	}
 	for _, volume := range day.SerialHashes() {
-		if err == nil {
+		if err == nil || errors.Is(err, errNobodyGives) {
 			err = serial.checkVolume(ctx, volume)
 		}
 	}
-	return err
+	if err != nil && !errors.Is(err, errNobodyGives) {
+		return false, err
+	}
+	if *lasting.gaveUp {
+		c.self.Log.Warn("no peer gives a part of a day's history, and the node goes on asking for it", "state_machine", c.name, "day", protocol.Date(shelf.Date))
+	}
+	return !*lasting.gaveUp, nil
 }
 
 // A scrubber checks blobs that belong in one place.
@@ -164,7 +188,9 @@ type scrubber struct {
 	archived func() bool
 	put      func(...[]byte) error
 	lacks    func()
-	read     int // since the last pause
+	wants    *wantList
+	gaveUp   *bool // on any blob of the day
+	read     int   // since the last pause
 }
 
 // checkVolume checks a volume, and the blobs that it keeps.
@@ -208,7 +234,17 @@ func (s *scrubber) check(ctx context.Context, hashes ...protocol.Hash) error {
 		}
 		s.pace(ctx, len(data))
 	}
-	return s.fetcher.gatherInto(ctx, s.put, missing, blobsPerCall)
+	patience := s.wants.patience()
+	if *s.gaveUp {
+		patience = 0 // A day that is lost has thousands of volumes.
+	}
+	left, err := s.fetcher.gatherWithin(ctx, s.put, missing, blobsPerCall, patience)
+	if err != nil || len(left) == 0 {
+		return err
+	}
+	*s.gaveUp = true
+	s.wants.add(left)
+	return errNobodyGives
 }
 
 func (s *scrubber) pace(ctx context.Context, read int) {

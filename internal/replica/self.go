@@ -39,8 +39,6 @@ type Options struct {
 	DraftsEveryBook bool
 	// WasteAllowance, unless zero, replaces the number of bytes that a proposer may waste, so that a test can have days of junk ordered in seconds.
 	WasteAllowance int64
-
-	logDir string // unless empty, where the log is
 }
 
 // Self is what every part of a node knows: who the node is, its links and its clock, and whether it may sign.

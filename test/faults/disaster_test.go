@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -94,7 +96,8 @@ func (d *drill) disks(flag string, id protocol.NodeID) (flags string) {
 
 // lock has both ledgers lock a trade. The council hears nothing of that from the silent one, so the locks stay.
 func (d *drill) lock(id string, cash uint64, silent nodes) protocol.Obligation {
-	d.dropMessages("holding", silent...)
+	// A slow authority may yet send the lock of a cycle that has settled, and ask for its receipt.
+	d.dropMessages(fmt.Sprint("holding ", d.settled(authorities...)+1), silent...)
 	before := d.cash(outsider(1)).Locked
 	o := d.save(id, cash)
 	d.await("both ledgers to lock the trade", func() bool {
@@ -169,6 +172,62 @@ func TestDrillOneDiskOfEachGroupIsExportedAndAudited(t *testing.T) {
 			if isShard := strings.HasPrefix(s.File, "shard"); isShard != (s.Signed == 0) {
 				d.failf("%s", s)
 			}
+		}
+	})
+}
+
+// fingerprint returns all that some folders hold, by path.
+func (d *drill) fingerprint(dirs ...string) map[string]string {
+	files := map[string]string{}
+	for _, dir := range dirs {
+		d.must(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			data, _ := os.ReadFile(path) // A folder has none.
+			files[path] = string(data)
+			return err
+		}))
+	}
+	return files
+}
+
+// One authority's log has a batch that its worker never stored, and another authority has left only its worker's disk.
+func TestDrillDisksThatEachLackSomethingAreExported(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 1, func(d *drill) {
+		survivor := authorities[3]
+		worker, other := d.processes(survivor)[1], d.processes(authorities[4])[1]
+		d.awaitState(d.save("settled", 100), client.Settled)
+		d.kill(survivor)
+		earlier := filepath.Join(d.dir, "earlier")
+		d.must(os.CopyFS(earlier, os.DirFS(worker.DataDir())))
+		d.start(survivor)
+		d.awaitReady(survivor)
+		d.save("last", 5)
+		end := d.height(authorities...)
+		d.await("both authorities to have the last trade", func() bool {
+			return !slices.ContainsFunc(d.infos(authorities[3:5]), func(i client.Info) bool { return i.Applied < end })
+		})
+		d.await("the other worker to have its batch", func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(d.fingerprint(filepath.Join(other.DataDir(), "blobs", "segments")))), func(data string) bool { return strings.Contains(data, "last") })
+		})
+		d.kill(authorities...)
+		d.must(errors.Join(os.RemoveAll(worker.DataDir()), os.Rename(earlier, worker.DataDir())))
+		for path, data := range d.fingerprint(filepath.Join(d.Local.DataDir(survivor), "blobs")) {
+			if strings.Contains(data, "last") { // The council process may have stood in for its worker.
+				d.must(os.WriteFile(path, []byte(strings.ReplaceAll(data, "last", "lost")), 0o600))
+			}
+		}
+
+		disks := []string{d.Local.DataDir(survivor), worker.DataDir(), other.DataDir()}
+		before := d.fingerprint(disks...)
+		for dir, more := range map[string]string{"one": "", "both": " --disk " + filepath.Join(other.DataDir(), "..", "node.toml")} {
+			d.korvane("export --history %s%s%s", dir, d.disks("--disk", survivor), more)
+			d.export(dir, protocol.Ledgers[:]...)
+		}
+		if one, both := d.audit("one", "--salvaged").Figures, d.audit("both", "--salvaged").Figures; one.Saved != 1 || one.Settled != 1 || both.Saved != 2 {
+			d.failf("one authority's disks hold %+v, and with another worker's %+v", one, both)
+		}
+		if !maps.Equal(before, d.fingerprint(disks...)) {
+			d.failf("an export has changed the disks")
 		}
 	})
 }

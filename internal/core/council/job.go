@@ -123,6 +123,8 @@ type Inline struct {
 	Chooser Chooser
 	// RecordedDraft does the same for a draft. It and the Chooser must be set if Fill is, since no draft is then fitted.
 	RecordedDraft func() Draft
+	// Unsearched, unless it is nil, reports whether the nodes gave up the search for value in the present block.
+	Unsearched func() bool
 }
 
 // Apply implements machine.StateMachine. It returns all of the block's instructions.
@@ -136,6 +138,9 @@ func (c Inline) runJob() []machine.Bulletin {
 	job := c.Job()
 	if job == nil {
 		return nil
+	}
+	if c.proposing && c.Unsearched != nil && c.Unsearched() {
+		job.SkipSearch()
 	}
 	switch {
 	case job.NeedsDraft() && c.RecordedDraft != nil:

@@ -102,6 +102,7 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 	pendingBefore := l.pending
 	l.begin(height)
 	transactions := l.transactionRows()
+	settledBefore := l.settled
 	for _, e := range entries {
 		if e.Claim.Kind == protocol.ClockReadings {
 			l.takeReadings(e)
@@ -109,6 +110,8 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 			l.takeRecovering(e)
 		} else if e.Claim.Kind != protocol.Instruction {
 			transactions.Apply(e)
+		} else if l.settled > settledBefore && l.net.EndsBlocksAtCommits() {
+			e.Postpone()
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))

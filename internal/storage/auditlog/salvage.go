@@ -79,3 +79,13 @@ func (r *Reader) Head() Head { return r.head }
 func HashOf(heads ...Head) protocol.Hash {
 	return protocol.Leaf(wire.AppendList(nil, heads, Head.Append))
 }
+
+// UpTo returns the head as it was after a block.
+func (t *Log) UpTo(height uint64) Head {
+	for number := t.Head().AuditRecords; number > 0; number-- {
+		if head, at, ok := t.At(number); ok && at <= height {
+			return head
+		}
+	}
+	return start(t.name)
+}

@@ -43,8 +43,8 @@ type Audit struct {
 	cores        chan struct{}
 	// fail ends the audit for a reason that says nothing about the history.
 	fail func(error)
-	// balancesOf, unless it is nil, is the cycle whose balances are to be listed.
-	balancesOf *uint64
+	// listing is nil unless balances are to be listed.
+	listing *listing
 	// extension is nil unless an earlier export is to be compared.
 	extension      *Extension
 	allowsSalvaged bool
@@ -207,8 +207,8 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		a.compareAmendments(c, ledgers)
 	}
 	report.Figures = figures(c, ledgers)
-	if a.balancesOf != nil && *a.balancesOf <= report.Figures.Cycles {
-		report.Figures.Balances = notedBalances(ledgers)
+	if a.listing != nil && a.first() == nil {
+		a.listing.fill(report.Figures, ledgers)
 	}
 	if a.loss != nil && a.first() == nil {
 		return a.loss.conclude()

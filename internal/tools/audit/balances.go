@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,23 +17,66 @@ type Balance struct {
 	Pledged int64 `json:"pledged,string"`
 }
 
+// A listing says which balances are wanted.
+type listing struct {
+	cycle uint64
+	atEnd bool
+}
+
 // ListBalances has the report of a sound history list the balances just after a cycle settled, as its statements close.
 // Two ledgers' logs may end in different cycles, and only within one cycle do their balances belong together.
-// So nothing is listed unless the report's figures reach that cycle.
-func (a *Audit) ListBalances(cycle uint64) { a.balancesOf = &cycle }
+// So nothing is listed unless both reach that cycle. The council's need not: each ledger's has the certificates.
+func (a *Audit) ListBalances(cycle uint64) { a.listing = &listing{cycle: cycle} }
+
+// ListLastBalances has it list what members hold where the ledgers' logs end, with all that moved after the last cycle.
+// A commit that only one ledger has taken is applied to the other's lock. Nothing is listed if the two are further apart.
+func (a *Audit) ListLastBalances() { a.listing = &listing{atEnd: true} }
 
 // noteBalances keeps the balances as they are now, if they are wanted for this cycle. Call it at the end of the block
 // that commits the cycle, which is where statements close: whatever waited for the cycle's lock has then been applied.
 func (l *ledgerAudit) noteBalances(settled uint64) {
-	if wanted := l.audit.balancesOf; wanted == nil || *wanted != settled {
-		return
+	if wanted := l.audit.listing; wanted != nil && *wanted == (listing{cycle: settled}) {
+		l.noted = l.list()
 	}
+}
+
+func (l *ledgerAudit) list() (all []Balance) {
 	net := l.Network()
 	for _, a := range slices.Sorted(maps.Keys(l.balances)) {
 		if l.balances[a] != 0 {
-			l.noted = append(l.noted, Balance{Member: net.MemberName(a.Member()), Asset: net.AssetName(a.Asset()), Amount: l.balances[a], Pledged: l.reserved[a]})
+			all = append(all, Balance{Member: net.MemberName(a.Member()), Asset: net.AssetName(a.Asset()), Amount: l.balances[a], Pledged: l.reserved[a]})
 		}
 	}
+	return all
+}
+
+// fill puts the balances in the figures, or says why there are none. It may change the audit's books.
+func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
+	behind, ahead := ledgers[0], ledgers[1]
+	if behind.cycle > ahead.cycle {
+		behind, ahead = ahead, behind
+	}
+	if !wanted.atEnd {
+		if wanted.cycle >= behind.cycle {
+			f.NoBalances = fmt.Sprintf("the history ends with cycle %d, so it has no balances of cycle %d", behind.cycle-1, wanted.cycle)
+			return
+		}
+		f.Balances = notedBalances(ledgers)
+		f.MovedSince = slices.ContainsFunc(ledgers, func(l *ledgerAudit) bool { return !slices.Equal(l.noted, l.list()) })
+		return
+	}
+	if digest := behind.Pending(); behind.cycle+1 == ahead.cycle && ahead.certified[digest] == protocol.Commit {
+		_ = behind.obey(protocol.Certificate{Digest: digest, Verdict: protocol.Commit}) // If it fails, the ledger stays behind.
+	}
+	if behind.cycle != ahead.cycle {
+		f.NoBalances = fmt.Sprintf("%s ends with cycle %d and %s with cycle %d, so their last balances do not belong together: export the first again",
+			behind.name.File(), behind.cycle-1, ahead.name.File(), ahead.cycle-1)
+		return
+	}
+	for _, l := range ledgers {
+		l.noted = l.list()
+	}
+	f.Balances = notedBalances(ledgers)
 }
 
 // notedBalances returns those of cash, and then those of securities.

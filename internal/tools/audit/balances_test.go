@@ -1,10 +1,14 @@
 package audit_test
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
@@ -60,4 +64,47 @@ func TestTheBalancesOfACycleAreThoseWithWhichItsStatementsClose(t *testing.T) {
 	statement := ledger.Balances(records, w.Account("ada", "CASH").Member(), 1)
 	story.Want(t, "Ada's statement", statement, []ledger.Amount{{Asset: protocol.Cash, Amount: 70, Pledged: 5}})
 	story.Want(t, "the audit's list", balancesOf(t, w, 1), []audit.Balance{{Member: "ada", Asset: "CASH", Amount: 70, Pledged: 5}})
+}
+
+// lastBalances audits the ledgers as they stand, with the council's part of an earlier export.
+func lastBalances(t *testing.T, w *story.World, earlier string, list func(*audit.Audit)) *audit.Figures {
+	now := exportOf(t, w)
+	for _, g := range protocol.Ledgers {
+		file := auditlog.Ledger(g).File()
+		must(t, os.Rename(filepath.Join(now.dir, file), filepath.Join(earlier, file)))
+	}
+	a, err := audit.New(now.network, earlier)
+	must(t, err)
+	list(a)
+	report, err := a.Run(t.Context())
+	must(t, err)
+	story.Want(t, "the audit's finding", report.Finding, nil)
+	return report.Figures
+}
+
+// A new genesis mints these, when the council has only an old export.
+func TestTheLastBalancesHaveAllThatEitherLedgerHasMadeFinal(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 10)
+	w.Settle()
+	old := exportOf(t, w).dir
+	w.Trade("ada", "bob", "GILT", 4, 600)
+	w.Settle()
+	w.Withdraw("bob", "CASH", 600)
+	held := func(cash, bonds int64) []audit.Balance {
+		return []audit.Balance{{Member: "ada", Asset: "CASH", Amount: cash}, {Member: "ada", Asset: "GILT", Amount: bonds}, {Member: "bob", Asset: "GILT", Amount: 10 - bonds}}
+	}
+	paid := func(amount int64) audit.Balance { return audit.Balance{Member: "bob", Asset: "CASH", Amount: amount} }
+	f := lastBalances(t, w, old, func(a *audit.Audit) { a.ListBalances(2) })
+	story.Want(t, "a cycle after the council's last", f.Balances, slices.Insert(held(400, 4), 1, paid(600)))
+	story.Want(t, "they have moved since", f.MovedSince, true)
+	story.Want(t, "after a withdrawal", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, held(400, 4))
+
+	w.Trade("ada", "bob", "GILT", 1, 50)
+	w.Cut()
+	w.Exchange()
+	story.Want(t, "under a lock", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, held(400, 4))
+	w.Instruct(protocol.TitleNet)
+	story.Want(t, "with a commit at one ledger", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, slices.Insert(held(350, 5), 1, paid(50)))
 }

@@ -101,6 +101,11 @@ func (l *ledgerAudit) play(b *loaded) error {
 				return err
 			}
 			receipts = receipts[1:]
+			// Version 2 replays many cycles in one block, which the lost replicas had taken one at a time.
+			if l.cycle > cycle && s.Number <= l.Replayed() {
+				l.noteBalances(cycle)
+				cycle = l.cycle
+			}
 		case protocol.Recovering:
 			if err := l.beginReplay(b, e); err != nil {
 				return err

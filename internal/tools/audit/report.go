@@ -68,6 +68,10 @@ type Figures struct {
 
 	// Balances are there only if [Audit.ListBalances] has asked for them. Empty accounts are left out.
 	Balances []Balance `json:"balances,omitempty"`
+	// NoBalances says why those that were asked for cannot be listed.
+	NoBalances string `json:"no_balances,omitempty"`
+	// MovedSince says that members hold something else where the ledgers' logs end.
+	MovedSince bool `json:"moved_since,omitempty"`
 
 	// Elsewhere lists the shards that were not audited here, but taken from their reports.
 	Elsewhere []ShardResult `json:"shard_reports,omitempty"`

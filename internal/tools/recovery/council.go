@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -28,12 +27,12 @@ func heightOf(r *protocol.Recovery, block int) uint64 {
 	return r.Height - protocol.RecoveryLeap/2 + uint64(block)
 }
 
-func planCouncil(r protocol.Recovery, remains *audit.Remains, lapses time.Time) (*Plan, error) {
+func planCouncil(r protocol.Recovery, remains *audit.Remains, q Request) (*Plan, error) {
 	c := remains.Council
 	net := c.Network()
 	t := retracing{Remains: remains, height: heightOf(&r, 0)}
 	for _, g := range protocol.Ledgers {
-		if !remains.Ledgers[g].Dismissed(net.Epoch()) {
+		if !q.rehearsal && !remains.Ledgers[g].Dismissed(net.Epoch()) {
 			return nil, fmt.Errorf("%s had not dismissed the council when it was exported: have both ledgers order that, and export them again", g)
 		}
 		r.Taken[g] = remains.Ledgers[g].Taken()
@@ -55,7 +54,7 @@ func planCouncil(r protocol.Recovery, remains *audit.Remains, lapses time.Time) 
 	}
 	r.Found = found
 	transition := c.Transition(r)
-	return &Plan{Decree: protocol.Decree{Epoch: net.Epoch(), Lapses: lapses.UnixMilli(), Transition: &transition}, Entries: t.entries}, nil
+	return &Plan{Decree: protocol.Decree{Epoch: net.Epoch(), Lapses: q.Lapses.UnixMilli(), Transition: &transition}, Entries: t.entries}, nil
 }
 
 // reach goes on until so many instructions are issued to each ledger, and returns what it has found on the way.

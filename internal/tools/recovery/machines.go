@@ -1,6 +1,6 @@
 // Package recovery brings a group back from a disaster that is beyond its fault budget.
 //
-// [Salvage] makes an export of one stopped node's disk. [Draft] audits an export, and works out a [Plan]. Once that
+// [Salvage] makes an export of stopped nodes' disks. [Draft] audits an export, and works out a [Plan]. Once that
 // is approved and its handover is signed, [Restore] makes each new node's folder.
 package recovery
 
@@ -8,14 +8,17 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/storage/auditlog"
 )
@@ -23,7 +26,7 @@ import (
 // A follower is a [replica.Follower] of any kind.
 type follower interface {
 	Reopen(context.Context) error
-	Drain(context.Context) error
+	Drain(context.Context, *replica.Workshop, uint64) error
 	Feed(context.Context, consensus.Block) error
 	Checkpoint(context.Context)
 	Applied() uint64
@@ -35,25 +38,44 @@ type stateMachine struct {
 	follower
 	name auditlog.Name
 	node *replica.Node
+	// shards are those that it reads, if it is the council.
+	shards []stateMachine
+	// choice is what the history says that it chose in the block that it is being fed.
+	choice *[]byte
 }
 
-func follow[M machine.StateMachine[Out], Out any](n *replica.Node, name auditlog.Name, build func(machine.Records) M) (stateMachine, error) {
-	f, err := replica.Follow(n, replica.Setup[M, Out]{Name: name.StateMachine, Build: build, Emit: func(M, Out, bool) {}})
-	return stateMachine{follower: f, name: name, node: n}, err
+// follow returns a state machine in that one of some folders in which it has come furthest, and its state.
+func follow[M machine.StateMachine[Out], Out any](nodes []*replica.Node, name auditlog.Name, build func(machine.Records) M) (best stateMachine, state M, _ error) {
+	var furthest uint64
+	for i, n := range nodes {
+		f, err := replica.Follow(n, replica.Setup[M, Out]{Name: name.StateMachine, Build: build, Emit: func(M, Out, bool) {}})
+		if err != nil {
+			return best, state, err
+		}
+		height, err := f.Saved()
+		if err != nil {
+			return best, state, err
+		}
+		if i == 0 || height >= furthest {
+			furthest = height
+			best = stateMachine{follower: f, name: name, node: n, choice: new([]byte)}
+			f.View(func(m M) { state = m })
+		}
+	}
+	return best, state, nil
 }
 
-// eachStateMachine reopens a node's state machines, and gives them to work. The shards come first, side by side, since the council reads them.
-func eachStateMachine(ctx context.Context, own *replica.Node, holder func(shard int) *replica.Node, work func(stateMachine) error) error {
-	run := func(m stateMachine, err error) (failure error) {
+// eachStateMachine reopens a group's state machines, and gives them to work. The shards come first, side by side, since the council reads them.
+// Of folders that have come equally far the last is taken, since a council process only stands by for a shard that a worker offers.
+func eachStateMachine(ctx context.Context, nodes []*replica.Node, work func(stateMachine) error) error {
+	run := func(m stateMachine) (failure error) {
 		defer func() {
 			if cause := recover(); cause != nil {
 				failure = fmt.Errorf("no state machine can take %s: %v", m.name.File(), cause)
 			}
 		}()
 		defer machine.CatchUnknown(&failure)
-		if err == nil {
-			err = m.Reopen(ctx)
-		}
+		err := m.Reopen(ctx)
 		if err == nil {
 			err = work(m)
 		}
@@ -62,17 +84,23 @@ func eachStateMachine(ctx context.Context, own *replica.Node, holder func(shard 
 		}
 		return nil
 	}
-	genesis := own.Config.Network
-	if own.Group.IsLedger() {
-		return run(follow(own, auditlog.Ledger(own.Group), func(records machine.Records) *ledger.Ledger { return ledger.New(genesis, own.Group, records) }))
+	having := func(has func(*config.Node) bool) []*replica.Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n *replica.Node) bool { return !has(n.Config) })
+	}
+	voters := having(func(c *config.Node) bool { return c.Worker == 0 })
+	genesis, g := nodes[0].Config.Network, nodes[0].Group
+	if g.IsLedger() {
+		m, _, err := follow(voters, auditlog.Ledger(g), func(records machine.Records) *ledger.Ledger { return ledger.New(genesis, g, records) })
+		if err != nil {
+			return err
+		}
+		return run(m)
 	}
 	shards, followers := make([]*intake.Shard, genesis.Shards), make([]stateMachine, genesis.Shards)
 	for i := range shards {
 		var err error
-		followers[i], err = follow(holder(i), auditlog.Shard(i), func(records machine.Records) *intake.Shard {
-			shards[i] = intake.NewShard(genesis, i, records)
-			return shards[i]
-		})
+		holders := having(func(c *config.Node) bool { return slices.Contains(c.Shards, i) })
+		followers[i], shards[i], err = follow(holders, auditlog.Shard(i), func(records machine.Records) *intake.Shard { return intake.NewShard(genesis, i, records) })
 		if err != nil {
 			return err
 		}
@@ -80,23 +108,31 @@ func eachStateMachine(ctx context.Context, own *replica.Node, holder func(shard 
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for _, m := range followers {
-		all.Go(func() error { return run(m, nil) })
+		all.Go(func() error { return run(m) })
 	}
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	return run(follow(own, auditlog.Council, func(records machine.Records) council.Inline {
-		return council.Inline{Council: council.New(genesis, records), Contributions: func(cycle uint64) []intake.Chunk { return contributions(shards, cycle) }}
-	}))
+	choice := new([]byte)
+	m, _, err := follow(voters, auditlog.Council, func(records machine.Records) council.Inline {
+		return council.Inline{
+			Council:       council.New(genesis, records),
+			Contributions: func(cycle uint64) []intake.Chunk { return contributions(shards, cycle) },
+			Unsearched:    func() bool { return council.ReadChoice(wire.NewReader(*choice)).Unsearched },
+		}
+	})
+	if err != nil {
+		return err
+	}
+	m.shards = followers
+	m.choice = choice
+	return run(m)
 }
 
+// contributions needs shards that have come as far as the council. The cycle is still open if it is being drafted.
 func contributions(shards []*intake.Shard, cycle uint64) (chunks []intake.Chunk) {
-	for i, s := range shards {
-		chunk, ok := s.Closed(cycle)
-		if !ok {
-			panic(fmt.Sprintf("shard %d ends before the cut of cycle %d", i, cycle))
-		}
-		chunks = append(chunks, chunk)
+	for _, s := range shards {
+		chunks = append(chunks, s.SoFar(cycle))
 	}
 	return chunks
 }

@@ -26,7 +26,8 @@ type Request struct {
 	// Lapses is when the council's recovery does.
 	Lapses time.Time
 
-	admitted protocol.Extent // as signed for, by a plan that is being checked
+	admitted  protocol.Extent // as signed for, by a plan that is being checked
+	rehearsal bool            // The ledgers need not have dismissed the council yet.
 }
 
 // GroupOf returns the group whose seats these are. Each must be there once.
@@ -84,7 +85,7 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 		} else if g.IsLedger() {
 			plan, err = planLedger(r, remains)
 		} else {
-			plan, err = planCouncil(r, remains, q.Lapses)
+			plan, err = planCouncil(r, remains, q)
 		}
 		return err
 	})

@@ -44,8 +44,8 @@ type scene struct {
 	dir string
 }
 
-func newScene(t *testing.T) scene {
-	w := story.New(t)
+func newScene(t *testing.T, edits ...func(*protocol.Genesis)) scene {
+	w := story.New(t, edits...)
 	w.Deposit("ada", "CASH", 100)
 	w.Deposit("bob", "GILT", 100)
 	return scene{World: w, t: t, dir: t.TempDir()}

@@ -29,6 +29,9 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 		return fmt.Errorf("the latest recovery has not given %s to this node's keys", own.ID)
 	}
 	for _, c := range node {
+		if c.ID != own.ID || c != own && c.Worker == 0 {
+			return errors.New("name one node's own node.toml, and besides that only those of its workers")
+		}
 		if err := requireEmpty(c.DataDir); err != nil {
 			return err
 		}
@@ -42,11 +45,7 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 		return err
 	}
 	if err := replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
-		n, err := w.OpenBehind(own, nil)
-		if err != nil {
-			return err
-		}
-		return node.run(ctx, w, n, func(m stateMachine) error { return m.restore(ctx, from, r.Kept.Height, last) })
+		return node.run(ctx, w.OpenBehind, func(m stateMachine) error { return m.restore(ctx, from, r.Kept.Height, last) })
 	}); err != nil {
 		return fmt.Errorf("%w. Empty the data folders before you try again", err)
 	}
@@ -116,13 +115,13 @@ func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.B
 const syncBytes = 16 << 20
 
 func (m stateMachine) restore(ctx context.Context, from source, height uint64, last []consensus.Block) error {
-	var blocks []consensus.Block
+	var blocks []*auditlog.Block
 	var blobs [][]byte
 	size := 0
 	end, err := from.read(ctx, m.name, height, func(_ *auditlog.Reader, b *auditlog.Block) error {
 		if b != nil {
-			entries, more := b.Raw()
-			blocks = append(blocks, consensus.Block{Height: b.Height, Epoch: b.Epoch, Maker: consensus.NoMaker, Entries: entries})
+			_, more := b.Raw()
+			blocks = append(blocks, b)
 			blobs = append(blobs, more...)
 			size += b.Size
 			if size < syncBytes {
@@ -154,12 +153,14 @@ func (m stateMachine) restore(ctx context.Context, from source, height uint64, l
 	return nil
 }
 
-func (m stateMachine) feed(ctx context.Context, blocks []consensus.Block, blobs [][]byte) error {
+func (m stateMachine) feed(ctx context.Context, blocks []*auditlog.Block, blobs [][]byte) error {
 	if _, err := m.node.Fetcher.Blobs.Put(blobs...); err != nil {
 		return err
 	}
-	for _, block := range blocks {
-		if err := m.Feed(ctx, block); err != nil {
+	for _, b := range blocks {
+		entries, _ := b.Raw()
+		*m.choice = b.Choice
+		if err := m.Feed(ctx, consensus.Block{Height: b.Height, Epoch: b.Epoch, Maker: consensus.NoMaker, Entries: entries}); err != nil {
 			return err
 		}
 	}

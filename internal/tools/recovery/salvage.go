@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -15,14 +16,15 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
-// Processes are the settings of one node, and then of any of its workers.
+// Processes are the settings of some nodes of one group, and then of any of their workers.
 type Processes []*config.Node
 
-// LoadProcesses reads some node.toml files, which must be of one node.
+// LoadProcesses reads some node.toml files, which between them must have each of one group's state machines.
 func LoadProcesses(paths []string, load func(string) (*config.Node, error)) (all Processes, _ error) {
 	for _, path := range paths {
 		c, err := load(path)
@@ -32,72 +34,91 @@ func LoadProcesses(paths []string, load func(string) (*config.Node, error)) (all
 		all = append(all, c)
 	}
 	slices.SortStableFunc(all, func(a, b *config.Node) int { return a.Worker - b.Worker })
-	for i, c := range all {
-		if own := all[0]; c.ID != own.ID || c.Network.ID != own.Network.ID || (i == 0) != (c.Worker == 0) {
-			return nil, errors.New("name one node's own node.toml, and besides that only those of its workers")
+	if len(all) == 0 || all[0].Worker != 0 {
+		return nil, errors.New("name a node's own node.toml, and not only those of workers")
+	}
+	first := all[0]
+	for _, c := range all {
+		if c.ID.Group() != first.ID.Group() || c.Network.ID != first.Network.ID {
+			return nil, fmt.Errorf("%s and %s are not of one group and one genesis", first.ID, c.ID)
 		}
-		c.Network = all[0].Network
+		if err := first.Network.Learn(c.Network.HandoversAfter(0)...); err != nil {
+			return nil, fmt.Errorf("the genesis file of %s: %w", c.ID, err)
+		}
+		c.Network = first.Network
 	}
-	if len(all) == 0 {
-		return nil, errors.New("name a node.toml")
-	}
-	for shard := range all[0].Network.Shards {
-		if all[0].ID.Group() == protocol.Council && all.holder(shard) < 0 {
-			return nil, fmt.Errorf("%s leaves shard %d to a worker: name that worker's node.toml too", all[0].ID, shard)
+	for shard := range first.Network.Shards {
+		if first.ID.Group() == protocol.Council && !slices.ContainsFunc(all, func(c *config.Node) bool { return slices.Contains(c.Shards, shard) }) {
+			return nil, fmt.Errorf("%s leaves shard %d to a worker: name that worker's node.toml too", first.ID, shard)
 		}
 	}
 	return all, nil
 }
 
-// holder returns the process that has a shard. A council process only stands by for one that a worker offers.
-func (all Processes) holder(shard int) int {
-	for i, c := range slices.Backward(all) {
-		if slices.Contains(c.Shards, shard) {
-			return i
-		}
-	}
-	return -1
-}
-
-// run gives work each state machine of a node whose own folder is open.
-func (all Processes) run(ctx context.Context, w *replica.Workshop, own *replica.Node, work func(stateMachine) error) error {
-	nodes := []*replica.Node{own}
-	for _, c := range all[1:] {
-		n, err := w.OpenBehind(c, own.Orderer.Log())
+// run opens the folders, and gives work each of the group's state machines.
+func (all Processes) run(ctx context.Context, open func(*config.Node) (*replica.Node, error), work func(stateMachine) error) error {
+	var nodes []*replica.Node
+	for _, c := range all {
+		n, err := open(c)
 		if err != nil {
-			return err
+			return fmt.Errorf("%s: %w", c.ID, err)
 		}
 		nodes = append(nodes, n)
 	}
-	return eachStateMachine(ctx, own, func(shard int) *replica.Node { return nodes[all.holder(shard)] }, work)
+	return eachStateMachine(ctx, nodes, work)
 }
 
-// Salvage adds to a folder its group's part of an export, from the disks of one stopped node.
-func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) ([]audit.Salvaged, error) {
-	for _, c := range from {
-		if err := replica.CheckOwner(c); err != nil {
-			return nil, err
-		}
-	}
-	logCopy, err := os.MkdirTemp("", "korvane-log-")
+// inShadow gives work the same processes with folders that stand in for theirs, since to open a folder is to repair it.
+func (all Processes) inShadow(work func(Processes) error) error {
+	dir, err := os.MkdirTemp("", "korvane-salvage-")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer os.RemoveAll(logCopy)
-	if err := copyLog(from[0].DataDir, logCopy); err != nil {
-		return nil, err
-	}
-	names := auditlog.Names(from[0].Network, from[0].ID.Group())
-	found := make([]audit.Salvaged, len(names))
-	err = disk.AddFiles(dir, auditlog.Files(from[0].Network, from[0].ID.Group(), nil), func(staging string) error {
-		return replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
-			own, err := w.OpenStopped(from[0], logCopy)
-			if err != nil {
+	defer os.RemoveAll(dir)
+	var shadows Processes
+	for i, c := range all {
+		if err := replica.CheckOwner(c); err != nil {
+			return err
+		}
+		lock, err := disk.Lock(c.DataDir)
+		if err != nil {
+			return fmt.Errorf("%w: stop the node first, and name each disk once", err)
+		}
+		defer lock.Close()
+		shadow := *c
+		for j, folder := range []*string{&shadow.DataDir, &shadow.ArchiveDir} {
+			if *folder == "" {
+				continue
+			}
+			original := *folder
+			*folder = filepath.Join(dir, fmt.Sprint(i, "-", j))
+			if err := vfs.Shadow(original, *folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			return from.run(ctx, w, own, func(m stateMachine) (err error) {
-				found[slices.Index(names, m.name)], err = m.salvage(ctx, staging)
-				return err
+		}
+		shadows = append(shadows, &shadow)
+	}
+	return work(shadows)
+}
+
+// Salvage adds to a folder a group's part of an export: as much as the disks of some stopped nodes have between them. It only reads those.
+func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) ([]audit.Salvaged, error) {
+	net, g := from[0].Network, from[0].ID.Group()
+	names := auditlog.Names(net, g)
+	found := make([]audit.Salvaged, len(names))
+	err := from.inShadow(func(from Processes) error {
+		return disk.AddFiles(dir, auditlog.Files(net, g, nil), func(staging string) error {
+			return replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
+				open := func(c *config.Node) (*replica.Node, error) {
+					if c.Worker == 0 {
+						return w.OpenStopped(c)
+					}
+					return w.OpenBehind(c)
+				}
+				return from.run(ctx, open, func(m stateMachine) (err error) {
+					found[slices.Index(names, m.name)], err = m.salvage(ctx, w, staging)
+					return err
+				})
 			})
 		})
 	})
@@ -107,23 +128,23 @@ func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) 
 	return found, nil
 }
 
-func copyLog(dataDir, to string) error {
-	lock, err := disk.Lock(dataDir)
-	if err != nil {
-		return fmt.Errorf("%w: stop the node first", err)
+func (m stateMachine) salvage(ctx context.Context, w *replica.Workshop, dir string) (found audit.Salvaged, err error) {
+	// What the council did after a block that a shard could not apply may rest on that block's trades.
+	reach := uint64(math.MaxUint64)
+	for _, shard := range m.shards {
+		reach = min(reach, shard.Applied())
 	}
-	return errors.Join(os.CopyFS(to, os.DirFS(filepath.Join(dataDir, "log"))), lock.Close())
-}
-
-func (m stateMachine) salvage(ctx context.Context, dir string) (found audit.Salvaged, err error) {
-	if err := m.Drain(ctx); err != nil {
+	if err := m.Drain(ctx, w, reach); err != nil {
 		return found, err
 	}
 	net, g := m.node.Net(), m.name.Group
 	history := m.AuditLog()
-	s := auditlog.Salvage{Height: m.Applied()}
-	end := history.Head()
-	for _, kept := range m.node.HeldHeads(g) {
+	s := auditlog.Salvage{Height: min(reach, m.Applied())}
+	end := history.UpTo(s.Height)
+	for _, kept := range w.HeldHeads() {
+		if kept.Record <= s.Signed.Record || kept.Record > end.AuditRecords {
+			continue
+		}
 		if head, height, ok := history.At(kept.Record); ok && head.Mark(height) == kept.Mark && net.Verify(kept.Attestation(g)) == nil {
 			s.Signed = kept
 		}
@@ -134,9 +155,7 @@ func (m stateMachine) salvage(ctx context.Context, dir string) (found audit.Salv
 	}
 	out := bufio.NewWriterSize(file, 1<<20)
 	_, _ = out.Write(s.Header(net, g, end)) // Flush has the error.
-	err = history.Copy(out, end.AuditRecords, func(hash protocol.Hash) ([]byte, error) {
-		return m.node.Fetcher.RecallBlob(ctx, math.MaxInt64, hash)
-	})
+	err = history.Copy(out, end.AuditRecords, func(hash protocol.Hash) ([]byte, error) { return w.Blob(ctx, hash) })
 	found = audit.Salvaged{File: m.name.File(), Height: s.Height, AuditRecords: end.AuditRecords, Signed: s.Signed.Record}
 	return found, errors.Join(err, out.Flush(), file.Close())
 }

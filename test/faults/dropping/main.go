@@ -12,7 +12,7 @@
 //	committed      the council hears no receipt from it that tells of a commit
 //	patient        nobody hears it say that a deadline has passed
 //	uncut          nobody hears it vote for a cut, so the open cycle stays open
-//	holding        the council hears no receipt from it, from the first that says that something is locked
+//	holding [N]    the council hears no receipt from it, from the first that says that something is locked, in cycle N or later
 package main
 
 import (
@@ -108,7 +108,7 @@ func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 		return err == nil && sending && tellsOfACommit(e)
 	case part == "holding" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
-		return err == nil && g.holds(e, sending)
+		return err == nil && g.holds(e, sending, uint64(number))
 	case topic != replica.TopicLog:
 		return false
 	case part == "blind" && msg[0] == kindProposal:
@@ -151,12 +151,12 @@ func tellsOfACommit(e machine.Entry) bool {
 }
 
 // holds goes by the items that come with a share, as they always do when they are short.
-func (g *dropping) holds(e machine.Entry, sending bool) bool {
+func (g *dropping) holds(e machine.Entry, sending bool, fromCycle uint64) bool {
 	s := e.Claim
 	if s.Kind == protocol.Instruction {
 		for _, item := range e.Items {
 			step, _ := wire.Parse(item, protocol.ReadStep)
-			if lock, ok := step.(protocol.Lock); ok && len(lock.Part.Legs) > 0 {
+			if lock, ok := step.(protocol.Lock); ok && len(lock.Part.Legs) > 0 && lock.Proposal.Cycle >= fromCycle {
 				g.debiting.Store(s.Number, true)
 			}
 		}
