@@ -66,9 +66,12 @@ func newBooks(c *checker, g protocol.Group) *books {
 // follow applies a block to the model, and holds the ledger against it.
 func (b *books) follow(entries []machine.Entry) {
 	issued, spoilt := b.instructions[b.ledger], false
+	cycle := b.cycle
 	for _, e := range entries {
 		if e.Claim.Kind == 0 {
 			spoilt = spoilt || !b.rows(e.Items)
+		} else if b.cycle > cycle && b.Net.EndsBlocksAtCommits() {
+			continue
 		} else if b.taken < uint64(len(issued)) && e.Claim == issued[b.taken].Claim {
 			b.taken++
 			b.instruction(stepsOf(e.Items))
