@@ -33,6 +33,8 @@ type Cycle struct {
 	Waiting uint64
 	// Late says that it ran behind the schedule, and so does not count among the tries of the obligations that it spared.
 	Late bool
+	// Disturbed says that it was late, or that the service was away in it. It is false before version 3.
+	Disturbed bool
 	// Netting is set once it is committed.
 	Netting Netting
 }
@@ -60,7 +62,7 @@ type Attempt struct {
 	Digest protocol.Hash
 	// Verdict is zero while undecided.
 	Verdict protocol.Verdict
-	// Cause says why it was aborted: "shortfall", "deposit", "deadline" or "late".
+	// Cause says why it was aborted: "shortfall", "deposit", "deadline", "late", "outage" or "mandate".
 	Cause string
 	// Certificate is the verified proof of the verdict, and is there whenever a verdict is.
 	Certificate *protocol.Proof
@@ -94,7 +96,7 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle], error) {
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
 		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
-		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected, Waiting: m.Waiting, Late: m.Late,
+		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected, Waiting: m.Waiting, Late: m.Late, Disturbed: m.Disturbed,
 		Netting: Netting{
 			Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut(),
 			ValueSettled: m.Netting.GetValueSettledBp(), ValueBound: m.Netting.GetValueBoundBp(), FellBack: m.Netting.GetFellBack(),
@@ -145,7 +147,7 @@ func verdictOf(v pb.Verdict) protocol.Verdict {
 // sameCycle ignores the proofs, since other signers do not make another certificate.
 func sameCycle(a, b Cycle) bool {
 	return a.State == b.State && a.Cutoff.Equal(b.Cutoff) && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected && a.Waiting == b.Waiting &&
-		a.Late == b.Late && a.Netting == b.Netting && slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
+		a.Late == b.Late && a.Disturbed == b.Disturbed && a.Netting == b.Netting && slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
 		return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
 	})
 }

@@ -92,7 +92,8 @@ func (s Status) Final() bool {
 	return s.State == Settled || s.State == Rejected
 }
 
-// Queued reports whether a venue's trade is carried untried after an outage, until its parties' mandates have room. Its Reason says so.
+// Queued reports whether a venue's trade is carried after an outage, until its parties' mandates have room. Its Reason says so.
+// From version 3, the end of either mandate stops it for as long as it is.
 func (s Status) Queued() bool { return s.State == Carried && s.Reason == protocol.OverMandate }
 
 // Equal reports whether two statuses say the same.

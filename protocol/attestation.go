@@ -53,10 +53,17 @@ const (
 
 	// Recovering marks an entry of a ledger's log that holds a Decree or a Replay. No node signs it.
 	Recovering
+
+	// Away says that, by the signer's measure, the service was away for some of cycle Number.
+	Away
+	// MadeUp says that, by the signer's measure, members have had the time to fund for which proposal Root of cycle Number was aborted.
+	MadeUp
+	// Queued says how many of the venues' trades cycle Number left waiting for room under their mandates. Root has the counts.
+	Queued
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -70,6 +77,11 @@ func (k Kind) String() string {
 // stream, and an honest node signs at most one for each number.
 func (k Kind) Lists() bool {
 	return k == Answers || k == Instruction || k == Receipt || k == NewRoster || k == ClosingBalances
+}
+
+// IsVote reports whether the council's log orders a claim of this kind as soon as five authorities have signed it.
+func (k Kind) IsVote() bool {
+	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued}, k)
 }
 
 // OfShard reports whether the stream of such a claim is a shard.

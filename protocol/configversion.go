@@ -239,6 +239,11 @@ func (n *Network) KeyReplaced(m Member, configVersion uint32) bool {
 	return replacedSince(n.formerKeys.entries[m], configVersion)
 }
 
+// KeyReplacedBetween is KeyReplaced as a later configuration version, up to this one, would have answered it.
+func (n *Network) KeyReplacedBetween(m Member, configVersion, later uint32) bool {
+	return slices.ContainsFunc(n.formerKeys.entries[m], func(former formerKey) bool { return configVersion <= former.until && former.until < later })
+}
+
 func replacedSince(former []formerKey, configVersion uint32) bool {
 	return len(former) > 0 && former[len(former)-1].until >= configVersion
 }

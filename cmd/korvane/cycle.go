@@ -62,17 +62,18 @@ func cycleJSON(c client.Cycle) any {
 		})
 	}
 	return struct {
-		Cycle    uint64         `json:"cycle"`
-		State    client.State   `json:"state"`
-		CutoffMS int64          `json:"cutoff_ms"`
-		Settled  uint64         `json:"settled"`
-		Carried  uint64         `json:"carried"`
-		Rejected uint64         `json:"rejected"`
-		Waiting  uint64         `json:"waiting,omitzero"`
-		Late     bool           `json:"late,omitzero"`
-		Attempts []attempt      `json:"attempts"`
-		Netting  client.Netting `json:"netting,omitzero"`
-	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Waiting: c.Waiting, Late: c.Late, Attempts: attempts, Netting: c.Netting}
+		Cycle     uint64         `json:"cycle"`
+		State     client.State   `json:"state"`
+		CutoffMS  int64          `json:"cutoff_ms"`
+		Settled   uint64         `json:"settled"`
+		Carried   uint64         `json:"carried"`
+		Rejected  uint64         `json:"rejected"`
+		Waiting   uint64         `json:"waiting,omitzero"`
+		Late      bool           `json:"late,omitzero"`
+		Disturbed bool           `json:"disturbed,omitzero"`
+		Attempts  []attempt      `json:"attempts"`
+		Netting   client.Netting `json:"netting,omitzero"`
+	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Waiting: c.Waiting, Late: c.Late, Disturbed: c.Disturbed, Attempts: attempts, Netting: c.Netting}
 }
 
 func cycleText(w io.Writer, c client.Cycle) {

@@ -181,6 +181,9 @@ func describeStatus(s client.Status) string {
 	case client.Waiting:
 		return fmt.Sprintf("waiting for its settlement date, and then to be tried until %d", s.TriedUntil)
 	case client.Carried:
+		if s.Queued() && s.Shortfall.Member != "" {
+			return fmt.Sprintf("waiting for room under a mandate after an outage; cycle %d had room for it, but %s was short", s.Cycle, s.Shortfall.Member)
+		}
 		if s.Queued() {
 			return "waiting, untried, for room under a mandate after an outage"
 		}

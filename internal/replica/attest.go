@@ -278,7 +278,7 @@ func (at *Attester) count(share protocol.Attestation) {
 	}
 
 	switch {
-	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.BalanceCheckDue || s.Kind == protocol.Draft || s.Kind == protocol.RetentionCutoff || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
+	case attested && s.Kind.IsVote():
 		// Also when this node repeats itself, which it does until the log has it.
 		at.orderer.submitCommon(machine.Entry{Attestation: a})
 	case completed && s.Kind == protocol.BatchStored && done == nil && at.Dispersed() && at.Ready() && !at.role.Spent(s):

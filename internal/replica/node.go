@@ -56,6 +56,7 @@ type Node struct {
 	recovered  uint32   // the epoch of the recovery from which its folder goes on, or 0
 	history    *history // nil if it has a mirror
 	forwarders *forwarders
+	hearPulse  func(protocol.NodeID, Pulse) // nil unless it is an authority
 }
 
 // Open opens the data folder of a node that has a log of its own. Add followers and inboxes, then call Run.
@@ -113,6 +114,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.Registrar.consensusLog = log
 	n.Registrar.OnPeerReplaced(log.Replaced)
 	n.watchLateness()
+	n.Go(func(ctx context.Context) error { return n.sendPulses(ctx, log.Waiting) })
 	n.Links.Handle(TopicLog, links.hear(log.Log))
 	n.Links.Serve(TopicLog, links.serve(log.Log))
 	n.Links.Serve(TopicReadiness, n.serveReadiness)

@@ -37,6 +37,8 @@ type Options struct {
 	CheckpointBlocks uint64
 	// DraftsEveryBook has an authority net even the smallest book as it does a large one, and call for one draft after another. All seven must have the same.
 	DraftsEveryBook bool
+	// FundingWait, unless zero, is the longest that an authority lets a cycle wait for funding, so that a test can have outages among cycles that last for hours.
+	FundingWait time.Duration
 	// WasteAllowance, unless zero, replaces the number of bytes that a proposer may waste, so that a test can have days of junk ordered in seconds.
 	WasteAllowance int64
 }

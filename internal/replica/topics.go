@@ -19,6 +19,7 @@ const (
 	TopicMoves      transport.Topic = 71 // the latest move of each node that has moved
 	TopicProgress   transport.Topic = 41 // how far the sender's state machines have come, every RetryInterval
 	TopicHeads      transport.Topic = 70 // see package heads; as a call: an epoch, for the signed heads that the caller's group has deposited
+	TopicPulse      transport.Topic = 90 // to the authorities: a Pulse
 
 	// From an authority, about a switch of the protocol version.
 

@@ -20,6 +20,9 @@ const Program = "korvane.example/korvane/test/clockshift/node"
 
 const variable = "KORVANE_TEST_CLOCKS"
 
+// FundingWait stands for any wait for funding after an outage, since hours pass here only when the test says so.
+const FundingWait = time.Second
+
 // Clocks is a folder with a file for each seat whose host's clocks are shifted. An authority's workers share its file.
 type Clocks string
 
@@ -49,6 +52,7 @@ func Inject(o *replica.Options) {
 	if clocks == "" {
 		return
 	}
+	o.FundingWait = FundingWait
 	o.Clock = steadyclock.New(func() steadyclock.Reading {
 		var wall, running time.Duration
 		text, err := os.ReadFile(clocks.path(o.Config.ID))

@@ -82,6 +82,7 @@ func TestFiveClocksJumpAndNoCycleClosesEarly(t *testing.T) {
 func TestWrongClocksAtDifferentMomentsDoNotAddUp(t *testing.T) {
 	t.Parallel()
 	g := protocol.DefaultGenesis("clocks")
+	g.Version = 2 // In later ones they would not vote without the ledgers' clocks.
 	g.CycleMS = time.Hour.Milliseconds()
 	tellQuietly(t, g, 0, 0, func(s *story) {
 		collector := authorities[6]
@@ -102,6 +103,29 @@ func TestWrongClocksAtDifferentMomentsDoNotAddUp(t *testing.T) {
 	})
 }
 
+// TestFiveWrongClocksAtARestartCutNothingEarly has the ledgers' clocks hold the council to the true time, and then let a true outage end.
+func TestFiveWrongClocksAtARestartCutNothingEarly(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("witness")
+	g.CycleMS = time.Hour.Milliseconds()
+	tellQuietly(t, g, 0, 0, func(s *story) {
+		wrong, watcher := authorities[:5], authorities[6]
+		s.kill(wrong...)
+		round := s.voteRound(watcher)
+		s.must(s.clocks.Set(49*time.Hour, 0, wrong...))
+		s.start(wrong...)
+		// An authority asks for a new round only when it finds no cut due.
+		s.await("the wrong clocks to vote", func() bool { return s.voteRound(watcher) > round || s.infos(nodes{watcher})[0].ClosedCycle > 0 })
+		if closed := s.infos(nodes{watcher})[0].ClosedCycle; closed != 0 {
+			s.failf("%d cycles were cut before their time", closed)
+		}
+		s.kill(everyone...)
+		s.passTime(49 * time.Hour)
+		s.start(everyone...)
+		s.awaitCycle(49)
+	})
+}
+
 // TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime follows "Wrong clocks" in the runbook.
 func TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime(t *testing.T) {
 	t.Parallel()
@@ -115,7 +139,7 @@ func TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime(t *testing.T) {
 		before, after := s.trade("before", today, 10), s.trade("after", today, 10)
 		s.wantAnswer(before, protocol.Answer{Cycle: 1}, client.Pending)
 
-		wrong := authorities[:5]
+		wrong := slices.Concat(authorities[:5], titleNet)
 		restartAt := func(offset time.Duration) {
 			s.kill(wrong...)
 			s.must(s.clocks.Set(offset, 0, wrong...))

@@ -374,6 +374,7 @@ func (c *calendar) handOver() {
 // repair starts five authorities a day and a half ahead, lets them cut those cycles, and then follows the runbook.
 func (c *calendar) repair() {
 	wrong, open := some(c.dice, groups[council], 5), c.known().open(now())+3
+	wrong = slices.Concat(wrong, groups[titleNet]) // Authorities cut nothing that no ledger's clocks bear out.
 	for _, ahead := range []time.Duration{3 * longCycle, 0} {
 		c.kill(wrong)
 		c.err = errors.Join(c.err, c.setClocks(ahead, wrong))

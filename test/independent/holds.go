@@ -115,7 +115,7 @@ func (j *judge) heldStatus(e *entry, t *trade, s *pb.Status) {
 	holders := j.heldBy(t, s.Cycle)
 	decided := slices.Contains([]pb.Status_State{pb.Status_STATE_CARRIED, pb.Status_STATE_SETTLED, pb.Status_STATE_REJECTED}, s.State)
 	reason := s.Refusal.GetReason()
-	if !decided || struck(s) {
+	if !decided || struck(s) || isQueued(s) {
 		return
 	}
 	if holders != 0 || s.HeldBy != 0 || reason == "HELD" {

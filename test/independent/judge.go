@@ -112,6 +112,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.fundingSums()
 		j.exceptionFeeds()
 		j.mandateLimits()
+		j.queues()
 		j.overruns(j.byFeed())
 		j.venueLimits()
 		j.mandateLists()

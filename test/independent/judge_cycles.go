@@ -106,6 +106,10 @@ func (j *judge) attempts() bool {
 			}
 			tries++
 			most = max(most, tries)
+			if a.Cause == "outage" || a.Cause == "mandate" {
+				j.hold(threeAttempts, "only from version 3 is an attempt aborted for an outage or a mandate", j.net.protocolVersion(number) >= 3, "cycle", number, a.Cause)
+				tries = 0
+			}
 			if a.Cause == "deadline" {
 				tries = 0
 			}
@@ -219,7 +223,7 @@ func (j *judge) netting() {
 			if j.waits(t, uint64(number)) && t.final.Cycle > uint64(number) {
 				continue
 			}
-			if j.heldBy(t, uint64(number)) != 0 && t.final.Cycle > uint64(number) {
+			if tried, queued := t.queued[uint64(number)]; queued && !tried || j.heldBy(t, uint64(number)) != 0 && t.final.Cycle > uint64(number) {
 				carried++
 				continue
 			}
@@ -227,8 +231,8 @@ func (j *judge) netting() {
 				if !untried {
 					c.cover[d.account] += min(d.amount, maxAmount-c.cover[d.account])
 				}
-				// A bar may have come between two attempts.
-				if !untried || isBar(t.final.Refusal.Reason) && len(c.Attempts) > 1 {
+				// A bar, or the end of a mandate, may have come between two attempts.
+				if !untried || (isBar(t.final.Refusal.Reason) || over(t) && j.mayHaveWaited(t)) && len(c.Attempts) > 1 {
 					c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account])
 				}
 			}

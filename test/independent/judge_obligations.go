@@ -33,6 +33,9 @@ type trade struct {
 	paired, requestedByBoth bool
 	finalAt                 uint8 // a bit for each authority that gave its final status
 
+	// queued has the cycles that left it waiting for room under a mandate, and whether each had tried it on lent room.
+	queued map[uint64]bool
+
 	// obligations are the parts of a shaped trade, or else the saved trade itself. Only they have outcomes.
 	obligations []*trade
 	// partOf is set in a part, whose saved terms are its own.
@@ -300,6 +303,7 @@ func (j *judge) statuses() bool {
 		check()
 	}
 
+	j.findQueues()
 	complete := true
 	for id, t := range j.obligations() {
 		s := t.final
@@ -331,7 +335,7 @@ func (j *judge) ending(t *trade) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.first+j.net.configVersionOf(number).carry+j.spared(t.first, number), id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number), id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
@@ -354,7 +358,7 @@ func (j *judge) ending(t *trade) {
 	case s.State == pb.Status_STATE_SETTLED:
 		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.first+ed.carry+j.spared(t.first, s.Cycle), id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle), id, s)
 		if j.heldBy(t, s.Cycle) != 0 {
 			return // Its reason is for heldStatus.
 		}

@@ -180,7 +180,7 @@ func (j *judge) overruns(trades map[feed][]*trade) {
 		for shard, batch := range x.q.ToBatches {
 			for _, t := range trades[feed{member: member, shard: uint64(shard)}] {
 				o := t.saved
-				founded[o.Venue] = founded[o.Venue] || t.first == doubts[o.Venue] && (!within(t) || j.inDoubt(member, t, x.r.AfterCycle, trades))
+				founded[o.Venue] = founded[o.Venue] || t.first == doubts[o.Venue] && (!within(t) || len(t.queued) > 0 || j.inDoubt(member, t, x.r.AfterCycle, trades))
 				// Only beside a party without limits is it certain whose mandate a trade was over.
 				own := !slices.Contains(trusting, member) && (slices.Contains(trusting, o.Buyer) || slices.Contains(trusting, o.Seller))
 				if own && over(t) && t.batch <= batch && t.first > x.r.AfterCycle {

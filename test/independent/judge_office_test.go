@@ -24,7 +24,7 @@ func TestAnOverrunIsNeitherHiddenNorMadeUp(t *testing.T) {
 		{"it is the counterparty's", trusting[0], rejected, 10, 4, 5, true},
 	} {
 		saved := &trade{saved: &pb.Obligation{Venue: oldVenue, Buyer: limited[0], Seller: trusting[0]}, first: 5, batch: 10, final: c.final}
-		j := &judge{entries: []*entry{{
+		j := &judge{net: &network{Version: 2, configVersions: []*configVersion{{}}}, entries: []*entry{{
 			request:  &pb.GetOverrunsRequest{Pass: &pb.Pass{Member: c.caller}, ToBatches: []uint64{c.toBatch}},
 			response: &pb.GetOverrunsResponse{AfterCycle: c.after, Overruns: []*pb.Overrun{{Venue: oldVenue, MandateCycle: c.doubt}}},
 		}}}

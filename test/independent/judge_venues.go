@@ -238,7 +238,7 @@ func (j *judge) exposureOf(member string, t *trade) exposure {
 func over(t *trade) bool { return t.final.Refusal.GetReason() == "OVER_MANDATE" }
 
 // within reports whether a trade was certainly found within the limits. One that its first cycle strikes for another reason may not have been.
-func within(t *trade) bool { return !struck(t.final) || t.final.Cycle > t.first }
+func within(t *trade) bool { return !struck(t.final) || t.final.Cycle > t.opens() }
 
 // before reports whether the log certainly has one of a member's obligations before another.
 func (j *judge) before(member string, a, b *trade) bool {
@@ -254,11 +254,12 @@ func (j *judge) before(member string, a, b *trade) bool {
 func (j *judge) openBefore(member string, t *trade, all []*trade) (least, most exposure) {
 	committed := reachedBy(j.committed, t.firstSent)
 	for _, other := range all {
-		if other == t || over(other) || other.final.Cycle <= committed || j.before(member, t, other) {
+		if other == t || over(other) && len(other.queued) == 0 || other.final.Cycle <= committed || j.before(member, t, other) {
 			continue
 		}
 		most = most.plus(j.exposureOf(member, other))
-		if within(other) && other.final.Cycle >= t.first && j.before(member, other, t) {
+		ahead := other.opens() < t.opens() || other.opens() == t.opens() && j.before(member, other, t) && !j.mayHaveWaited(t)
+		if within(other) && other.final.Cycle >= t.opens() && ahead {
 			least = least.plus(j.exposureOf(member, other))
 		}
 	}
@@ -270,7 +271,7 @@ func (j *judge) mandateLimits() {
 	byMandate := map[mandateID][]*trade{}
 	for id, t := range j.obligations() {
 		if over(t) {
-			j.hold(limitsHold, "only a venue's trade is over a mandate, and only in its first cycle", id.venue != "" && t.final.Cycle == t.first, id, t.final)
+			j.hold(limitsHold, "only a venue's trade is over a mandate, and only in its first cycle or after a wait", id.venue != "" && t.final.Cycle == t.opens(), id, t.final)
 		}
 		if id.venue == "" {
 			continue
@@ -299,16 +300,18 @@ func (j *judge) mandateLimits() {
 			least, most := j.openBefore(id.member, t, all)
 			least, most = least.plus(own), most.plus(own)
 			grants := j.liveGrants(id.member, t)
-			for _, g := range grants {
+			for i, g := range slices.Concat(grants, j.grantsAfterWaiting(id.member, t)) {
 				// A purchase adds no face amount, so the face limit does not judge it.
 				fits = fits || least.cash <= g.CashLimit && (own.face == 0 || least.face <= g.FaceLimit)
-				if party := (partyTo{member: id.member, trade: t}); most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit {
+				switch party := (partyTo{member: id.member, trade: t}); {
+				case i >= len(grants):
+				case most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit:
 					j.overWhenSaved[party] = true
-				} else {
+				default:
 					j.roomLeft[party] = append(j.roomLeft[party], exposure{cash: g.CashLimit - most.cash, face: g.FaceLimit - min(g.FaceLimit, most.face)})
 				}
 				if within(t) {
-					highest[t.first] = exposure{cash: max(highest[t.first].cash, g.CashLimit), face: max(highest[t.first].face, g.FaceLimit*min(1, own.face))}
+					highest[t.opens()] = exposure{cash: max(highest[t.opens()].cash, g.CashLimit), face: max(highest[t.opens()].face, g.FaceLimit*min(1, own.face))}
 					j.saw(limitsHold, "a trade that met a limit exactly", len(grants) == 1 && (least.cash == g.CashLimit || own.face > 0 && least.face == g.FaceLimit))
 				}
 			}
@@ -323,7 +326,7 @@ func (j *judge) mandateLimits() {
 		for cycle, limit := range highest {
 			var open exposure
 			for _, t := range all {
-				if within(t) && t.first <= cycle && cycle <= t.final.Cycle {
+				if within(t) && t.opens() <= cycle && cycle <= t.final.Cycle {
 					open = open.plus(j.exposureOf(id.member, t))
 				}
 			}
@@ -332,7 +335,7 @@ func (j *judge) mandateLimits() {
 		}
 	}
 	for id, t := range j.obligations() {
-		if over(t) {
+		if over(t) || len(t.queued) > 0 {
 			mayBeOver := j.overWhenSaved[partyTo{member: id.buyer, trade: t}] || j.overWhenSaved[partyTo{member: id.seller, trade: t}]
 			j.hold(judgedOnce, "a trade is rejected as over a limit only if it can have been over one when it was saved", mayBeOver, id, t.saved, t.final)
 		}
@@ -342,6 +345,9 @@ func (j *judge) mandateLimits() {
 // inDoubt reports whether a trade can have been over a member's mandate for all that could be known after a commit. From version 2,
 // one that is over may yet get the room of an earlier cycle, and so may take room from those that follow it.
 func (j *judge) inDoubt(member string, t *trade, committed uint64, trades map[feed][]*trade) bool {
+	if j.mayHaveWaited(t) && j.overWhenSaved[partyTo{member: member, trade: t}] {
+		return true // Its room may only be lent.
+	}
 	if t.first-1 <= committed || j.net.protocolVersion(t.first) == 1 {
 		return false
 	}

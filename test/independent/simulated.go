@@ -16,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 	liar "korvane.example/korvane/test/byzantine/adversary"
+	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/simulation"
 )
 
@@ -76,6 +77,9 @@ func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 	honest := func(o *replica.Options) {
 		o.CheckpointBlocks = blocks
 		o.DraftsEveryBook = drafts
+		if r.days > 0 {
+			o.FundingWait = clockshift.FundingWait
+		}
 	}
 	r.world.Programs = map[string]simulation.Program{
 		shipped: func(func(string) string) func(*replica.Options) { return honest },

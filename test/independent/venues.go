@@ -127,6 +127,7 @@ func (r *run) startVenues(ctx context.Context) {
 				for sleep(ctx, upTo(dice, 3*cycle)) {
 					r.changeMandate(dice, member)
 				}
+				r.give(r.nextMandate(member, oldVenue, 0, 0)) // Or its queue could last twice as long as the faults have.
 			})
 		}
 		for twist := range r.twists("venues", venueTwists) {

@@ -2008,7 +2008,9 @@ type GetCycleResponse struct {
 	// Once it is committed: how many obligations it put by for their settlement dates.
 	Waiting uint64 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Once it is committed: it ran behind the schedule, so it does not count among the tries of the obligations that it spared.
-	Late          bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	// Once it is committed, from version 3: it was late, or the service was away in it. Trades that are over a mandate then wait for room.
+	Disturbed     bool `protobuf:"varint,10,opt,name=disturbed,proto3" json:"disturbed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2102,6 +2104,13 @@ func (x *GetCycleResponse) GetWaiting() uint64 {
 func (x *GetCycleResponse) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *GetCycleResponse) GetDisturbed() bool {
+	if x != nil {
+		return x.Disturbed
 	}
 	return false
 }
@@ -2215,7 +2224,7 @@ type Attempt struct {
 	Legs     uint64 `protobuf:"varint,4,opt,name=legs,proto3" json:"legs,omitempty"`
 	// Unspecified while undecided.
 	Verdict Verdict `protobuf:"varint,5,opt,name=verdict,proto3,enum=korvane.v1.Verdict" json:"verdict,omitempty"`
-	// Why it was aborted: "shortfall", "deposit", "deadline" or "late".
+	// Why it was aborted: "shortfall", "deposit", "deadline", "late", "outage" or "mandate".
 	Cause string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Proves the verdict. It is absent while this node lacks five signatures.
 	Certificate   *Proof `protobuf:"bytes,7,opt,name=certificate,proto3" json:"certificate,omitempty"`
@@ -4427,7 +4436,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\fR\x04path\"M\n" +
 	"\x0fGetCycleRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
-	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\xa0\x03\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\xbe\x03\n" +
 	"\x10GetCycleResponse\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".korvane.v1.GetCycleResponse.StateR\x05state\x12\x1b\n" +
 	"\tcutoff_ms\x18\x02 \x01(\x03R\bcutoffMs\x12/\n" +
@@ -4437,7 +4446,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\brejected\x18\x06 \x01(\x04R\brejected\x12-\n" +
 	"\anetting\x18\a \x01(\v2\x13.korvane.v1.NettingR\anetting\x12\x18\n" +
 	"\awaiting\x18\b \x01(\x04R\awaiting\x12\x12\n" +
-	"\x04late\x18\t \x01(\bR\x04late\"W\n" +
+	"\x04late\x18\t \x01(\bR\x04late\x12\x1c\n" +
+	"\tdisturbed\x18\n" +
+	" \x01(\bR\tdisturbed\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

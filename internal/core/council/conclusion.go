@@ -22,7 +22,7 @@ func (s *settlement) certified() bool {
 	return s != nil && len(s.attempts) > 0 && s.attempts[len(s.attempts)-1].Verdict == protocol.Commit
 }
 
-// concludeNow is for a ballot, a cut or a vote for a draft that follows a commit in its block. No other entry depends on the conclusion, or can change it.
+// concludeNow is for a ballot, a cut, a vote for a draft or word of an outage that follows a commit in its block. No other entry depends on the conclusion, or can change it.
 func (c *Council) concludeNow() {
 	if c.settling.certified() {
 		c.decideOutcomes()

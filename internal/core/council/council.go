@@ -28,8 +28,9 @@ import (
 
 // The first byte of each kind of record. Packages lots, outcome and reservation have others.
 const (
-	keyCycle = 'c' // a committed cycle: its attempts and counts
-	keyLate  = 'z' // a committed cycle: it was late
+	keyCycle     = 'c' // a committed cycle: its attempts and counts
+	keyLate      = 'z' // a committed cycle: it was late
+	keyDisturbed = 'y' // a committed cycle: an outage touched it
 )
 
 // A Council is the state that the authorities share.
@@ -57,6 +58,7 @@ type state struct {
 	previous        protocol.Hash // and its digest
 	netted          uint64        // the obligations of the cycles committed since the genesis or the last Restore
 	pace            pace
+	away            absence
 	carried         carried
 	waiting         waiting
 	mandates        mandateHistory
@@ -125,6 +127,13 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		case protocol.Draft:
 			c.concludeNow()
 			c.takeDraftVote(e)
+		case protocol.Away:
+			c.concludeNow()
+			c.takeAway(e)
+		case protocol.MadeUp:
+			c.takeMadeUp(e)
+		case protocol.Queued:
+			c.takeQueueCount(e)
 		case protocol.Receipt:
 			c.receive(e)
 		case protocol.ClosingBalances:

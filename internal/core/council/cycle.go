@@ -37,9 +37,13 @@ type settlement struct {
 	deadlines uint8   // how many have passed
 	notBefore uint64  // the next attempt waits until this cycle is cut
 	netting   Netting // what the attempts so far have cost
+	owed      debt    // the next attempt waits until this is made up
+	madeUp    bool    // whether it has been
 
 	// These describe the last attempt.
 	configVersion uint32 // the latest when it was made
+	mandates      uint64 // how many the log had taken by then, from version 3
+	disturbed     bool   // whether it takes its cycle for disturbed
 	fit           netting.Fit
 	late          bool                        // whether it takes its cycle for late
 	replies       [len(protocol.Groups)]reply // by ledger
@@ -95,7 +99,7 @@ func (c *Council) advance() {
 		c.settling = &settlement{}
 	}
 	s := c.settling
-	if s == nil || s.undecided() != nil || c.closed < s.notBefore {
+	if s == nil || s.undecided() != nil || c.closed < s.notBefore || c.waitsForFunding() {
 		return
 	}
 	for _, ledger := range protocol.Ledgers {
@@ -111,7 +115,7 @@ func (c *Council) advance() {
 
 // propose makes the next attempt. It runs in a job, on a copy of the council.
 func (c *Council) propose(chooser Chooser) {
-	c.heedBars()
+	c.heedNews()
 	s, d := c.settling, c.due()
 	c.fit(chooser)
 	c.drafts = drafts{}
@@ -247,6 +251,11 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	case !c.heedLateness():
 		c.retry(CauseLate)
 	default:
+		cause := c.heedOutage()
+		if cause != NoCause {
+			c.startOver(cause)
+			return
+		}
 		c.decide(protocol.Commit, NoCause)
 		c.ledgers.Commit(s.fit.Legs)
 	}
@@ -322,6 +331,10 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
+	if c.disturbed() {
+		c.records.Put(disturbedKey(c.settled+1), nil)
+	}
+	c.keepPatience()
 	c.keepPace()
 	c.settled++
 	c.netted += end.summary.Settled + end.summary.Carried + end.summary.Rejected + end.summary.Waiting

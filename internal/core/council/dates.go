@@ -29,9 +29,10 @@ type note struct {
 	told       outcome.State
 	toldHeldBy protocol.Party
 	anyShort   bool
-	// queued says that it waits for room under a mandate (queued.go).
+	// queued says that it waits for room under a mandate (patience.go).
 	queued bool
 	// spared is how many cycles have not counted among its tries. Once a late one has not, it holds a place of the charged party (late.go).
+	// While it is queued none has, and spared is how many have not counted towards its wait.
 	charged protocol.Party
 	spared  uint32
 	short   protocol.Account
@@ -255,10 +256,17 @@ func (d *dateTally) timingAt(position int) timingStretch {
 	return s
 }
 
-// noteAt returns the note of the obligation at a position.
+// noteAt returns the note of the obligation at a position, as it is if the cycle tries it.
 func (t *Tally) noteAt(position int) note {
 	if position < len(t.carried.notes) {
-		return t.carried.notes[position]
+		n := t.carried.notes[position]
+		if n.queued {
+			n.spared = 0
+			if !n.dated() {
+				n.spared = uint32(t.cycle - t.carried.refs[position].Cycle)
+			}
+		}
+		return n
 	}
 	s := t.dates.timingAt(position)
 	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}

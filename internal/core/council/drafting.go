@@ -88,12 +88,7 @@ func (t *Tally) WorthDrafting() bool {
 // AtMark reports whether the tally has taken all that comes before its next mark.
 func (t *Tally) AtMark() bool {
 	d := &t.drafting
-	for shard := range t.shards {
-		if in := &t.shards[shard]; in.whole() < d.horizon() || in.queued > 0 && in.queue[0].Runs[0].Height <= d.horizon() {
-			return false
-		}
-	}
-	return t.rows != nil && d.passed < d.marks.Len()
+	return d.passed < d.marks.Len() && t.hasAllUpTo(d.horizon())
 }
 
 // DraftDue returns nil, unless the tally has stopped at a mark. It then returns a function that fits the draft.

@@ -60,6 +60,8 @@ type due struct {
 	held []uint32
 	// queued has those that wait for room under a mandate, and dropped those that waited for a mandate which has since ended or shrunk.
 	queued, dropped []uint32
+	// passedOver has those towards whose waits for room the cycle counts.
+	passedOver []uint32
 	// untried is held and queued together.
 	untried []uint32
 	// conditions has each obligation that has any or has just lost them, in order.
@@ -79,19 +81,23 @@ type due struct {
 func (c *Council) due() *due {
 	s := c.settling
 	if s.due == nil {
-		s.due = c.dueFrom(c.tally, s.configVersion)
+		s.due = c.dueFrom(c.tally)
 	}
 	return s.due
 }
 
-// dueFrom leaves out what was cancelled or is over a mandate, and what the amendments up to a configuration version have barred.
-func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
+// dueFrom leaves out what was cancelled or is over a mandate, and what the amendments up to the last attempt have barred.
+func (c *Council) dueFrom(t *Tally) *due {
+	s := c.settling
 	if t.cycle != c.settled+1 || t.dates.day != c.Day() || !t.Complete() {
 		panic("the job was not given the complete tally of its cycle")
 	}
 	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
-	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], t.cycle)
-	return newDue(t, bars, c.nextDay(), queueing{outage: c.mandates.outages.before(t.cycle), log: c.MandateLog()})
+	bars, _ := barsIn(c.net, c.net.Amendments()[:s.configVersion], t.cycle)
+	return newDue(t, bars, c.nextDay(), queueing{
+		log: c.MandateLog(), outage: c.mandates.outages.before(t.cycle),
+		disturbed: s.disturbed, patience: c.patience(s.disturbed), ended: c.endedMandates(s.mandates, s.configVersion),
+	})
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -120,7 +126,11 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
 	d.withdraw(notDue)
 	slices.Sort(d.cancelled)
 	d.cancelled = slices.Compact(d.cancelled)
-	d.sortQueues(q)
+	if t.venues.exposures.admission.inForce {
+		d.sortWaiters(q)
+	} else {
+		d.sortQueues(q)
+	}
 	d.struck = union(union(d.dropped, d.cancelled), t.untried())
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
@@ -164,15 +174,11 @@ func (d *due) struckOrBarred() []uint32 {
 }
 
 func (d *due) barOf(position int) protocol.Reason {
-	cycle := d.cycle
-	if position < len(d.carried.refs) {
-		cycle = d.carried.refs[position].Cycle
-	}
 	var venue protocol.Venue
 	if d.bars.anyVenue {
 		venue = d.venueAt(position)
 	}
-	return d.bars.reasonFrom(cycle, d.rows.Terms(position), venue)
+	return d.bars.reasonFrom(d.firstCycleAt(position), d.rows.Terms(position), venue)
 }
 
 // whyStruck says why an obligation that is not held is rejected untried. It returns OK if it only has to wait for its date.
@@ -321,7 +327,14 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 				o.shortfall = short
 				short++
 			}
+			if o.State == outcome.Carried && d.borrows(position) {
+				o.Reason = protocol.OverMandate
+				o.HeldBy = 0
+			}
 			o.remember()
+			if o.note.queued && d.venues.exposures.admission.inForce {
+				d.noteWait(&o)
+			}
 			visit(&o)
 			start = position + 1
 		}
@@ -362,10 +375,7 @@ type cycleOutcomes struct {
 // The others get no meaningful number.
 func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldSlots []int32, count int) {
 	number := func(position int) int32 {
-		slot, savedFor := int32(count), d.cycle
-		if position < len(d.carried.refs) {
-			savedFor = d.carried.refs[position].Cycle
-		}
+		slot, savedFor := int32(count), d.firstCycleAt(position)
 		n := d.Tally.noteAt(position)
 		carry.apply(&n, position)
 		if !d.expired(&n, savedFor, carry) || d.isQueued(position) {
@@ -438,7 +448,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 			}
 			s.add(r)
 			switch {
-			case r.State == outcome.Carried && r.HeldBy != 0, r.Queued():
+			case r.State == outcome.Carried && r.shortfall == notShort:
 				c.carried.set(int(heldSlots[r.hold]), &e)
 			case r.State == outcome.Carried:
 				c.carried.set(int(slots[r.shortfall]), &e)

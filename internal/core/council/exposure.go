@@ -53,7 +53,7 @@ type mandateAccount struct {
 }
 
 // Exposures counts the members' open obligations from each venue against their mandates, in order of age.
-// It keeps up to 152 bytes for each member and venue, and nothing for an obligation.
+// It keeps up to 152 bytes for each member and venue, and nothing for an obligation that is within its mandates.
 type Exposures struct {
 	net     *protocol.Network
 	cycle   uint64              // the oldest without a commit
@@ -67,15 +67,16 @@ type Exposures struct {
 	lows       map[mandateID][]lowWater // made when it is first needed, and never changed
 	faceValues []uint64                 // by asset, or zero until it is needed
 	// lastOver has the last cycle for which an obligation was saved that is over the member's mandate. Only outlooks read it.
-	lastOver byVenue[uint64]
+	lastOver  byVenue[uint64]
+	admission admission
 }
 
 func (c *Council) newExposures() Exposures {
 	mandates := *c.governance.Mandates()
-	return Exposures{net: c.net, cycle: c.settled + 1, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases}
+	return Exposures{net: c.net, cycle: c.settled + 1, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases, admission: c.newAdmission()}
 }
 
-// begin counts what was open when the cycle opened. It returns the positions of the queued obligations that still have no room.
+// begin counts what was open when the cycle opened. Before version 3, it returns the positions of the queued obligations that still have no room.
 func (x *Exposures) begin(c carried, w *waiting) (over []uint32) {
 	x.shiftWaiting(w, (*exposure).add)
 	for _, r := range x.releases {
@@ -88,6 +89,10 @@ func (x *Exposures) begin(c carried, w *waiting) (over []uint32) {
 		if venue != 0 && !c.notes[i].queued {
 			x.shift(venue, &c.terms[i], (*exposure).add)
 		}
+	}
+	if x.admission.pending {
+		x.admission.carried = c
+		return nil
 	}
 	return x.admit(c)
 }
@@ -156,6 +161,9 @@ func (x *Exposures) seek(taken uint64) {
 // judge counts a run of a venue's obligations of a cycle, but for those that would take a party over a limit.
 // It appends their positions to over, given that of the run's first.
 func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation, first int, over []uint32) []uint32 {
+	if cycle > x.cycle || r.Height > x.admission.commit.height {
+		over = x.admitWaiters(over)
+	}
 	x.releaseBefore(r.Height)
 	x.seek(r.Mandates)
 	accounts := x.of(r.Venue)
@@ -168,6 +176,10 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 		buyerOver := !bought.within(buyer.limits.Cash)
 		sellerOver := !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face)
 		switch {
+		case x.admission.inForce:
+			if (buyerOver || sellerOver) && x.mayWait(&r, o, first+i, buyerOver, sellerOver) {
+				continue
+			}
 		case cycle > x.cycle && x.net.HoldsTheMarket():
 			x.doubt(cycle, r.Venue, o, buyerOver || sellerOver)
 		case (buyerOver || sellerOver) && x.waitEnded() > 0:
@@ -192,6 +204,7 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 func (x *Exposures) clone() *Exposures {
 	clone := *x
 	clone.faceValues = nil
+	clone.admission.saved = slices.Clip(x.admission.saved)
 	clone.lastOver = x.lastOver.clone()
 	for venue, accounts := range x.accounts {
 		clone.accounts[venue] = slices.Clone(accounts)
@@ -241,16 +254,18 @@ type venueTally struct {
 type venueStretch struct {
 	position uint32
 	venue    protocol.Venue
+	// mandates is how many the log had taken when a venue's obligations were saved.
+	mandates uint64
 }
 
 // add takes the next run of a cycle's obligations, which begins at this position.
 func (v *venueTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, position int) {
-	var last protocol.Venue
+	var last venueStretch
 	if len(v.stretches) > 0 {
-		last = v.stretches[len(v.stretches)-1].venue
+		last = v.stretches[len(v.stretches)-1]
 	}
-	if r.Venue != last {
-		v.stretches = append(v.stretches, venueStretch{position: uint32(position), venue: r.Venue})
+	if r.Venue != last.venue || r.Venue != 0 && r.Mandates != last.mandates {
+		v.stretches = append(v.stretches, venueStretch{position: uint32(position), venue: r.Venue, mandates: r.Mandates})
 	}
 	if r.Venue != 0 {
 		v.over = v.exposures.judge(cycle, r, terms, position, v.over)
@@ -262,12 +277,16 @@ func (t *Tally) venueAt(position int) protocol.Venue {
 	if position < len(t.carried.refs) {
 		return t.carried.venues[position]
 	}
-	stretches := t.venues.stretches
-	later := sort.Search(len(stretches), func(i int) bool { return int(stretches[i].position) > position })
+	return t.venues.stretchAt(position).venue
+}
+
+// stretchAt returns the stretch of an obligation that is not carried, or zero.
+func (v *venueTally) stretchAt(position int) venueStretch {
+	later := sort.Search(len(v.stretches), func(i int) bool { return int(v.stretches[i].position) > position })
 	if later == 0 {
-		return 0
+		return venueStretch{}
 	}
-	return stretches[later-1].venue
+	return v.stretches[later-1]
 }
 
 // Learn gives the tally the mandates that the council has taken since the tally was made. A shard may be

@@ -19,7 +19,7 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 	if c.governance.Closed() > c.closed {
 		c.reservations.RenewQuotas()
 		c.secret = protocol.SecretOf(e.Attestation)
-		if c.net.QueuesForMandates() && c.governance.Mandates().Changes() > 0 {
+		if c.net.QueuesForMandates() && !c.net.MeasuresOutages() && c.governance.Mandates().Changes() > 0 {
 			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)
 		}
 	}
@@ -117,13 +117,19 @@ func (last lastBars) reasonFrom(cycle uint64, o netting.Obligation, venue protoc
 	return reason
 }
 
-// heedBars makes the next attempt go by every suspension and delisting so far.
-func (c *Council) heedBars() {
+// heedNews makes the next attempt go by every suspension and delisting so far, and from version 3 by every outage and end of a mandate.
+func (c *Council) heedNews() {
 	s := c.settling
-	if _, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1); news && s.due != nil {
-		s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion)
+	_, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1)
+	if c.rules.MeasuresOutages() {
+		news = news || s.due != nil && s.due.hasWaiters() && (c.mayHaveEndedMandates() || c.disturbed() != s.disturbed)
+		s.mandates = c.governance.Mandates().Changes()
+		s.disturbed = c.disturbed()
 	}
 	s.configVersion = c.net.ConfigVersion
+	if news && s.due != nil {
+		s.due = c.dueFrom(s.due.Tally)
+	}
 }
 
 // seal keeps the authorities' signatures on the next amendment that lacks them. They are ordered,

@@ -21,6 +21,8 @@ const (
 	CauseDeposit   Cause = "deposit"   // funds had arrived that could change what settles
 	CauseDeadline  Cause = "deadline"  // a receipt did not come in time
 	CauseLate      Cause = "late"      // the next cycle was cut first, which spares something that the attempt would reject
+	CauseOutage    Cause = "outage"    // it would reject something for which an outage has left too little time
+	CauseMandate   Cause = "mandate"   // it gives room to a trade whose mandate has ended since
 )
 
 // An Attempt is a proposal and what became of it.
@@ -63,6 +65,8 @@ type Cycle struct {
 	Netting Netting
 	// Late says that it did not count among the tries of what it spared. It is a record of its own.
 	Late bool
+	// Disturbed says that it was late, or that the service was away in it. It is a record of its own, from version 3.
+	Disturbed bool
 }
 
 func (c Cycle) append(b []byte) []byte {
@@ -98,6 +102,7 @@ func CycleIn(records machine.Records, cycle uint64) Cycle {
 	})
 	if committed {
 		_, story.Late = records.Get(lateKey(cycle))
+		_, story.Disturbed = records.Get(disturbedKey(cycle))
 	}
 	return story
 }

@@ -2,6 +2,7 @@ package council
 
 import (
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
@@ -17,7 +18,9 @@ import (
 type mandateHistory struct {
 	changes  []limitChange // oldest first, up to the latest that the log has taken
 	releases []release     // oldest first
-	outages  outages
+	outages  outages       // of version 2
+	patience patience
+	counts   queueCounts
 }
 
 // A limitChange is one mandate that the log has taken, with the cycle that was open.
@@ -55,7 +58,7 @@ func (h *mandateHistory) commit(settled uint64, released []releasedAmount, net *
 		h.changes = h.changes[1:]
 	}
 	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
-	if len(released) > 0 || len(h.releases) > 0 && net.HoldsTheMarket() { // An empty one marks the end of a wait.
+	if len(released) > 0 || len(h.releases) > 0 && net.HoldsTheMarket() || len(net.Venues) > 0 && net.MeasuresOutages() { // An empty one marks the end of a wait.
 		h.releases = append(h.releases, release{amounts: released})
 	}
 }
@@ -88,6 +91,12 @@ func (c *Council) MandateLog() MandateLog {
 
 // Taken returns how many mandates the log had taken in all.
 func (l MandateLog) Taken() uint64 { return l.taken }
+
+// takenIn returns how many it had taken by the cut of that cycle.
+func (l MandateLog) takenIn(cycle uint64) uint64 {
+	later := sort.Search(len(l.changes), func(i int) bool { return l.changes[i].cycle > cycle })
+	return l.taken - uint64(len(l.changes)-later)
+}
 
 // change returns the mandate that was taken after so many others.
 func (l MandateLog) change(earlier uint64) *limitChange {

@@ -87,6 +87,7 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 			o.judgeDated(cycle, r, over)
 		}
 	}
+	x.admitWaiters(nil)
 	x.releaseBefore(math.MaxUint64)
 	return x, complete
 }

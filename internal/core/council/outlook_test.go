@@ -107,10 +107,17 @@ func (w *crowded) act() {
 	w.foretell()
 }
 
+// firstReason returns why a trade's first cycle rejected or queued it.
+func (w *crowded) firstReason(o protocol.Obligation) protocol.Reason {
+	ref, _ := w.Shards[w.Net.Shard(&o.Identity)].Find(&o.Identity)
+	status, _ := w.Council.Outcomes(ref.Cycle, int(ref.Shard)).Find(ref)
+	return status.Reason
+}
+
 // borneOut reports whether the member has a trade from the venue that its first cycle has rejected for the reason.
 func (w *crowded) borneOut(member, venue string, cycle uint64, reason protocol.Reason) bool {
 	for i, o := range w.trades {
-		if w.firsts[i] == cycle && o.Venue == venue && o.PartyOf(member) != 0 && w.Status(o).Reason == reason {
+		if w.firsts[i] == cycle && o.Venue == venue && o.PartyOf(member) != 0 && w.firstReason(o) == reason {
 			return true
 		}
 	}
@@ -120,7 +127,7 @@ func (w *crowded) borneOut(member, venue string, cycle uint64, reason protocol.R
 // check holds all that was foretold of a trade against its outcome.
 func (w *crowded) check(t *testing.T, i int) {
 	o, first := w.trades[i], w.firsts[i]
-	reason := w.Status(o).Reason
+	reason := w.firstReason(o)
 	for _, both := range w.told[i] {
 		if reason == protocol.DatedLimit && max(both[0].Dated, both[1].Dated) < first {
 			t.Fatalf("trade %d had no room in cycle %d, but its parties were told %+v", i, first, both)
@@ -130,7 +137,7 @@ func (w *crowded) check(t *testing.T, i int) {
 			switch {
 			case name == "ada" && reason == protocol.OverMandate && told.Mandate < first:
 				t.Fatalf("trade %d was over Ada's mandate in cycle %d, but she was told %+v", i, first, told)
-			case told.Mandate > 0 && (name != "ada" || (told.Mandate == told.next || !w.Net.HoldsTheMarket()) && !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
+			case told.Mandate > 0 && (name != "ada" || (told.Mandate == told.next && !w.Council.Cycle(told.next).Disturbed || !w.Net.HoldsTheMarket()) && !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
 				t.Fatalf("%s was wrongly told of a mandate that is passed: %+v", name, told)
 			case told.Dated == told.next && !w.borneOut(name, o.Venue, told.Dated, protocol.DatedLimit):
 				t.Fatalf("%s was wrongly told that the next cycle has no room: %+v", name, told)
@@ -166,7 +173,7 @@ func outlookForetells(t *testing.T, version int) {
 			rejected := map[protocol.Reason]int{}
 			for i, o := range w.trades {
 				w.check(t, i)
-				rejected[w.Status(o).Reason]++
+				rejected[w.firstReason(o)]++
 			}
 			if rejected[protocol.OverMandate]+rejected[protocol.DatedLimit] == 0 {
 				t.Errorf("no limit was passed: %v", rejected)

@@ -8,6 +8,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// These are the queues of version 2. Later versions go by admission.go and patience.go.
+//
 // After an outage of the council, a venue sends many cycles' trades at once, and its members' mandates have room for few. The others
 // are queued: carried untried, and not counted as open. Each cycle begins by judging them again, oldest first and ahead of its own trades.
 //
@@ -127,10 +129,15 @@ func (x *Exposures) mayQueue(venue protocol.Venue, o *netting.Obligation) {
 	accounts[o.Seller].queue.add(exposure{cash: cash, face: x.face(o)})
 }
 
-// queueing is what the log has shown by a cycle's cut, that decides what it queues.
+// queueing is what the log has shown, that decides what a cycle queues.
 type queueing struct {
+	log MandateLog
+	// outage is for version 2, and is as of the cut.
 	outage outage
-	log    MandateLog
+	// These are for later versions, and are as of the attempt.
+	disturbed bool
+	patience  patience
+	ended     endedMandates
 }
 
 // A queueJudge rules on one cycle's queues.
@@ -185,9 +192,8 @@ func (d *due) sortQueues(q queueing) {
 func (j *queueJudge) mayWait(position int, venue protocol.Venue) bool {
 	o := j.outage
 	n, terms := j.Tally.noteAt(position), j.rows.Terms(position)
-	_, cancelled := slices.BinarySearch(j.cancelled, uint32(position))
 	switch {
-	case cancelled, j.bars.members != nil && j.barOf(position) != protocol.OK, n.dated() && n.last < j.nextDay, j.hopeless(position, venue, &terms):
+	case j.endsAnyway(position), j.hopeless(position, venue, &terms):
 		return false
 	case n.queued:
 		return j.cycle < j.carried.refs[position].Cycle+o.patience
@@ -218,6 +224,13 @@ func (j *queueJudge) hopeless(position int, venue protocol.Venue, terms *netting
 		return standing, limits
 	})
 	return buyerOver || sellerOver
+}
+
+// endsAnyway reports whether the obligation at a position is cancelled, is barred, or is at the end of its last day.
+func (d *due) endsAnyway(position int) bool {
+	n := d.Tally.noteAt(position)
+	_, cancelled := slices.BinarySearch(d.cancelled, uint32(position))
+	return cancelled || d.bars.members != nil && d.barOf(position) != protocol.OK || n.dated() && n.last < d.nextDay
 }
 
 // isQueued reports whether the cycle queues the obligation at a position.

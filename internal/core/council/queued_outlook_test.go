@@ -6,10 +6,10 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 )
 
-// A small trade fits beside the one that has room. But the next cycle first gives the room to a larger one from the queue.
+// A small trade fits beside the one that has room. But in version 2 the next cycle first gives the room to a larger one from the queue.
 func TestAnOutlookForetellsThatAQueueTakesTheRoomOfALaterCyclesTrade(t *testing.T) {
 	for settledFirst := range 2 {
-		w := exchange(t)
+		w := exchange(t, versionTwo)
 		w.Give(w.NextMandate("ada", xams, 15, 0))
 		missCycles(w, 3)
 		for _, cash := range []uint64{12, 6, 12}[1-settledFirst:] {

@@ -8,8 +8,9 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
+
+func versionTwo(g *protocol.Genesis) { g.Version = 2 }
 
 // missCycles closes the open cycle and so many more at once.
 func missCycles(w *story.World, cycles uint64) {
@@ -80,14 +81,19 @@ func TestWhatBecomesOfAQueue(t *testing.T) {
 			w.Submit(w.Obligation(trades[2].Cancellation()))
 		}, []string{"ssrq", "ssrs"}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := roomForOne(t)
-			missCycles(w, 3)
-			trades := sendQueue(w, 4, protocol.Timing{})
-			settleAndWant(t, w, trades, "sqqq")
-			c.meanwhile(w, trades)
-			settleAndWant(t, w, trades, c.want...)
-		})
+		for version := 2; version <= protocol.Version; version++ {
+			if version > 2 && name == "a key is replaced" {
+				c.want = []string{"sooo"}
+			}
+			t.Run(name, func(t *testing.T) {
+				w := roomForOne(t, func(g *protocol.Genesis) { g.Version = version })
+				missCycles(w, 3)
+				trades := sendQueue(w, 4, protocol.Timing{})
+				settleAndWant(t, w, trades, "sqqq")
+				c.meanwhile(w, trades)
+				settleAndWant(t, w, trades, c.want...)
+			})
+		}
 	}
 }
 
@@ -99,7 +105,7 @@ func TestAQueueThatIsSavedBeforeTheOverdueCutWaitsToo(t *testing.T) {
 }
 
 func TestOnlyARecentOutageQueuesAndNotForEver(t *testing.T) {
-	w := roomForOne(t)
+	w := roomForOne(t, versionTwo)
 	missCycles(w, 1)
 	settleAndWant(t, w, nil, "", "", "")
 	settleAndWant(t, w, sendQueue(w, 6, protocol.Timing{}), "sqqqqq", "ssqqqq", "sssqqq", "ssssqq", "ssssso")
@@ -118,14 +124,14 @@ func TestAQueuedTradeKeepsAllItsTries(t *testing.T) {
 }
 
 func TestNothingIsQueuedBehindTradesThatWaitForTheirDates(t *testing.T) {
-	w := roomForOne(t)
+	w := roomForOne(t, versionTwo)
 	missCycles(w, 3)
 	trades := append(sendQueue(w, 2, protocol.Timing{SettlementDate: w.Today()}), sendQueue(w, 2, protocol.Timing{SettlementDate: w.Today().AddDays(2)})...)
 	settleAndWant(t, w, trades, "sqqq", "ssqq", "sswq", "sswo")
 }
 
 func TestAVenueCannotQueueWithoutBound(t *testing.T) {
-	w := roomForOne(t, func(g *protocol.Genesis) { g.ObligationTotal, g.Shards = 4, 1 })
+	w := roomForOne(t, versionTwo, smallQueues)
 	missCycles(w, 30)
 	for range 6 {
 		sendQueue(w, 40, protocol.Timing{})
@@ -145,7 +151,7 @@ func TestARevocationStopsAQueueWhoseCyclesAreBehind(t *testing.T) {
 		"it stays":      {protocol.Mandate{Limits: protocol.Limits{Cash: 10}}, "sssssq"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := roomForOne(t)
+			w := roomForOne(t, versionTwo)
 			missCycles(w, 3)
 			trades := sendQueue(w, 6, protocol.Timing{})
 			settleAndWant(t, w, trades, "sqqqqq")
@@ -158,16 +164,4 @@ func TestARevocationStopsAQueueWhoseCyclesAreBehind(t *testing.T) {
 			settleAndWant(t, w, trades, c.want)
 		})
 	}
-}
-
-func TestAFullQueueRejectsNothingThatWasAcknowledged(t *testing.T) {
-	knownbug.Expect(t, "queue-full-rejects", `rejected for want of a place`, func(t *testing.T) {
-		w := roomForOne(t, func(g *protocol.Genesis) { g.ObligationTotal, g.Shards = 4, 1 })
-		missCycles(w, 30)
-		for range 6 {
-			sendQueue(w, 40, protocol.Timing{})
-			w.Settle()
-			story.Want(t, "rejected for want of a place", w.Council.Cycle(w.Council.Settled()).Rejected, 0)
-		}
-	})
 }

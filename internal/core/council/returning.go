@@ -8,6 +8,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// This is the rule of version 2. Later versions go by admission.go.
+//
 // While a ledger is away or settlement is halted, no room comes back to the mandates. A venue's trade that is over one for that
 // reason alone has waited for the cycles before its own, and is judged again by the room that they gave back. It was never within
 // the mandate while it waited, so the lowest limits of that time count. Those of a revocation are zero.

@@ -36,7 +36,7 @@ func TestATradeWaitsForTheRoomThatAnOutageKeptFromItsMandate(t *testing.T) {
 		}, []protocol.Reason{ok, ok, over, over}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := exchange(t)
+			w := exchange(t, versionTwo)
 			w.Give(w.NextMandate("ada", xams, 100, 0))
 			var trades []protocol.Obligation
 			for _, count := range []int{1, 2, 1} {

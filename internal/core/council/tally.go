@@ -135,10 +135,23 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 func (t *Tally) drain() {
 	for next, known := t.oldest(); known; next, known = t.oldest() {
 		if run := &t.shards[next].queue[0].Runs[0]; run.Mandates > t.venues.exposures.log.taken || run.Height > t.drafting.horizon() {
-			return
+			break
 		}
 		t.take(next)
 	}
+	if x := &t.venues.exposures; x.admission.pending && t.hasAllUpTo(x.admission.commit.height) {
+		t.venues.over = x.admitWaiters(t.venues.over)
+	}
+}
+
+// hasAllUpTo reports whether the tally has taken every obligation that was saved for its cycle up to a height.
+func (t *Tally) hasAllUpTo(height uint64) bool {
+	for shard := range t.shards {
+		if in := &t.shards[shard]; in.whole() < height || in.queued > 0 && in.queue[0].Runs[0].Height <= height {
+			return false
+		}
+	}
+	return t.rows != nil
 }
 
 // turnOf returns a shard's place in the order in which the obligations of one block are tallied.
@@ -181,8 +194,8 @@ func (t *Tally) take(shard int) {
 		t.runs = append(t.runs, run{position: uint32(t.rows.Len()), index: in.tallied, shard: uint16(shard)})
 	}
 	t.runs[len(t.runs)-1].length += uint32(count)
-	overBefore := len(t.venues.over)
 	t.venues.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len())
+	overBefore, _ := slices.BinarySearch(t.venues.over, uint32(t.rows.Len()))
 	t.dates.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
 	t.rows.Add(p.Terms[:count])
 	t.rows.StrikeEarly(t.venues.over)
@@ -194,6 +207,14 @@ func (t *Tally) take(shard int) {
 		*p = intake.Chunk{}
 		in.queue = in.queue[1:]
 	}
+}
+
+// firstCycleAt returns the cycle for which the obligation at a position was saved.
+func (t *Tally) firstCycleAt(position int) uint64 {
+	if position < len(t.carried.refs) {
+		return t.carried.refs[position].Cycle
+	}
+	return t.cycle
 }
 
 // refAt says where the obligation at a position was saved.

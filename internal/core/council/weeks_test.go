@@ -100,7 +100,7 @@ func (w *weeks) act() {
 
 // check follows a cut, so the open cycle has no trades. It returns how many trades have no outcome.
 func (w *weeks) check() (open int) {
-	net, cash := w.Council.Network(), map[string]uint64{}
+	net, cash, queued := w.Council.Network(), map[string]uint64{}, map[string]uint64{}
 	for i, o := range w.trades {
 		status := w.Status(o)
 		if before, ended := w.ended[i]; ended && before != status {
@@ -114,7 +114,10 @@ func (w *weeks) check() (open int) {
 			continue
 		}
 		open++
-		if o.Venue != "" {
+		if o.Venue != "" && status.Queued() {
+			queued[o.Buyer] += o.Cash
+			queued[o.Seller] += o.Cash
+		} else if o.Venue != "" {
 			cash[o.Buyer] += o.Cash
 			cash[o.Seller] += o.Cash
 		}
@@ -123,14 +126,15 @@ func (w *weeks) check() (open int) {
 		exposures, _ := w.Council.NewTally().Outlook().Finish(net, w.Council.MandateLog(), w.Height(protocol.Council))
 		for member, name := range cast.Members {
 			got, _ := exposures.Open(1, protocol.Member(member))
-			story.Want(w.t, "the cash that is open under the mandate of "+name, got, cash[name])
+			// The last commit may have given room to what it left queued.
+			story.Want(w.t, "the cash that is open under the mandate of "+name, got, min(max(got, cash[name]), cash[name]+queued[name]))
 		}
 	}
 	return open
 }
 
-func (w *weeks) play() {
-	w.World = exchange(w.t, fourADay, func(g *protocol.Genesis) { g.Shards = 1 + w.IntN(2) })
+func (w *weeks) play(version int) {
+	w.World = exchange(w.t, fourADay, func(g *protocol.Genesis) { g.Shards, g.Version = 1+w.IntN(2), version })
 	for range 300 {
 		w.act()
 	}
@@ -149,8 +153,10 @@ func TestWeeksOfDatesAmendmentsAndRestarts(t *testing.T) {
 	for seed := range *weeksSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := weeks{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, ended: map[int]outcome.Status{}}
-			w.play()
+			for version := 2; version <= protocol.Version; version++ {
+				w := weeks{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, ended: map[int]outcome.Status{}}
+				w.play(version)
+			}
 		})
 	}
 }

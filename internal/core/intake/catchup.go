@@ -91,6 +91,7 @@ func (s *Shard) handOn(missed uint64) {
 type room struct {
 	catchUp catchUp
 	places  places
+	queues  queueRoom
 }
 
 // appendRoom adds to a snapshot, from the version that has these counts on.
@@ -99,7 +100,11 @@ func (s *Shard) appendRoom(b []byte) []byte {
 		return b
 	}
 	b = wire.AppendList(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows), s.catchUp.venues, appendCount)
-	return s.places.append(b)
+	b = s.places.append(b)
+	if s.net.MeasuresOutages() {
+		b = s.queues.append(b)
+	}
+	return b
 }
 
 func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
@@ -109,6 +114,9 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.catchUp.venues = wire.List(r, 1, (*wire.Reader).Int)
 		counts.catchUp.weigh(net)
 		counts.places = readPlaces(r, net)
+	}
+	if net.MeasuresOutages() {
+		counts.queues = readQueueRoom(r)
 	}
 	return counts
 }

@@ -104,7 +104,7 @@ func NewShard(net *protocol.Network, index int, records machine.Records) *Shard 
 
 // Reads implements machine.StateMachine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.Queued || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
 // Wants implements machine.StateMachine. A batch is answered once, and the blob of one that has lapsed may be gone.
@@ -125,8 +125,15 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			s.raiseRetentionCutoff(e)
 			continue
 		}
+		if e.Claim.Kind == protocol.Queued {
+			s.takeQueueCount(e)
+			continue
+		}
 		if governance.Reads(e.Claim.Slot) {
 			s.governance.Apply(height, e)
+			if s.governance.Closed() > s.closed {
+				s.holdQueuePlaces(s.net)
+			}
 			s.net = s.governance.Network()
 			s.cutUpTo(s.governance.Closed())
 			if cutoffMS := s.net.Cutoff(s.Open()).UnixMilli(); cutoffMS < s.matching.clockMS {

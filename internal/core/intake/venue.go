@@ -15,7 +15,7 @@ func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
 	own := s.usage.byVenue[venue]
 	// The venues have a total of their own, for the same reason.
 	total := protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Plus(s.handedOn(s.usage.signed.all))
-	return min(s.venuePart(venue)*(1+s.catchUp.cyclesOf(venue))-own, total.Room(s.usage.bundled, own))
+	return min(s.venuePart(venue)*(1+s.catchUp.cyclesOf(venue))-own, total.Room(s.usage.bundled, own), s.queuePlacesLeft(venue))
 }
 
 // venuePart is rounded down, so that all shards together keep to the venue's limit. No shard may be closed to it for good.
@@ -25,13 +25,17 @@ func (s *Shard) venuePart(venue protocol.Venue) int64 {
 
 // overVenueLimit is overLimit for a trade of a bundle.
 func (s *Shard) overVenueLimit(row *Row) bool {
-	return s.usage.byVenue[row.Venue] > 0 && int64(row.PartCount()) > s.venueHeadroom(row.Venue)
+	parts := int64(row.PartCount())
+	if s.usage.byVenue[row.Venue] == 0 {
+		return parts > s.queuePlacesLeft(row.Venue)
+	}
+	return parts > s.venueHeadroom(row.Venue)
 }
 
 // venueLimitReached is LimitReached for the venues.
 func (s *Shard) venueLimitReached() bool {
 	for i := range s.net.Venues {
-		if venue := protocol.Venue(i + 1); s.usage.byVenue[venue] > 0 && s.venueHeadroom(venue) < protocol.MaxParts {
+		if venue := protocol.Venue(i + 1); s.queuePlacesLeft(venue) < protocol.MaxParts || s.usage.byVenue[venue] > 0 && s.venueHeadroom(venue) < protocol.MaxParts {
 			return true
 		}
 	}

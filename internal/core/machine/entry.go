@@ -119,10 +119,10 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.Draft, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted:
+	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates:
 		return g == protocol.Council
 	}
-	return false
+	return g == protocol.Council && slot.Kind.IsVote()
 }
 
 // HandoverEntry returns a handover as an entry, which every group's log orders.

@@ -221,6 +221,9 @@ func (n *node) readClock() {
 	if s, ok := n.council.Unsealed(); ok {
 		n.say(machine.Bulletin{Claim: s}, n.peers()...)
 	}
+	if count, ordered := n.council.QueueCount(); count.Number > ordered {
+		n.say(machine.Bulletin{Claim: count}, n.peers()...)
+	}
 	if vote := n.council.NextDraftStep().Vote; n.Drafting && vote.Kind != 0 {
 		n.say(machine.Bulletin{Claim: vote}, n.peers()...)
 	}

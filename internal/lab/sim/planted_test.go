@@ -104,8 +104,8 @@ var plantedInGovernance = []bug{
 		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
 	}},
 	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
-		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion)", `was := len(s.due.book.Outflows())
-			if s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion); len(s.due.book.Outflows()) < was {
+		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.Tally)", `was := len(s.due.book.Outflows())
+			if s.due = c.dueFrom(s.due.Tally); len(s.due.book.Outflows()) < was {
 				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = guaranteed, nil, nil
 			}`},
 	}},

@@ -201,6 +201,7 @@ func (s *Simulator) network(i int) *cast.Cast {
 			}
 			if s.Venues {
 				cast.WithVenues(g)
+				g.Version = 2 // The checker's model of the mandates is that version's.
 			}
 			if s.Governed {
 				g.Members = g.Members[:firms-1]

@@ -40,10 +40,12 @@ const (
 // A vote for a balance check, a cut or a retention cut-off counts only in the vote round that it names. A node's
 // time does not jump while it runs, so a wrong clock comes right only by a restart. The node then asks at once
 // for a renewal, which begins the next round, and what it signed by the wrong clock is of no use to anybody.
+// From version 3, a clock that is ahead of the ledgers' does not vote by its own time at all.
 type clock struct {
 	node     *replica.Node
 	closings *replica.ClosingInbox
 	drafter  drafter
+	outages  *outageVotes
 	wake     chan struct{} // told when the votes must be signed afresh
 
 	mu                                  sync.Mutex
@@ -78,7 +80,7 @@ type clock struct {
 }
 
 func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blockTime, distance time.Duration)) *clock {
-	c := &clock{node: n, onDue: onDue, closings: n.ClosingInbox(), wake: make(chan struct{}, 1), roundBegan: n.Now()}
+	c := &clock{node: n, onDue: onDue, closings: n.ClosingInbox(), outages: newOutageVotes(n), wake: make(chan struct{}, 1), roundBegan: n.Now()}
 	c.drafter = drafter{node: n, gatherer: g, nudge: func() { signal(c.wake) }}
 	n.Go(c.drafter.run)
 	n.Go(c.run)
@@ -90,6 +92,11 @@ func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blo
 			return 0
 		}
 		return max(0, n.Net().Opened(c.closed+1).Sub(n.Now()).Seconds())
+	})
+	n.Monitor.Gauge("clock_unwitnessed_seconds", "How far this node's time is ahead of the ledgers' and the log's. It cuts cycles by theirs.", func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.unwitnessed(n.Net()).Seconds()
 	})
 	n.Monitor.Gauge("vote_round", "The round of the authorities' clock votes. It rises every minute, and after a restart.", func() float64 {
 		c.mu.Lock()
@@ -123,6 +130,9 @@ func (c *clock) observe(state *council.Council) {
 	c.retentionCutoffVote = state.Governance().ClockVote(protocol.RetentionCutoff, 0)
 	c.unsealed, _ = state.Unsealed()
 	c.configVersions = uint32(len(state.Seals()))
+	if news := c.outages.observe(state); news {
+		signal(c.wake)
+	}
 	if balanceChecked > c.balanceChecked && c.node.Ready() {
 		c.asked = time.Now()
 		for _, ledger := range protocol.Ledgers {
@@ -144,7 +154,7 @@ func (c *clock) observe(state *council.Council) {
 	}
 }
 
-// spent reports whether a balance check, a cut, a retention cut-off, a renewal, a seal or a deadline would change nothing now.
+// spent reports whether a vote would change nothing now.
 func (c *clock) spent(s protocol.Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -160,6 +170,12 @@ func (c *clock) spent(s protocol.Claim) bool {
 		return expired || s.Number <= c.closed
 	case protocol.RetentionCutoff:
 		return expired || s.Number <= uint64(c.retentionCutoff)
+	case protocol.Away:
+		return expired || s.Number <= c.outages.told
+	case protocol.MadeUp:
+		return s != c.outages.madeUp
+	case protocol.Queued:
+		return s.Number <= c.outages.queuesCounted
 	case protocol.Renewal:
 		return s.Number <= c.round
 	case protocol.Enacted:
@@ -241,7 +257,7 @@ func (c *clock) wantsRenewal(net *protocol.Network, now time.Time) bool {
 	}
 	margin := min(time.Duration(net.CycleMS)*time.Millisecond/8, maxLead)
 	sinceCutoff, untilBalanceCheck := now.Sub(net.Opened(c.closed+1)), net.Cutoff(c.closed+1).Sub(now)-c.lead()
-	age := now.Sub(c.roundBegan)
+	age := c.node.Now().Sub(c.roundBegan)
 	switch {
 	case !c.voting || age < minRound:
 		return false
@@ -251,12 +267,29 @@ func (c *clock) wantsRenewal(net *protocol.Network, now time.Time) bool {
 	return c.round == c.firstRound || age >= maxRound || c.node.Attester.Heard(protocol.RenewalClaim(c.round+1)) > 0
 }
 
+// unwitnessed returns how much to take off this node's time. Before version 3, the ledgers may run a release that sends no pulses.
+func (c *clock) unwitnessed(net *protocol.Network) time.Duration {
+	if !net.MeasuresOutages() {
+		return 0
+	}
+	return c.outages.uptime.unwitnessed(c.node.Now(), net.Opened(c.closed+1))
+}
+
 // read returns what there is to say now, and when there will be more.
 func (c *clock) read() (say []protocol.Claim, next time.Time) {
-	net, now := c.node.Net(), c.node.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	net := c.node.Net()
+	ahead := c.unwitnessed(net)
+	now := c.node.Now().Add(-ahead)
+	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
+	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
+	say, next = c.readAt(net, now)
+	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
+}
 
+// readAt returns what the schedule calls for at a time, and when it will call for more.
+func (c *clock) readAt(net *protocol.Network, now time.Time) (say []protocol.Claim, next time.Time) {
 	due := net.Due(now)
 	if due == c.closed+1 {
 		c.onDue(due, time.Duration(net.CycleMS)*time.Millisecond, c.blockTime(), c.distance())

@@ -60,6 +60,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	response.Rejected = cycle.Rejected
 	response.Waiting = cycle.Waiting
 	response.Late = cycle.Late
+	response.Disturbed = cycle.Disturbed
 	if n := cycle.Netting; response.State == pb.GetCycleResponse_STATE_COMMITTED {
 		// It does not name the spenders or give amounts, for a member reads only its own business.
 		settled, bound := n.Value.BasisPoints()

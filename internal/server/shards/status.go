@@ -284,7 +284,7 @@ func statusMessage(net *protocol.Network, reader string, first uint64, status ou
 		m.Refusal = api.Refusal(status.Reason, "")
 	}
 	if status.Queued() {
-		m.Refusal.Message = "This is not a rejection: after an outage, the trade waits untried until both parties' mandates have room. Do not book it again."
+		m.Refusal.Message = "This is not a rejection: after an outage, the trade waits until both parties' mandates have room. Do not book it again."
 	}
 	return m
 }

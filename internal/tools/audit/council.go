@@ -39,6 +39,7 @@ type councilAudit struct {
 	limits    *limitBook
 	dates     dateBook
 	tries     tryBook
+	outages   *outageBook
 	previous  protocol.Hash
 	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
@@ -62,6 +63,7 @@ type due struct {
 	deferred bool
 	// queued says that the last cycle left it waiting for room under a mandate.
 	queued bool
+	waited waits
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -77,7 +79,7 @@ type attempt struct {
 func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
-		replayedLog: r, limits: newLimitBook(), own: vetter{governance: governance.New(r.audit.genesis)},
+		replayedLog: r, limits: newLimitBook(), outages: newOutageBook(r.audit.genesis), own: vetter{governance: governance.New(r.audit.genesis)},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft}
@@ -218,6 +220,7 @@ func (c *councilAudit) play(b *loaded) error {
 	c.recorded = recordedChoice{encoded: b.Choice}
 	instructions := c.Apply(b.Height, b.entries)
 	c.limits.take(b.entries, open, c.Closed()+1)
+	c.outages.take(b.entries, open, c.cycle, c.Network())
 	c.tries.block = [2]uint64{open - 1, c.Closed()}
 	for _, instruction := range instructions {
 		ledger := protocol.Group(instruction.Claim.Stream)
@@ -334,9 +337,17 @@ func (c *councilAudit) addUp(a *attempt) error {
 	c.dates.begin(c.Network(), c.cycle)
 	c.dates.dealTurns(c.carried)
 	c.limits.begin(c.cycle)
-	if err := c.tries.begin(c.dates.rules, c.cycle, a.closed, c.Cycle(c.cycle).Late); err != nil {
+	told, judgedIn := c.Cycle(c.cycle), c.cycle
+	if c.dates.rules.MeasuresOutages() { // What waits for room is judged at the commit before.
+		judgedIn = max(judgedIn, c.tries.lastCommit[1]+1)
+	}
+	if err := cmp.Or(
+		c.tries.begin(c.dates.rules, c.cycle, a.closed, told.Late),
+		c.outages.begin(c.dates.rules, c.cycle, c.carried, told.Late, told.Disturbed, c.limits.anyMissed),
+	); err != nil {
 		return err
 	}
+	var requeued uint64 // At most so many were tried on lent room, and failed.
 	outcome := func(d due) error {
 		status, changed := cmp.Or(d.told, outcome.Status{State: outcome.Settled}), false
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
@@ -357,7 +368,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return nil
 		}
 		unjudged := d.ref.Cycle == c.cycle || d.queued
-		if err := cmp.Or(checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.limits.queue(c.Network(), &d, status)); err != nil {
+		if err := cmp.Or(checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.checkOutages(&d, status, judgedIn > c.cycle)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		if changed || d.ref.Cycle < c.cycle && status.Final() {
@@ -378,6 +389,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
 				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))
 			}
+		}
+		if d.queued && judgedIn > c.cycle {
+			requeued++
 		}
 		if d.venue != 0 && status.Reason != protocol.OverMandate && !cancelled[d.ref] {
 			c.limits.try(c.Network(), d.trade, unjudged)
@@ -412,10 +426,10 @@ func (c *councilAudit) addUp(a *attempt) error {
 	if err := cmp.Or(c.dates.close(), c.tries.close()); err != nil {
 		return err
 	}
-	if err := c.limits.close(c.Network(), c.cycle); err != nil {
+	if err := c.limits.close(c.Network(), c.cycle, judgedIn); err != nil {
 		return err
 	}
-	if err := c.noteBudget(cost, overBudget); err != nil {
+	if err := c.noteBudget(cost, min(max(overBudget, cost.Excluded), overBudget+requeued)); err != nil {
 		return err
 	}
 	if others := slices.Concat(exceptions...); len(others) > 0 {
@@ -438,6 +452,19 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return errors.New("the outcomes that members are told are not those of the committed proposal")
 	}
 	return nil
+}
+
+// checkOutages holds an obligation to the rules for outages of its cycle's version. An error completes a sentence about it.
+func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) error {
+	if !c.dates.rules.MeasuresOutages() {
+		return c.limits.queue(c.Network(), d, status)
+	}
+	err := c.outages.checkFunding(d, status)
+	if err != nil || d.venue == 0 || !d.queued && status.Reason != protocol.OverMandate {
+		return err
+	}
+	ends := d.timing.Dated() && d.lastDay < c.dates.nextDay
+	return c.outages.checkWait(d, status, waitCase{behind: behind, tooLarge: c.limits.mayBeTooLarge(c.Network(), d.trade), ends: ends})
 }
 
 func spent(cost council.Netting, member protocol.Member) bool {

@@ -87,7 +87,7 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 		}
 	}
 	d.told = status
-	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held || status.Reason == protocol.LastDayOver
+	failed := failedForGood(status) || status.Reason == protocol.LastDayOver
 	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
 	case early && (failed || status.State == outcome.Settled || status.State == outcome.Carried && !status.Queued()):
 		return errors.New("is tried before its settlement date")

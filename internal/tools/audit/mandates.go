@@ -47,6 +47,8 @@ type limitBook struct {
 	tried [protocol.MaxVenues + 1][]triedSums
 	// revoked has the mandates that were certainly revoked while that cycle was open.
 	revoked map[mandateKey]bool
+	// lowest has the lowest limits that each can have had then, if it can have changed.
+	lowest map[mandateKey]protocol.Limits
 	// anyMissed says that some block has closed several cycles.
 	anyMissed bool
 }
@@ -83,14 +85,23 @@ func (b *limitBook) take(entries []machine.Entry, began, ended uint64) {
 // begin turns to a cycle that is committed.
 func (b *limitBook) begin(cycle uint64) {
 	b.revoked = map[mandateKey]bool{}
+	b.lowest = map[mandateKey]protocol.Limits{}
 	for _, m := range b.changes {
+		key := mandateKey{member: m.Member, venue: m.Venue}
 		if m.Revoke && m.began == cycle && m.ended == cycle {
-			b.revoked[mandateKey{member: m.Member, venue: m.Venue}] = true
+			b.revoked[key] = true
+		}
+		low, changed := b.lowest[key]
+		if !changed {
+			low = b.opening[key]
+		}
+		if m.began <= cycle {
+			b.lowest[key] = protocol.Limits{Cash: min(low.Cash, m.Cash), Face: min(low.Face, m.Face)}
 		}
 	}
 }
 
-// queue checks an obligation that waits for room under a mandate, or did, and notes that in it. An error completes a sentence about it.
+// queue is for versions 1 and 2. It checks an obligation that waits for room under a mandate, or did, and notes that in it. An error completes a sentence about it.
 func (b *limitBook) queue(net *protocol.Network, d *due, status outcome.Status) error {
 	was := d.queued
 	d.queued = status.Queued()
@@ -108,29 +119,46 @@ func (b *limitBook) queue(net *protocol.Network, d *due, status outcome.Status) 
 
 func addUpTo64Bits(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
+func faceOf(net *protocol.Network, t trade) uint64 {
+	high, face := bits.Mul64(uint64(t.quantity), net.FaceValue(net.AssetName(t.security)))
+	if high > 0 {
+		return math.MaxUint64
+	}
+	return face
+}
+
+// mayBeTooLarge reports whether a trade is by itself over the lowest limits that a party can have had in the cycle.
+func (b *limitBook) mayBeTooLarge(net *protocol.Network, t trade) bool {
+	lowest := func(m protocol.Member) protocol.Limits {
+		key := mandateKey{member: net.MemberName(m), venue: net.VenueName(t.venue)}
+		if low, changed := b.lowest[key]; changed {
+			return low
+		}
+		return b.opening[key]
+	}
+	buyers, sellers := lowest(t.buyer), lowest(t.seller)
+	return uint64(t.cash) > min(buyers.Cash, sellers.Cash) || faceOf(net, t) > sellers.Face
+}
+
 // try counts an obligation from a venue that was within its parties' mandates.
 func (b *limitBook) try(net *protocol.Network, t trade, isNew bool) {
 	if missing := len(net.Members) - len(b.tried[t.venue]); missing > 0 {
 		b.tried[t.venue] = append(b.tried[t.venue], make([]triedSums, missing)...)
 	}
-	high, face := bits.Mul64(uint64(t.quantity), net.FaceValue(net.AssetName(t.security)))
-	if high > 0 {
-		face = math.MaxUint64
-	}
 	buyer, seller := &b.tried[t.venue][t.buyer], &b.tried[t.venue][t.seller]
 	buyer.cash = addUpTo64Bits(buyer.cash, uint64(t.cash))
 	seller.cash = addUpTo64Bits(seller.cash, uint64(t.cash))
-	seller.face = addUpTo64Bits(seller.face, face)
+	seller.face = addUpTo64Bits(seller.face, faceOf(net, t))
 	buyer.newCash = buyer.newCash || isNew
 	seller.newCash = seller.newCash || isNew
 	seller.newFace = seller.newFace || isNew
 }
 
-// close holds a cycle's sums against the limits, and goes on to the next cycle.
-func (b *limitBook) close(net *protocol.Network, cycle uint64) error {
+// close holds a cycle's sums against the limits, and goes on to the next cycle. Limits count up to the cycle in which its last trade was judged.
+func (b *limitBook) close(net *protocol.Network, cycle, judgedIn uint64) error {
 	raised := map[mandateKey]protocol.Limits{}
 	for _, m := range b.changes {
-		if key := (mandateKey{member: m.Member, venue: m.Venue}); m.began <= cycle {
+		if key := (mandateKey{member: m.Member, venue: m.Venue}); m.began <= judgedIn {
 			raised[key] = protocol.Limits{Cash: max(raised[key].Cash, m.Cash), Face: max(raised[key].Face, m.Face)}
 		}
 	}

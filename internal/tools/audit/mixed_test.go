@@ -385,6 +385,8 @@ func (h *mixedHistory) order(entries ...[]byte) {
 	}
 }
 
+func (h *mixedHistory) Run() { h.RunTellingShards(h.order) }
+
 // randomProgress may let settlement go on for a step, or to its end, or run into its deadline.
 func (h *mixedHistory) randomProgress() {
 	switch h.IntN(12) {

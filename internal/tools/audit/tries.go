@@ -59,9 +59,14 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 	return nil
 }
 
+// failedForGood reports whether an obligation is rejected because it was short or held for the last time.
+func failedForGood(status outcome.Status) bool {
+	return status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held
+}
+
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
 func (b *tryBook) take(d *due, status outcome.Status) error {
-	rejected := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held
+	rejected := failedForGood(status)
 	if d.timing.Dated() || status.Queued() || !rejected && status.State != outcome.Carried {
 		return nil
 	}

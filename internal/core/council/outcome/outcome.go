@@ -43,7 +43,7 @@ type Status struct {
 	HeldBy protocol.Party
 }
 
-// Queued reports whether the obligation is carried untried, until its mandates have room.
+// Queued reports whether the obligation is carried until its mandates have room. It has a shortfall only if it was tried on lent room.
 func (s Status) Queued() bool { return s.State == Carried && s.Reason == protocol.OverMandate }
 
 // Final reports whether the obligation is settled or rejected.

@@ -370,6 +370,11 @@ func (w *World) Quiet() bool {
 
 // Run exchanges until nobody has more to say. Each commit takes a round trip of its own, which is not counted.
 func (w *World) Run() {
+	w.RunTellingShards(func(entries ...[]byte) { w.Block(protocol.Council, entries...) })
+}
+
+// RunTellingShards is Run for a caller who orders whatever the shards read.
+func (w *World) RunTellingShards(order func(entries ...[]byte)) {
 	w.t.Helper()
 	settled := w.Council.Settled()
 	for trips := uint64(0); !w.Quiet(); trips++ {
@@ -377,6 +382,9 @@ func (w *World) Run() {
 			w.t.Fatal("the council and the ledgers never fall quiet")
 		}
 		w.Exchange()
+	}
+	if count, ordered := w.Council.QueueCount(); count.Number > ordered {
+		order(w.Entry(machine.Bulletin{Claim: count}))
 	}
 }
 

@@ -1,0 +1,174 @@
+package council
+
+import (
+	"encoding/binary"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// From version 3 the council does not guess at outages. Each authority measures the time for which the service is really there,
+// and five of them tell the log that it was away in a cycle. Two rules follow.
+//
+//   - A cycle rejects nothing as short or held until its parties have had the time to fund that they would have had. An attempt
+//     that would is aborted, and the next waits until five authorities say that the time is made up.
+//   - That cycle is disturbed, as a late one is, so trades that are over a mandate wait for room (patience.go).
+
+// An absence is the cycles in which the service was away. Two that one obligation can have met count as one.
+type absence struct{ first, last uint64 }
+
+// takeAway takes five authorities' word that the service was away in a cycle. That goes for the earlier ones without a commit too.
+func (c *Council) takeAway(e machine.Entry) {
+	cycle := e.Claim.Number
+	if !c.net.MeasuresOutages() || cycle <= max(c.away.last, c.settled) || !c.governance.Current(e.Claim) {
+		e.Ignore()
+		return
+	}
+	if c.away.last == 0 || c.settled > c.away.last+uint64(c.rules.CarryCycles) {
+		c.away.first = c.settled + 1
+	}
+	c.away.last = cycle
+}
+
+// AwayUpTo returns the last cycle in which the log knows the service to have been away, or zero.
+func (c *Council) AwayUpTo() uint64 { return c.away.last }
+
+// disturbed reports whether an outage has touched the oldest cycle without a commit. Once true, it stays so until the commit.
+func (c *Council) disturbed() bool {
+	return c.rules.MeasuresOutages() && (c.settled < c.away.last || c.late())
+}
+
+func disturbedKey(cycle uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyDisturbed}, cycle)
+}
+
+// A Span is some cycles in a row. It is made up once the service has been there, since the first opened, for as long as all of them last.
+type Span struct{ First, Last uint64 }
+
+// A debt is the time to fund that a cycle owes, before it may use up some last tries or end some last days. Either span may be zero.
+type debt struct{ tries, lastDay Span }
+
+// debt returns what the last attempt owes.
+func (c *Council) debt() (owed debt) {
+	s, d := c.settling, c.due()
+	if s.madeUp || c.unfinished() > c.away.last {
+		return debt{}
+	}
+	fail := func(position int) {
+		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
+		s.carry.apply(&n, position)
+		ends := d.expired(&n, first, s.carry)
+		if c.away.first <= first && first < c.away.last {
+			first++ // Its cut may have been overdue when it was saved.
+		}
+		switch {
+		case n.dated():
+			// While others wait for their turns, this may be its last.
+			if d.cycle <= c.away.last && (ends || d.waiting.deferred > 0 && n.last <= d.dates.day) {
+				owed.lastDay = Span{First: d.cycle, Last: d.cycle}
+			}
+		case ends && first <= c.away.last && first+s.carry.cycles >= max(c.away.first, owed.tries.Last):
+			owed.tries = Span{First: max(first, c.away.first), Last: first + s.carry.cycles}
+		}
+	}
+	for _, short := range s.fit.Excluded {
+		fail(short.Index)
+	}
+	for _, position := range d.held {
+		fail(int(position))
+	}
+	return owed
+}
+
+// heedOutage is called when both ledgers have locked. It says why the attempt may not commit after all, if it may not.
+func (c *Council) heedOutage() Cause {
+	if !c.rules.MeasuresOutages() {
+		return NoCause
+	}
+	s, d := c.settling, c.due()
+	s.owed = c.debt()
+	switch {
+	case s.owed != debt{}, c.disturbed() && !s.disturbed && d.rejectsForMandates():
+		return CauseOutage
+	case c.mayHaveEndedMandates() && d.stoppedBy(c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)):
+		return CauseMandate
+	}
+	return NoCause
+}
+
+// Owed returns the spans for which the oldest cycle without a commit waits, and the claim with which the authorities end that wait.
+func (c *Council) Owed() (spans []Span, madeUp protocol.Claim) {
+	s := c.settling
+	if s == nil || s.owed == (debt{}) {
+		return nil, madeUp
+	}
+	for _, span := range [...]Span{s.owed.tries, s.owed.lastDay} {
+		if span != (Span{}) {
+			spans = append(spans, span)
+		}
+	}
+	return spans, protocol.Claim{Slot: protocol.Slot{Kind: protocol.MadeUp, Number: c.settled + 1}, Root: s.attempts[len(s.attempts)-1].Digest}
+}
+
+// takeMadeUp ends a cycle's wait for good.
+func (c *Council) takeMadeUp(e machine.Entry) {
+	if _, want := c.Owed(); e.Claim != want {
+		e.Ignore()
+		return
+	}
+	c.settling.owed = debt{}
+	c.settling.madeUp = true
+}
+
+// waitsForFunding reports whether the next attempt must wait. It need not once the cycle has become late, which may spare all that it would have rejected.
+func (c *Council) waitsForFunding() bool {
+	s := c.settling
+	if !s.late && c.late() && s.owed.lastDay == (Span{}) {
+		s.owed = debt{}
+	}
+	return s.owed != debt{}
+}
+
+// appendOutages adds to a snapshot, from the version that has these rules on.
+func (s *state) appendOutages(b []byte) []byte {
+	if !s.net.MeasuresOutages() {
+		return b
+	}
+	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
+	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
+	if t := s.settling; t != nil {
+		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
+		b = t.owed.lastDay.append(t.owed.tries.append(b))
+	}
+	return b
+}
+
+func (s *state) readOutages(r *wire.Reader) {
+	if !s.net.MeasuresOutages() {
+		return
+	}
+	s.away.first = r.Uint()
+	s.away.last = r.Uint()
+	s.mandates.patience = readPatience(r)
+	s.mandates.counts.latest = intake.ReadQueueCount(r)
+	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
+	if t := s.settling; t != nil {
+		t.mandates = r.UpTo(s.governance.Mandates().Changes())
+		t.disturbed = r.Bool()
+		t.madeUp = r.Bool()
+		t.owed.tries = readSpan(r)
+		t.owed.lastDay = readSpan(r)
+		r.Require(t.owed == debt{} || len(t.attempts) > 0)
+	}
+}
+
+func (s Span) append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, s.First), s.Last) }
+
+func readSpan(r *wire.Reader) Span {
+	return Span{
+		First: r.Uint(),
+		Last:  r.Uint(),
+	}
+}

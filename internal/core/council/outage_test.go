@@ -1,0 +1,124 @@
+package council_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func wantOwed(t *testing.T, w *story.World, want ...council.Span) {
+	t.Helper()
+	owed, _ := w.Council.Owed()
+	story.Want(t, "the time owed", owed, want)
+}
+
+func TestALastTryWaitsForTheTimeThatAnOutageTook(t *testing.T) {
+	for away := uint64(1); away <= 3; away++ {
+		w := story.New(t, carry(2))
+		w.Deposit("bob", "GILT", 2)
+		funded, unfunded := w.Trade("ada", "bob", "GILT", 1, 10), w.Trade("cyd", "bob", "GILT", 1, 10)
+		for cycle := uint64(1); cycle <= 3; cycle++ {
+			if cycle == away {
+				w.Away(cycle)
+			}
+			w.Settle()
+		}
+		wantOwed(t, w, council.Span{First: away, Last: 3})
+		wantStates(t, w, outcome.Carried, funded, unfunded)
+		w.Holds("bob", "GILT", 2, 0)
+		w.Deposit("ada", cash, 10)
+		w.MakeUp()
+		w.Run()
+		story.Want(t, "the funded one", w.Status(funded), outcome.Status{State: outcome.Settled, Cycle: 3})
+		wantStates(t, w, outcome.Rejected, unfunded)
+		story.Want(t, "that the cycle is disturbed", w.Council.Cycle(away).Disturbed, true)
+	}
+}
+
+func TestATradeThatMetNoOutageWaitsForNothing(t *testing.T) {
+	w := story.New(t, carry(0))
+	w.Away(1)
+	w.Settle()
+	o := w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Settle()
+	wantStates(t, w, outcome.Rejected, o)
+}
+
+// The trade was meant for the second cycle, and was saved just before the first one's overdue cut.
+func TestATradeThatIsSavedBeforeAnOverdueCutKeepsItsTime(t *testing.T) {
+	w := story.New(t, carry(0))
+	w.Away(2)
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Settle()
+	wantOwed(t, w, council.Span{First: 2, Last: 2})
+}
+
+func TestWordOfAnOutageStopsAnAttemptThatIsUnderWay(t *testing.T) {
+	w := story.New(t, carry(0))
+	o := w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Cut()
+	w.Exchange()
+	w.Away(1)
+	w.Run()
+	wantAttempts(t, w, 1, "shortfall", "outage")
+	_, stale := w.Council.Owed()
+
+	// The next cut makes the cycle late, and so it rejects nothing and need not wait.
+	w.Settle()
+	story.Want(t, "settled", w.Council.Settled(), uint64(2))
+	wantStates(t, w, outcome.Carried, o)
+	w.Settle()
+	w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: stale}))
+	wantOwed(t, w, council.Span{First: 1, Last: 1})
+}
+
+func TestAMissedLastCycleWaitsForFundingAndKeepsItsDay(t *testing.T) {
+	w := story.New(t, fourADay)
+	w.Deposit("bob", "GILT", 2)
+	timing := protocol.Timing{LastDay: w.Today()}
+	funded, unfunded := w.DatedTrade(timing, "ada", "bob", "GILT", 1, 10), w.DatedTrade(timing, "cyd", "bob", "GILT", 1, 10)
+	last := w.Net.FirstCycleFrom(1, timing.LastDay.AddDays(1)) - 1
+	w.Away(last + 3)
+	cutMore(w, last+2)
+	w.Run()
+	wantOwed(t, w, council.Span{First: last, Last: last})
+	w.Deposit("ada", cash, 10)
+	w.Settle()
+	wantOwed(t, w, council.Span{First: last, Last: last})
+	w.MakeUp()
+	w.Run()
+	story.Want(t, "the funded one", w.Status(funded), outcome.Status{State: outcome.Settled, Cycle: last})
+	story.Want(t, "the other", []any{w.Status(unfunded).Reason, w.Status(unfunded).Cycle}, []any{protocol.Shortfall, last})
+}
+
+// The total of 40 lets a late cycle spare 20 of one member's trades.
+func TestALateCycleWithoutPlacesWaitsForFunding(t *testing.T) {
+	w := story.New(t, carry(1), func(g *protocol.Genesis) { g.ObligationTotal = 40 })
+	w.Deposit("bob", "GILT", 1000)
+	var trades []protocol.Obligation
+	for cycle := range uint64(6) {
+		for range 5 {
+			trades = append(trades, w.Trade("eve", "bob", "GILT", 1, 10))
+		}
+		w.Away(cycle + 1)
+		w.Cut()
+	}
+	w.Run()
+	wantOwed(t, w, council.Span{First: 6, Last: 7})
+	w.Deposit("eve", cash, 300)
+	w.MakeUp()
+	w.Run()
+	wantStates(t, w, outcome.Settled, trades...)
+}
+
+func TestEarlierVersionsTakeNoWordOfAnOutage(t *testing.T) {
+	w := story.New(t, carry(0), versionTwo)
+	o := w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Away(1)
+	w.Settle()
+	wantStates(t, w, outcome.Rejected, o)
+}

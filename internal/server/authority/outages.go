@@ -1,0 +1,92 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// awayNews is for how long after an outage an authority goes on telling of it. One that was alone in missing the service then falls silent.
+	awayNews = 10 * time.Second
+	// fundingSlack allows for the part of an outage that pulses do not show.
+	fundingSlack = 2 * replica.ShortestOutage
+)
+
+// outageVotes is the part of a [clock] that tells the log of outages, and of the queues that they leave. The clock's lock guards it.
+type outageVotes struct {
+	node   *replica.Node
+	uptime *uptime
+	// founding says that this process has seen the network begin, so that nobody has missed the service before it first came up.
+	founding bool
+
+	// told is the last cycle that has its commit, or in which the log knows the service to have been away.
+	told uint64
+	// owed is what a cycle has been waiting for since owedSince, and madeUp is the claim that ends the wait.
+	owed      []council.Span
+	owedSince time.Time
+	madeUp    protocol.Claim
+
+	queueCount    protocol.Claim
+	queuesCounted uint64 // the cycle of the last such count that the log has
+}
+
+func newOutageVotes(n *replica.Node) *outageVotes {
+	v := &outageVotes{node: n, uptime: newUptime(), founding: n.Orderer.Log().Height() == 0}
+	n.OnPulse(func(from protocol.NodeID, p replica.Pulse) { v.uptime.hear(v.now(), from, p) })
+	return v
+}
+
+func (v *outageVotes) now() moment { return moment{node: v.node.Now(), timers: time.Now()} }
+
+// observe reports whether there may be something new to say.
+func (v *outageVotes) observe(state *council.Council) (news bool) {
+	if !v.node.Ready() && state.Governance().Round() > 0 {
+		v.founding = false // Only its disk was new.
+	}
+	v.uptime.halt(v.now(), state.Network().Halted)
+	v.told = max(state.AwayUpTo(), state.Settled())
+	waited, counted := v.madeUp, v.queueCount
+	v.owed, v.madeUp = state.Owed()
+	v.queueCount, v.queuesCounted = state.QueueCount()
+	if len(v.owed) > 0 && v.madeUp != waited {
+		v.owedSince = v.node.Now()
+		v.node.Log.Info("a cycle waits for members to fund, since an outage has taken some of their time", "cycle", v.madeUp.Number)
+	}
+	return v.madeUp != waited || v.queueCount != counted
+}
+
+// away returns the votes for the cycles up to one in which the service was away, the latest first. This node's clock is so far ahead of the schedule's.
+func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ahead time.Duration) (say []protocol.Claim) {
+	now := v.now()
+	at, starting := v.uptime.lastAway(now)
+	if catchingUp := last > closed+2; !net.MeasuresOutages() || starting && v.founding || now.node.Sub(at) > awayNews && !catchingUp {
+		return nil
+	}
+	for cycle := last; cycle > v.told && cycle >= closed; cycle-- {
+		if v.uptime.lost(now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
+			say = append(say, net.ClockVote(protocol.Away, cycle, round))
+		}
+	}
+	return say
+}
+
+// afterwards returns what else there is to say.
+func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (say []protocol.Claim) {
+	if v.queueCount.Number > v.queuesCounted {
+		say = append(say, v.queueCount)
+	}
+	lacking := func(span council.Span) bool {
+		now, length := v.now(), time.Duration(net.Elapsed(span.Last)-net.Elapsed(span.First-1))*time.Millisecond
+		return v.uptime.served(now, net.Opened(span.First).Add(ahead)) < length+fundingSlack && v.uptime.served(now, v.owedSince) < min(length, cmp.Or(v.node.FundingWait, length))
+	}
+	// Three authorities include an honest one that has measured it, so restarts of the others do not begin the wait again.
+	if len(v.owed) > 0 && (!slices.ContainsFunc(v.owed, lacking) || v.node.Attester.Heard(v.madeUp) > protocol.Council.Faults()) {
+		say = append(say, v.madeUp)
+	}
+	return say
+}

@@ -1,0 +1,199 @@
+package audit
+
+import (
+	"errors"
+
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// drainTimes is for how many times its patience a queue may grow.
+	drainTimes = 16
+	// inheritedCycles is for how long after the switch to version 3 an outage of version 2 can have queues.
+	inheritedCycles = (drainTimes + 1) * 600
+)
+
+// An outageBook holds each cycle of version 3 to what an outage gives back. It has no code in common with the state machines. It sees
+// whole blocks, so it does not know what else in the block of a commit came before it, and there allows either order.
+type outageBook struct {
+	// before and after are what the log had said of outages, as the present block began and ended.
+	before, after absence
+	// madeUp is the last cycle whose wait for funding five authorities have ended.
+	madeUp   uint64
+	mandates mandateBook
+	// firstMandate is the cycle in which there was one, or zero.
+	firstMandate uint64
+	// revokedIn has the cycle of each mandate's last revocation, and revoking the same for the present block.
+	revokedIn, revoking map[mandateKey]uint64
+	// netBefore and net are the configuration versions in which that block began and ended.
+	netBefore, net *protocol.Network
+
+	cycle, carry uint64
+	disturbed    bool
+	// inheritedUpTo is the last cycle that may have queues of version 2, whose patience is not followed.
+	inheritedUpTo                   uint64
+	lastDisturbed, credit, patience uint64
+	// These have the parties to the venues' trades that are queued or dated, before and after the cycle.
+	hadQueue, hasQueue, hadDated map[datedParty]bool
+}
+
+// An absence is some cycles in which the service was away.
+type absence struct{ first, last uint64 }
+
+func newOutageBook(genesis *protocol.Network) *outageBook {
+	return &outageBook{net: genesis, mandates: mandateBook{}, revokedIn: map[mandateKey]uint64{}, revoking: map[mandateKey]uint64{}}
+}
+
+// take books a block. As it began, one cycle was open, and another was the oldest without a commit.
+func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *protocol.Network) {
+	b.before = b.after
+	b.netBefore = b.net
+	b.net = net
+	for key, cycle := range b.revoking {
+		b.revokedIn[key] = cycle
+	}
+	clear(b.revoking)
+	for _, e := range entries {
+		switch e.Claim.Kind {
+		case protocol.Cut:
+			open = max(open, e.Claim.Number+1)
+		case protocol.MadeUp:
+			b.madeUp = e.Claim.Number
+		case protocol.Away:
+			// A commit may have come first in this block. The later start asks for the fewer waits.
+			if b.after.last == 0 || unsettled > b.after.last {
+				b.after.first = min(unsettled+1, e.Claim.Number)
+			}
+			b.after.last = max(b.after.last, e.Claim.Number)
+		case protocol.Mandates:
+			b.takeMandates(b.mandates.take(e), open)
+		}
+	}
+}
+
+func (b *outageBook) takeMandates(taken []protocol.Mandate, open uint64) {
+	for _, m := range taken {
+		if b.firstMandate == 0 {
+			b.firstMandate = open
+		}
+		if m.Limits == (protocol.Limits{}) {
+			b.revoking[mandateKey{member: m.Member, venue: m.Venue}] = open
+		}
+	}
+}
+
+// begin turns to a cycle that is committed, given what earlier ones left open, and the council's word on it.
+func (b *outageBook) begin(rules *protocol.Network, cycle uint64, open []due, late, disturbed, anyMissed bool) error {
+	b.cycle = cycle
+	b.carry = uint64(rules.CarryCycles)
+	b.disturbed = disturbed
+	b.hadQueue = b.hasQueue
+	b.hasQueue = map[datedParty]bool{}
+	if !rules.MeasuresOutages() && anyMissed {
+		b.inheritedUpTo = cycle + inheritedCycles
+	}
+	if b.credit == 0 && len(b.hadQueue) == 0 {
+		b.patience = 0
+	}
+	if disturbed && b.firstMandate != 0 && b.firstMandate <= cycle {
+		b.lastDisturbed = cycle
+		b.credit = max(b.credit, 2*(b.carry+1)) + 2
+		b.patience = max(b.patience, b.credit)
+	} else if b.credit > 0 {
+		b.credit--
+	}
+	b.hadDated = map[datedParty]bool{}
+	for i := 0; i < len(open) && (b.credit > 0 || len(b.hadQueue) > 0); i++ {
+		if d := &open[i]; d.venue != 0 && d.timing.Dated() && !d.queued {
+			markParties(b.hadDated, d)
+		}
+	}
+	switch measured := rules.MeasuresOutages(); {
+	case disturbed && (!measured || !late && cycle > b.after.last):
+		return errors.New("the cycle is called disturbed, and was not")
+	case !disturbed && measured && (late || cycle <= b.before.last):
+		return errors.New("the cycle was disturbed, and is not called so")
+	}
+	return nil
+}
+
+func markParties(parties map[datedParty]bool, d *due) {
+	parties[datedParty{member: d.buyer, venue: d.venue}] = true
+	parties[datedParty{member: d.seller, venue: d.venue}] = true
+}
+
+func hasParty(parties map[datedParty]bool, d *due) bool {
+	return parties[datedParty{member: d.buyer, venue: d.venue}] || parties[datedParty{member: d.seller, venue: d.venue}]
+}
+
+// checkFunding holds a rejection against the time to fund that an outage took. An error completes a sentence about the obligation.
+func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
+	if !failedForGood(status) || b.madeUp == b.cycle {
+		return nil
+	}
+	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.before.first
+	if d.timing.Dated() {
+		owed = b.cycle <= b.before.last
+	}
+	if owed {
+		return errors.New("is rejected without the time to fund that an outage took from it")
+	}
+	return nil
+}
+
+// endedAfter reports whether a mandate of a trade was revoked or lost its key after a cycle's cut, by what a block's start or end knew.
+func endedAfter(cycle uint64, d *due, net *protocol.Network, revoked map[mandateKey]uint64) bool {
+	for _, member := range [...]protocol.Member{d.buyer, d.seller} {
+		if revoked[mandateKey{member: net.MemberName(member), venue: net.VenueName(d.venue)}] > cycle || net.KeyReplaced(member, net.ConfigVersionOf(d.ref.Cycle)) {
+			return true
+		}
+	}
+	return false
+}
+
+// A waitCase is what else is known of a trade that is queued or over a mandate, or was queued.
+type waitCase struct {
+	// behind says that its cycle may have been cut before the last commit, so that its room may only have been lent.
+	behind bool
+	// tooLarge says that it may be over a limit by itself, and ends that its last day does.
+	tooLarge, ends bool
+}
+
+// checkWait checks such a trade, and notes the cycle in it. An error completes a sentence about it.
+func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error {
+	was, waited := d.queued, d.waited
+	patience := max(b.patience, 2*(b.carry+1))
+	d.queued = status.Queued()
+	if d.queued {
+		markParties(b.hasQueue, d)
+	}
+	if d.queued && !b.disturbed {
+		d.waited.most++
+		if !hasParty(b.hadDated, d) && was {
+			d.waited.least++
+		}
+	}
+	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience
+	followed := b.cycle > b.inheritedUpTo
+	switch {
+	case d.queued && followed && !joins && !c.behind:
+		return errors.New("waits for room under a mandate, though no outage is recent")
+	case d.queued && followed && uint64(d.waited.least) > patience && d.waited.least > waited.least:
+		return errors.New("waits for room under a mandate beyond its patience")
+	case was && !d.queued && status.State != outcome.Rejected && endedAfter(d.ref.Cycle, d, b.netBefore, b.revokedIn):
+		return errors.New("waited for room under a mandate that has ended, and is not rejected")
+	case d.queued || status.Reason != protocol.OverMandate:
+		return nil
+	}
+	amended := b.net.ConfigVersionOf(d.ref.Cycle) != b.net.ConfigVersion // It may be barred.
+	ended := endedAfter(d.ref.Cycle-1, d, b.net, b.revokedIn) || endedAfter(d.ref.Cycle-1, d, b.net, b.revoking)
+	if joins && !amended && !ended && !c.ends && (b.disturbed || !c.tooLarge && uint64(waited.most) < patience) {
+		return errors.New("is rejected as over a mandate, though an outage lets it wait")
+	}
+	return nil
+}
+
+// waits counts the cycles that can have counted towards a trade's wait for room, and those that must have.
+type waits struct{ most, least uint32 }

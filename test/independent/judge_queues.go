@@ -1,0 +1,101 @@
+package main
+
+// This file judges the venues' trades that wait for room under their mandates, from version 3. No run has an outage that version 2 would notice.
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+func isQueued(s *pb.Status) bool {
+	return s.GetState() == pb.Status_STATE_CARRIED && s.Refusal.GetReason() == "OVER_MANDATE"
+}
+
+// findQueues notes in which cycles any feed has each trade as queued. The load gives no venue's trade a date, so every such cycle lists it.
+func (j *judge) findQueues() {
+	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
+		for _, o := range x.r.Outcomes {
+			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
+			if t == nil || !isQueued(o.Status) {
+				continue
+			}
+			if t.queued == nil {
+				t.queued = map[uint64]bool{}
+			}
+			t.queued[o.Status.Cycle] = t.queued[o.Status.Cycle] || o.Status.Shortfall != nil
+		}
+	}
+}
+
+// opens returns the first cycle that does not queue a trade.
+func (t *trade) opens() uint64 { return t.first + uint64(len(t.queued)) }
+
+// mayHaveWaited reports whether a trade can have been judged at a commit, and not at its own place in the log.
+func (j *judge) mayHaveWaited(t *trade) bool {
+	return len(t.queued) > 0 || j.net.protocolVersion(t.first) >= 3 && reachedBy(j.committed, t.firstSent) < t.first-1
+}
+
+// grantsAfterWaiting returns the mandates that can have been in force at that commit.
+func (j *judge) grantsAfterWaiting(member string, t *trade) []*grant {
+	if !j.mayHaveWaited(t) {
+		return nil
+	}
+	from := max(t.firstSent, j.net.cutoff(t.opens()-1)-clockSlack-j.slew.Microseconds())
+	return slices.DeleteFunc(j.grantsDuring(member, t.saved.Venue, from, math.MaxInt64), func(g *grant) bool {
+		return !j.live(g, j.net.configVersionOf(t.first)) || reachedBy(j.committed, g.firstSent) >= t.opens()-1
+	})
+}
+
+// queues holds every wait for room against the disturbed cycles, and against revocations.
+func (j *judge) queues() {
+	queuedIn := map[uint64][]*trade{}
+	for id, t := range j.obligations() {
+		if len(t.queued) == 0 {
+			continue
+		}
+		cycles := slices.Sorted(maps.Keys(t.queued))
+		j.hold(limitsHold, "only a venue's trade is queued, from its first cycle on and without a break",
+			id.venue != "" && cycles[0] == t.first && cycles[len(cycles)-1] == t.opens()-1 && j.net.protocolVersion(t.first) >= 3, id, cycles)
+		for _, cycle := range cycles {
+			queuedIn[cycle] = append(queuedIn[cycle], t)
+		}
+		for _, member := range []string{id.buyer, id.seller} {
+			revoked := slices.ContainsFunc(j.grants[mandateID{member: member, venue: id.venue}], func(g *grant) bool {
+				return g.Revoke && g.firstSent > t.acknowledged && g.answered < j.net.cutoff(t.opens())-clockSlack-j.slew.Microseconds()
+			})
+			j.hold(judgedOnce, "a revocation rejects what is queued", !revoked || !within(t), id, member, t.final)
+		}
+	}
+	var lastDisturbed, credit, patience uint64
+	waited := map[*trade]uint64{}
+	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
+		c, least := j.cycles[number], 2*(j.net.configVersionOf(number).carry+1)
+		j.hold(limitsHold, "from version 3 a late cycle is disturbed", c.Disturbed || !c.Late || j.net.protocolVersion(number) < 3, "cycle", number)
+		if credit == 0 && len(queuedIn[number-1]) == 0 {
+			patience = 0
+		}
+		if c.Disturbed {
+			lastDisturbed = number
+			credit = max(credit, least) + 2
+			patience = max(patience, credit)
+		} else if credit > 0 {
+			credit--
+		}
+		for _, t := range queuedIn[number] {
+			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], func(other *trade) bool {
+				parties := []string{other.saved.Buyer, other.saved.Seller}
+				return other.saved.Venue == t.saved.Venue && (slices.Contains(parties, t.saved.Buyer) || slices.Contains(parties, t.saved.Seller))
+			})
+			borrowed := reachedBy(j.committed, j.net.cutoff(number)-clockSlack-j.slew.Microseconds()) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
+			if !c.Disturbed {
+				waited[t]++
+			}
+			j.hold(limitsHold, "a trade is queued only after an outage, and no longer than its patience",
+				(t.first < number || credit > 0 || behindQueue || borrowed) && waited[t] <= max(patience, least), t.saved, "cycle", number)
+		}
+	}
+}
