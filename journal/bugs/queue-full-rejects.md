@@ -1,16 +1,23 @@
-# queue-full-rejects: an acknowledged trade is rejected if the venues' queue is full
+# queue-full-rejects: an acknowledged trade was rejected if the venues' queue was full
 
-Open.
+The attempt to break version 2's queues found it.
 
-## How it shows
+## How it showed
 
-After an outage, 5.1 million trades of one venue can [wait for their mandates' room](../73-queues-after-an-outage.md). The shards acknowledge further ones, and those that are over are rejected as `OVER_MANDATE`.
-That is for our own capacity. Ten hours of the whole market are 4.8 million.
+Once 5.1 million of a venue's trades waited for room, the shards acknowledged more, and the council rejected them. A lower `obligation_total` rejected queued trades too.
 
 ## Cause
 
-A shard hears of no outcome, so it cannot know how long the queue is. A fix must attest that to the shards, or keep the queue on disk.
+A shard hears of no outcome, so it could not know how long the queue was.
+
+## Fix
+
+In version 3. The council queues any number. A shard gives each venue's trade a place before it acknowledges it, or answers `VENUE_LIMIT`. After each commit five authorities sign what is really queued, which frees the other places. [Entry 86](../86-measuring-outages.md) has the design.
+
+## Cost
+
+One more entry in each cycle with venues' trades. If nothing commits for 5.1 million of those, which is ten hours of the whole market, venues are put off.
 
 ## Tests
 
-`TestAFullQueueRejectsNothingThatWasAcknowledged` is expected to fail.
+`TestAFullQueueRejectsNothingThatWasAcknowledged`, `TestWhatAFullQueuePutsOffIsSavedAsItDrains`, `TestNeitherUnsettledCyclesNorAnOldCountOverfillAQueue` and `TestALowerTotalRejectsNothingThatIsQueued`.
