@@ -51,11 +51,19 @@ func (s *story) leaders() (leaders nodes) {
 // falls before each of the first two locks. The leaders die before the second attempt, and all 15 nodes while its cover is held.
 func TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay(t *testing.T) {
 	t.Parallel()
+	t.Run("on a last try", func(t *testing.T) { thirdAttempt(t, 2, 0, client.Rejected) })
+	// From version 3, a last try would wait for the time that the crashes took.
+	t.Run("on a first try", func(t *testing.T) { thirdAttempt(t, protocol.Version, 1, client.Carried) })
+}
+
+func thirdAttempt(t *testing.T, version, carryCycles int, short client.State) {
+	t.Parallel()
 	const cycle, price = 1, 100
 	g := protocol.DefaultGenesis("attempts")
+	g.Version = version
 	g.RaiseLimits(1_000_000)
 	g.CycleMS = day.Milliseconds()
-	g.CarryCycles = 0
+	g.CarryCycles = carryCycles
 	noDeadline(&g, nil)
 	tellQuietlyWith(t, g, localnet.Options{Binary: harness.Build(t, clockshift.Program), Relays: true}, 0, func(s *story) {
 		buyer, seller := outsider(1), outsider(2)
@@ -133,7 +141,7 @@ func TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay(t *testing.T) {
 			}
 			return states[client.Pending] == 0
 		})
-		if p := s.step(cycle); p.attempt != 3 || states[client.Settled] != 1 || states[client.Rejected] != 2 {
+		if p := s.step(cycle); p.attempt != 3 || states[client.Settled] != 1 || states[short] != 2 {
 			s.failf("the cycle ended at %v, and its trades are %v", p, states)
 		}
 		s.audited()
