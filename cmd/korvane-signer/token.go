@@ -35,6 +35,10 @@ type token struct {
 	// sessions has one place for each signature that may be under way. A nil one is yet to be opened.
 	sessions chan *session
 
+	// loaded is held for writing while the module starts again. That ends all sessions, and starts counts how often.
+	loaded sync.RWMutex
+	starts int
+
 	mu  sync.Mutex
 	pin string
 	// wrongPIN keeps the token's refusal, since a few more tries would lock it.
@@ -44,6 +48,7 @@ type token struct {
 type session struct {
 	handle pkcs11.SessionHandle
 	key    pkcs11.ObjectHandle
+	start  int
 }
 
 // openToken finds a key. If asked to, it makes one where there is none.
@@ -70,7 +75,33 @@ func openToken(module, label, keyName, pin string, generate bool) (*token, error
 		return nil, err
 	}
 	t.public, err = t.readPublic(handle)
-	return t, err
+	if err != nil {
+		return nil, err
+	}
+	return t, t.checkKey(handle)
+}
+
+// checkKey refuses a key that anybody with the PIN can read, and two halves that share only their label.
+func (t *token) checkKey(handle pkcs11.SessionHandle) error {
+	key, err := t.find(handle, pkcs11.CKO_PRIVATE_KEY)
+	if err != nil {
+		return err
+	}
+	flags, err := t.module.GetAttributeValue(handle, key, []*pkcs11.Attribute{
+		pkcs11.NewAttribute(pkcs11.CKA_SENSITIVE, nil), pkcs11.NewAttribute(pkcs11.CKA_EXTRACTABLE, nil),
+	})
+	if err != nil {
+		return err
+	}
+	if no := []byte{0}; bytes.Equal(flags[0].Value, no) && !bytes.Equal(flags[1].Value, no) {
+		return fmt.Errorf("the key %q can be read out of the token: set its CKA_SENSITIVE", t.keyName)
+	}
+	digest := make([]byte, crypto.SHA256.Size()) // Nothing is known to have this one.
+	signature, err := t.Sign(nil, digest, nil)
+	if err == nil && !ed25519.Verify(t.public, digest, signature) {
+		return fmt.Errorf("the public and the private key with the label %q are no pair", t.keyName)
+	}
+	return err
 }
 
 // logIn opens a session. It looks for the token each time, because one that comes back may be in another slot.
@@ -87,6 +118,10 @@ func (t *token) logIn() (pkcs11.SessionHandle, error) {
 	})
 	if len(slots) != 1 {
 		return 0, fmt.Errorf("%d tokens have the label %q, and there must be one", len(slots), t.label)
+	}
+	untried := t.public == nil
+	if info, err := t.module.GetTokenInfo(slots[0]); err == nil && untried && info.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0 {
+		return 0, fmt.Errorf("one more wrong PIN would lock the token %q, so none was tried: log in once with the token's own tool", t.label)
 	}
 	handle, err := t.module.OpenSession(slots[0], pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION)
 	if err != nil {
@@ -159,18 +194,41 @@ func (t *token) readPublic(handle pkcs11.SessionHandle) (ed25519.PublicKey, erro
 // Public implements crypto.Signer.
 func (t *token) Public() crypto.PublicKey { return t.public }
 
-// Sign signs a digest as a plain message. A session that fails is replaced, since sessions end whenever the token is away.
+// Sign signs a digest as a plain message. After a failure it starts the module again, since some look for their tokens only then.
 func (t *token) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) (signature []byte, err error) {
 	if len(digest) != crypto.SHA256.Size() {
 		return nil, fmt.Errorf("a message of %d bytes is no digest", len(digest))
 	}
+	signature, start, err := t.sign(digest)
+	if err != nil && t.restart(start) == nil {
+		signature, _, err = t.sign(digest)
+	}
+	return signature, err
+}
+
+// restart does nothing if the module has been started again since a failure.
+func (t *token) restart(failed int) error {
+	t.loaded.Lock()
+	defer t.loaded.Unlock()
+	if t.starts != failed {
+		return nil
+	}
+	t.starts++
+	_ = t.module.Finalize() // It fails if the last start did.
+	return t.module.Initialize()
+}
+
+// sign replaces a session that fails, since sessions end whenever the token is away.
+func (t *token) sign(digest []byte) (signature []byte, start int, err error) {
 	s := <-t.sessions
 	defer func() { t.sessions <- s }()
+	t.loaded.RLock()
+	defer t.loaded.RUnlock()
 	for range 2 {
-		if s == nil {
+		if s == nil || s.start != t.starts {
 			s, err = t.newSession()
 			if err != nil {
-				return nil, err
+				return nil, t.starts, err
 			}
 		}
 		err = t.module.SignInit(s.handle, []*pkcs11.Mechanism{pkcs11.NewMechanism(ckmEdDSA, nil)}, s.key)
@@ -183,7 +241,7 @@ func (t *token) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) (signature
 		err = errors.Join(err, t.module.CloseSession(s.handle))
 		s = nil
 	}
-	return signature, err
+	return signature, t.starts, err
 }
 
 func (t *token) newSession() (*session, error) {
@@ -195,5 +253,5 @@ func (t *token) newSession() (*session, error) {
 	if err != nil {
 		return nil, errors.Join(err, t.module.CloseSession(handle))
 	}
-	return &session{handle: handle, key: key}, nil
+	return &session{handle: handle, key: key, start: t.starts}, nil
 }

@@ -132,6 +132,11 @@ func TestEveryKindOfKeyWorksFromAToken(t *testing.T) {
 
 	key, err := client.LoadKey(filepath.Join(h.dir, "dee/member.key"))
 	h.must(err)
+	tokens := filepath.Join(h.dir, "tokens")
+	h.must(os.Rename(tokens, tokens+".away"))
+	_, err = key.Sign([32]byte{})
+	h.want("a token that is away signs nothing", err != nil, "true")
+	h.must(os.Rename(tokens+".away", tokens))
 	var callers errgroup.Group
 	for i := range 200 {
 		callers.Go(func() error {

@@ -35,7 +35,11 @@ func (k *Key) Public() [32]byte { return k.public }
 
 // Sign has the digest signed. It checks the signature, since a row with a bad one would be refused as its sender's fault.
 func (k *Key) Sign(digest [32]byte) ([64]byte, error) {
-	k.calls <- struct{}{}
+	select {
+	case k.calls <- struct{}{}:
+	case <-time.After(patience): // Otherwise callers would pile up behind a token that has stalled.
+		return [64]byte{}, fmt.Errorf("the signer on %s has not answered %d earlier requests; see its log", k.socket, Calls)
+	}
 	defer func() { <-k.calls }()
 	signature, err := k.ask(digest[:])
 	if err != nil {
