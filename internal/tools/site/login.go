@@ -59,6 +59,8 @@ type Sessions struct {
 	cookieName string
 	users      Directory
 	now        func() time.Time
+	// Record, unless it is nil, is told of each login first. If it fails, so does the login.
+	Record func(r *http.Request, user string) error
 
 	mu        sync.Mutex
 	byHash    map[[32]byte]*Session // so that the time of a look-up says nothing of a cookie
@@ -106,6 +108,9 @@ func (ss *Sessions) open(user, password string, from netip.Addr) (string, error)
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.homes[user] = network
+	if tries := ss.addresses[network]; tries != nil {
+		tries.AllowN(ss.now(), -1) // It was no guess, and a firm's staff may all have one address.
+	}
 	var oldest [32]byte
 	count := 0
 	for hash, s := range ss.byHash {
@@ -155,6 +160,12 @@ func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logg
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // The server wrote it.
 	user = r.PostFormValue("user")
 	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap())
+	if err == nil && ss.Record != nil {
+		err = ss.Record(r, user)
+		if err != nil {
+			ss.End(ss.find(cookie))
+		}
+	}
 	switch err {
 	case nil:
 		log.Info("logged in", "user", user, "from", from.Addr())

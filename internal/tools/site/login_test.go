@@ -122,9 +122,11 @@ func TestACrowdCannotShutOutAUsersOwnHost(t *testing.T) {
 	check(t, err)
 
 	for range triesPerAddress {
-		_, err = ss.open("olive", "guess", own)
+		if _, err := ss.open("olive", "guess", own); err != errWrongLogin {
+			t.Errorf("a right password has used up a try: %v", err)
+		}
 	}
-	if err != errTooManyTries {
+	if _, err := ss.open("olive", "guess", own); err != errTooManyTries {
 		t.Errorf("her host may guess without end: %v", err)
 	}
 }
