@@ -173,8 +173,8 @@ func throughSDK(h *client.Handle) route {
 func startGateway(dir string) (*os.Process, route, error) {
 	cmd := exec.Command("sh", "-ec", `
 		openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=bench -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem 2> tls.log
-		"$0" gateway sums --cash unlimited --face unlimited > sums.log
 		"$0" gateway caller bench --may instruct --json
+		"$0" gateway sums --cash unlimited --face unlimited > sums.log
 		exec taskset -c "$1" "$0" gateway --member "$2" --listen 127.0.0.1:0 --tls-cert tls.pem --tls-key tls.key --timeout 1m --json`, *program, *cores, firm)
 	cmd.Dir, cmd.Stderr = dir, os.Stderr
 	out, err := cmd.StdoutPipe()

@@ -147,7 +147,14 @@ A change holds at once, also at gateways that are running. With no name it lists
 	cmd.Flags().BoolVar(&remove, "remove", false, "remove it")
 	cmd.MarkFlagsMutuallyExclusive("remove", "may")
 	cmd.MarkFlagsMutuallyExclusive("remove", "person")
-	return folder.bind(cmd, store.Create, func(ctx context.Context, s *store.Store, args []string) error {
+	// Only a new caller makes a folder. Anything else would report success in the wrong one.
+	open := func(dir string) (*store.Store, error) {
+		if len(rights) > 0 {
+			return store.Create(dir)
+		}
+		return store.Open(dir)
+	}
+	return folder.bind(cmd, open, func(ctx context.Context, s *store.Store, args []string) error {
 		if named := len(args) == 1; named != (remove || len(rights) > 0) || person && !slices.Contains(rights, gateway.Read) {
 			return exitError{error: errors.New("give a name with --may or --remove; a person needs the right to read"), code: exitUsage}
 		} else if !named {
@@ -192,7 +199,7 @@ currency's decimal places, or as unlimited.`,
 	cmd.Flags().StringVar(&cash, "cash", "", "the daily `amount` of cash")
 	cmd.Flags().StringVar(&face, "face", "", "the daily `amount` of face value")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("cash"), cmd.MarkFlagRequired("face")))
-	return folder.bind(cmd, store.Create, func(ctx context.Context, s *store.Store, _ []string) error {
+	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, _ []string) error {
 		network, err := readGenesis(genesis)
 		if err != nil {
 			return err
@@ -221,11 +228,12 @@ func gatewayPartyCommand() *cobra.Command {
 		Use:   "party MEMBER [ID...]",
 		Short: "Say which BICs, LEIs and accounts stand for a member",
 		Long: `Party lists all the ids by which your ISO 20022 messages name a member, in place of those
-that it had. The clearing service itself is KORVANE.`,
+that it had. The gateway's messages use the first BIC. Write an id that a third party has
+issued as ISSUER/ID. The clearing service itself is KORVANE.`,
 		Example: "  korvane gateway party M0002 BOBBFRP0 70020000",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	return folder.bind(cmd, store.Create, func(ctx context.Context, s *store.Store, args []string) error {
+	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, args []string) error {
 		if err := gateway.SetParty(ctx, s, hostUser(), args[0], args[1:]); err != nil {
 			return err
 		}
