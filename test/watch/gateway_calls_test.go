@@ -148,7 +148,7 @@ func mandates(m market) {
 		e.Reference, e.Outcome = "M-unsent", store.Unknown
 		e.Body = body
 		e.Basis++
-		tx.Add(e, nil)
+		tx.Add(e)
 	})
 	one.instruct("M-4", "mandate", mandate, "awaiting_approval SECOND_PERSON")
 	one.approve("M-4", "saved")

@@ -6,37 +6,45 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
-	"korvane.example/korvane/protocol"
 )
 
 // Approve implements the API.
 func (g *Gateway) Approve(ctx context.Context, request *gw.ApproveRequest) (*gw.ApproveResponse, error) {
-	e, err := g.decide(ctx, request.Reference, true)
-	if err != nil {
-		return nil, err
-	}
-	return &gw.ApproveResponse{Result: g.sendEntry(ctx, e)}, nil
+	r, err := g.decideAndCarryOut(ctx, request.Reference, true)
+	return &gw.ApproveResponse{Result: r}, err
 }
 
 // Decline implements the API.
 func (g *Gateway) Decline(ctx context.Context, request *gw.DeclineRequest) (*gw.DeclineResponse, error) {
-	e, err := g.decide(ctx, request.Reference, false)
+	r, err := g.decideAndCarryOut(ctx, request.Reference, false)
+	if err == nil && r.Outcome != declined && r.Outcome != store.Unknown {
+		err = refuse(notAwaiting, "Its outcome is %s. %s", r.Outcome, r.Advice)
+	}
+	return &gw.DeclineResponse{Result: r}, err
+}
+
+func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, approve bool) (*gw.Result, error) {
+	e, err := g.decide(ctx, reference, approve)
 	if err != nil {
 		return nil, err
 	}
-	return &gw.DeclineResponse{Result: resultOf(e)}, nil
+	if e.Outcome == saved {
+		g.learnOfRecoveries(ctx)
+	}
+	o := g.orderOf(e)
+	g.sendEarlier(ctx, []*order{o})
+	o.result.Reference = reference
+	return o.result, nil
 }
 
 // decide records the first decision on an instruction. The same again changes nothing, and the opposite is refused.
 func (g *Gateway) decide(ctx context.Context, reference string, approve bool) (*store.Entry, error) {
-	if !approve {
-		if err := g.confirmUnsent(ctx, reference); err != nil {
-			return nil, err
-		}
-	}
 	by := callerOf(ctx).Name
 	var e *store.Entry
 	fault, err := store.Update(ctx, g.store, func(tx *store.Tx) error {
+		if err := stillCalling(ctx, tx); err != nil {
+			return err
+		}
 		e = tx.Entry(reference)
 		switch {
 		case e == nil:
@@ -44,16 +52,16 @@ func (g *Gateway) decide(ctx context.Context, reference string, approve bool) (*
 		case approve && strings.EqualFold(e.Caller, by):
 			tx.Log(by, "denied", reference, string(samePerson))
 			return refuse(samePerson, "You gave this instruction, so somebody else must approve it.")
-		case e.Decider != "" && approve == (e.Outcome != declined):
+		case e.Decider != "" && approve == (e.Outcome != declined && stopReason(e) != declining):
 			tx.Log(by, "repeated", reference, "the decision")
 			return nil
 		case e.Outcome != store.AwaitingApproval:
-			return refuse(notAwaiting, "Its outcome is %s.", e.Outcome)
+			return refuse(notAwaiting, "Its outcome is %s.", resultOf(e).Outcome)
 		case approve:
 			letThrough(e)
 			tx.Log(by, "approved", reference, "")
 		default:
-			setResult(e, result(declined, protocol.OK, by+" declined it."))
+			stop(e, declining)
 			tx.Log(by, declined, reference, "")
 		}
 		e.Decider = by

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -111,6 +112,15 @@ func (c *callers) read() (any, error) {
 	return nil, nil
 }
 
+// check fails if a caller has been removed or replaced.
+func (c *callers) check(caller *store.Caller) error {
+	list, err := c.list()
+	if err == nil && !reflect.DeepEqual(list.byName[caller.Name], caller) {
+		return errCallerChanged
+	}
+	return err
+}
+
 // Current implements [site.Directory]. Nobody may log in while the store cannot be read.
 func (c *callers) Current() site.Users {
 	list, err := c.list()
@@ -128,6 +138,17 @@ func callerOf(ctx context.Context) *store.Caller {
 		return c
 	}
 	return new(store.Caller)
+}
+
+var errCallerChanged = connect.NewError(connect.CodeUnauthenticated, "UNKNOWN_CALLER: the caller was removed or replaced during this call")
+
+// stillCalling comes first in a transaction that acts for a caller, who was identified before the body of its request was read.
+func stillCalling(ctx context.Context, tx *store.Tx) error {
+	if c := callerOf(ctx); !tx.Stands(c) {
+		tx.Log(c.Name, "denied", "", "removed or replaced")
+		return errCallerChanged
+	}
+	return nil
 }
 
 // require fails, and logs that, unless the caller has a right.

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -12,55 +10,44 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A mark is one of a member's conditions of a trade. Its value is stored.
-type mark string
+// A mark is one of a member's conditions of a trade.
+type mark uint8
 
-const holdMark, urgentMark mark = "hold", "urgent"
+const (
+	holdMark mark = iota + 1
+	urgentMark
+)
 
-// key is the same for a side whether or not the target has its date and parties.
-func (m mark) key(t target, on bool) string {
-	if reference := cmp.Or(t.own, t.id.Reference); reference != "" {
-		return fmt.Sprintf("%s %t reference %s", m, on, reference)
+func (m mark) in(c *protocol.Conditions) *bool {
+	if m == urgentMark {
+		return &c.Urgent
 	}
-	return fmt.Sprintf("%s %t trade %s", m, on, t.id.Identity.Append(nil))
+	return &c.Hold
 }
 
-// planChange edits the member's conditions of a saved trade, unless they have changed since the instruction was first given.
-func (g *Gateway) planChange(t target, which mark, on bool) plan {
-	edit := func(c *protocol.Conditions) { c.Hold = on }
-	if which == urgentMark {
-		edit = func(c *protocol.Conditions) { c.Urgent = on }
-	}
-	return plan{
-		sets: which.key(t, on), undoneBy: which.key(t, !on),
-		basis: func(ctx context.Context) (uint64, error) {
-			found, err := g.find(ctx, t)
-			if errors.Is(err, errNoSuchReference) {
-				err = nil // It may come in the same call.
-			}
-			if found.marked {
-				return max(found.trade.Own.Version, 1), err // Its marks are the first version, from the match on.
-			}
-			return found.trade.Own.Version, err
-		},
-		send: func(ctx context.Context, e *store.Entry) *gw.Result {
-			id, err := g.savedTrade(ctx, t)
-			if err != nil {
-				return ofError(err)
-			}
-			changes, err := g.firm.ModifyUpTo(ctx, edit, []uint64{e.Basis}, id)
-			switch m := changes[0]; {
-			case err != nil:
-				return ofError(err)
-			case m.Overtaken:
-				return result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
-			case m.Answered:
-				return ofAnswer(m.Answer, nil)
-			case m.Before.Final():
-				return tooLate(m.Before)
-			}
-			return ofError(check(protocol.NotSaved))
-		},
+func (g *Gateway) planChange(f *form, m *gw.Target, which mark, on bool) plan {
+	t := g.target(f, m)
+	// A release can send a transfer that was withheld.
+	return plan{target: &t, mark: which, on: on, atLedger: which == holdMark && !on, bar: g.barChange(t, func(f *finding) bool {
+		return f.trade.Own.Version > 0 && *which.in(&f.trade.Own) == on
+	})}
+}
+
+// barChange ends a change of which the folder has signed nothing, unless the network shows that it may have acted all the same.
+func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		f := &finding{target: t, number: e.Number}
+		switch err := g.look(ctx, []*finding{f}); {
+		case err != nil:
+			return ofError(err)
+		case f.forgotten():
+			return f.shows()
+		case f.saved() && f.trade.Final():
+			return tooLate(f.trade.Status)
+		case mayHaveActed(f):
+			return result(refused, overtaken, "It is not sent, but what it asks for is in force already.")
+		}
+		return barred(e)
 	}
 }
 
@@ -68,85 +55,99 @@ func tooLate(s client.Status) *gw.Result {
 	return result(refused, alreadyEnded, fmt.Sprintf("The trade has ended: it is %s.", s.State))
 }
 
-func (g *Gateway) planHold(f *form, m *gw.Target, hold bool) plan {
-	t := g.target(f, m)
-	p := g.planChange(t, holdMark, hold)
-	p.amends = t.own
-	p.amend = func(e *store.Entry) {
-		e.Hold = hold
-		if e.Outcome == store.Withheld {
-			letThrough(e)
-		}
-	}
-	onNetwork := p.send
-	p.send = func(ctx context.Context, e *store.Entry) *gw.Result {
-		if !e.Local {
-			return onNetwork(ctx, e)
-		}
-		if hold {
-			return result(noted, protocol.OK, "It cannot settle until it is released.")
-		}
-		released, err := g.entry(ctx, t.own)
-		if err != nil {
-			return ofError(err)
-		}
-		if released.Unsent() || released.Outcome == cancelled || released.Outcome == declined {
-			return result(noted, protocol.OK, fmt.Sprintf("Its outcome is now %s.", released.Outcome))
-		}
-		return g.sendEntry(ctx, released)
-	}
-	return p
+// stands reports whether a change is still the firm's word.
+func stands(e *store.Entry) bool { return !ended(e) && e.Outcome != store.Stopped }
+
+// A subject is what changes are about: a saved trade, or until there is one the instruction or the name that may become it.
+type subject struct {
+	name      protocol.SideID
+	reference string
+	mark      mark
 }
 
-func (g *Gateway) planCancel(f *form, m *gw.Target) plan {
-	t := g.target(f, m)
-	return plan{
-		amends: t.own,
-		amend: func(e *store.Entry) {
-			setResult(e, &gw.Result{Outcome: cancelled})
-		},
-		send: func(ctx context.Context, e *store.Entry) *gw.Result {
-			if e.Local {
-				return result(noted, protocol.Cancelled, "The gateway has no record of sending it, and will not send it.")
-			}
-			return g.cancel(ctx, t)
-		},
+func (f *finding) subject(which mark) subject {
+	switch {
+	case f.saved():
+		return subject{name: protocol.SideID{Identity: f.id}, mark: which}
+	case f.maker != nil:
+		return subject{reference: f.maker.entry.Reference, mark: which}
 	}
+	return subject{name: f.name, reference: f.target.own, mark: which}
 }
 
-// cancel withdraws a side, even one that has yet to arrive. If that is too late, or there is no side, it asks to cancel the trade.
-func (g *Gateway) cancel(ctx context.Context, t target) *gw.Result {
-	found, err := g.find(ctx, t)
+// overruled reports of each change whether the firm has since said the opposite of the same subject, by any of its names.
+//
+// It comes after the read of the versions. So a word that it misses can only be sent for those versions or later ones, and ends up last.
+func (g *Gateway) overruled(ctx context.Context, orders []*order, found []*finding) ([]bool, error) {
+	later, err := store.View(ctx, g.store, func(tx *store.Tx) []*order { return g.names(tx).laterChanges(orders, found) })
 	if err != nil {
-		return ofError(err)
+		return nil, err
 	}
-	id, err := found.identity()
-	if side := found.side.SideID; err != nil && side.Reference != "" {
-		answers, err := g.firm.WithdrawSides(ctx, side)
-		if answers[0].Saved() {
-			return result(saved, protocol.SideWithdrawn, "The side can never match.")
+	theirs, err := g.findEach(ctx, later, itsTarget)
+	if err != nil {
+		return nil, err
+	}
+	last := map[subject]*order{}
+	note := func(orders []*order, found []*finding) {
+		for i, o := range orders {
+			if s := found[i].subject(o.mark); last[s] == nil || byNumber(last[s], o) < 0 {
+				last[s] = o
+			}
 		}
-		if answers[0].Reason != protocol.AlreadyMatched {
-			return ofAnswer(answers[0], err)
+	}
+	note(orders, found)
+	note(later, theirs)
+	overruled := make([]bool, len(orders))
+	for i, o := range orders {
+		f := found[i]
+		overruled[i] = last[f.subject(o.mark)].on != o.on
+		// A side on hold that has replaced the one which a release meant is a later word too.
+		if m := f.maker; o.mark == holdMark && !o.on && m != nil && m.entry.Hold && f.meant != nil && byNumber(f.meant[len(f.meant)-1], m) < 0 {
+			overruled[i] = true
 		}
-		id = side.Identity
-		id.TradeID = protocol.Side{From: side.From, Reference: side.Reference}.SettledID(id.TradeID, answers[0].Match.Reference)
-	} else if err != nil {
-		return ofError(err)
 	}
-	requests, err := g.firm.RequestCancellation(ctx, id)
-	switch c := requests[0]; {
-	case c.Won:
-		return &gw.Result{Outcome: saved, Reason: string(protocol.Cancelled), Advice: "The trade will never settle.", Cycle: c.Cycle}
-	case len(c.Taken) > 0:
-		return &gw.Result{Outcome: saved, Reason: string(alreadyEnded), Advice: fmt.Sprintf("Only the parts %d are cancelled.", c.Taken), Cycle: c.Cycle}
-	case c.Decided:
-		return tooLate(c.Status)
-	case c.Status.State == client.Forgotten:
-		return ofError(check(protocol.Forgotten))
-	case c.Saved(): // A cycle that is under way may yet settle the trade.
-		return ofError(err)
-	default:
-		return ofAnswer(c.Answer, err)
+	return overruled, nil
+}
+
+// laterChanges returns the other holds, releases and marks that were given after these, and may have the same subjects.
+func (n *names) laterChanges(orders []*order, found []*finding) (later []*order) {
+	after := map[store.Topic]uint64{}
+	seen := map[uint64]bool{}
+	pairs := map[protocol.Identity]bool{}
+	for i, o := range orders {
+		f := found[i]
+		seen[o.entry.Number] = true
+		topics := []store.Topic{store.ChangesOf(f.id), store.ChangesNaming(f.target.reference())}
+		if f.maker != nil {
+			topics[1] = store.ChangesNaming(f.maker.entry.Reference)
+		}
+		if protocol.IsPairID(f.name.TradeID) {
+			// The id of a pair does not tell its references.
+			topics[1] = store.ChangesByReference
+			pairs[protocol.Identity{TradeDate: f.id.TradeDate, Buyer: f.id.Buyer, Seller: f.id.Seller}] = true
+		}
+		for _, t := range topics {
+			if first, known := after[t]; !known || o.entry.Number < first {
+				after[t] = o.entry.Number
+			}
+		}
 	}
+	for topic, first := range after {
+		for _, e := range n.About(topic, first) {
+			if seen[e.Number] || !stands(e) || n.order(e).mark == 0 {
+				continue
+			}
+			c := n.order(e)
+			if topic == store.ChangesByReference {
+				f := &finding{target: *c.target, number: e.Number}
+				n.resolve(f)
+				if !pairs[f.name.Identity] {
+					continue
+				}
+			}
+			seen[e.Number] = true
+			later = append(later, c)
+		}
+	}
+	return later
 }

@@ -3,6 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -12,141 +17,277 @@ import (
 
 var errNoSuchReference = refuse(unknownReference, "No instruction has that reference.")
 
-// A target names an instruction by its own reference, or else a side or a trade as the network does. A trade's id has no reference.
-type target struct {
-	own string
-	id  protocol.SideID
-}
-
-func (g *Gateway) target(f *form, m *gw.Target) target {
-	id := protocol.Identity{TradeDate: f.date("tradeDate", m.GetTradeDate()), Buyer: m.GetBuyer(), Seller: m.GetSeller(), TradeID: m.GetTradeId(), Venue: m.GetVenue()}
-	if id == (protocol.Identity{}) {
-		f.require(m.GetReference() != "" && len(m.GetReference()) <= protocol.MaxName, "The target", "must have a reference, or a trade's date, parties and id")
-		return target{own: m.GetReference()}
-	}
-	side := protocol.SideID{Identity: id, From: id.PartyOf(g.firm.Name()), Reference: m.Reference}
-	if g.isVenue() {
-		side.Venue = cmp.Or(side.Venue, g.firm.Name())
-	}
-	f.require(side.From != 0 || side.Venue == g.firm.Name(), "buyer, seller or venue", "must be this firm")
-	if side.Reference == "" {
-		f.check(f.CheckIdentity(&side.Identity))
-	} else {
-		f.check(f.CheckSideID(&side))
-	}
-	return target{id: side}
-}
-
 // A finding is what the gateway and the network know of a target. Each part is zero unless it applies.
 type finding struct {
-	record *gw.Record
-	side   client.SideStatus
-	id     protocol.Identity
-	trade  client.Trade
-	// marked says that the side was sent on hold.
-	marked bool
+	// The question is a target, and the number of the instruction that has it.
+	target target
+	number uint64
+
+	// meant has the instructions that it means, and maker is the one of them that counts now.
+	meant []*order
+	maker *order
+	// name is what the network calls it.
+	name  protocol.SideID
+	side  client.SideStatus
+	id    protocol.Identity
+	trade client.Trade
+	// taken is the refusal of an instruction under whose name the network has something else.
+	taken error
+	// duplicate is the refusal of one whose very trade is saved or signed under another reference.
+	duplicate error
 }
 
 func (f *finding) forgotten() bool {
 	return f.trade.State == client.Forgotten || f.side.State == client.Forgotten
 }
 
-// identity returns that of the saved trade.
-func (f *finding) identity() (protocol.Identity, error) {
+func (f *finding) saved() bool { return f.trade.FirstCycle != 0 }
+
+// arrived reports whether the network has had the side itself, and not just its withdrawal.
+func (f *finding) arrived() bool { return f.side.Terms != protocol.Terms{} }
+
+// whyNoTrade is for a finding that has no saved trade.
+func (f *finding) whyNoTrade() error {
+	m := f.maker
 	switch {
-	case f.trade.FirstCycle != 0:
-		return f.id, nil
 	case f.forgotten():
-		return f.id, check(protocol.Forgotten)
-	case f.record != nil && f.side.State == "" && f.trade.State == "":
-		return f.id, refuse(noTrade, "That instruction has made no side and no trade. Its outcome is %s.", f.record.Result.Outcome)
+		return check(protocol.Forgotten)
+	case m == nil && f.target.own != "":
+		return errNoSuchReference
+	case f.taken != nil:
+		return refuse(noTrade, "That instruction has made no side and no trade. %v", f.taken)
+	case m != nil && f.target.reference() != "" && (m.row == nil || ended(&m.entry) || m.entry.Outcome == refused):
+		return refuse(noTrade, "That instruction has made no side and no trade. Its outcome is %s.", clauses(resultOf(&m.entry).Outcome, strings.TrimSuffix(resultOf(&m.entry).Advice, ".")))
 	case f.side.State == client.Unmatched:
-		return f.id, refuse(protocol.NotSaved, "The side is unmatched, so nothing was done. Send this again once it has matched, or cancel the side and send another.")
+		return refuse(protocol.NotSaved, "The side is unmatched, so nothing was done. Send this again once it has matched, or cancel the side and send another.")
+	case m == nil && f.name.Reference != "" && !f.arrived():
+		return refuse(protocol.NotSaved, "That names no side, so nothing was done. If the side came another way and has a trade id, give that too.")
 	}
-	return f.id, refuse(protocol.NotSaved, "That names no trade that is saved, so nothing was done.")
+	return refuse(protocol.NotSaved, "That names no trade that is saved, so nothing was done.")
 }
 
-func (g *Gateway) savedTrade(ctx context.Context, t target) (protocol.Identity, error) {
-	found, err := g.find(ctx, t)
-	if err != nil {
-		return protocol.Identity{}, err
+// shows returns the result that the network shows for a side or a trade which was named by its reference, or nil if it has not had it.
+func (f *finding) shows() *gw.Result {
+	switch {
+	case f.taken != nil:
+		return ofError(f.taken)
+	case f.forgotten():
+		return result(forgotten, protocol.Forgotten, "")
+	case f.saved() && cmp.Or(f.side.Terms, f.trade.Terms) == protocol.Terms{}:
+		return ofError(errors.New("a trade is saved under that id, but the authorities' release does not tell its terms"))
+	case f.saved():
+		return &gw.Result{Outcome: saved, Cycle: f.trade.FirstCycle, TradeId: f.id.TradeID}
+	case !f.arrived():
+		return nil
+	case f.side.State == client.Unmatched:
+		return ofAnswer(client.Answer{Answered: true, Answer: protocol.Answer{Reason: protocol.Unmatched, Differs: f.side.Differs}}, nil)
 	}
-	return found.identity()
+	why := map[client.State]protocol.Reason{client.Withdrawn: protocol.SideWithdrawn, client.Expired: protocol.SideExpired, client.Conflict: protocol.Conflict}
+	return result(saved, why[f.side.State], "The network has had the side, but it can no longer match.")
 }
 
-func (g *Gateway) find(ctx context.Context, t target) (finding, error) {
-	if t.own == "" {
-		return g.lookUp(ctx, t.id)
+// resolve fills in what the folder knows.
+func (n *names) resolve(f *finding) {
+	f.meant = n.meant(f.target, f.number)
+	f.name = f.target.id
+	if f.meant == nil {
+		return
 	}
-	e, err := g.entry(ctx, t.own)
-	if err != nil {
-		return finding{}, err
+	f.maker = f.meant[len(f.meant)-1]
+	if m := f.maker; f.target.reference() != "" && m.row != nil && m.entry.Outcome != refused {
+		f.name = m.row.SideID()
 	}
-	if e == nil {
-		return finding{}, errNoSuchReference
-	}
-	return g.findEntry(ctx, e)
 }
 
-// lookUp asks the network about a side and any trade that it has become, or about a trade.
-func (g *Gateway) lookUp(ctx context.Context, id protocol.SideID) (f finding, _ error) {
-	f.id = id.Identity
-	if id.Reference != "" {
-		sides, err := g.firm.SideStatus(ctx, id)
-		if err != nil {
-			return f, err
+// look answers any number of questions with two reads of the network. Every answer about a side or a trade comes from here.
+func (g *Gateway) look(ctx context.Context, findings []*finding) error {
+	claimants, err := store.View(ctx, g.store, func(tx *store.Tx) map[protocol.Identity][]*order {
+		n, claimants := g.names(tx), map[protocol.Identity][]*order{}
+		for _, f := range findings {
+			n.resolve(f)
+			if claimants[f.name.Identity] == nil {
+				claimants[f.name.Identity] = n.claimants(f.name.Identity)
+			}
 		}
-		f.side = sides[0]
-		if f.side.State != client.Matched {
-			return f, nil
-		}
-		f.id = f.side.Trade
-	}
-	trades, err := g.firm.Trades(ctx, f.id)
-	if err == nil {
-		f.trade = trades[0]
-	}
-	return f, err
-}
-
-func (g *Gateway) findEntry(ctx context.Context, e *store.Entry) (finding, error) {
-	record, err := recordOf(e)
-	if err != nil || e.Unsent() || e.Outcome == declined || e.Outcome == cancelled || e.Outcome == refused {
-		return finding{record: record}, err
-	}
-	o := &order{Instruction: record.Instruction}
-	g.planAll(ctx, []*order{o})
-	if o.fault != nil || o.row == nil {
-		return finding{record: record}, o.fault
-	}
-	f, err := g.lookUp(ctx, o.row.SideID())
+		return claimants
+	})
 	if err != nil {
-		return finding{record: record}, err
+		return err
 	}
-	f.record = record
-	f.marked = e.Hold
-	// What the network has under this name may have been sent another way, with other terms.
-	switch terms := cmp.Or(f.side.Terms, f.trade.Terms); {
-	case e.Outcome == store.Unknown && f.forgotten():
-		record.Result = g.reread(ctx, *e, result(forgotten, protocol.Forgotten, ""))
-	case terms == protocol.Terms{}:
-	case terms != o.row.Terms || f.side.Tolerance != o.row.Side.Tolerance:
-		return finding{record: record}, nil
-	case e.Outcome != store.Unknown && e.Outcome != provisional:
-	case f.trade.FirstCycle != 0:
-		record.Result = g.reread(ctx, *e, &gw.Result{Outcome: saved, Cycle: f.trade.FirstCycle, TradeId: f.id.TradeID})
-	case f.side.State == client.Unmatched, f.side.State == client.Withdrawn, f.side.State == client.Expired, f.side.State == client.Conflict:
-		record.Result = g.reread(ctx, *e, kept(protocol.Unmatched))
+	sides := sidesAmong(claimants)
+	for _, f := range findings {
+		if f.name.Reference != "" {
+			sides[f.name] = client.SideStatus{}
+		}
 	}
-	return f, nil
+	if err := fill(ctx, sides, g.network.SideStatus); err != nil {
+		return err
+	}
+	trades := map[protocol.Identity]client.Trade{}
+	for _, f := range findings {
+		f.side = sides[f.name]
+		f.id = cmp.Or(f.side.Trade, f.name.Identity)
+		if f.namesTrade() {
+			trades[f.id] = client.Trade{}
+		}
+	}
+	if err := fill(ctx, trades, g.network.Trades); err != nil {
+		return err
+	}
+	for _, f := range findings {
+		if f.namesTrade() {
+			f.trade = trades[f.id]
+		}
+		if f.side.State == client.Matched && !f.saved() && !f.forgotten() {
+			return errors.New("the authorities do not yet show the trade of a side that has matched")
+		}
+		f.attribute(claimants[f.name.Identity], sides)
+	}
+	return nil
 }
 
-// reread notes a result that was lost, and that the network has now borne out.
-func (g *Gateway) reread(ctx context.Context, e store.Entry, r *gw.Result) *gw.Result {
-	setResult(&e, r)
-	e.Point = pointsOf(ctx).latest().String()
-	g.store.Later(ctx, func(tx *store.Tx) { tx.Conclude(&e, provisional) })
-	return resultOf(&e)
+func (f *finding) namesTrade() bool {
+	return f.side.State == client.Matched || f.name.Reference == "" && f.name.TradeID != ""
+}
+
+func sidesAmong(claimants map[protocol.Identity][]*order) map[protocol.SideID]client.SideStatus {
+	sides := map[protocol.SideID]client.SideStatus{}
+	for _, makers := range claimants {
+		for _, m := range makers {
+			if m.row.IsSide() {
+				sides[m.row.SideID()] = client.SideStatus{}
+			}
+		}
+	}
+	return sides
+}
+
+// fill asks the network for the value of each of a map's keys.
+func fill[K comparable, V any](ctx context.Context, values map[K]V, ask func(context.Context, ...K) ([]V, error)) error {
+	if len(values) == 0 {
+		return nil
+	}
+	keys := slices.Collect(maps.Keys(values))
+	answers, err := ask(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	for i, key := range keys {
+		values[key] = answers[i]
+	}
+	return nil
+}
+
+// attribute settles whose side and trade it is that the network has under the name.
+func (f *finding) attribute(claimants []*order, sides map[protocol.SideID]client.SideStatus) {
+	var owner *order
+	if f.saved() {
+		owner = ownerOf(f.trade, claimants, sides)
+	}
+	if f.target.reference() == "" {
+		for _, m := range f.meant {
+			if sides[m.row.SideID()].State == client.Unmatched {
+				f.maker = m
+			}
+		}
+		if f.saved() {
+			f.maker = owner
+		}
+		if f.maker != nil {
+			f.side = sides[f.maker.row.SideID()]
+		}
+		return
+	}
+	switch m := f.maker; {
+	case m == nil || m.row == nil:
+	case m.row.IsSide() && differs(m.row, f.side.Terms, f.side.Tolerance):
+		f.taken = check(protocol.SideChanged)
+	case !m.row.IsSide() && differs(m.row, f.trade.Terms, 0):
+		f.taken = check(protocol.Conflict)
+	case f.saved() && f.side.Match.Reference == "" && !m.is(owner):
+		f.taken = repeats(owner)
+		f.duplicate = f.taken
+	case !m.row.IsSide():
+		f.duplicate = signedAway(m, claimants)
+	}
+	if f.taken != nil {
+		f.side = client.SideStatus{}
+		f.trade = client.Trade{}
+	}
+}
+
+// findEach looks for one target of each order.
+func (g *Gateway) findEach(ctx context.Context, orders []*order, targetOf func(*order) target) ([]*finding, error) {
+	if len(orders) == 0 {
+		return nil, nil
+	}
+	findings := make([]*finding, len(orders))
+	for i, o := range orders {
+		findings[i] = &finding{target: targetOf(o), number: o.entry.Number}
+	}
+	return findings, g.look(ctx, findings)
+}
+
+func itself(o *order) target    { return target{own: o.entry.Reference} }
+func itsTarget(o *order) target { return *o.target }
+
+// find looks for a target on behalf of a reader. It also returns the record of the instruction, if there is one, with the result that holds now.
+func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, error) {
+	f := &finding{target: t, number: math.MaxUint64}
+	g.learnOfRecoveries(ctx)
+	doubted, err := store.View(ctx, g.store, func(tx *store.Tx) bool {
+		n := g.names(tx)
+		n.resolve(f)
+		return f.maker != nil && n.mayBeLost(f.maker)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var shown *gw.Result
+	switch m := f.maker; {
+	case m == nil && t.own != "":
+		return nil, nil, errNoSuchReference
+	case m == nil || t.reference() == "":
+		return f, nil, g.look(ctx, []*finding{f})
+	case m.row != nil && !m.entry.Unsent() && !ended(&m.entry):
+		if err := g.look(ctx, []*finding{f}); err != nil {
+			return nil, nil, err
+		}
+		shown = f.shows()
+	case !g.silent.Load():
+		// The folder's word will do for these if the network is away, and otherwise the network has the last.
+		ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
+		defer cancel()
+		if m.row != nil && g.look(ctx, []*finding{f}) == nil {
+			shown = f.shows()
+		} else if m.read != nil && (doubted || waitsForOther(&m.entry) || m.entry.Outcome != saved && m.entry.Outcome != refused) {
+			shown = m.read(ctx, &m.entry)
+		}
+		if shown.GetOutcome() != saved {
+			f = &finding{target: t, maker: m}
+		}
+	}
+	record, err := recordOf(&f.maker.entry)
+	record.Result = g.reconsider(ctx, f.maker, shown, doubted)
+	return f, record, err
+}
+
+// reconsider returns the result that holds for an instruction, given what the network shows of it. It notes a new one that will last.
+func (g *Gateway) reconsider(ctx context.Context, m *order, shown *gw.Result, doubted bool) *gw.Result {
+	e, outcome := &m.entry, shown.GetOutcome()
+	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved
+	switch {
+	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted), outcome == refused && sent, outcome == forgotten && e.Outcome == store.Unknown:
+		corrected := &order{Instruction: m.Instruction, plan: m.plan, entry: *e, result: shown}
+		note := g.correction(ctx, corrected)
+		g.store.Later(ctx, func(tx *store.Tx) { note(g.names(tx)) })
+	case outcome == refused && e.Outcome == signed, waitsForOther(e) && (outcome == saved || outcome == store.Unknown):
+	case doubted:
+		shown = mayBeLost()
+	default:
+		return resultOf(e)
+	}
+	return resultOf(&store.Entry{Reference: e.Reference, Result: encode(shown)})
 }
 
 // Find implements the API.
@@ -156,18 +297,25 @@ func (g *Gateway) Find(ctx context.Context, request *gw.FindRequest) (*gw.FindRe
 	if f.err != nil {
 		return nil, f.err
 	}
-	found, err := g.find(ctx, t)
+	found, record, err := g.find(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	response := &gw.FindResponse{Record: found.record}
+	if record != nil && !slices.Contains(callerOf(ctx).Rights, Instruct) {
+		record.Result.Signature = nil // Whoever passes it on commits the firm.
+	}
+	response := &gw.FindResponse{Record: record}
 	switch {
 	case found.trade.State != "":
 		response.Status = g.ofTrade(found.id, found.trade.Terms, found.trade.Status)
 		response.Status.Reference = request.Target.Reference
+		if found.saved() && found.maker != nil {
+			response.Status.Reference = found.maker.entry.Reference
+		}
 		response.Status.CounterpartyReference = found.side.Match.Reference
 	case found.side.State != "":
 		response.Status = g.ofSide(found.side)
+		response.Status.OnHoldBy = found.standing().OnHoldBy.String()
 	}
 	return response, nil
 }

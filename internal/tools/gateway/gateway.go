@@ -5,7 +5,9 @@
 //
 //   - Nothing is signed before its instruction is on the disk, counted against the daily sums or approved.
 //   - A reference names one instruction for good, and every try of it signs the same thing, or one that can undo nothing later.
-//   - Only the network's verified answer makes an outcome "saved".
+//   - Only the network's verified answer makes an outcome "saved", "declined" or "cancelled". A recovery puts "saved" in doubt again.
+//   - An instruction has its place in the firm's order before the network is asked about it. The last word on a trade or a mandate wins.
+//   - However a side or a trade is named, [Gateway.look] finds the same one. A trade belongs to one reference.
 //
 // To add a kind of instruction, add it to the schema's Instruction and to [Gateway.plan]. To add a read, give the schema
 // a method with no side effects, and write it here.
@@ -15,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +26,7 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
 )
 
 const (
@@ -36,28 +40,37 @@ const (
 
 // A Gateway carries out the calls of one member or venue.
 type Gateway struct {
-	client *client.Client
-	firm   *client.Handle
-	store  *store.Store
+	client  *client.Client
+	firm    *client.Handle
+	network network
+	store   *store.Store
 	// timeout is how long a call waits for the network.
 	timeout time.Duration
 	log     *slog.Logger
-	// inherited is the number of the last entry that the folder had at the start.
-	inherited uint64
 
 	callers  callers
 	underWay *semaphore.Weighted
-	// reachable says that the council answered the last probe.
+	// heard says that the council answered the last probe, and silent that it did not. Before the first, neither does.
+	heard, silent atomic.Bool
+	// reachable says that both ledgers answered it too, that the firm's key is good, and that the folder can be written.
 	reachable atomic.Bool
+}
+
+// network is the part of the firm's handle by which the gateway makes sure that an instruction was not sent.
+type network interface {
+	SideStatus(context.Context, ...protocol.SideID) ([]client.SideStatus, error)
+	Trades(context.Context, ...protocol.Identity) ([]client.Trade, error)
+	WithdrawSides(context.Context, ...protocol.SideID) ([]client.Answer, error)
+	Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error)
+	SignTransaction(*protocol.Transaction) error
+	SubmitTransactions(context.Context, protocol.Group, ...protocol.Transaction) ([]client.Result, error)
 }
 
 // New returns the gateway of a firm whose handle is of this client. A store serves only one firm on one network.
 func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.Store, timeout time.Duration, log *slog.Logger) (*Gateway, error) {
 	self := fmt.Sprintf("%q on the network %x", firm.Name(), [32]byte(c.Network().ID))
-	var inherited uint64
 	owner, err := store.Update(ctx, s, func(tx *store.Tx) string {
 		tx.Entry("") // The first lookup brings the index up to date, which no call should wait for.
-		inherited = tx.Last()
 		return tx.Claim(self)
 	})
 	if err != nil {
@@ -66,7 +79,7 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	if owner != self {
 		return nil, fmt.Errorf("the folder is that of %s, and not of %s", owner, self)
 	}
-	return &Gateway{client: c, firm: firm, store: s, timeout: timeout, log: log, inherited: inherited, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay)}, nil
+	return &Gateway{client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay)}, nil
 }
 
 func (g *Gateway) isVenue() bool {
@@ -74,38 +87,69 @@ func (g *Gateway) isVenue() bool {
 	return ok
 }
 
-// watch probes the network until ctx ends, and meanwhile looks there for sides and trades whose answers were lost. It sends nothing.
+// unasked names in the log what the gateway does by itself. No caller's name can have a space.
+var unasked = &store.Caller{Name: "the gateway"}
+
+// watch probes the network until ctx ends. Meanwhile it looks there for what was sent and whose answer was lost, and has it bar what is stopped.
 func (g *Gateway) watch(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() {
+		for ; ctx.Err() == nil; idle.For(ctx, probeInterval) {
+			g.probe(ctx)
+		}
+	})
 	var after uint64
 	var reconciled time.Time
-	for ; ctx.Err() == nil; idle.For(ctx, probeInterval) {
-		turn, cancel := context.WithTimeout(ctx, g.timeout)
-		_, err := g.client.LastCommitted(turn)
-		g.reachable.Store(err == nil)
-		if err == nil && (after != 0 || time.Since(reconciled) > reconcileInterval) {
-			after = g.reconcile(withPoints(turn), after)
+	for idle.For(ctx, probeInterval) == nil {
+		if g.heard.Load() && (after != 0 || time.Since(reconciled) > reconcileInterval) {
+			after = g.reconcile(withPoints(context.WithValue(ctx, callerKey{}, unasked)), after)
 			reconciled = time.Now()
 		}
-		cancel()
 	}
 }
 
-// reconcile looks for one page of them, and returns where to go on.
-func (g *Gateway) reconcile(ctx context.Context, after uint64) uint64 {
-	entries, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Entry { return tx.Open(store.Unknown, after, pageSize) })
+func (g *Gateway) probe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	cycle, err := g.client.LastCommitted(ctx)
+	g.heard.Store(err == nil)
+	g.silent.Store(err != nil)
+	if err == nil {
+		// This handle is its own, so that the firm's reads need not wait for what it has seen. It signs nothing.
+		err = g.client.As(g.firm.Name(), nil).CatchUp(ctx)
+	}
+	if err == nil {
+		_, err = g.firm.Cycle(ctx, max(cycle, 1)) // This needs the firm's present key.
+	}
+	g.reachable.Store(err == nil && g.store.Check(ctx) == nil)
+}
+
+// reconcile deals with one page of them, and returns where to go on.
+func (g *Gateway) reconcile(ctx context.Context, after uint64) (next uint64) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	orders, err := store.View(ctx, g.store, func(tx *store.Tx) (orders []*order) {
+		page, more := tx.Open(store.Unknown, after, pageSize)
+		for _, e := range page {
+			if time.Since(e.At) >= g.timeout {
+				orders = append(orders, g.orderOf(e))
+			}
+			if more {
+				next = e.Number
+			}
+		}
+		return orders
+	})
 	if err != nil {
 		return after
 	}
-	for _, e := range entries {
-		if time.Since(e.At) < g.timeout {
-			return 0
-		}
-		if _, err := g.findEntry(ctx, &e); err != nil {
-			return e.Number
+	rows := those(orders, func(o *order) bool { return isRow(o) && !isStopped(o) })
+	if found, err := g.findEach(ctx, rows, itself); err == nil {
+		for _, f := range found {
+			g.reconsider(ctx, f.maker, f.shows(), false)
 		}
 	}
-	if len(entries) < pageSize {
-		return 0
-	}
-	return entries[pageSize-1].Number
+	g.finish(ctx, those(orders, isStopped))
+	return next
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +28,6 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A jammedKey counts what it is asked to sign, and signs nothing. test/watch has gateways on a network that runs.
@@ -36,6 +37,39 @@ func (*jammedKey) Public() [32]byte { return [32]byte{} }
 func (k *jammedKey) Sign([32]byte) (edsig.Signature, error) {
 	k.asked.Add(1)
 	return edsig.Signature{}, errors.New("jammed")
+}
+
+// An emptyNetwork confirms that it has had nothing, and bars whatever it is asked to. All else goes to the jammed key.
+type emptyNetwork struct{ *client.Handle }
+
+func (emptyNetwork) SideStatus(_ context.Context, ids ...protocol.SideID) (all []client.SideStatus, _ error) {
+	for _, id := range ids {
+		all = append(all, client.SideStatus{SideID: id, State: client.Unknown})
+	}
+	return all, nil
+}
+
+func (emptyNetwork) Trades(_ context.Context, ids ...protocol.Identity) ([]client.Trade, error) {
+	return slices.Repeat([]client.Trade{{Status: client.Status{State: client.Unknown}}}, len(ids)), nil
+}
+
+func (emptyNetwork) WithdrawSides(_ context.Context, ids ...protocol.SideID) ([]client.Answer, error) {
+	return slices.Repeat([]client.Answer{{Answered: true}}, len(ids)), nil
+}
+
+func (emptyNetwork) Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error) {
+	return []client.TransactionStatus{{State: client.Unknown}}, nil
+}
+
+func (n emptyNetwork) SignTransaction(o *protocol.Transaction) error {
+	if len(o.Postings) == 2 && o.Postings[0].Amount == math.MaxInt64 {
+		return nil
+	}
+	return n.Handle.SignTransaction(o)
+}
+
+func (emptyNetwork) SubmitTransactions(context.Context, protocol.Group, ...protocol.Transaction) ([]client.Result, error) {
+	return []client.Result{{Answered: true, Reason: protocol.Shortfall}}, nil
 }
 
 type fixture struct {
@@ -75,6 +109,7 @@ func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
 	c := client.New(cluster.Network(), client.FailFast())
 	f.Gateway, err = New(t.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
+	f.network = emptyNetwork{f.firm}
 	urls, ended := make(chan string), make(chan error)
 	go func() { ended <- f.Serve(t.Context(), "127.0.0.1:0", nil, func(url string) { urls <- url }) }()
 	t.Cleanup(func() { f.must(errors.Join(<-ended, s.Close())) })
@@ -333,20 +368,18 @@ func TestLongListsUnderWayHaveABound(t *testing.T) {
 }
 
 func TestAnOlderFolderDeclinesNoTransferThatMayBeSent(t *testing.T) {
-	knownbug.Expect(t, "gateway-older-folder", `is called declined`, func(t *testing.T) {
-		f := start(t)
-		f.give("P", `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`, "awaiting_approval")
-		older, err := f.entry(t.Context(), "P")
-		f.must(err)
-		f.ask(Approve, "Approve", `{"reference": "P"}`, 200, `"unknown"`)
-		f.store.Later(t.Context(), func(tx *store.Tx) { tx.Save(older) })
-		restored, err := New(t.Context(), f.client, f.firm, f.store, time.Minute, f.log)
-		f.must(err)
-		ctx := withPoints(context.WithValue(t.Context(), callerKey{}, &store.Caller{Name: Approve}))
-		if _, err := restored.Decline(ctx, &gw.DeclineRequest{Reference: "P"}); err == nil {
-			t.Error("an approved transfer is called declined, though the network was not asked")
-		}
-	})
+	f := start(t)
+	f.give("P", `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`, "awaiting_approval")
+	older, err := f.entry(t.Context(), "P")
+	f.must(err)
+	f.ask(Approve, "Approve", `{"reference": "P"}`, 200, `"unknown"`)
+	f.store.Later(t.Context(), func(tx *store.Tx) { tx.Save(older) })
+	f.network = f.firm // It does not answer.
+	f.ask(Approve, "Decline", `{"reference": "P"}`, 200, `"unknown"`, "DECLINING")
+	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, "DECLINING")
+	f.ask(Approve, "Approve", `{"reference": "P"}`, 400, "NOT_AWAITING_APPROVAL")
+	f.network = emptyNetwork{f.firm}
+	f.ask(Approve, "Decline", `{"reference": "P"}`, 200, `"declined"`)
 }
 
 func TestBadInputIsRefusedAndUsesUpNothing(t *testing.T) {

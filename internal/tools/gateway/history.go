@@ -11,6 +11,7 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
@@ -38,11 +39,14 @@ func (g *Gateway) GetProof(ctx context.Context, request *gw.GetProofRequest) (*g
 	if f.err != nil {
 		return nil, f.err
 	}
-	id, err := g.savedTrade(ctx, t)
+	found, _, err := g.find(ctx, t)
+	if err == nil && !found.saved() {
+		err = found.whyNoTrade()
+	}
 	if err != nil {
 		return nil, err
 	}
-	proof, err := g.firm.ProvePart(ctx, id, uint8(request.Part))
+	proof, err := g.firm.ProvePart(ctx, found.id, uint8(request.Part))
 	if _, open := errors.AsType[*client.NoOutcomeError](err); open {
 		return nil, refuse(notSettled, "%v", err)
 	} else if err != nil {
@@ -92,6 +96,7 @@ func (g *Gateway) GetStatement(ctx context.Context, request *gw.GetStatementRequ
 	}
 	s.Period = period
 	s.Dir = dir
+	s.Name = g.nameInMessages
 	if err := s.Write(ctx, request.Format); err != nil {
 		return nil, err
 	}
@@ -113,6 +118,22 @@ func (g *Gateway) GetStatement(ctx context.Context, request *gw.GetStatementRequ
 		response.Files[name] = string(text)
 		return err
 	})
+}
+
+// nameInMessages keeps a trade's id from standing in for its reference, if that is the reference of another instruction.
+func (g *Gateway) nameInMessages(ctx context.Context, outcomes []client.Outcome) error {
+	if err := g.nameOutcomes(ctx, outcomes); err != nil {
+		return err
+	}
+	_, err := store.View(ctx, g.store, func(tx *store.Tx) bool {
+		for i := range outcomes {
+			if own, _ := g.referencesOf(&outcomes[i]); *own == "" && tx.Entry(outcomes[i].TradeID) != nil {
+				*own = "NONREF"
+			}
+		}
+		return true
+	})
+	return err
 }
 
 // period returns the settled cycles of a day, or else one cycle.

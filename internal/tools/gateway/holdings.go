@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -18,17 +20,39 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 		o.Ledger = protocol.ReserveLedger
 	}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
-	return plan{worth: f.worth(t.Asset, posting.Amount), send: func(ctx context.Context, _ *store.Entry) *gw.Result {
-		if err := g.firm.SignTransaction(&o); err != nil {
+	// No account can hold twice the largest amount.
+	void, most := o, protocol.Posting{Member: t.To, Asset: t.Asset, Amount: math.MaxInt64}
+	void.Postings = []protocol.Posting{most, most}
+	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o), bar: barByID(g.transfer(void), g.transfer(o))}
+}
+
+func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
+		o := unsigned
+		if err := g.network.SignTransaction(&o); err != nil {
 			return ofError(err)
 		}
-		results, err := g.firm.SubmitTransactions(ctx, o.Ledger, o)
+		results, err := g.network.SubmitTransactions(ctx, o.Ledger, o)
 		if err == nil && results[0].Applied() {
 			// Another gateway's positions then show it too. It is saved even if this fails.
 			_ = g.firm.AwaitVersion(ctx, o.Ledger, results[0].Version)
 		}
 		return ofPlaced(results, err)
-	}}
+	}
+}
+
+func (g *Gateway) readTransfer(o protocol.Transaction) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
+		switch statuses, err := g.network.Transactions(ctx, o.Ledger, o.ID); {
+		case err != nil:
+			return ofError(err)
+		case statuses[0].State == client.Waiting:
+			return ofError(errors.New("a transfer with its id waits at the ledger"))
+		case statuses[0].State == client.Decided && statuses[0].Digest == g.client.Network().TransactionDigest(&o):
+			return ofPlaced([]client.Result{statuses[0].Result}, nil)
+		}
+		return nil
+	}
 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
@@ -41,12 +65,38 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	*signer = cmp.Or(*signer, g.firm.Name())
 	f.require(*signer == g.firm.Name(), field, "must be this firm")
 	f.check(f.CheckRequestTerms(&q))
-	return plan{worth: f.worth(q.Asset, q.Amount), send: func(ctx context.Context, _ *store.Entry) *gw.Result {
+	// This names the reservation that was made under its own id, and there is none while that id is free.
+	void := protocol.Request{Action: protocol.Release, ID: reference, Member: *signer, Beneficiary: *signer, Asset: protocol.CashName, Amount: 1, Reservation: reference}
+	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(void), g.request(q))}
+}
+
+func (g *Gateway) request(unsigned protocol.Request) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
+		q := unsigned
 		if err := g.firm.SignRequest(&q); err != nil {
 			return ofError(err)
 		}
 		return ofPlaced(g.firm.Reserve(ctx, q))
-	}}
+	}
+}
+
+// readRequest goes by the reservation, which does not tell the id of the draw or the release that ended it.
+func (g *Gateway) readRequest(q protocol.Request) sender {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
+		r, err := g.firm.Reservation(ctx, q.Member, cmp.Or(q.Reservation, q.ID))
+		r.Request.Signature = q.Signature
+		switch {
+		case err != nil:
+			return ofError(err)
+		case !q.Action.Reserves() && r.Verdict != 0:
+			return ofError(errors.New("the reservation has ended, perhaps by this instruction: approve, decline or cancel it to learn that"))
+		case r.Request != q || r.State == client.Refused:
+			return nil
+		case r.State == client.Locking:
+			return ofError(errors.New("a reservation with its id awaits the ledger"))
+		}
+		return &gw.Result{Outcome: saved}
+	}
 }
 
 // GetPositions implements the API.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -15,21 +15,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// sideBySide is how many of a call's instructions that cannot be sent together are sent at once.
-const sideBySide = 64
-
-// An order is an instruction on its way through one call. Each step passes over those that have their result.
-type order struct {
-	*gw.Instruction
-	plan
-	source string
-	// fault says why it cannot be taken, unless it has been before.
-	fault  error
-	entry  store.Entry
-	result *gw.Result
-	// repeated says that the result is one that an earlier call was given.
-	repeated bool
-}
+const (
+	// maxInstruction bounds the bytes of one. The longest that says anything has a few hundred.
+	maxInstruction = 2 << 10
+	// alwaysTaken is how many holds, cancellations and revocations a call may have, and still get in however much is under way.
+	alwaysTaken = 100
+)
 
 // Instruct implements the API.
 func (g *Gateway) Instruct(ctx context.Context, request *gw.InstructRequest) (*gw.InstructResponse, error) {
@@ -43,61 +34,88 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	if count == 0 || count > MaxInstructions {
 		return nil, refuse(badField, "A call has from 1 to %d instructions.", MaxInstructions)
 	}
-	if !g.underWay.TryAcquire(count) {
-		return nil, noRoom("instructions")
+	if count > alwaysTaken || slices.ContainsFunc(instructions, stopsNothing) {
+		if !g.underWay.TryAcquire(count) {
+			return nil, noRoom("instructions")
+		}
+		defer g.underWay.Release(count)
 	}
-	defer g.underWay.Release(count)
 
-	orders := make([]*order, count)
+	var orders []*order
+	inPlace, first := make([]*order, count), make(map[string]*order, count)
 	for i, in := range instructions {
-		orders[i] = &order{Instruction: in, source: source, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
+		o := &order{Instruction: in, source: source, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
+		if same := first[in.Reference]; same != nil && bytes.Equal(same.entry.Body, o.entry.Body) {
+			inPlace[i] = same
+			continue
+		}
+		o.plan, o.fault = g.plan(in)
+		first[in.Reference] = o
+		inPlace[i] = o
+		orders = append(orders, o)
 	}
-	g.prepare(ctx, orders)
-	if _, err := store.Update(ctx, g.store, func(tx *store.Tx) bool { return take(tx, orders) }); err != nil {
+	g.refresh(ctx, orders)
+	var removed error
+	err := g.update(ctx, orders, func(n *names, orders []*order) {
+		removed = stillCalling(ctx, n.Tx)
+		if removed == nil {
+			n.take(orders)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
+	if removed != nil {
+		return nil, removed
+	}
+	remembered := those(orders, func(o *order) bool { return o.result.GetOutcome() == saved })
+	var beside sync.WaitGroup
+	if mandates := those(orders, awaitsNumber); mandates != nil {
+		beside.Go(func() { g.numberMandates(ctx, mandates) })
+	}
 	g.carryOut(ctx, orders)
-	results := make([]*gw.Result, count)
+	beside.Wait()
+	if remembered != nil && !g.heard.Load() {
+		g.learnOfRecoveries(ctx)
+		g.sendEarlier(ctx, remembered)
+	}
+	g.refreshSides(ctx, remembered)
+	return resultsOf(ctx, inPlace), nil
+}
+
+func stopsNothing(in *gw.Instruction) bool {
+	return in.GetHold() == nil && in.GetCancel() == nil && in.GetRevokeMandate() == ""
+}
+
+// resultsOf gives an instruction that another of the call has moved on the result of that.
+func resultsOf(ctx context.Context, orders []*order) []*gw.Result {
+	moved := map[uint64]*order{}
+	for _, o := range orders {
+		for _, m := range o.moved {
+			moved[m.entry.Number] = m
+		}
+	}
+	results := make([]*gw.Result, len(orders))
 	for i, o := range orders {
-		if o.repeated {
+		if m := moved[o.entry.Number]; m != nil && m.result != nil && (o.entry.Unsent() || !isAnswered(o)) {
+			o.result = m.result
+		}
+		if !o.fresh {
 			pointsOf(ctx).recall(&o.entry)
 		}
 		o.result.Reference = o.Reference
 		results[i] = o.result
 	}
-	return results, nil
+	return results
 }
 
-// prepare reads the instructions, and asks the network what each that replaces something is to replace.
-func (g *Gateway) prepare(ctx context.Context, orders []*order) {
-	g.planAll(ctx, orders)
-	each(orders, func(o *order) bool { return o.fault == nil && (o.basis != nil || o.amends != "") }, func(o *order) {
-		var old *store.Entry
-		old, o.fault = g.entry(ctx, o.Reference)
-		if old != nil || o.fault != nil {
-			return
-		}
-		// Half the time is left for the disk, and for the call's other instructions.
-		ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
-		defer cancel()
-		if o.amends != "" {
-			o.fault = g.confirmUnsent(ctx, o.amends)
-		}
-		if o.fault == nil && o.basis != nil {
-			o.entry.Basis, o.fault = o.basis(ctx)
-		}
+// refresh learns of amendments before it is believed that a member, a venue or a security is unknown. If the network
+// does not answer, the instruction is in doubt: it may be good, but cannot be sent.
+func (g *Gateway) refresh(ctx context.Context, orders []*order) {
+	doubted := those(orders, func(o *order) bool {
+		r, ok := errors.AsType[*refusal](o.fault)
+		return ok && r.reason.Dated()
 	})
-}
-
-// planAll learns of amendments before it believes that a member, a venue or a security is unknown.
-func (g *Gateway) planAll(ctx context.Context, orders []*order) {
-	var doubted []*order
-	for _, o := range orders {
-		o.plan, o.fault = g.plan(o.Instruction)
-		if r, ok := errors.AsType[*refusal](o.fault); ok && r.reason.Dated() {
-			doubted = append(doubted, o)
-		}
-	}
 	if doubted == nil {
 		return
 	}
@@ -116,37 +134,50 @@ func (g *Gateway) entry(ctx context.Context, reference string) (*store.Entry, er
 	return store.View(ctx, g.store, func(tx *store.Tx) *store.Entry { return tx.Entry(reference) })
 }
 
-func each(orders []*order, wanted func(*order) bool, do func(*order)) {
-	var group errgroup.Group
-	group.SetLimit(sideBySide)
-	for _, o := range orders {
-		if wanted(o) {
-			group.Go(func() error {
-				do(o)
-				return nil
-			})
+// take records the instructions, and gives a result to each that needs no network now. A call is in no order, so its
+// cancellations and holds apply to all that it has, before any of that is sent.
+func (n *names) take(orders []*order) {
+	now := time.Now()
+	day := allowance{limit: n.DailySums(), used: n.Used(now)}
+	before := day.used
+	changed := map[uint64]bool{}
+	amend := func(o *order, apply func(*order) []*order) {
+		if o.result == nil && stands(n.reload(o)) {
+			for _, m := range apply(o) {
+				changed[m.entry.Number] = true
+			}
 		}
 	}
-	_ = group.Wait() // None fails.
-}
-
-// take records the instructions, and gives a result to each that is not to be sent now.
-func take(tx *store.Tx, orders []*order) bool {
-	now := time.Now()
-	day := allowance{limit: tx.DailySums(), used: tx.Used(now)}
-	before := day.used
 	for _, o := range orders {
 		o.entry.At = now
-		if old := tx.Entry(o.Reference); old != nil {
-			o.repeat(tx, old)
+		if old := n.Entry(o.Reference); old != nil {
+			n.repeat(o, old)
 		} else {
-			o.admit(tx, &day)
+			n.admit(o, &day)
+		}
+		if o.cancels { // What comes next may take the trade id.
+			amend(o, n.stopMeant)
 		}
 	}
 	if day.used != before {
-		tx.SetUsed(now, day.used)
+		n.SetUsed(now, day.used)
 	}
-	return true
+	for _, o := range those(orders, func(o *order) bool { return o.cancels }) {
+		amend(o, n.stopMeant)
+	}
+	lastWords := map[uint64]bool{}
+	for _, o := range those(orders, func(o *order) bool { return o.mark == holdMark }) {
+		amend(o, func(o *order) []*order { return n.holdUnsent(o, lastWords) })
+	}
+	for _, o := range those(orders, func(o *order) bool { return changed[o.entry.Number] }) {
+		n.reload(o)
+		n.resume(o)
+	}
+	for _, o := range those(unanswered(orders), func(o *order) bool { return o.target != nil }) {
+		o.waits = o.entry.Local || slices.ContainsFunc(n.meant(*o.target, o.entry.Number), func(m *order) bool {
+			return n.reload(m).Outcome == store.Unknown || isStopped(m)
+		})
+	}
 }
 
 // An allowance is the daily sums, and what has been used of them today.
@@ -175,22 +206,28 @@ func (o *order) turnAway(tx *store.Tx, err error) {
 }
 
 // admit takes an instruction whose reference is new.
-func (o *order) admit(tx *store.Tx, day *allowance) {
+func (n *names) admit(o *order, day *allowance) {
 	e := &o.entry
-	var identity []byte
-	if o.fault == nil && o.row != nil && !o.row.OneSided() {
-		identity = o.row.Identity.Append(nil)
-		// The network would take it for a retry, and two trades would be acknowledged where one settles.
-		for _, other := range tx.OfTrade(identity) {
-			if other.Unsent() || other.Outcome == saved || other.Outcome == store.Unknown || other.Outcome == provisional && !o.corrects(&other) {
-				o.fault = refuse(tradeRepeated, "The instruction %q has the same date, parties and trade id.", other.Reference)
-			}
-		}
+	switch {
+	case len(e.Body) > maxInstruction:
+		o.fault = refuse(badField, "An instruction has at most %d bytes.", maxInstruction)
+	case o.fault == nil && o.row != nil:
+		o.fault = n.checkRepeated(o)
 	}
-	if o.fault != nil {
-		o.turnAway(tx, o.fault)
+	if earlier := n.Refusal(e.Body); earlier != nil {
+		r := resultOf(&store.Entry{Result: earlier})
+		o.fault = refuse(protocol.Reason(r.Reason), "%s The same was refused before, so it needs a new reference.", r.Advice)
+	}
+	// One that is in doubt keeps its place in the order, unless it cannot be counted against the daily sums.
+	if r, certain := errors.AsType[*refusal](o.fault); certain || o.fault != nil && o.worth.Face == protocol.NoLimit {
+		o.turnAway(n.Tx, o.fault)
+		if certain && (r.reason.Dated() || r.reason == tradeRepeated) {
+			n.Refuse(e.Body, encode(o.result)) // The cause can pass, and by then the firm may have booked it anew.
+		}
 		return
 	}
+	o.fresh = true
+	e.Basis = store.NoBasis
 	e.Hold = o.hold
 	e.Markable = o.markable
 	switch {
@@ -201,33 +238,19 @@ func (o *order) admit(tx *store.Tx, day *allowance) {
 	default:
 		letThrough(e)
 	}
-	if o.amend != nil {
-		if target := tx.Entry(o.amends); target != nil && target.Unsent() {
-			o.amend(target)
-			tx.Save(target)
-			tx.Log(e.Caller, "amended", target.Reference, target.Outcome)
-			e.Local = true
-		}
+	if o.row != nil {
+		o.rivalled = !o.row.IsSide() && n.makersOf(o.row.Identity) != nil
+		delete(n.byTrade, o.row.Identity)
 	}
-	if o.sets != "" {
-		tx.AddChange(e, o.sets)
-	} else {
-		tx.Add(e, identity)
+	if o.fault != nil && !e.Unsent() {
+		setResult(e, result(store.Unknown, notChecked, "The network has yet to say whether it knows these names. Send the same again."))
 	}
+	n.Add(e)
+	n.LogAdded(e, o.source)
 	if e.Unsent() {
 		o.result = resultOf(e)
 	}
-	tx.LogAdded(e, o.source)
-}
-
-// corrects reports whether a whole trade says anything else than an earlier one with its identity.
-func (o *order) corrects(earlier *store.Entry) bool {
-	in, err := instructionOf(earlier)
-	if err != nil {
-		return false
-	}
-	in.GetTrade().TradeId = o.GetTrade().TradeId // Either may have left it to its reference.
-	return !proto.Equal(in.GetTrade(), o.GetTrade())
+	fail([]*order{o}, o.fault)
 }
 
 // turnedAway is the log's action for an instruction that is not recorded.
@@ -245,94 +268,58 @@ func letThrough(e *store.Entry) {
 var errReferenceReused = refuse(referenceReused, "The reference names another instruction, which stands.")
 
 // repeat takes an instruction whose reference has an entry.
-func (o *order) repeat(tx *store.Tx, old *store.Entry) {
+func (n *names) repeat(o *order, old *store.Entry) {
 	if !bytes.Equal(old.Body, o.entry.Body) {
 		// Another release may encode the same instruction differently.
 		if first, err := instructionOf(old); err != nil || !proto.Equal(first, o.Instruction) {
-			o.turnAway(tx, errReferenceReused)
+			o.turnAway(n.Tx, errReferenceReused)
 			return
 		}
 	}
-	tx.Log(o.entry.Caller, "repeated", o.Reference, "")
-	o.resume(tx, old)
+	n.Log(o.entry.Caller, "repeated", o.Reference, "")
+	o.entry = *old
+	n.resume(o)
 }
 
-// resume goes on with an entry, or gives the result that it has.
-func (o *order) resume(tx *store.Tx, e *store.Entry) {
+// resume goes on with an order whose entry is up to date, or gives it the result that it has.
+func (n *names) resume(o *order) {
+	e := &o.entry
+	o.result = nil
+	lost := n.mayBeLost(o)
 	switch {
-	case e.Outcome != store.Unknown && e.Outcome != provisional:
+	case e.Outcome == signed && o.fault == nil:
+		return // It is signed again, since the key may be another.
+	case !lost && o.cancels && o.fault == nil && waitsForOther(e):
+	case !lost && e.Outcome != store.Unknown && e.Outcome != provisional && e.Outcome != store.Stopped:
 		o.result = resultOf(e)
-		o.repeated = true
-	case o.fault != nil:
-		// It was good once, and may have been sent, so this is no refusal.
-		o.result = ofError(errors.New(o.fault.Error()))
-	case e.Outcome == provisional && tx.LastChange(o.undoneBy) > e.Number:
-		o.result = result(refused, overtaken, "A later instruction says the opposite, so this one is not sent.")
+		return
+	case o.neverGood():
+		o.result = ofError(o.fault)
+		if isStopped(o) {
+			o.result = barred(e)
+		}
 		setResult(e, o.result)
-		tx.Save(e)
+		n.Save(e)
+		return
+	case o.fault != nil:
+		o.result = unreadable(o)
+		return
+	case e.Outcome == provisional && stopReason(e) != protocol.OK,
+		lost && o.row != nil && slices.ContainsFunc(n.changesOf(o, e.Number), func(c *order) bool { return c.cancels && stands(&c.entry) }):
+		stop(e, recalling)
+		e.Point = ""
+		n.Save(e)
+	case lost:
+		// The versions that it knew may be lost too, and others have their numbers.
+		if stopsNothing(o.Instruction) {
+			e.Basis = store.NoBasis
+		}
+		setResult(e, mayBeLost())
+		e.Point = ""
+		n.Save(e)
 	case e.Outcome == provisional:
 		setResult(e, &gw.Result{Outcome: store.Unknown})
-		tx.Save(e)
+		n.Save(e)
 	}
-	o.entry = *e
-}
-
-// carryOut signs and sends the orders that have no result yet, and notes what the network says.
-func (g *Gateway) carryOut(ctx context.Context, orders []*order) {
-	orders = slices.DeleteFunc(slices.Clone(orders), func(o *order) bool { return o.result != nil })
-	g.sendRows(ctx, slices.DeleteFunc(slices.Clone(orders), func(o *order) bool { return o.row == nil }))
-	each(orders, func(o *order) bool { return o.row == nil }, func(o *order) { o.result = o.send(ctx, &o.entry) })
-
-	var answered []*store.Entry
-	// That a side or a trade is saved can be read from the network again, so its caller need not wait for a second sync.
-	rereadable := true
-	point := pointsOf(ctx).latest().String()
-	for _, o := range orders {
-		if o.result.Outcome != store.Unknown {
-			setResult(&o.entry, o.result)
-			o.entry.Point = point
-			answered = append(answered, &o.entry)
-			rereadable = rereadable && o.row != nil && o.result.Outcome == saved
-		}
-	}
-	conclude := func(tx *store.Tx) bool {
-		for _, e := range answered {
-			tx.Conclude(e, provisional)
-		}
-		return true
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.timeout)
-	defer cancel()
-	if rereadable {
-		g.store.Later(ctx, func(tx *store.Tx) { conclude(tx) })
-	} else if _, err := store.Update(ctx, g.store, conclude); err != nil {
-		g.log.Error("the network's answers could not be noted, so their instructions stay unknown", "error", err)
-	}
-}
-
-// sendEntry sends an instruction that was taken earlier, if it is due to be sent, and returns its result.
-func (g *Gateway) sendEntry(ctx context.Context, e *store.Entry) *gw.Result {
-	if e.Outcome != store.Unknown && e.Outcome != provisional {
-		pointsOf(ctx).recall(e)
-		return resultOf(e)
-	}
-	in, err := instructionOf(e)
-	o := &order{Instruction: in}
-	if err == nil {
-		g.planAll(ctx, []*order{o})
-		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
-			if now := tx.Entry(e.Reference); now != nil {
-				o.resume(tx, now)
-			}
-			return true
-		})
-	}
-	r := ofError(err)
-	if err == nil {
-		g.carryOut(ctx, []*order{o})
-		pointsOf(ctx).recall(&o.entry)
-		r = o.result
-	}
-	r.Reference = e.Reference
-	return r
+	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1
 }

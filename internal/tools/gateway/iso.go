@@ -8,7 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"mime"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,14 +29,14 @@ import (
 // SetParty lets just these BICs, LEIs and account numbers stand for a member. By says who does this, for the log.
 func SetParty(ctx context.Context, s *store.Store, by, member string, codes []string) error {
 	fault, err := store.Update(ctx, s, func(tx *store.Tx) error {
-		directory := iso20022.Directory(tx.Parties())
+		directory, _ := tx.Parties()
 		for _, code := range codes {
 			if other := directory[code]; other != "" && other != member {
 				return fmt.Errorf("%s stands for %q already", code, other)
 			}
 			directory[code] = member
 		}
-		if err := directory.Check(); err != nil {
+		if err := iso20022.Directory(directory).Check(); err != nil {
 			return err
 		}
 		tx.SetParty(member, codes)
@@ -44,8 +48,12 @@ func SetParty(ctx context.Context, s *store.Store, by, member string, codes []st
 
 // statement returns a writer of messages for the firm, and the directory by which it names parties.
 func (g *Gateway) statement(ctx context.Context) (*statement.Statement, iso20022.Directory, error) {
-	directory, err := store.View(ctx, g.store, func(tx *store.Tx) iso20022.Directory { return tx.Parties() })
-	return &statement.Statement{Source: g.firm, Network: g.client.Network(), BICs: directory.BICs()}, directory, err
+	var listed []string
+	directory, err := store.View(ctx, g.store, func(tx *store.Tx) (all iso20022.Directory) {
+		all, listed = tx.Parties()
+		return all
+	})
+	return &statement.Statement{Source: g.firm, Network: g.client.Network(), BICs: directory.BICs(listed)}, directory, err
 }
 
 // usualTolerance is T2S's, which is given only in euros.
@@ -59,8 +67,40 @@ func usualTolerance(net *protocol.Network, cash uint64) uint64 {
 	return 2_00
 }
 
+// parameters refuses a query that has any but these, so that a misspelt one cannot vanish.
+func parameters(r *http.Request, known ...string) (url.Values, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, refuse(badField, "The query cannot be read: %.100v.", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(known, name) || len(values) > 1 {
+			return nil, refuse(badField, "The parameter %.40q is repeated, or is not %s.", name, strings.Join(known, " or "))
+		}
+	}
+	return query, nil
+}
+
+// charsetOf returns the one that a request's Content-Type names, if any.
+func charsetOf(r *http.Request) (string, error) {
+	_, options, err := mime.ParseMediaType(cmp.Or(r.Header.Get("Content-Type"), "application/xml"))
+	if err != nil {
+		return "", refuse(badField, "Content-Type cannot be read: %v.", err)
+	}
+	return options["charset"], nil
+}
+
 // takeMessage carries out a sese.023, writes a sese.024, and returns the HTTP status to go with it.
 func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request) (int, error) {
+	query, badQuery := parameters(r, "tolerance")
+	charset, badType := charsetOf(r)
+	if err := cmp.Or(badQuery, badType); err != nil {
+		return 0, err
+	}
+	tolerance := query.Get("tolerance")
+	if query.Has("tolerance") && tolerance == "" {
+		return 0, refuse(badField, "tolerance must be an amount.")
+	}
 	message, err := io.ReadAll(io.LimitReader(r.Body, iso20022.MaxSize+1))
 	if err != nil {
 		return 0, err
@@ -69,7 +109,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	if err != nil {
 		return 0, err
 	}
-	reader := iso20022.Reader{Network: s.Network, Member: g.firm.Name(), Directory: directory}
+	reader := iso20022.Reader{Network: s.Network, Member: g.firm.Name(), Directory: directory, Charset: charset}
 	read, err := reader.Read(message)
 	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok && fault.Path != "" {
 		// It may name a member or a security that is new.
@@ -80,6 +120,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		reader.Network = s.Network
 		read, err = reader.Read(message)
 	}
+	maps.Copy(s.BICs, read.BICs) // The answer goes to the branch that asked.
 	if read.MessageID != "" {
 		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
 	}
@@ -93,7 +134,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	t := tradeOf(s.Network, side.Identity, side.Terms)
 	t.Hold = side.Side.Hold
 	if side.Side.From == protocol.BuyerParty {
-		t.Tolerance = cmp.Or(r.URL.Query().Get("tolerance"), Money(s.Network, usualTolerance(s.Network, side.Cash)))
+		t.Tolerance = cmp.Or(tolerance, Money(s.Network, usualTolerance(s.Network, side.Cash)))
 	}
 	source := fmt.Sprintf("%s\nOnly noted: %s", bytes.TrimSpace(textfile.Decode(message)), strings.Join(read.Noted, " "))
 	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}}, source)
@@ -103,11 +144,33 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	if results[0].Outcome != saved {
 		return adviseUnsaved(w, s, results[0])
 	}
-	sides, err := g.firm.SideStatus(ctx, side.SideID())
-	if err != nil {
+	found, record, err := g.find(ctx, target{own: side.Side.Reference})
+	switch {
+	case err != nil:
 		return 0, err
+	case record.Result.Outcome != saved:
+		return adviseUnsaved(w, s, record.Result)
+	case found.forgotten():
+		return 0, check(protocol.Forgotten)
 	}
-	return http.StatusOK, s.AdviseSide(w, sides[0])
+	// The answer to an instruction is always a sese.024, and one message speaks for all the parts of a shaped trade.
+	o, parts := g.outcomeOf(found), found.trade.Parts
+	if parts != nil && !slices.ContainsFunc(parts, func(p client.PartStatus) bool { return p.State != client.Rejected }) {
+		o.Status = parts[len(parts)-1].Status
+	}
+	if o.State == client.Rejected {
+		return http.StatusOK, s.AdviseOutcome(w, o, time.Time{})
+	}
+	return http.StatusOK, s.AdviseSide(w, found.side, found.standing())
+}
+
+// standing returns the status of a side's trade. Until it has matched, that has just the side's own hold.
+func (f *finding) standing() client.Status {
+	status := f.trade.Status
+	if f.side.State == client.Unmatched && f.maker != nil && onHold(&f.maker.entry) {
+		status.OnHoldBy = f.side.From
+	}
+	return status
 }
 
 // refuseMessage calls it a duplicate if its reference is in use. It may be a repeat of one that was good before the parties' ids
@@ -147,12 +210,16 @@ func adviseUnsaved(w io.Writer, s *statement.Statement, r *gw.Result) (int, erro
 
 // advise writes a sese.025 for an instruction whose trade has settled, and otherwise a sese.024.
 func (g *Gateway) advise(ctx context.Context, w io.Writer, r *http.Request) (int, error) {
-	f, query := g.form(), r.URL.Query()
+	query, err := parameters(r, "reference", "part", "header")
+	if err != nil {
+		return 0, err
+	}
+	f := g.form()
 	t := g.target(f, &gw.Target{Reference: query.Get("reference")})
 	if f.err != nil {
 		return 0, f.err
 	}
-	found, err := g.find(ctx, t)
+	found, record, err := g.find(ctx, t)
 	if err != nil {
 		return 0, err
 	}
@@ -160,29 +227,32 @@ func (g *Gateway) advise(ctx context.Context, w io.Writer, r *http.Request) (int
 	if query.Has("header") {
 		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
 	}
-	switch in := found.record.Instruction; {
+	switch in := record.Instruction; {
 	case err != nil:
 	case in.GetSide() == nil && in.GetTrade() == nil, g.isVenue():
 		err = refuse(badField, "reference must name a member's side or trade.")
 	case found.forgotten():
 		err = check(protocol.Forgotten)
-	case found.trade.FirstCycle != 0:
-		err = g.adviseTrade(ctx, w, s, &found, query.Get("part"))
+	case found.saved():
+		err = g.adviseTrade(ctx, w, s, found, query.Get("part"))
 	case found.side.State != "" && found.side.State != client.Unknown:
-		err = s.AdviseSide(w, found.side)
+		err = s.AdviseSide(w, found.side, found.standing())
 	default:
-		_, err = adviseUnsaved(w, s, found.record.Result)
+		_, err = adviseUnsaved(w, s, record.Result)
 	}
 	return http.StatusOK, err
 }
 
-func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Statement, found *finding, part string) error {
-	own, other := found.record.Instruction.Reference, found.side.Match.Reference
-	o := &client.Outcome{Identity: found.id, Terms: found.trade.Terms, Status: found.trade.Status, BuyerReference: own, SellerReference: other}
-	if o.Seller == g.firm.Name() {
-		o.BuyerReference = other
-		o.SellerReference = own
-	}
+func (g *Gateway) outcomeOf(found *finding) *client.Outcome {
+	o := &client.Outcome{Identity: found.id, Terms: found.trade.Terms, Status: found.trade.Status}
+	own, other := g.referencesOf(o)
+	*own = found.maker.entry.Reference
+	*other = found.side.Match.Reference
+	return o
+}
+
+func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Statement, found *finding, part string) (err error) {
+	o := g.outcomeOf(found)
 	if parts := found.trade.Parts; parts != nil || part != "" {
 		number, _ := strconv.Atoi(part) // What is no number gives 0.
 		if number < 1 || number > len(parts) {
@@ -191,6 +261,19 @@ func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Sta
 		o.Status = parts[number-1].Status
 		o.Terms = found.trade.Terms.Parts()[number-1]
 		o.PartOf = found.trade.Terms.PartOf(number - 1)
+	}
+	if !o.Final() {
+		// A status is as of the cycle that last changed it, and this is about the present.
+		o.OnHoldBy = found.trade.OnHoldBy
+		o.CancellationRequestedBy = found.trade.CancellationRequestedBy
+		if o.HeldBy != 0 && o.OnHoldBy == 0 {
+			o.Reason = released
+		}
+		o.HeldBy = o.OnHoldBy
+		s.AsOf, err = g.client.LastCommitted(ctx)
+		if err != nil {
+			return err
+		}
 	}
 	var final time.Time
 	if o.State == client.Settled {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -10,58 +11,201 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// planMandate numbers a mandate when it is instructed. So neither a late approval nor a retry can undo a revocation.
+// The network takes a member's mandates for a venue by number, and shows only the last. The firm's order is that of the
+// instructions, and each takes the next number when it is sent. Its tries tell the folder's own numbers from another desk's.
+
 func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1}
 	m.Limits = protocol.Limits{Cash: f.limit("cash", given.Cash), Face: f.limit("face", given.Face)}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{
-		approval: true,
-		basis:    g.nextMandate(m.Venue),
-		send: func(ctx context.Context, e *store.Entry) *gw.Result {
-			m.Number = e.Basis
-			return ofMandate(g.firm.GiveMandate(ctx, &m))
-		},
-	}
+	return plan{approval: true, mandate: &m, send: g.giveMandate(m), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
 }
 
-// planRevocation needs no approval, since it is the member's stop button. It takes the next number, or the one after if a
-// mandate was on its way. Only the first try goes on to that one, since a retry cannot tell such a mandate from a later one.
+// planRevocation needs no approval, since it is the member's stop button.
 func (g *Gateway) planRevocation(f *form, venue string) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: 1, Revoke: true}
 	f.check(f.CheckMandateTerms(&m))
-	var free uint64 // The number that this call has itself found free, if any.
-	return plan{
-		basis: func(ctx context.Context) (_ uint64, err error) {
-			free, err = g.nextMandate(venue)(ctx)
-			return free, err
-		},
-		send: func(ctx context.Context, e *store.Entry) *gw.Result {
-			m.Number = e.Basis
-			err := g.firm.GiveMandate(ctx, &m)
-			if !errors.Is(err, client.ErrOvertaken) {
-				return ofMandate(err)
+	return plan{mandate: &m, send: g.giveMandate(m)}
+}
+
+func awaitsNumber(o *order) bool {
+	return o.approval && o.fresh && o.entry.Unsent()
+}
+
+// numberMandates notes where the network stands when mandates are instructed, so that a late approval undoes nothing that
+// another desk has done since. One for which that fails yields to whatever another desk has done at any time.
+func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
+	defer cancel()
+	all, err := g.firm.Mandates(ctx, "")
+	if err != nil {
+		return
+	}
+	last := map[string]uint64{}
+	for _, m := range all {
+		last[m.Venue] = m.Number
+	}
+	bases := map[uint64]uint64{}
+	for _, o := range orders {
+		bases[o.entry.Number] = last[o.mandate.Venue] + 1
+	}
+	_, _ = store.Update(ctx, g.store, func(tx *store.Tx) bool {
+		for number, basis := range bases {
+			tx.RaiseBasis(&store.Entry{Number: number}, basis)
+		}
+		return true
+	})
+}
+
+func (g *Gateway) lastMandate(ctx context.Context, venue string) (client.MandateStatus, error) {
+	all, err := g.firm.Mandates(ctx, venue)
+	if len(all) == 0 {
+		return client.MandateStatus{}, err
+	}
+	return all[0], err
+}
+
+// A standing is how one instruction stands to the folder's others for its venue, and to the network's last mandate.
+type standing struct {
+	// author is the latest instruction that can have made the last mandate, or nil if another desk did.
+	author *order
+	// foreign says that another desk has given a mandate or a revocation since the instruction, or may have.
+	foreign bool
+	// pending says that a try of its own can still arrive, and earlierPending that one of an earlier instruction can.
+	pending, earlierPending bool
+	// successor is the last of the later instructions that have been let through, or nil.
+	successor *order
+}
+
+func triesFor(venue string) string { return "mandates " + venue }
+
+func sameTerms(a, b *protocol.Mandate) bool { return a.Revoke == b.Revoke && a.Limits == b.Limits }
+
+func (n *names) standing(e *store.Entry, venue string, last *protocol.Mandate) (s standing) {
+	numbers, tried := map[uint64][]uint64{}, map[uint64]bool{}
+	for _, t := range n.Tries(triesFor(venue)) {
+		numbers[t.Entry] = append(numbers[t.Entry], t.Version)
+	}
+	for _, other := range n.About(store.MandatesFor(venue), 0) {
+		o := n.order(other)
+		sent := other.Outcome == store.Unknown || other.Outcome == provisional || other.Outcome == saved
+		if other.Number > e.Number && (sent || o.GetRevokeMandate() != "") {
+			s.successor = o
+		}
+		if sent && numbers[other.Number] == nil && other.Basis != store.NoBasis {
+			numbers[other.Number] = []uint64{other.Basis} // An earlier release noted no tries, and nor has an older copy of the folder.
+		}
+		for _, number := range numbers[other.Number] {
+			tried[number] = true
+			s.pending = s.pending || number > last.Number && other.Number == e.Number
+			s.earlierPending = s.earlierPending || number == last.Number+1 && other.Number < e.Number
+			if number == last.Number && o.mandate != nil && sameTerms(o.mandate, last) {
+				s.author = o
 			}
-			m.Number++
-			if free == e.Basis {
-				return ofMandate(g.firm.GiveMandate(ctx, &m))
+		}
+	}
+	s.foreign = s.author == nil && last.Number > 0 && (e.Basis == store.NoBasis || e.Basis <= last.Number)
+	for number := e.Basis; number < last.Number && !s.foreign; number++ {
+		s.foreign = !tried[number]
+	}
+	return s
+}
+
+// giveMandate sends a mandate or a revocation under the next number, until it is in force or something later is.
+func (g *Gateway) giveMandate(terms protocol.Mandate) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		// A revocation that has never been tried ends whatever it meets, unless the folder knows that to be later.
+		firstTry := e.Basis == store.NoBasis
+		for {
+			last, err := g.lastMandate(ctx, terms.Venue)
+			if err != nil {
+				return ofError(err)
 			}
-			last, unread := g.firm.Mandates(ctx, venue)
-			if unread != nil {
-				return ofError(unread)
+			next, err := store.Update(ctx, g.store, func(tx *store.Tx) mandateStep { return g.names(tx).nextStep(e.Number, terms, last, firstTry) })
+			switch {
+			case err != nil:
+				return ofError(err)
+			case next.result != nil:
+				return next.result
+			case next.successor != nil:
+				g.sendEarlier(ctx, []*order{next.successor})
+				if r := next.successor.result; r.Outcome == store.Unknown || r.Outcome == provisional {
+					return copyOf(r)
+				}
+			default:
+				m := terms
+				m.Number = next.number
+				if err := g.firm.GiveMandate(ctx, &m); !errors.Is(err, client.ErrOvertaken) {
+					return ofMandate(err)
+				}
 			}
-			if len(last) == 1 && last[0].Revoke && last[0].Number == m.Number {
-				err = nil // The first try got that far.
-			}
-			return ofMandate(err)
-		},
+		}
 	}
 }
 
-func (g *Gateway) nextMandate(venue string) func(context.Context) (uint64, error) {
-	return func(ctx context.Context) (uint64, error) {
-		next, err := g.firm.NextMandate(ctx, venue, protocol.Limits{})
-		return next.Number, err
+// A mandateStep is a result, or a later instruction that must go first, or else the number under which to send.
+type mandateStep struct {
+	result    *gw.Result
+	successor *order
+	number    uint64
+}
+
+func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateStatus, firstTry bool) mandateStep {
+	e := n.Numbered(entry)
+	if e == nil {
+		return mandateStep{} // The transaction has failed.
+	}
+	if e.Outcome != store.Unknown && e.Outcome != provisional {
+		return mandateStep{result: resultOf(e)}
+	}
+	s := n.standing(e, m.Venue, &last.Mandate)
+	own, later := s.author != nil && s.author.entry.Number == entry, s.author != nil && s.author.entry.Number > entry
+	inForce := last.Number > 0 && sameTerms(&m, &last.Mandate) && (last.Live || last.Revoke)
+	yields := s.successor != nil || s.foreign
+	if m.Revoke {
+		yields = last.Live && (later || s.author == nil && s.foreign && !firstTry)
+	}
+	switch {
+	case inForce && !s.earlierPending && !s.pending && (own || later || s.foreign && !(m.Revoke && firstTry)):
+		return mandateStep{result: ofMandate(nil)}
+	case yields && s.pending && s.successor != nil && (s.successor.entry.Outcome == store.Unknown || s.successor.entry.Outcome == provisional):
+		return mandateStep{successor: s.successor} // Only that can use up the number of its try.
+	case yields, own && !inForce: // The second has ended with the key that signed it.
+		setResult(e, ofMandate(client.ErrOvertaken))
+		n.Save(e)
+		return mandateStep{result: resultOf(e)}
+	}
+	n.RaiseBasis(e, last.Number+1)
+	n.AddTry(triesFor(m.Venue), store.Try{Entry: entry, Version: last.Number + 1})
+	return mandateStep{number: last.Number + 1}
+}
+
+// readMandate is for a mandate that the folder takes for unsent. Only another mandate or a revocation could bar it, and nobody has asked for either.
+func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		if !stopped && !e.Unsent() {
+			return nil
+		}
+		last, err := g.lastMandate(ctx, m.Venue)
+		if err != nil {
+			return ofError(err)
+		}
+		s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, m.Venue, &last.Mandate) })
+		switch {
+		case err != nil:
+			return ofError(err)
+		case s.foreign && s.author == nil && last.Live && sameTerms(&m, &last.Mandate):
+			return ofMandate(nil)
+		case !stopped:
+			return nil
+		case s.foreign && e.Basis != store.NoBasis:
+			return ofMandate(client.ErrOvertaken)
+		}
+		r := barred(e)
+		if last.Live {
+			r.Advice = strings.TrimSpace(r.Advice + " The venue has a mandate all the same, which only a revocation ends.")
+		}
+		return r
 	}
 }
 

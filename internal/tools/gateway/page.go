@@ -4,6 +4,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -26,14 +27,7 @@ func (g *Gateway) mountPage(mux *http.ServeMux, sessions *site.Sessions) {
 	}
 	mux.HandleFunc("POST /api/login", func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxLoginForm)
-		user, err := sessions.Login(w, r, g.log)
-		if err == nil {
-			from := r.RemoteAddr
-			_, err = store.Update(r.Context(), g.store, func(tx *store.Tx) bool {
-				tx.Log(user, "logged-in", "", "from "+from)
-				return true
-			})
-		}
+		_, err := sessions.Login(w, r, g.log)
 		site.Reply(w, struct{}{}, err)
 	})
 	session := func(w http.ResponseWriter, r *http.Request) {
@@ -49,4 +43,17 @@ func (g *Gateway) mountPage(mux *http.ServeMux, sessions *site.Sessions) {
 	}
 	mux.HandleFunc("GET /api/session", session)
 	mux.HandleFunc("POST /api/logout", session)
+}
+
+func (g *Gateway) newSessions(cookieName string, now func() time.Time) *site.Sessions {
+	sessions := site.NewSessions(cookieName, &g.callers, now)
+	sessions.Record = func(r *http.Request, user string) error {
+		from := r.RemoteAddr
+		_, err := store.Update(r.Context(), g.store, func(tx *store.Tx) bool {
+			tx.Log(user, "logged-in", "", "from "+from)
+			return true
+		})
+		return err
+	}
+	return sessions
 }

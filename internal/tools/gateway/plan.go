@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"strings"
@@ -18,38 +19,52 @@ type plan struct {
 	approval bool
 	// These become the entry's.
 	hold, markable bool
-	// basis, unless it is nil, is asked once, before the instruction is recorded. Every try then finds the answer in its entry.
-	basis func(context.Context) (uint64, error)
-	// amend, unless it is nil, changes the instruction that amends names, if that has not been sent.
-	amends string
-	amend  func(*store.Entry)
-	// sets names what a change makes of which trade, and undoneBy the opposite.
-	sets, undoneBy string
+	// atLedger says that the recovery of a ledger can lose it, as well as that of the council.
+	atLedger bool
 
-	// It is carried out either by signing and submitting the row, together with others, or by calling send, which must be safe to repeat.
-	row  *protocol.Obligation
-	send func(context.Context, *store.Entry) *gw.Result
+	// It has a row, which is signed and submitted together with others,
+	row *protocol.Obligation
+	// or a target, which it cancels or whose mark it turns on or off,
+	target  *target
+	cancels bool
+	mark    mark
+	on      bool
+	// or it is carried out by send, which must be safe to repeat.
+	send sender
+	// mandate has the terms of a mandate or a revocation.
+	mandate *protocol.Mandate
+
+	// read, unless it is nil, signs nothing. It returns the result that the network has for the instruction, or nil.
+	read sender
+	// bar returns the result of one that is stopped, and has no row. It is needed by every kind that can await approval.
+	bar sender
 }
+
+type sender func(context.Context, *store.Entry) *gw.Result
 
 // plan reads an instruction. It asks nobody, and changes nothing.
 func (g *Gateway) plan(in *gw.Instruction) (p plan, _ error) {
 	f, reference := g.form(), in.Reference
 	f.require(reference != "" && len(reference) <= protocol.MaxName && reference == strings.TrimSpace(reference) && !strings.ContainsFunc(reference, misleads),
 		"reference", "must be 1 to 64 bytes of plain text, with no space at either end")
-	f.require(in.GetTrade() != nil || !g.isVenue(), "A venue's instruction", "must be a trade")
+	if _, member := f.Member(g.firm.Name()); !member && !g.isVenue() {
+		f.check(protocol.UnknownMember) // The firm's own admission is yet to be learnt of.
+	}
+	f.require(in.GetTrade() != nil || cmp.Or(in.GetCancel(), in.GetHold(), in.GetRelease()) != nil || !g.isVenue(),
+		"A venue's instruction", "must be a trade, or cancel, hold or release one that is not saved")
 	switch kind := in.Kind.(type) {
 	case *gw.Instruction_Side:
 		p = g.planSide(f, reference, kind.Side)
 	case *gw.Instruction_Trade:
 		p = g.planTrade(f, reference, kind.Trade)
 	case *gw.Instruction_Hold:
-		p = g.planHold(f, kind.Hold, true)
+		p = g.planChange(f, kind.Hold, holdMark, true)
 	case *gw.Instruction_Release:
-		p = g.planHold(f, kind.Release, false)
+		p = g.planChange(f, kind.Release, holdMark, false)
 	case *gw.Instruction_Urgent:
-		p = g.planChange(g.target(f, kind.Urgent), urgentMark, true)
+		p = g.planChange(f, kind.Urgent, urgentMark, true)
 	case *gw.Instruction_NotUrgent:
-		p = g.planChange(g.target(f, kind.NotUrgent), urgentMark, false)
+		p = g.planChange(f, kind.NotUrgent, urgentMark, false)
 	case *gw.Instruction_Cancel:
 		p = g.planCancel(f, kind.Cancel)
 	case *gw.Instruction_Mandate:
@@ -81,7 +96,7 @@ func (f *form) worth(asset string, amount uint64) store.Sums {
 		return store.Sums{Cash: amount}
 	}
 	over, face := bits.Mul64(amount, f.FaceValue(asset))
-	if over != 0 {
+	if _, listed := f.Asset(asset); over != 0 || !listed {
 		face = protocol.NoLimit
 	}
 	return store.Sums{Face: face}

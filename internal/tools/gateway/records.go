@@ -16,14 +16,17 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 	if !slices.Contains([]string{"", store.AwaitingApproval, store.Withheld, store.Unknown}, request.Outcome) {
 		return nil, refuse(badField, "outcome must be awaiting_approval, withheld or unknown.")
 	}
-	entries, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Entry { return tx.Open(request.Outcome, request.After, pageSize+1) })
+	var more bool
+	entries, err := store.View(ctx, g.store, func(tx *store.Tx) (page []*store.Entry) {
+		page, more = tx.Open(request.Outcome, request.After, pageSize)
+		return page
+	})
 	response := new(gw.ListOpenResponse)
-	if len(entries) > pageSize {
-		entries = entries[:pageSize]
-		response.Next = entries[pageSize-1].Number
+	if more && err == nil {
+		response.Next = entries[len(entries)-1].Number
 	}
 	for _, e := range entries {
-		record, unreadable := recordOf(&e)
+		record, unreadable := recordOf(e)
 		err = errors.Join(err, unreadable)
 		response.Records = append(response.Records, record)
 	}

@@ -39,6 +39,8 @@ const (
 	notSettled       protocol.Reason = "NOT_SETTLED"
 	badProof         protocol.Reason = "BAD_PROOF"
 	overDailySum     protocol.Reason = "OVER_DAILY_SUM"
+	released         protocol.Reason = "RELEASED"
+	notChecked       protocol.Reason = "NOT_CHECKED"
 	secondPerson     protocol.Reason = "SECOND_PERSON"
 )
 
@@ -124,6 +126,8 @@ func ofPlaced(results []client.Result, err error) *gw.Result {
 	return ofFate(results[0].Fate(), results[0].Reason, err)
 }
 
+func copyOf(r *gw.Result) *gw.Result { return proto.CloneOf(r) }
+
 func encode(m proto.Message) []byte {
 	data, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m) // It fails only for text that is not UTF-8, which has been refused.
 	return data
@@ -156,7 +160,12 @@ func instructionOf(e *store.Entry) (*gw.Instruction, error) {
 	return in, nil
 }
 
+// onHold reports whether an instruction is held at the gateway, or else whether its side was on hold when the network took it.
+func onHold(e *store.Entry) bool {
+	return e.Hold != (e.Outcome == saved && resultOf(e).Reason == string(protocol.SideChanged))
+}
+
 func recordOf(e *store.Entry) (*gw.Record, error) {
 	in, err := instructionOf(e)
-	return &gw.Record{Instruction: in, InstructedBy: e.Caller, InstructedAt: timeText(e.At), DecidedBy: e.Decider, Result: resultOf(e)}, err
+	return &gw.Record{Instruction: in, InstructedBy: e.Caller, InstructedAt: timeText(e.At), DecidedBy: e.Decider, Result: resultOf(e), OnHold: e.Hold && e.Outcome != saved}, err
 }

@@ -64,7 +64,7 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 		return err
 	}
 	port = serving.NewPort(port, portLimits)
-	sessions := site.NewSessions(fmt.Sprint("korvane-gateway-", port.Addr().(*net.TCPAddr).Port), &g.callers, time.Now)
+	sessions := g.newSessions(fmt.Sprint("korvane-gateway-", port.Addr().(*net.TCPAddr).Port), time.Now)
 	server := serving.NewServer(g.routes(sessions), g.log)
 	server.HTTP2.MaxConcurrentStreams = maxStreams
 	server.HTTP2.WriteByteTimeout = transferTime
@@ -123,7 +123,7 @@ func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	})
 	discovery.Mount(mux, services, func() error {
 		if !g.reachable.Load() {
-			return errors.New("the network does not answer")
+			return errors.New("the council or a ledger does not answer, or the folder cannot be written")
 		}
 		return nil
 	})
@@ -196,7 +196,7 @@ func (g *Gateway) intercept(next connect.ServerFunc) connect.ServerFunc {
 			right = Read
 		}
 		info, _ := connect.CallInfoForServerContext(ctx) // A server always has it.
-		e := &exchange{ServerStream: stream}
+		e := &exchange{ServerStream: stream, recheck: func() error { return g.callers.check(callerOf(ctx)) }}
 		point, err := g.call(ctx, right, info.RequestHeader().Get(api.AtLeastHeader), func(ctx context.Context) error { return next(ctx, spec, e) })
 		if err != nil {
 			return err
@@ -210,6 +210,8 @@ func (g *Gateway) intercept(next connect.ServerFunc) connect.ServerFunc {
 type exchange struct {
 	connect.ServerStream
 	response any
+	// recheck is for when the request has been read, which its caller can put off.
+	recheck func() error
 }
 
 func (e *exchange) Receive(message any) error {
@@ -220,7 +222,7 @@ func (e *exchange) Receive(message any) error {
 	if err == nil && hasUnknownFields(message.(proto.Message).ProtoReflect()) {
 		return refuse(badField, "The request has a field that this gateway does not know.")
 	}
-	return err
+	return cmp.Or(err, e.recheck())
 }
 
 func (e *exchange) Send(message any) error {

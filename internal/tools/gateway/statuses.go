@@ -86,29 +86,65 @@ func (g *Gateway) ofTrade(id protocol.Identity, terms protocol.Terms, s client.S
 	return m
 }
 
-// ofOutcomes gives each the firm's own reference: that of its side, or of its instruction for the whole trade.
-func (g *Gateway) ofOutcomes(ctx context.Context, outcomes []client.Outcome) ([]*gw.Status, error) {
-	return store.View(ctx, g.store, func(tx *store.Tx) (all []*gw.Status) {
+func (g *Gateway) ofOutcomes(ctx context.Context, outcomes []client.Outcome) (all []*gw.Status, _ error) {
+	if err := g.nameOutcomes(ctx, outcomes); err != nil {
+		return nil, err
+	}
+	for _, o := range outcomes {
+		m := g.ofTrade(o.Identity, o.Terms, o.Status)
+		own, other := g.referencesOf(&o)
+		m.Part = uint32(o.PartOf.Part)
+		m.Reference = *own
+		m.CounterpartyReference = *other
+		all = append(all, m)
+	}
+	return all, nil
+}
+
+func (g *Gateway) referencesOf(o *client.Outcome) (own, other *string) {
+	if o.Seller == g.firm.Name() {
+		return &o.SellerReference, &o.BuyerReference
+	}
+	return &o.BuyerReference, &o.SellerReference
+}
+
+// nameOutcomes gives each that was not matched from sides the reference of the instruction that owns it, if any does.
+func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) error {
+	claimants, err := store.View(ctx, g.store, func(tx *store.Tx) map[protocol.Identity][]*order {
+		n, claimants := g.names(tx), map[protocol.Identity][]*order{}
 		for _, o := range outcomes {
-			m := g.ofTrade(o.Identity, o.Terms, o.Status)
-			m.Part = uint32(o.PartOf.Part)
-			m.Reference = o.BuyerReference
-			m.CounterpartyReference = o.SellerReference
-			if o.Seller == g.firm.Name() {
-				m.Reference = o.SellerReference
-				m.CounterpartyReference = o.BuyerReference
+			if o.BuyerReference == "" && o.SellerReference == "" {
+				claimants[o.Identity] = n.claimants(o.Identity)
 			}
-			if m.Reference == "" {
-				for _, e := range tx.OfTrade(o.Identity.Append(nil)) {
-					if e.Outcome == saved || e.Outcome == signed || e.Outcome == store.Unknown {
-						m.Reference = e.Reference
-					}
-				}
-			}
-			all = append(all, m)
 		}
-		return all
+		return claimants
 	})
+	sides := sidesAmong(claimants)
+	if err == nil {
+		err = fill(ctx, sides, g.network.SideStatus)
+	}
+	if err != nil {
+		return err
+	}
+	for i := range outcomes {
+		o := &outcomes[i]
+		if owner := ownerOf(client.Trade{Terms: wholeTerms(o, claimants[o.Identity])}, claimants[o.Identity], sides); owner != nil {
+			own, _ := g.referencesOf(o)
+			*own = owner.entry.Reference
+		}
+	}
+	return nil
+}
+
+// wholeTerms returns the terms of the claimant of which an outcome is a part, or else its own.
+func wholeTerms(o *client.Outcome, claimants []*order) protocol.Terms {
+	for _, m := range claimants {
+		whole, i := m.row.Terms, int(o.PartOf.Part)-1
+		if i >= 0 && i < int(whole.Shape) && whole.PartOf(i) == o.PartOf && whole.Parts()[i] == o.Terms {
+			return whole
+		}
+	}
+	return o.Terms
 }
 
 // ListSides implements the API.

@@ -5,13 +5,9 @@ import (
 	"context"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
-	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
-
-// signedTogether is how many rows one core signs before it looks for more.
-const signedTogether = 32
 
 func (g *Gateway) planSide(f *form, reference string, t *gw.Trade) plan {
 	o := f.obligation(t)
@@ -54,41 +50,79 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 }
 
 // sendRows signs and submits sides and trades. The SDK signs a venue's, in bundles.
-func (g *Gateway) sendRows(ctx context.Context, orders []*order) {
+func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
+	rivalled := those(orders, func(o *order) bool { return o.rivalled })
+	fail(rivalled, g.claimTrades(ctx, rivalled))
+	orders = unanswered(orders)
+	rows := make([]protocol.Obligation, len(orders))
+	for i, o := range orders {
+		rows[i] = *o.row
+		rows[i].Side.Hold = o.entry.Hold
+	}
 	if !g.isVenue() {
-		parallel.Stretches(len(orders), signedTogether, func(start, end int) {
-			for _, o := range orders[start:end] {
-				o.result = g.sign(o)
+		rows, err = g.signRows(ctx, rows)
+		if err != nil {
+			return err
+		}
+	}
+	ready := rows[:0]
+	for i, o := range orders {
+		if t := o.GetTrade(); t != nil && len(t.CounterpartySignature) == 0 && !g.isVenue() {
+			signature := *rows[i].Signature(o.row.PartyOf(g.firm.Name()))
+			o.result = &gw.Result{Outcome: signed, Signature: signature[:]}
+		} else {
+			ready = append(ready, rows[i])
+		}
+	}
+	if len(ready) == 0 {
+		return nil
+	}
+	answers, err := g.firm.Submit(ctx, ready...)
+	var doubted []*order
+	for i, o := range unanswered(orders) {
+		a := answers[i]
+		o.result = ofAnswer(a, err)
+		if a.Saved() {
+			o.result.TradeId = o.row.Trade(a.Match).TradeID
+		}
+		// An acknowledgement with no counterpart may be that of a retry, of a trade that something else has made. And a side
+		// that awaited approval may have been sent before the folder was restored, and held or released before that.
+		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged {
+			doubted = append(doubted, o)
+		}
+	}
+	found, err := g.findEach(ctx, doubted, itself)
+	for i, o := range doubted {
+		switch {
+		case err != nil:
+			o.result = ofError(err)
+		case found[i].taken != nil:
+			o.result = ofError(found[i].taken)
+		case o.result.Outcome == refused && found[i].arrived():
+			o.result = found[i].shows()
+			o.result.Reason = string(protocol.SideChanged)
+			o.result.Advice = "The network had this side already, and on hold."
+			if o.entry.Hold {
+				o.result.Advice = "The network had this side already, and NOT on hold. Cancel it, or hold it once it has matched."
 			}
-		})
-	}
-	sent, rows := make([]*order, 0, len(orders)), make([]protocol.Obligation, 0, len(orders))
-	for _, o := range orders {
-		if o.result == nil {
-			sent = append(sent, o)
-			rows = append(rows, *o.row)
 		}
-	}
-	if len(rows) == 0 {
-		return
-	}
-	answers, err := g.firm.Submit(ctx, rows...)
-	for i, o := range sent {
-		o.result = ofAnswer(answers[i], err)
-		if answers[i].Saved() {
-			o.result.TradeId = o.row.Trade(answers[i].Match).TradeID
-		}
-	}
-}
-
-// sign returns nil if the row is then ready to be submitted.
-func (g *Gateway) sign(o *order) *gw.Result {
-	o.row.Side.Hold = o.entry.Hold
-	if err := g.firm.SignObligation(o.row); err != nil {
-		return ofError(err)
-	}
-	if t := o.GetTrade(); t != nil && len(t.CounterpartySignature) == 0 {
-		return &gw.Result{Outcome: signed, Signature: o.row.Signature(o.row.PartyOf(g.firm.Name()))[:]}
 	}
 	return nil
+}
+
+// claimTrades comes before whole trades are signed whose identities other instructions have too. It gives a result to each whose trade is saved already.
+func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
+	found, err := g.findEach(ctx, orders, itself)
+	if err != nil {
+		return err
+	}
+	return g.update(ctx, orders, func(n *names, orders []*order) {
+		for i, o := range orders {
+			if f := found[i]; f.taken != nil || f.forgotten() {
+				o.result = f.shows()
+			} else if !f.saved() {
+				n.claim(o)
+			}
+		}
+	})
 }

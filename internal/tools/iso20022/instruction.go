@@ -19,6 +19,8 @@ type Reader struct {
 	Network   *protocol.Network
 	Member    string
 	Directory Directory
+	// Charset is the encoding in which messages came, if their transport names one.
+	Charset string
 }
 
 // An Instruction is what a message asks for.
@@ -28,6 +30,8 @@ type Instruction struct {
 	Side protocol.Obligation
 	// MessageID is the BizMsgIdr, or empty if the message has no header.
 	MessageID string
+	// BICs has those by which the message names members or the service, the header's first.
+	BICs map[string]string
 	// Noted has the paths of the elements that only describe the trade. They play no part in matching or settlement.
 	Noted []string
 }
@@ -58,13 +62,13 @@ type reading struct {
 }
 
 // Read reads one sese.023. A head.001 may come before it, and an envelope of any name may hold both.
-// An error is a [*Refusal], beside which only the instruction's MessageID is set.
+// An error is a [*Refusal], beside which only the instruction's MessageID and BICs are set.
 func (reader Reader) Read(message []byte) (Instruction, error) {
-	top, err := parse(message)
+	top, err := parse(message, reader.Charset)
 	if err != nil {
 		return Instruction{}, &Refusal{Code: "OTHR", Why: fmt.Sprintf("%.200v", err)}
 	}
-	r := reading{Reader: reader}
+	r := reading{Reader: reader, Instruction: Instruction{BICs: map[string]string{}}}
 	header, document := unwrap(top)
 	switch {
 	case document == nil:
@@ -80,7 +84,7 @@ func (reader Reader) Read(message []byte) (Instruction, error) {
 	}
 	if r.refusal != nil {
 		r.refusal.Reference = r.Side.Side.Reference
-		return Instruction{MessageID: r.MessageID}, r.refusal
+		return Instruction{MessageID: r.MessageID, BICs: r.BICs}, r.refusal
 	}
 	return r.Instruction, nil
 }

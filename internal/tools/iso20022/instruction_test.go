@@ -177,7 +177,7 @@ func TestHostileXMLIsRefused(t *testing.T) {
 }
 
 func TestRepeatedDeclarationsDoNotMultiplyTheText(t *testing.T) {
-	top, err := parse([]byte(strings.Repeat(`<?xml encoding="latin1"?>`, 18) + "<a>\xe9</a>"))
+	top, err := parse([]byte(strings.Repeat(`<?xml encoding="latin1"?>`, 18)+"<a>\xe9</a>"), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -213,6 +213,44 @@ func TestVersionOneRefusesAHoldByItsPath(t *testing.T) {
 func TestOneBICHasOneOwner(t *testing.T) {
 	if reader.Directory.Check() != nil || (Directory{"BOBBFRP0": "bob", "BOBBFRP0XXX": "ada"}).Check() == nil {
 		t.Error("a directory must be refused just if two spellings of a BIC disagree")
+	}
+}
+
+func TestAReferenceReadsAlikeInEveryEncoding(t *testing.T) {
+	text := edited("UTF-8", "ISO-8859-1", "OUR-1", "MÜ-1")
+	latin, _ := charmap.ISO8859_1.NewEncoder().String(text)
+	for _, c := range []struct{ message, sentAs, want string }{
+		{latin, "", "MÜ-1"}, {latin, "ISO-8859-1", "MÜ-1"}, {text, "utf-8", "MÜ-1"}, {"\ufeff" + text, "", "MÜ-1"}, {"\ufeff" + text, "latin1", "MÜ-1"},
+		{latin, "utf-8", ""}, {text, "klingon", ""},
+	} {
+		r := reader
+		r.Charset = c.sentAs
+		if got, err := r.Read([]byte(c.message)); got.Side.Side.Reference != c.want {
+			t.Errorf("%.4q sent as %q has the reference %q: %v", c.message, c.sentAs, got.Side.Side.Reference, err)
+		}
+	}
+}
+
+func TestAnotherIssuersIDIsNotTakenForAMember(t *testing.T) {
+	message := []byte(edited("<AnyBIC>BOBBFRP0</AnyBIC>", "<PrtryId><Id>bob</Id><Issr>ECLR</Issr></PrtryId>", part("LEI"), ""))
+	if got, err := reader.Read(message); err == nil || !strings.Contains(err.Error(), "ECLR/bob") {
+		t.Errorf("got a purchase from %q, and %v", got.Side.Seller, err)
+	}
+	told := reader
+	told.Directory = maps.Clone(reader.Directory)
+	told.Directory["ECLR/bob"] = "cyd"
+	if got, err := told.Read(message); got.Side.Seller != "cyd" || got.BICs["ada"] != "ADAADEF0XXX" {
+		t.Errorf("got %+v, and %v", got, err)
+	}
+}
+
+func TestAnAccountIsNotTakenForABIC(t *testing.T) {
+	listed, d := []string{"7002EU01", "7002FR01", "ACCOUNT1", "SELLFRPP500", "SELLFRPP100"}, Directory{}
+	for _, id := range listed {
+		d[id] = "bob"
+	}
+	if all, accounts := d.BICs(listed), d.BICs(listed[:3]); all["bob"] != "SELLFRPP500" || len(accounts) != 0 {
+		t.Errorf("got %v, and of the accounts alone %v", all, accounts)
 	}
 }
 

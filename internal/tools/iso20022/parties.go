@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/language"
 )
 
 // Service is the name by which messages know the clearing service, as their depository and as the issuer of members' names.
@@ -37,15 +39,24 @@ func (d Directory) Check() error {
 	return nil
 }
 
-// BICs returns the first BIC, in the order of the alphabet, of each owner that has one.
-func (d Directory) BICs() map[string]string {
+// BICs returns the first BIC of each owner that has one, given the ids in the order in which they were listed.
+func (d Directory) BICs(listed []string) map[string]string {
 	bics := map[string]string{}
-	for id, owner := range d {
-		if first, has := bics[owner]; bic.MatchString(id) && (!has || id < first) {
-			bics[owner] = id
+	for _, id := range slices.Backward(listed) {
+		if couldBeRegistered(id) {
+			bics[d[id]] = id
 		}
 	}
 	return bics
+}
+
+// couldBeRegistered tells a BIC from an account number of the same length: it begins with four letters and a country.
+func couldBeRegistered(id string) bool {
+	if !bic.MatchString(id) || strings.ContainsAny(id[:4], "0123456789") {
+		return false
+	}
+	region, err := language.ParseRegion(id[4:6])
+	return err == nil && region.IsCountry() && region.ISO3() != "ZZZ" // That leaves out codes which are only reserved, such as UN.
 }
 
 // identifiers are the places in which the standard names a party or one of its accounts.
@@ -65,7 +76,7 @@ func (r *reading) owner(party *node, code string) (name string) {
 		if element == nil {
 			continue
 		}
-		id := element.take()
+		id := r.qualified(element)
 		_, isMember := r.Network.Member(id)
 		switch owner := r.lookUp(id); {
 		case isMember && owner != id && slices.Contains(freeForms, element.parent.Name.Local):
@@ -76,11 +87,27 @@ func (r *reading) owner(party *node, code string) (name string) {
 			r.refuse(element, code, "%.40q belongs to %q, and not to %q", id, owner, name)
 		default:
 			name = owner
+			if strings.Contains(element.Name.Local, "BIC") && bic.MatchString(id) && r.BICs[owner] == "" {
+				r.BICs[owner] = id
+			}
 		}
 	}
-	r.note(party, "Id/PrtryId/Issr", "Id/PrtryId/SchmeNm", "Id/NmAndAdr", "SfkpgAcct/Nm", "SfkpgPlcFrmt/TpAndId/SfkpgPlcTp", "PrcgId", "PrcgDt",
+	r.note(party, "Id/PrtryId/SchmeNm", "Id/NmAndAdr", "SfkpgAcct/Nm", "SfkpgPlcFrmt/TpAndId/SfkpgPlcTp", "PrcgId", "PrcgDt",
 		"AddtlInf/PtyCtctDtls", "FIId/FinInstnId/Nm", "OrgId/Nm")
 	return name
+}
+
+// qualified returns an element's id. One that a third party has issued is known only as ISSUER/ID, since its numbers are not the directory's.
+func (r *reading) qualified(element *node) string {
+	id := element.take()
+	if element.parent.Name.Local != "PrtryId" {
+		return id
+	}
+	issuer := element.parent.find("Issr").take()
+	if by := r.lookUp(issuer); issuer == "" || by == Service || by == r.Member || by != "" && by == r.lookUp(id) {
+		return id
+	}
+	return issuer + "/" + id
 }
 
 func (r *reading) lookUp(id string) string {

@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -30,18 +31,28 @@ type node struct {
 }
 
 // parse returns a nameless node that holds the outermost elements. It expands no entities but XML's own five.
-func parse(message []byte) (*node, error) {
+// As RFC 7303 has it, a byte order mark decides the encoding, or else the one that came with the message, and only then its declaration.
+func parse(message []byte, sentAs string) (*node, error) {
 	if len(message) > MaxSize {
 		return nil, fmt.Errorf("the message has more than %d bytes", MaxSize)
 	}
-	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(message), unicode.BOMOverride(transform.Nop)))
+	outer, name := charset.Lookup(cmp.Or(sentAs, "utf-8"))
+	if outer == nil {
+		return nil, fmt.Errorf("the charset %.40q is not known", sentAs)
+	}
+	var decoding transform.Transformer = transform.Nop // UTF-8's own decoder would hide bad bytes.
+	if name != "utf-8" {
+		decoding = outer.NewDecoder()
+	}
+	_, _, marked := charset.DetermineEncoding(message[:min(len(message), 3)], "")
+	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(message), unicode.BOMOverride(decoding)))
 	at, depth := new(node), 0
 	var encoding string
 	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
 		label = strings.ToLower(label)
 		switch {
-		case label == encoding, strings.HasPrefix(label, "utf-16"):
-			return input, nil // An earlier declaration, or a byte order mark, has had it decoded.
+		case marked, sentAs != "", label == encoding, strings.HasPrefix(label, "utf-16"):
+			return input, nil // It is decoded already.
 		case encoding != "" || depth > 0:
 			return nil, errors.New("no later declaration may change the encoding") // Each could double the size of what follows.
 		}

@@ -63,28 +63,28 @@ func RefusalOf(reference string, why protocol.Reason) *iso20022.Refusal {
 	return &iso20022.Refusal{Reference: reference, Code: cmp.Or(code, "OTHR"), Why: fmt.Sprintf("%s: %s", why, why.Advice())}
 }
 
-// AdviseSide writes a sese.024 that says how one of the member's own sides stands.
-func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus) error {
-	o := &client.Outcome{Identity: status.Identity, Terms: status.Terms, BuyerReference: status.Reference, SellerReference: status.Reference}
+// AdviseSide writes a sese.024 that says how one of the member's own sides stands, and any trade that it has become.
+func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus, now client.Status) error {
+	o := &client.Outcome{Identity: status.Identity, Terms: status.Terms, Status: now, BuyerReference: status.Reference, SellerReference: status.Reference}
 	o.SettlementDate = cmp.Or(o.SettlementDate, o.TradeDate)
-	var processing, matching, trade element
+	var state, matching, trade element
 	switch status.State {
 	case client.Unmatched:
 		why := string(protocol.Unmatched)
 		if status.Differs != 0 {
 			why = fmt.Sprintf("%s: the other side differs in %s", why, status.Differs)
 		}
-		processing = accepted
+		state = processing(o)
 		matching = reason("MtchgSts/Umtchd/Rsn", status.Code(), why)
 	case client.Matched:
 		o.Cash = status.Match.Cash
-		processing = accepted
+		state = processing(o)
 		matching = matched
 		trade = leaf("MktInfrstrctrTxId", Reference(&status.Trade))
 	case client.Withdrawn:
-		processing = reason("PrcgSts/Canc/Rsn", "CANI", string(protocol.SideWithdrawn))
+		state = reason("PrcgSts/Canc/Rsn", "CANI", string(protocol.SideWithdrawn))
 	case client.Expired:
-		processing = reason("PrcgSts/Canc/Rsn", "CANS", string(protocol.SideExpired))
+		state = reason("PrcgSts/Canc/Rsn", "CANS", string(protocol.SideExpired))
 	case client.Conflict:
 		return s.AdviseRefusal(w, RefusalOf(status.Reference, protocol.Conflict))
 	default:
@@ -92,7 +92,8 @@ func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus) error {
 	}
 	t := s.trade(o)
 	d := s.newMessage(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc")
-	d.add(tree("TxId", t.ownID, trade, when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID))), processing, matching)
+	d.add(tree("TxId", t.ownID, trade, when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID))), state, matching,
+		when(now.OnHoldBy != 0, reason("SttlmSts/Pdg/Rsn", holdCode(now.OnHoldBy, status.From), string(protocol.Held))))
 	if o.ISIN == "" {
 		return d.finish() // A side that was withdrawn before it came has no terms.
 	}
@@ -103,7 +104,18 @@ func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus) error {
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash)))
 }
 
-var accepted, matched = leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"), tree("MtchgSts/Mtchd")
+var matched = tree("MtchgSts/Mtchd")
+
+// processing is for an instruction that was accepted, and has not been cancelled.
+func processing(o *client.Outcome) element {
+	switch {
+	case o.Final():
+		return reason("PrcgSts/AckdAccptd/Rsn", "OTHR", "ALREADY_ENDED: the trade has settled, or some of its parts have, so ask for its sese.025")
+	case o.CancellationRequestedBy != 0:
+		return reason("PrcgSts/PdgCxl/Rsn", "CONF", fmt.Sprintf("%s: by %s", protocol.CancellationRequested, o.CancellationRequestedBy))
+	}
+	return leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE")
+}
 
 // reason cuts words that are too long. Only a refusal's can be, and its supplement has them whole.
 func reason(path, code, why string) element {

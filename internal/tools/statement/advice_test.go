@@ -17,9 +17,9 @@ import (
 func TestEveryAnswerToAnInstructionIsValid(t *testing.T) {
 	s := &Statement{Source: history{}, Network: written(t).Network, Dir: t.TempDir(), BICs: map[string]string{"bob": "BOBBFRP0"}, Header: &Header{ID: "1", Created: late}}
 	id, terms := protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: "T1"}, protocol.Terms{ISIN: bond, Quantity: 1, Cash: 100}
-	side := func(state client.State, terms protocol.Terms) func(io.Writer) error {
-		status := client.SideStatus{SideID: protocol.SideID{Identity: id, Reference: "OUR-1"}, State: state, Terms: terms, Trade: id, Match: protocol.Match{Cash: 101}}
-		return func(w io.Writer) error { return s.AdviseSide(w, status) }
+	side := func(state client.State, terms protocol.Terms, now ...client.Status) func(io.Writer) error {
+		status := client.SideStatus{SideID: protocol.SideID{Identity: id, From: protocol.BuyerParty, Reference: "OUR-1"}, State: state, Terms: terms, Trade: id, Match: protocol.Match{Cash: 101}}
+		return func(w io.Writer) error { return s.AdviseSide(w, status, append(now, client.Status{})[0]) }
 	}
 	outcome := func(status client.Status) func(io.Writer) error {
 		return func(w io.Writer) error {
@@ -32,17 +32,21 @@ func TestEveryAnswerToAnInstructionIsValid(t *testing.T) {
 	held := client.Status{State: client.Pending, FirstCycle: 1}
 	held.OnHoldBy = protocol.BuyerParty
 	for want, write := range map[string]func(io.Writer) error{
-		"approval":   func(w io.Writer) error { return s.AdvisePending(w, "OUR-1", "it awaits approval") },
-		">CMIS<":     side(client.Unmatched, terms),
-		">1.01<":     side(client.Matched, terms),
-		">CANI<":     side(client.Withdrawn, protocol.Terms{}),
-		">CANS<":     side(client.Expired, terms),
-		">IIND<":     side(client.Conflict, terms),
-		"<Mtchd>":    outcome(client.Status{State: client.Pending, FirstCycle: 1}),
-		">PREA<":     outcome(held),
-		">BOBBFRP0<": outcome(client.Status{State: client.Settled, Cycle: 1}),
-		">REFE<":     refusal(RefusalOf("OUR-1", protocol.SideChanged)),
-		">DQUA<":     refusal(&iso20022.Refusal{Reference: "OUR-1", Path: strings.Repeat("/Long", 80), Code: "DQUA", Why: "<&"}),
+		"approval":    func(w io.Writer) error { return s.AdvisePending(w, "OUR-1", "it awaits approval") },
+		">CMIS<":      side(client.Unmatched, terms),
+		">1.01<":      side(client.Matched, terms),
+		">PRCY<":      side(client.Matched, terms, client.Status{Holds: client.Holds{OnHoldBy: protocol.SellerParty}}),
+		"<PdgCxl>":    side(client.Matched, terms, client.Status{Matching: client.Matching{CancellationRequestedBy: protocol.SellerParty}}),
+		"by buyer":    outcome(client.Status{State: client.Waiting, Matching: client.Matching{CancellationRequestedBy: protocol.BuyerParty}}),
+		"has settled": side(client.Matched, terms, client.Status{State: client.Settled}),
+		">CANI<":      side(client.Withdrawn, protocol.Terms{}),
+		">CANS<":      side(client.Expired, terms),
+		">IIND<":      side(client.Conflict, terms),
+		"<Mtchd>":     outcome(client.Status{State: client.Pending, FirstCycle: 1}),
+		">PREA<":      outcome(held),
+		">BOBBFRP0<":  outcome(client.Status{State: client.Settled, Cycle: 1}),
+		">REFE<":      refusal(RefusalOf("OUR-1", protocol.SideChanged)),
+		">DQUA<":      refusal(&iso20022.Refusal{Reference: "OUR-1", Path: strings.Repeat("/Long", 80), Code: "DQUA", Why: "<&"}),
 	} {
 		var message strings.Builder
 		if err := write(&message); err != nil || !strings.Contains(message.String(), want) || !strings.Contains(message.String(), "<AcctOwnrTxId>OUR-1<") {
@@ -57,7 +61,7 @@ func TestEveryAnswerToAnInstructionIsValid(t *testing.T) {
 			}
 		}
 	}
-	validateAll(t, s, map[string]int{"head.001": 11, "sese.024": 10, "sese.025": 1})
+	validateAll(t, s, map[string]int{"head.001": 15, "sese.024": 14, "sese.025": 1})
 }
 
 func TestACashStatementNamesItsServicerDatesAndCounterparties(t *testing.T) {

@@ -18,6 +18,11 @@ import (
 // eachMessage writes a file for each outcome that is wanted, in a folder for each cycle.
 func (s *Statement) eachMessage(ctx context.Context, format string, exceptionsOnly bool, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
 	return s.eachPage(ctx, exceptionsOnly, func(page client.Page) error {
+		if s.Name != nil {
+			if err := s.Name(ctx, page.Outcomes); err != nil {
+				return err
+			}
+		}
 		for i := range page.Outcomes {
 			if o := &page.Outcomes[i]; wanted(o) {
 				name := fmt.Sprintf("%s/cycle-%d/%s.xml", format, o.Cycle, obligationReference(o))
@@ -83,7 +88,7 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome, final time.Time
 func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	t, untried := s.trade(o), o.State == client.Pending
 	return s.newMessage(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
-		tree("TxId", t.ownID, t.reference), when(untried, accepted), when(untried, matched), s.status(o),
+		tree("TxId", t.ownID, t.reference), when(untried || o.CancellationRequestedBy != 0 && !o.Final(), processing(o)), when(untried, matched), s.status(o),
 		tree("TxDtls", t.pool, t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
 			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)
@@ -134,7 +139,7 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
 	}
-	if o.State == client.Carried && s.nextDay(o.Cycle) == o.SettlementDate {
+	if o.State == client.Carried && s.nextDay(max(o.Cycle, s.AsOf)) == o.SettlementDate {
 		path = "SttlmSts/Pdg/Rsn"
 	}
 	return reason(path, code, why)

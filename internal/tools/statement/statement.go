@@ -82,6 +82,10 @@ type Statement struct {
 	Dir string
 	// BICs has those by which messages are to name members, or the service. It may be nil.
 	BICs map[string]string
+	// Name, unless it is nil, gives outcomes the member's own references before their messages are written.
+	Name func(context.Context, []client.Outcome) error
+	// AsOf is the last committed cycle, for an advice of how a trade stands now. It is zero in a statement.
+	AsOf uint64
 	// Header, unless it is nil, goes before a sese.024 or a sese.025.
 	Header *Header
 	// Reached is told each cycle that reading has come to, again and again. It may be nil.

@@ -250,7 +250,7 @@ type Instruction_NotUrgent struct {
 }
 
 type Instruction_Cancel struct {
-	// Ends an instruction that has not been sent, withdraws an unmatched side, or asks to cancel a trade.
+	// Ends an instruction that the network does not have, withdraws an unmatched side, or asks to cancel a trade.
 	Cancel *Target `protobuf:"bytes,8,opt,name=cancel,proto3,oneof"`
 }
 
@@ -789,9 +789,9 @@ type Result struct {
 	// provisional: it is refused for now, and may yet take effect. Send the same again, or cancel it.
 	// unknown: send the same again.
 	// awaiting_approval, withheld: it is on the gateway's disk, and nothing is signed.
-	// declined, cancelled: it ended there.
+	// declined, cancelled: it ended there, and the network has confirmed that it has not had it.
 	// noted: it changed an instruction that had not been sent.
-	// signed: give the signature to the counterparty.
+	// signed: give the signature to the counterparty. Find shows it only to a caller who may instruct.
 	// forgotten: the network no longer remembers its trade date, so look in ListOutcomes.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// A stable code, such as UNMATCHED for a side that is saved and waits for the other.
@@ -892,8 +892,10 @@ type Record struct {
 	InstructedBy string                 `protobuf:"bytes,2,opt,name=instructed_by,json=instructedBy,proto3" json:"instructed_by,omitempty"`
 	InstructedAt string                 `protobuf:"bytes,3,opt,name=instructed_at,json=instructedAt,proto3" json:"instructed_at,omitempty"`
 	// Who approved or declined it.
-	DecidedBy     string  `protobuf:"bytes,4,opt,name=decided_by,json=decidedBy,proto3" json:"decided_by,omitempty"`
-	Result        *Result `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	DecidedBy string  `protobuf:"bytes,4,opt,name=decided_by,json=decidedBy,proto3" json:"decided_by,omitempty"`
+	Result    *Result `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// Says that it is on hold now, whatever it said when it was given. Once it is saved, its status says that instead.
+	OnHold        bool `protobuf:"varint,6,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +963,13 @@ func (x *Record) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Record) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
 }
 
 // A status is what the network says of a side or a trade.
@@ -3275,14 +3284,15 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06advice\x18\x04 \x01(\tR\x06advice\x12\x14\n" +
 	"\x05cycle\x18\x05 \x01(\x04R\x05cycle\x12\x19\n" +
 	"\btrade_id\x18\x06 \x01(\tR\atradeId\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\xe8\x01\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\x81\x02\n" +
 	"\x06Record\x12A\n" +
 	"\vinstruction\x18\x01 \x01(\v2\x1f.korvane.gateway.v1.InstructionR\vinstruction\x12#\n" +
 	"\rinstructed_by\x18\x02 \x01(\tR\finstructedBy\x12#\n" +
 	"\rinstructed_at\x18\x03 \x01(\tR\finstructedAt\x12\x1d\n" +
 	"\n" +
 	"decided_by\x18\x04 \x01(\tR\tdecidedBy\x122\n" +
-	"\x06result\x18\x05 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\"\xe0\x02\n" +
+	"\x06result\x18\x05 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\x12\x17\n" +
+	"\aon_hold\x18\x06 \x01(\bR\x06onHold\"\xe0\x02\n" +
 	"\x06Status\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x125\n" +
 	"\x16counterparty_reference\x18\x02 \x01(\tR\x15counterpartyReference\x12/\n" +

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -14,24 +13,30 @@ const (
 	Withheld         = "withheld"
 	// Unknown says that it may have been signed and sent.
 	Unknown = "unknown"
+	// Stopped says that it will not be sent, and that the network has yet to confirm that it never was. It is listed as Unknown.
+	Stopped = "stopped"
 
-	isOpen = "(outcome = '" + AwaitingApproval + "' OR outcome = '" + Withheld + "' OR outcome = '" + Unknown + "')"
+	isOpen    = "(outcome = '" + AwaitingApproval + "' OR outcome = '" + Withheld + "' OR outcome = '" + Unknown + "')"
+	isStopped = "outcome = '" + Stopped + "'"
 )
 
-// An Entry is one instruction. Only its last five fields ever change.
+// NoBasis is the basis of an entry about which the network has not yet answered.
+const NoBasis = math.MaxUint64
+
+// An Entry is one instruction. Its first six fields never change.
 type Entry struct {
 	Number    uint64
 	Reference string
 	Body      []byte
 	Caller    string
 	At        time.Time
-	// Basis is the version or the number that the instruction replaces, so that a retry undoes nothing later.
-	Basis uint64
-	// Local says that it has changed another entry, which had not been sent.
-	Local bool
 	// Markable says that the network can take it together with its hold. Otherwise a hold keeps it at the gateway.
 	Markable bool
 
+	// Basis is the version that a change may replace, or the number that a mandate may take, without undoing anything later.
+	Basis uint64
+	// Local says that it has changed another entry, which had not been sent.
+	Local bool
 	// Hold changes only while it is unsent.
 	Hold    bool
 	Decider string
@@ -53,14 +58,14 @@ func (tx *Tx) entries(query string, args ...any) (all []Entry) {
 	return all
 }
 
-// find returns the entry with a key, or nil.
-func (tx *Tx) find(key string) *Entry {
+// numberOf returns the number of the entry with a key, or 0.
+func (tx *Tx) numberOf(key string) uint64 {
 	tx.follow()
 	number := tx.added[key]
 	if number == 0 && tx.err == nil {
 		number, tx.err = tx.finder.find(key, tx.known)
 	}
-	return tx.Numbered(number)
+	return number
 }
 
 func (tx *Tx) follow() {
@@ -85,75 +90,74 @@ func (tx *Tx) Numbered(number uint64) *Entry {
 	return nil
 }
 
-// Last returns the number of the last entry, or 0.
-func (tx *Tx) Last() (number uint64) {
-	tx.each("SELECT coalesce(max(number), 0) FROM entries", nil, []any{&number}, func() {})
-	return number
-}
-
 // Entry returns the entry with a reference, or nil.
-func (tx *Tx) Entry(reference string) *Entry { return tx.find(referenceKey + reference) }
-
-func keyOfTrade(identity []byte, earlier int) string {
-	return tradeKey + strconv.Itoa(earlier) + " " + string(identity)
+func (tx *Tx) Entry(reference string) *Entry {
+	return tx.Numbered(tx.numberOf(referenceKey + reference))
 }
 
-// OfTrade returns the entries that were added with an identity, oldest first.
-func (tx *Tx) OfTrade(identity []byte) (all []Entry) {
-	for {
-		e := tx.find(keyOfTrade(identity, len(all)))
-		if e == nil {
-			return all
+// Open returns the next page of open entries: those with one outcome, or all if it is empty.
+func (tx *Tx) Open(outcome string, after, most uint64) (page []*Entry, more bool) {
+	var number, size, total uint64
+	var numbers []uint64
+	tx.each("SELECT number, octet_length(body) FROM entries INDEXED BY open WHERE "+isOpen+" AND number > ?1 AND ?2 IN ('', outcome) UNION ALL "+
+		"SELECT number, octet_length(body) FROM entries INDEXED BY stopped WHERE "+isStopped+" AND number > ?1 AND ?2 IN ('', '"+Unknown+"') ORDER BY number LIMIT ?3",
+		[]any{min(after, math.MaxInt64), outcome, most + 1}, []any{&number, &size}, func() {
+			total += size
+			more = uint64(len(numbers)) == most || numbers != nil && total > bytesPerPage
+			if !more {
+				numbers = append(numbers, number)
+			}
+		})
+	for _, number := range numbers {
+		if e := tx.Numbered(number); e != nil {
+			page = append(page, e)
 		}
-		all = append(all, *e)
 	}
+	return page, more
 }
 
-// Open returns the next open entries: those with one outcome, or all if it is empty.
-func (tx *Tx) Open(outcome string, after, most uint64) []Entry {
-	return tx.entries(selectEntries+"INDEXED BY open WHERE "+isOpen+" AND number > ? AND ? IN ('', outcome) ORDER BY number LIMIT ?", min(after, math.MaxInt64), outcome, most)
-}
-
-// Add saves an entry with a new reference, and numbers it. A whole trade has an identity too, since the network is not told its reference.
-func (tx *Tx) Add(e *Entry, identity []byte) {
-	var trade []byte
-	if identity != nil {
-		trade = []byte(keyOfTrade(identity, len(tx.OfTrade(identity))))
-	}
-	tx.add(e, trade)
-}
-
-// AddChange is Add for an entry that [Tx.LastChange] is to find by what it sets.
-func (tx *Tx) AddChange(e *Entry, sets string) { tx.add(e, []byte(changeKey+sets)) }
-
-// LastChange returns the number of the last entry that sets this, or 0.
-func (tx *Tx) LastChange(sets string) uint64 {
-	if e := tx.find(changeKey + sets); e != nil {
-		return e.Number
-	}
-	return 0
-}
-
-// add takes the entry's key among the trades and their changes, if it has one.
-func (tx *Tx) add(e *Entry, trade []byte) {
+// Add saves an entry with a new reference, and numbers it.
+func (tx *Tx) Add(e *Entry) {
 	tx.follow()
-	tx.run("INSERT INTO entries VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL)",
-		e.Reference, e.Body, e.Caller, e.At, trade, e.Basis, e.Local, e.Markable, e.Hold, e.Decider, e.Outcome, e.Result)
+	tx.run("INSERT INTO entries VALUES (NULL, ?, ?, ?, ?, NULL, ?, ?, ?, ?, ?, ?, ?, NULL)",
+		e.Reference, e.Body, e.Caller, e.At, e.Basis, e.Local, e.Markable, e.Hold, e.Decider, e.Outcome, e.Result)
 	e.Number = uint64(tx.conn.LastInsertRowID())
 	tx.added[referenceKey+e.Reference] = e.Number
-	if trade != nil {
-		tx.added[string(trade)] = e.Number
+	for _, t := range topicsOf(e.Body) {
+		if last := tx.numberOf(string(t)); last != 0 {
+			tx.added[t.before(e.Number)] = last
+		}
+		tx.added[string(t)] = e.Number
 	}
 }
 
 // Save saves the changes to an entry that this transaction has read.
 func (tx *Tx) Save(e *Entry) {
-	tx.run("UPDATE entries SET hold = ?, decider = ?, outcome = ?, result = ? WHERE number = ?", e.Hold, e.Decider, e.Outcome, e.Result, e.Number)
+	tx.run("UPDATE entries SET basis = ?, local = ?, hold = ?, decider = ?, outcome = ?, result = ?, point = ? WHERE number = ?",
+		e.Basis, e.Local, e.Hold, e.Decider, e.Outcome, e.Result, e.Point, e.Number)
 }
 
-// Conclude saves the network's answer in place of [Unknown] or one other outcome. So a slow try cannot overwrite a lasting answer.
-func (tx *Tx) Conclude(e *Entry, replaces string) {
+// RaiseBasis gives an entry a basis, unless it has a higher one. In the database, [NoBasis] is below all.
+func (tx *Tx) RaiseBasis(e *Entry, basis uint64) {
+	tx.get("UPDATE entries SET basis = max(basis, ?) WHERE number = ? RETURNING basis", []any{basis, e.Number}, &e.Basis)
+}
+
+// Conclude saves the network's answer in place of [Unknown] or one other outcome, and reports whether it did.
+// So a slow try cannot overwrite a lasting answer.
+func (tx *Tx) Conclude(e *Entry, replaces string) bool {
 	tx.run("UPDATE entries SET outcome = ?, result = ?, point = ? WHERE number = ? AND outcome IN ('"+Unknown+"', ?)", e.Outcome, e.Result, e.Point, e.Number, replaces)
+	return tx.conn.Changes() > 0
+}
+
+// Refuse notes that an instruction was refused without an entry. Its reference stays free for another.
+func (tx *Tx) Refuse(body, result []byte) {
+	tx.run("INSERT OR IGNORE INTO refusals VALUES (?, ?)", body, result)
+}
+
+// Refusal returns what [Tx.Refuse] has noted, or nil.
+func (tx *Tx) Refusal(body []byte) (result []byte) {
+	tx.get("SELECT result FROM refusals WHERE body = ?", []any{body}, &result)
+	return result
 }
 
 // An Event is a line of the log.
@@ -180,19 +184,20 @@ func (tx *Tx) log(caller, action, reference, detail string, entry uint64) {
 	tx.run("INSERT INTO log VALUES (NULL, ?, ?, ?, ?, ?, ?)", time.Now(), caller, action, strings.ToValidUTF8(reference, "?"), strings.ToValidUTF8(detail, "?"), entry)
 }
 
-// detailsPerPage is the bytes at which a page of the log ends early. A line may have a whole message.
-const detailsPerPage = 1 << 20
+// bytesPerPage ends a page early, unless that would leave it empty. A line of the log may have a whole message.
+const bytesPerPage = 1 << 20
 
 // Events returns the next lines of the log.
 func (tx *Tx) Events(after, most uint64) (all []Event) {
 	var e Event
 	var size, total, fit uint64
-	tx.each("SELECT octet_length(detail) FROM log WHERE number > ? ORDER BY number LIMIT ?", []any{min(after, math.MaxInt64), most}, []any{&size}, func() {
-		if total < detailsPerPage {
-			fit++
-		}
-		total += size
-	})
+	tx.each("SELECT octet_length(detail) + coalesce((SELECT octet_length(body) FROM entries WHERE number = entry), 0) FROM log WHERE number > ? ORDER BY number LIMIT ?",
+		[]any{min(after, math.MaxInt64), most}, []any{&size}, func() {
+			total += size
+			if fit == 0 || total <= bytesPerPage {
+				fit++
+			}
+		})
 	tx.each("SELECT * FROM log WHERE number > ? ORDER BY number LIMIT ?", []any{min(after, math.MaxInt64), fit},
 		[]any{&e.Number, &e.At, &e.Caller, &e.Action, &e.Reference, &e.Detail, &e.Entry}, func() { all = append(all, e) })
 	return all

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 	"korvane.example/korvane/internal/storage/index"
 )
 
-// Each key of a finder begins with its kind. The stamp names the last entry on its disk, and so tells a database that was restored.
-const referenceKey, tradeKey, changeKey, stampKey = "r", "t", "c", "s"
+// Each key of a finder begins with its kind, as a [Topic] does. The stamp names the last entry on its disk, and so tells a database that was restored.
+const referenceKey, beforeKey, stampKey = "r", "b", "s"
 
 const keysPerRun = 1 << 16
 
@@ -37,8 +38,9 @@ type finder struct {
 	failure          error // of the last flush, once that has ended
 }
 
+// stampOf begins with the version of the keys, so that an index with other keys is made anew.
 func stampOf(tx *Tx, number uint64) (stamp []byte) {
-	tx.get("SELECT at || ' ' || reference FROM entries WHERE number = ?", []any{number}, &stamp)
+	tx.get("SELECT '2 ' || at || ' ' || reference FROM entries WHERE number = ?", []any{number}, &stamp)
 	return stamp
 }
 
@@ -94,17 +96,23 @@ func (f *finder) follow(tx *Tx) (known uint64, err error) {
 		err = f.open(tx)
 	}
 	var number uint64
-	var reference, trade string
+	var reference string
+	var body []byte
 	for more := true; more && err == nil; {
-		tx.each("SELECT number, reference, trade FROM entries WHERE number > ? ORDER BY number LIMIT ?", []any{f.known, uint64(f.runSize)},
-			[]any{&number, &reference, &trade}, func() {
+		tx.each("SELECT number, reference, body FROM entries WHERE number > ? ORDER BY number LIMIT ?", []any{f.known, uint64(f.runSize)},
+			[]any{&number, &reference, &body}, func() {
 				f.known = number
 				f.recent[referenceKey+reference] = number
-				if trade != "" {
-					f.recent[trade] = number
+				for _, t := range topicsOf(body) {
+					last, unread := f.get(string(t))
+					err = cmp.Or(err, unread)
+					if last != 0 {
+						f.recent[t.before(number)] = last
+					}
+					f.recent[string(t)] = number
 				}
 			})
-		more = len(f.recent) >= f.runSize
+		more = err == nil && len(f.recent) >= f.runSize
 		if more {
 			err = f.flush(stampOf(tx, f.known))
 		}
@@ -152,6 +160,10 @@ func (f *finder) lookUp(key string, known uint64) (uint64, error) {
 	if f.index == nil || f.known < known { // It has begun again since the transaction did.
 		return 0, index.ErrDamaged
 	}
+	return f.get(key)
+}
+
+func (f *finder) get(key string) (uint64, error) {
 	if number := max(f.recent[key], f.flushing[key]); number != 0 {
 		return number, nil
 	}

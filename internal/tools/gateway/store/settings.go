@@ -74,6 +74,12 @@ func (tx *Tx) Callers() (all []Caller) {
 	return all
 }
 
+// Stands reports whether a caller still has the same rights, and the same token or password.
+func (tx *Tx) Stands(c *Caller) bool {
+	return tx.get("SELECT 1 FROM callers WHERE name = ? AND rights = ? AND coalesce(token, x'') = coalesce(?, x'') AND coalesce(password, x'') = coalesce(?, x'')",
+		[]any{c.Name, strings.Join(c.Rights, " "), c.Token, c.Password})
+}
+
 // SetCaller adds or replaces a caller, or removes one that has no rights.
 func (tx *Tx) SetCaller(c Caller) {
 	if len(c.Rights) == 0 {
@@ -83,12 +89,15 @@ func (tx *Tx) SetCaller(c Caller) {
 	tx.run("REPLACE INTO callers VALUES (?, ?, ?, ?)", c.Name, strings.Join(c.Rights, " "), c.Token, c.Password)
 }
 
-// Parties returns the member for which each BIC or LEI stands.
-func (tx *Tx) Parties() map[string]string {
-	all := map[string]string{}
+// Parties returns the member for which each BIC, LEI or account stands, and those ids in the order in which they were listed.
+func (tx *Tx) Parties() (all map[string]string, listed []string) {
+	all = map[string]string{}
 	var code, member string
-	tx.each("SELECT * FROM parties", nil, []any{&code, &member}, func() { all[code] = member })
-	return all
+	tx.each("SELECT * FROM parties ORDER BY rowid", nil, []any{&code, &member}, func() {
+		all[code] = member
+		listed = append(listed, code)
+	})
+	return all, listed
 }
 
 // SetParty lets just these codes stand for a member.

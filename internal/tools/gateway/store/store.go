@@ -39,6 +39,13 @@ CREATE TABLE entries (
 	basis INTEGER, local INTEGER, markable INTEGER, hold INTEGER, decider TEXT, outcome TEXT, result BLOB, point TEXT);
 CREATE INDEX open ON entries (number) WHERE ` + isOpen + `;`
 
+// additions are made in any folder that lacks them. They need no new format, so a gateway that is yet to be upgraded can go on beside this one.
+const additions = `
+CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, row BLOB, PRIMARY KEY (subject, version, entry, row)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS stopped ON entries (number) WHERE ` + isStopped + `;`
+
 // A Store is safe for concurrent use, also beside other processes.
 type Store struct {
 	writer *Tx
@@ -49,6 +56,8 @@ type Store struct {
 	changes   chan change
 	closing   chan struct{}
 	closed    chan struct{}
+	// failed says that a commit has failed since [Store.Check] last saw one succeed.
+	failed atomic.Bool
 }
 
 type change struct {
@@ -139,6 +148,9 @@ func (tx *Tx) prepareSchema() {
 	case found != format:
 		tx.err = disk.UnknownFormat("the gateway's folder")
 	}
+	if tx.err == nil {
+		tx.err = tx.conn.Exec(additions)
+	}
 }
 
 // Close saves what [Store.Later] was given. No other call may be under way.
@@ -204,6 +216,19 @@ func Update[T any](ctx context.Context, s *Store, write func(*Tx) T) (none T, _ 
 	}
 }
 
+// Check says why the folder cannot be written. It writes only if a commit has failed.
+func (s *Store) Check(ctx context.Context) error {
+	if !s.failed.Load() {
+		return nil
+	}
+	_, err := Update(ctx, s, func(tx *Tx) bool {
+		tx.run("REPLACE INTO settings VALUES ('checked', ?)", time.Now())
+		return true
+	})
+	s.failed.Store(err != nil)
+	return err
+}
+
 // Later makes a change soon, unless the process dies, the disk fails or ctx ends. It is for what can be worked out again.
 func (s *Store) Later(ctx context.Context, write func(*Tx)) {
 	select {
@@ -234,6 +259,9 @@ func (s *Store) write() {
 			batch = append(batch, <-s.changes)
 		}
 		err := s.commit(batch)
+		if err != nil {
+			s.failed.Store(true)
+		}
 		for _, c := range batch {
 			if c.done != nil {
 				c.done <- err

@@ -10,6 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
 )
 
 func check(t *testing.T, err error) {
@@ -33,7 +37,8 @@ func add(t *testing.T, s *Store, prefix string) (fresh int64) {
 		n, err := Update(t.Context(), s, func(tx *Tx) (n int64) {
 			for j := range 10 {
 				if reference := fmt.Sprint(prefix, i, j/2); tx.Entry(reference) == nil {
-					tx.Add(&Entry{Reference: reference, At: time.Now(), Outcome: Unknown}, []byte{0, byte(i)})
+					body, _ := proto.Marshal(&gw.Instruction{Kind: &gw.Instruction_RevokeMandate{RevokeMandate: fmt.Sprint(i)}})
+					tx.Add(&Entry{Reference: reference, Body: body, At: time.Now(), Outcome: Unknown})
 					tx.SetUsed(time.Time{}, Sums{Cash: tx.Used(time.Time{}).Cash + 1})
 					n++
 				}
@@ -59,7 +64,7 @@ func TestTwoStoresTakeEachReferenceOnce(t *testing.T) {
 	writers.Wait()
 	for _, s := range stores {
 		got, err := View(t.Context(), s, func(tx *Tx) string {
-			return fmt.Sprint(fresh.Load(), tx.Used(time.Time{}).Cash, len(tx.OfTrade([]byte{0, 3})))
+			return fmt.Sprint(fresh.Load(), tx.Used(time.Time{}).Cash, len(tx.About(MandatesFor("3"), 0)))
 		})
 		if got != "50 50 5" || err != nil {
 			t.Errorf("the references, the cents and one trade's entries are %s: %v", got, err)
@@ -99,7 +104,7 @@ func TestAFailedCommitLeavesNothing(t *testing.T) {
 	s := open(t, filepath.Join(t.TempDir(), "g"))
 	defer s.Close()
 	_, err := Update(t.Context(), s, func(tx *Tx) bool {
-		tx.Add(&Entry{Reference: "a1 1"}, nil)
+		tx.Add(&Entry{Reference: "a1 1"})
 		tx.SetUsed(time.Time{}, Sums{Cash: 1000})
 		tx.run("no SQL")
 		return true
@@ -171,7 +176,7 @@ func TestWhatIsGivenUpBehindABlockedWriterIsDropped(t *testing.T) {
 	cancel()
 	for len(s.changes) == 0 {
 		_, _ = Update(ended, s, func(tx *Tx) bool {
-			tx.Add(&Entry{Reference: "a1 1"}, nil)
+			tx.Add(&Entry{Reference: "a1 1"})
 			return true
 		})
 	}

@@ -1,0 +1,286 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+)
+
+// A modification replaces one version of the member's conditions of a trade. Each is on the disk before it is signed. Once its version
+// has been replaced, to send it again changes nothing, and tells whether it was the one that did it. So a repeat learns what became of
+// its earlier tries, and whether any version since is the work of another desk.
+
+// A modification is a row before it is signed.
+type modification struct {
+	id   protocol.Identity
+	side protocol.Side
+}
+
+// A marking carries out the holds, releases and marks of one call.
+type marking struct {
+	*Gateway
+	answers map[modification]client.Answer
+}
+
+// A tradeChanges is what a round of a marking has for one saved trade. All its changes go in one row.
+type tradeChanges struct {
+	id     protocol.Identity
+	status client.Status
+	// places has those of its orders in the round, and riding those of them that wait for the row.
+	places, riding []int
+	row            modification
+}
+
+func (t *tradeChanges) subject() string { return string(t.id.Append([]byte("conditions "))) }
+
+// once takes each change a step further. It gives no result to one whose version was taken meanwhile.
+func (m *marking) once(ctx context.Context, orders []*order) error {
+	found, err := m.findEach(ctx, orders, itsTarget)
+	if err != nil {
+		return err
+	}
+	overruled, err := m.overruled(ctx, orders, found)
+	if err != nil {
+		return err
+	}
+	trades := byTrade(found)
+	earlier, err := store.View(ctx, m.store, func(tx *store.Tx) (rows []modification) {
+		for _, t := range trades {
+			rows = append(rows, m.unasked(t, m.triesOn(tx, t, orders), orders)...)
+		}
+		return rows
+	})
+	if err == nil {
+		err = m.send(ctx, earlier)
+	}
+	if err != nil {
+		return err
+	}
+	err = m.update(ctx, orders, func(n *names, orders []*order) {
+		for i, o := range orders {
+			if e := n.reload(o); e.Outcome != store.Unknown && e.Outcome != provisional {
+				o.result = resultOf(e)
+			} else if !found[i].saved() {
+				n.changeNothing(o, found[i], overruled[i])
+			}
+		}
+		for _, t := range trades {
+			m.decide(n, t, orders, overruled)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	trades = slices.DeleteFunc(trades, func(t *tradeChanges) bool { return t.riding == nil })
+	var rows []modification
+	for _, t := range trades {
+		rows = append(rows, t.row)
+	}
+	err = m.send(ctx, rows)
+	for _, t := range trades {
+		a := m.answers[t.row]
+		for _, i := range t.riding {
+			o := orders[i]
+			othersFault := a.Reason == protocol.NotHoldable && (o.mark != holdMark || !o.on)
+			if a.Answered && a.Reason != protocol.StaleVersion && !othersFault && (!overruled[i] || !a.Saved()) {
+				o.result = ofAnswer(a, nil)
+			}
+		}
+	}
+	return err
+}
+
+func byTrade(found []*finding) (trades []*tradeChanges) {
+	known := map[protocol.Identity]*tradeChanges{}
+	for i, f := range found {
+		if !f.saved() {
+			continue
+		}
+		if known[f.id] == nil {
+			known[f.id] = &tradeChanges{id: f.id, status: f.trade.Status}
+			trades = append(trades, known[f.id])
+		}
+		known[f.id].places = append(known[f.id].places, i)
+	}
+	return trades
+}
+
+func laterWord() *gw.Result {
+	return result(refused, overtaken, "A later instruction says the opposite, so this one is not sent.")
+}
+
+// changeNothing answers a change whose trade is not saved.
+func (n *names) changeNothing(o *order, f *finding, overruled bool) {
+	o.result = ofError(f.whyNoTrade())
+	if o.result.Outcome != provisional {
+		return
+	}
+	if overruled {
+		o.result = laterWord()
+	}
+	if m := f.maker; m != nil && !m.entry.Unsent() && !m.entry.Hold && f.target.reference() != "" {
+		n.RaiseBasis(&o.entry, 0)
+	} else {
+		n.RaiseBasis(&o.entry, 1) // The hold of a side is the first version, from the match on.
+	}
+}
+
+// triesOn returns the tries on a trade. For a repeat it adds those that it would have made, which a restored folder may have forgotten.
+func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []store.Try {
+	tries := tx.Tries(t.subject())
+	tried := map[uint64]bool{}
+	for _, try := range tries {
+		tried[try.Entry] = true
+	}
+	for _, i := range t.places {
+		o := orders[i]
+		if e := &o.entry; !o.fresh && !tried[e.Number] && e.Basis != store.NoBasis && t.past(e.Basis) {
+			for _, other := range []bool{false, true} {
+				c := protocol.Conditions{Version: e.Basis, Hold: other, Urgent: other}
+				*o.mark.in(&c) = o.on
+				tries = append(tries, store.Try{Entry: e.Number, Version: e.Basis, Row: m.rowOf(t, e.Reference, c).side.AppendSide(nil)})
+			}
+		}
+	}
+	return tries
+}
+
+// past reports whether a row that names a version can no longer change what becomes of the trade.
+func (t *tradeChanges) past(version uint64) bool {
+	return version < t.status.Own.Version || t.status.Final()
+}
+
+func (t *tradeChanges) modification(try store.Try) modification {
+	return modification{id: t.id, side: protocol.ReadSide(wire.NewReader(try.Row))}
+}
+
+// rowOf names a row after an instruction, and does not show the network its reference.
+func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) modification {
+	hash := sha256.Sum256([]byte(name))
+	return modification{id: t.id, side: t.id.Modification(t.id.PartyOf(m.firm.Name()), hex.EncodeToString(hash[:16]), c).Side}
+}
+
+// since returns the first version whose replacement by another desk overtakes a change.
+func (o *order) since() uint64 {
+	switch {
+	case o.fresh: // What comes during its own call may be taken to have come before it.
+		return store.NoBasis
+	case o.entry.Basis != store.NoBasis, o.mark == holdMark && o.on:
+		return o.entry.Basis
+	}
+	// It was given in an outage, so nobody knows which came first. A hold then goes ahead, and nothing else does.
+	return 1
+}
+
+// unasked returns the earlier rows whose fate is needed, and not yet known.
+func (m *marking) unasked(t *tradeChanges, tries []store.Try, orders []*order) (rows []modification) {
+	since, own := uint64(store.NoBasis), map[uint64]bool{}
+	for _, i := range t.places {
+		since = min(since, orders[i].since())
+		own[orders[i].entry.Number] = true
+	}
+	for _, try := range tries {
+		row := t.modification(try)
+		if t.past(try.Version) && (own[try.Entry] || try.Version >= since && !t.status.Final()) && !m.answers[row].Answered {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// decide gives its result to each change of a trade that needs no row, and notes the row for the others. It notes those
+// results in the same transaction, so that no other call can make a try for a change that is refused here.
+func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled []bool) {
+	tries := m.triesOn(n.Tx, t, orders)
+	if m.unasked(t, tries, orders) != nil {
+		return // Another call has made a try meanwhile.
+	}
+	now := t.status.Own
+	effective, pending := map[uint64]client.Answer{}, map[uint64]bool{} // by entry
+	ours := map[uint64]bool{}                                           // by version
+	for _, try := range tries {
+		if a := m.answers[t.modification(try)]; a.Saved() && (!t.status.Final() || a.Cycle <= lastCycle(t.status)) {
+			effective[try.Entry] = a
+			ours[try.Version] = true
+		}
+		pending[try.Entry] = pending[try.Entry] || !t.past(try.Version)
+	}
+	// All the versions from this one on were replaced by this folder.
+	unbroken := now.Version
+	for ours[unbroken-1] {
+		unbroken--
+	}
+	wanted, name := now, "" // No reference is empty, so that names a row which only uses up the version.
+	for _, i := range t.places {
+		o := orders[i]
+		switch a, done := effective[o.entry.Number]; {
+		case o.result != nil:
+			continue
+		case m.isVenue():
+			o.result = result(refused, badField, "The trade is saved, so only its parties can hold or release it.")
+		case done:
+			o.result = ofAnswer(a, nil)
+			continue
+		case t.status.Final():
+			o.result = tooLate(t.status)
+			if !o.fresh {
+				o.result.Advice += " A try from before an upgrade or a restore of the gateway may have taken effect."
+			}
+		case overruled[i] && !pending[o.entry.Number]:
+			o.result = laterWord()
+		case overruled[i]: // Its try could still arrive, until another row has used up that version.
+		case unbroken > o.since() && *o.mark.in(&now) != o.on && !pending[o.entry.Number]:
+			o.result = result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
+		default:
+			*o.mark.in(&wanted) = o.on
+			name = o.entry.Reference
+		}
+		if o.result == nil {
+			t.riding = append(t.riding, i)
+		} else {
+			setResult(&o.entry, o.result)
+			n.Save(&o.entry)
+		}
+	}
+	t.row = m.rowOf(t, name, wanted)
+	for _, i := range t.riding {
+		try := store.Try{Version: now.Version, Row: t.row.side.AppendSide(nil)}
+		if !overruled[i] {
+			try.Entry = orders[i].entry.Number
+			n.RaiseBasis(&orders[i].entry, now.Version)
+		}
+		n.AddTry(t.subject(), try)
+	}
+}
+
+// lastCycle returns the cycle in which a trade ended.
+func lastCycle(s client.Status) uint64 {
+	for _, part := range s.Parts {
+		s.Cycle = max(s.Cycle, part.Cycle)
+	}
+	return s.Cycle
+}
+
+// send signs and submits some rows, and notes the answers that it gets.
+func (m *marking) send(ctx context.Context, modifications []modification) error {
+	rows := make([]protocol.Obligation, len(modifications))
+	for i, row := range modifications {
+		rows[i] = protocol.Obligation{Identity: row.id, Side: row.side}
+	}
+	rows, err := m.signRows(ctx, rows)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	answers, err := m.firm.Submit(ctx, rows...)
+	for i, row := range modifications {
+		m.answers[row] = answers[i]
+	}
+	return err
+}

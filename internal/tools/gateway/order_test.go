@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const (
+	largePayment = `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`
+	parties      = `"tradeDate": "20270104", "buyer": "Ada", "seller": "Bob"`
+)
+
+// row has the trade id T.
+func row(kind, cash string, more ...string) string {
+	return strings.Replace(side(1, cash), `"side": {`, fmt.Sprintf(`%q: {%s, `, kind, strings.Join(append(more, `"tradeId": "T"`), ", ")), 1)
+}
+
+// giveAll takes pairs of a reference and a kind.
+func (f *fixture) giveAll(pairs ...string) {
+	f.Helper()
+	var all []string
+	for i := 0; i < len(pairs); i += 2 {
+		all = append(all, fmt.Sprintf(`{"reference": %q, %s}`, pairs[i], pairs[i+1]))
+	}
+	f.ask("all", "Instruct", `{"instructions": [`+strings.Join(all, ",")+`]}`, 200)
+}
+
+func (f *fixture) recorded(reference, outcome string) {
+	f.Helper()
+	if e, err := f.entry(f.Context(), reference); e == nil || e.Outcome != outcome {
+		f.Errorf("%s is recorded as %+v, and not as %s: %v", reference, e, outcome, err)
+	}
+}
+
+func TestAChangeMayComeBeforeItsTarget(t *testing.T) {
+	f := start(t)
+	f.giveAll("end", `"cancel": {"reference": "P"}`, "hold", `"hold": {"reference": "Q"}`, "P", largePayment, "Q", largePayment)
+	f.recorded("end", noted)
+	f.recorded("P", cancelled)
+	f.ask(Approve, "Approve", `{"reference": "Q"}`, 200, "withheld")
+
+	f.give("early", `"cancel": {"reference": "R"}`, "provisional")
+	f.give("R", largePayment, "awaiting_approval")
+	f.give("early", `"cancel": {"reference": "R"}`, "noted")
+	f.recorded("R", cancelled)
+	f.signatures(0)
+}
+
+func TestEveryNameReachesAnUnsentSide(t *testing.T) {
+	f := start(t)
+	f.give("S", row("side", "500.00", `"hold": true`), "awaiting_approval")
+	f.ask(Read, "ListOpen", "{}", 200, "onHold")
+	f.giveAll("hold", `"hold": {"reference": "S"}`, "release", `"release": {"tradeId": "T", `+parties+`}`)
+	f.recorded("hold", refused)
+	if _, text := f.post(procedures+"ListOpen", "{}", 200, "Authorization", "Bearer "+f.tokens[Read]); strings.Contains(text, "onHold") {
+		t.Errorf("a released side is shown on hold: %s", text)
+	}
+	f.give("end", `"cancel": {"reference": "S", `+parties+`}`, "noted")
+	f.recorded("S", cancelled)
+	f.give("stray", `"cancel": {"reference": "other", `+parties+`}`, "provisional")
+}
+
+func TestAProvisionalChangeCanBeCancelled(t *testing.T) {
+	f := start(t)
+	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
+	f.give("release", `"release": {"reference": "S"}`, "provisional")
+	f.give("never mind", `"cancel": {"reference": "release"}`, "noted")
+	f.give("release", `"release": {"reference": "S"}`, "cancelled")
+	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
+}
+
+func TestACancelledTradeIsNotSentByItsRepeat(t *testing.T) {
+	f := start(t)
+	f.give("W", row("trade", "1.00"), `"unknown"`)
+	f.give("end", `"cancel": {"reference": "W"}`, "provisional")
+	f.give("W", row("trade", "1.00"), "provisional", "RECALLING")
+	f.signatures(1)
+}
+
+func TestARefusalOutlastsItsCause(t *testing.T) {
+	f := start(t)
+	f.give("A", row("trade", "500.00"), "awaiting_approval")
+	f.give("B", row("trade", "500.00"), "refused", "TRADE_REPEATED")
+	f.ask(Approve, "Decline", `{"reference": "A"}`, 200, "declined")
+	f.give("B", row("trade", "500.00"), "refused", "TRADE_REPEATED")
+	f.give("C", row("trade", "500.00"), "awaiting_approval")
+}
+
+func TestAnOutageLosesNoPlaceInTheOrder(t *testing.T) {
+	f := start(t, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 10}} })
+	f.network = f.firm // It does not answer.
+	f.giveAll("stop", `"revokeMandate": "XAMS"`, "hold", `"hold": {"tradeId": "T", `+parties+`}`, "new", `"transfer": {"to": "Newco", "asset": "CASH", "amount": "1.00"}`)
+	for _, reference := range []string{"stop", "hold", "new"} {
+		f.recorded(reference, store.Unknown)
+	}
+}
+
+func TestAVenueCanCancelWhatAwaitsApproval(t *testing.T) {
+	f := start(t, func(g *protocol.Genesis) {
+		g.Members[0].Name = "Cyd"
+		g.Venues = []protocol.VenueInfo{{Name: "Ada", Limit: 10}}
+	})
+	f.give("W", strings.Replace(row("trade", "500.00"), "Ada", "Cyd", 1), "awaiting_approval")
+	f.give("end", `"cancel": {"reference": "W"}`, "noted")
+	f.recorded("W", cancelled)
+}
+
+func TestAHoldGetsInHoweverMuchIsUnderWay(t *testing.T) {
+	f := start(t)
+	f.must(f.underWay.Acquire(t.Context(), maxUnderWay))
+	f.ask("all", "Instruct", `{"instructions": [{"reference": "R", "release": {"reference": "S"}}]}`, 503, "RETRY_LATER")
+	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
+}
+
+func TestPaddedAmountsJamNoPage(t *testing.T) {
+	f := start(t)
+	amount := strings.Repeat("0", 600_000) + "500.00"
+	f.give("P", strings.Replace(largePayment, "500.00", amount, 1), "BAD_FIELD")
+	// An earlier release has taken some.
+	_, err := store.Update(t.Context(), f.store, func(tx *store.Tx) bool {
+		for _, reference := range []string{"A", "B", "C"} {
+			in := &gw.Instruction{Reference: reference, Kind: &gw.Instruction_Transfer{Transfer: &gw.Transfer{To: "Bob", Asset: "CASH", Amount: amount}}}
+			e := &store.Entry{Reference: reference, Body: encode(in), Outcome: store.AwaitingApproval}
+			tx.Add(e)
+			tx.LogAdded(e, "")
+		}
+		return true
+	})
+	f.must(err)
+	for _, method := range []string{"GetLog", "ListOpen"} {
+		if _, text := f.post(procedures+method, "{}", 200, "Authorization", "Bearer "+f.tokens[Read]); len(text) < len(amount) || len(text) > 1<<20 {
+			t.Errorf("a page of %s has %d bytes", method, len(text))
+		}
+	}
+	f.ask(Approve, "Decline", `{"reference": "A"}`, 200, "declined")
+}
+
+type stalledKey struct{ until context.Context }
+
+func (stalledKey) Public() [32]byte { return [32]byte{} }
+func (k stalledKey) Sign([32]byte) (edsig.Signature, error) {
+	<-k.until.Done()
+	return edsig.Signature{}, k.until.Err()
+}
+
+func TestAStalledSignerDoesNotOutlastTheCall(t *testing.T) {
+	f := start(t)
+	references := []string{"S", "P"}
+	f.giveAll("S", side(1, "1.00"), "P", strings.Replace(largePayment, "500", "5", 1))
+	stalled, err := New(t.Context(), f.client, f.client.As("Ada", stalledKey{t.Context()}), f.store, time.Minute, f.log)
+	f.must(err)
+	var orders []*order
+	for _, reference := range references {
+		e, err := f.entry(t.Context(), reference)
+		f.must(err)
+		orders = append(orders, stalled.orderOf(e))
+	}
+	ctx, cancel := context.WithTimeout(withPoints(t.Context()), 200*time.Millisecond)
+	defer cancel()
+	stalled.carryOut(ctx, orders) // The key answers only once the test has ended.
+	for _, o := range orders {
+		if o.result.Outcome != store.Unknown {
+			t.Errorf("%s is %v", o.Reference, o.result)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+)
+
+// The network saves one trade under an identity, and acknowledges any further row with the same terms as a retry. But a firm books
+// each reference that is confirmed. So of all the instructions with one identity, just one owns the trade.
+
+// maxMakers bounds the instructions with one identity, since all of them are read for each.
+const maxMakers = 100
+
+// checkRepeated refuses a new side or trade, if the folder alone shows that it could only be a retry of another.
+func (n *names) checkRepeated(o *order) error {
+	makers := n.makersOf(o.row.Identity)
+	if len(makers) >= maxMakers {
+		return refuse(tradeRepeated, "%d instructions have the same date, parties and trade id.", len(makers))
+	}
+	if o.hold {
+		if err := signedAway(o, makers); err != nil {
+			return err
+		}
+	}
+	for _, m := range makers {
+		e := &m.entry
+		if o.row.IsSide() || m.row.IsSide() || stopReason(e) != protocol.OK {
+			continue // Only the network knows whether a side is still live.
+		}
+		same := *m.row == *o.row
+		if e.Unsent() || e.Outcome == saved || e.Outcome == store.Unknown || same && (e.Outcome == provisional || e.Outcome == signed) {
+			return repeats(m)
+		}
+	}
+	return nil
+}
+
+// signedAway fails if another instruction has given out the firm's signature on the same trade. Nothing at the gateway can then keep it back.
+func signedAway(o *order, makers []*order) error {
+	for _, m := range makers {
+		if m.entry.Outcome == signed && !m.is(o) && m.row.Terms == o.row.Terms {
+			return refuse(tradeRepeated, "The instruction %q has signed the same trade, which can settle under that reference.", m.entry.Reference)
+		}
+	}
+	return nil
+}
+
+func repeats(owner *order) error {
+	if owner == nil {
+		return refuse(tradeRepeated, "A side with another reference has made the trade with this date, parties and trade id.")
+	}
+	return refuse(tradeRepeated, "The instruction %q has the same date, parties and trade id.", owner.entry.Reference)
+}
+
+func claimsOn(id protocol.Identity) string { return string(id.Append([]byte("claim "))) }
+
+// claim notes that a whole trade is about to be signed, and that no trade was saved under its identity a moment ago.
+// Nothing has then been confirmed under an earlier reference, so this one may take over.
+func (n *names) claim(o *order) {
+	subject := claimsOn(o.row.Identity)
+	if tries := n.Tries(subject); tries == nil || tries[len(tries)-1].Entry != o.entry.Number {
+		n.AddTry(subject, store.Try{Entry: o.entry.Number, Version: uint64(len(tries) + 1)})
+	}
+}
+
+// claimants returns the instructions that could own the trade with an identity, the best claim first.
+func (n *names) claimants(id protocol.Identity) []*order {
+	makers := those(n.makersOf(id), func(m *order) bool { return m.entry.Outcome != refused })
+	if len(makers) < 2 {
+		return makers
+	}
+	claims := map[uint64]uint64{}
+	for _, t := range n.Tries(claimsOn(id)) {
+		claims[t.Entry] = t.Version
+	}
+	standing := func(m *order) int {
+		switch e := &m.entry; {
+		case e.Outcome == saved && claims[e.Number] != 0:
+			return 4
+		case claims[e.Number] != 0:
+			return 3
+		case e.Outcome == saved:
+			return 2
+		case e.Unsent() || ended(e):
+			return 0 // It can have been sent only before the folder was restored.
+		}
+		return 1
+	}
+	slices.SortStableFunc(makers, func(a, b *order) int {
+		return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(claims[b.entry.Number], claims[a.entry.Number]))
+	})
+	return makers
+}
+
+// ownerOf returns the claimant to which a saved trade belongs, or nil if it came another way.
+func ownerOf(trade client.Trade, claimants []*order, sides map[protocol.SideID]client.SideStatus) *order {
+	for _, m := range claimants {
+		var owns bool
+		switch side := sides[m.row.SideID()]; {
+		case !m.row.IsSide():
+			owns = !trade.Matched && !differs(m.row, trade.Terms, 0)
+		case side.State == client.Forgotten:
+			owns = m.entry.Outcome == saved && protocol.Mismatch(m.row.Terms, trade.Terms, m.row.Side.Tolerance) == 0
+		default:
+			// A side has no counterpart if the trade was saved without it.
+			owns = side.State == client.Matched && !differs(m.row, side.Terms, side.Tolerance) && (side.Match.Reference != "" || !trade.Matched)
+		}
+		if owns {
+			return m
+		}
+	}
+	return nil
+}
+
+// differs reports whether the network has other terms under a row's name.
+func differs(row *protocol.Obligation, terms protocol.Terms, tolerance uint64) bool {
+	return terms != protocol.Terms{} && (terms != row.Terms || tolerance != row.Side.Tolerance)
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+)
+
+// No folder can tell that it is an older copy, or has taken the place of one that was lost. So it proves that an instruction will
+// not be sent, and never that it was not. Stopping one needs no network, but only the network's answer makes it declined or cancelled.
+
+// Why an instruction was stopped. One that is recalled has been signed, or may have been.
+const (
+	declining  protocol.Reason = "DECLINING"
+	cancelling protocol.Reason = "CANCELLING"
+	recalling  protocol.Reason = "RECALLING"
+)
+
+// stop keeps an entry from being sent, for good.
+func stop(e *store.Entry, why protocol.Reason) {
+	setResult(e, result(store.Unknown, why, "The gateway will not send it, but the network has yet to confirm that it has not had it. Send the same again."))
+	e.Outcome = store.Stopped
+}
+
+// stopReason returns why an entry that has not ended was stopped, or OK if it was not.
+func stopReason(e *store.Entry) protocol.Reason {
+	if e.Outcome != store.Stopped && e.Outcome != provisional {
+		return protocol.OK
+	}
+	if why := protocol.Reason(resultOf(e).Reason); why == declining || why == cancelling || why == recalling {
+		return why
+	}
+	return protocol.OK
+}
+
+func ended(e *store.Entry) bool { return e.Outcome == declined || e.Outcome == cancelled }
+
+// barred is the result of a stopped entry that the network has not had.
+func barred(e *store.Entry) *gw.Result {
+	if stopReason(e) == declining {
+		return result(declined, protocol.OK, e.Decider+" declined it.")
+	}
+	return &gw.Result{Outcome: cancelled}
+}
+
+// unbarred is the same for one that the network cannot bar.
+func unbarred(e *store.Entry) *gw.Result {
+	if stopReason(e) == recalling {
+		return result(provisional, recalling, "It is not saved, and the gateway will not send it again. But it was signed, so whoever has seen it may yet have it saved.")
+	}
+	return barred(e)
+}
+
+// finish has the network bar some stopped instructions. One that it has had after all gets the result of that.
+func (g *Gateway) finish(ctx context.Context, orders []*order) {
+	for _, o := range orders {
+		if o.neverGood() {
+			o.result = barred(&o.entry)
+		} else if o.fault != nil {
+			o.result = unreadable(o)
+		}
+	}
+	rows := those(unanswered(orders), isRow)
+	fail(rows, g.barRows(ctx, rows))
+	each(ctx, unanswered(orders), func(o *order) sender { return o.bar })
+	g.correct(ctx, orders)
+	for _, o := range orders {
+		if o.result.Outcome == store.Unknown {
+			o.result.Reason = string(stopReason(&o.entry))
+		}
+	}
+}
+
+// barRows withdraws sides, which also holds for one that has yet to arrive. No party can bar a whole trade alone.
+func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
+	found, err := g.findEach(ctx, orders, itself)
+	if err != nil {
+		return err
+	}
+	var sides []protocol.SideID
+	for i, o := range orders {
+		o.result = found[i].shows()
+		switch {
+		case found[i].duplicate != nil && o.result.GetOutcome() != saved:
+			o.result = ofError(found[i].duplicate)
+		case found[i].taken != nil:
+			o.result = barred(&o.entry)
+		case o.result != nil:
+		case o.row.IsSide():
+			sides = append(sides, o.row.SideID())
+		default:
+			o.result = unbarred(&o.entry)
+		}
+	}
+	answers, err := g.withdraw(ctx, sides)
+	for i, o := range unanswered(orders) {
+		switch a := answers[i]; {
+		case a.Saved():
+			o.result = barred(&o.entry)
+		case a.Reason == protocol.StaleTradeDate, a.Reason == protocol.FutureTradeDate:
+			o.result = unbarred(&o.entry)
+		case a.Answered:
+			o.result = ofError(errors.New("its withdrawal was answered with " + string(a.Reason)))
+		}
+	}
+	return err
+}
+
+func (g *Gateway) withdraw(ctx context.Context, sides []protocol.SideID) ([]client.Answer, error) {
+	return signAndSend(ctx, sides, g.network.WithdrawSides)
+}
+
+// barByID bars a transfer or a reservation request, whose id the network answers once. It sends a void one under that
+// id, which can only be refused. If the id is used, to send the real one can do nothing but read its answer.
+func barByID(void, send sender) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		r := void(ctx, e)
+		if r.Reason == string(protocol.IDReused) {
+			r = send(ctx, e)
+		}
+		switch r.Outcome {
+		case refused:
+			return barred(e)
+		case provisional:
+			return ofError(errors.New("its id could not be used up: " + r.Reason))
+		}
+		return r
+	}
+}
