@@ -286,9 +286,11 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		return min(spread, 250*time.Millisecond) + time.Duration(luck*float64(spread))
 	}
 	// lastDue is the last cycle that should be committed by now. After a repair, that includes some with cut-offs in the future.
+	// So it does if this host's clock is behind, and the reader has seen them committed.
+	seen := readersIn(h.seen.floorOf(ctx)).floor(nil).At(api.CycleMark)
 	lastDue := func() uint64 {
 		net := h.client.Network()
-		return net.Due(h.client.now().Add(-delay(net)))
+		return max(net.Due(h.client.now().Add(-delay(net))), seen)
 	}
 	untilDue := func() time.Duration {
 		if lastDue() >= from.Cycle {

@@ -312,7 +312,7 @@ func (o *Obligation) Trade(m Match) Obligation {
 // Bare says that the row has no terms at all.
 func (s Side) checkForm(tradeID string, cancel, namesVenue, bare bool) Reason {
 	switch {
-	case s.From != BuyerParty && s.From != SellerParty, (cancel || s.Withdraw) && !bare:
+	case s.From != BuyerParty && s.From != SellerParty, (cancel || s.Withdraw) && !bare, !cancel && !s.Modify && s.FirstCycle != 0:
 		return BadSide
 	case s.Modify || s.hasConditions():
 		return s.checkModification(tradeID, cancel, bare)

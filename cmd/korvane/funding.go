@@ -38,6 +38,9 @@ and those that were carried. With --json the needs come first, and then each of 
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "show every asset that your obligations move")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if err := c.requireAccounts(); err != nil {
+			return err
+		}
 		return c.patiently(ctx, func(ctx context.Context, moved func()) error {
 			var read atomic.Int64
 			end := c.showProgress("Reading obligations", func() (int64, int64) { return read.Load(), read.Load() })

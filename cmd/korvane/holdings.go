@@ -29,6 +29,9 @@ With --cycle it shows the last moment before the next cycle settled, and says so
 	cmd.Flags().StringSliceVar(&q.Assets, "asset", nil, "only these: CASH, or ISINs")
 	cmd.Flags().Uint64Var(&cycle, "cycle", 0, "as of this cycle, if it is still kept (default the latest)")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if err := c.requireAccounts(); err != nil {
+			return err
+		}
 		if cmd.Flags().Changed("cycle") {
 			q.Cycle = &cycle
 		}

@@ -185,6 +185,14 @@ func (c *caller) isVenue() bool {
 	return ok
 }
 
+// requireAccounts fails for a venue, which the ledgers would only tell that its auth token is bad.
+func (c *caller) requireAccounts() error {
+	if c.isVenue() {
+		return usageErrorf("%s is a venue, and has no accounts: 'korvane outcomes --exceptions' and 'korvane mandates' are for venues", c.member)
+	}
+	return nil
+}
+
 func ledgerOf(asset string) protocol.Group {
 	if asset == protocol.CashName {
 		return protocol.ReserveLedger

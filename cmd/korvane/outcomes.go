@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/replica/config"
@@ -89,13 +90,38 @@ func describePart(p protocol.PartOf) string {
 	return fmt.Sprintf(" (part %d of %d)", p.Part, p.Parts)
 }
 
-// lastSettled returns the last cycle that both ledgers have applied. A venue cannot ask them, and gets the last that is committed.
-func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
+// lastListed returns the last cycle whose outcomes can be had at once. For a list that does not end by that,
+// the word of the ledgers or of the council will do, whichever comes first.
+func (c *caller) lastListed(ctx context.Context, hasOwnEnd bool) (uint64, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
 	if c.isVenue() {
 		return c.connections.LastCommitted(ctx)
+	} else if !hasOwnEnd {
+		return c.lastSettled(ctx)
 	}
+	type answer struct {
+		cycle uint64
+		err   error
+	}
+	answers := make(chan answer, 2)
+	for _, ask := range []func(context.Context) (uint64, error){c.lastSettled, c.connections.LastCommitted} {
+		go func() {
+			cycle, err := ask(ctx)
+			answers <- answer{cycle: cycle, err: err}
+		}()
+	}
+	got := <-answers
+	if got.err != nil {
+		got = <-answers
+	}
+	return got.cycle, got.err
+}
+
+// lastSettled returns the last cycle that both ledgers have applied. A venue cannot ask them.
+func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
 	if err := c.CatchUp(ctx); err != nil {
 		return 0, err
 	}
@@ -156,10 +182,11 @@ several commands with --shards, each with a cursor of its own. A venue can list 
 		if err != nil {
 			return err
 		}
-		settled, err := c.lastSettled(ctx)
+		settled, err := c.lastListed(ctx, last != 0 || follow)
 		if err != nil {
 			return err
 		}
+		ctx = client.AtLeast(ctx, api.PointOf(map[api.Mark]uint64{api.CycleMark: settled}))
 		last = cmp.Or(last, settled)
 		if follow {
 			last = client.Forever

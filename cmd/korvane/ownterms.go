@@ -133,6 +133,24 @@ func (c *caller) requireOwnTerms(ctx context.Context, f *tradefile.File, kind tr
 	return beforeWriting(err)
 }
 
+// completeOutcomes gives the rows of a list of outcomes the terms that were signed, which their cancellations must have.
+// Such a list lacks some terms, and has a last day that nobody may have signed.
+func (c *caller) completeOutcomes(ctx context.Context, f *tradefile.File) error {
+	if !slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return row.Outcome }) {
+		return nil
+	}
+	trades, err := c.trades(ctx, f.Rows, false)
+	if err != nil {
+		c.warn("a list of outcomes may not have the terms that were signed, and those could not be read, so a cancellation may be refused as a conflict: %v", err)
+	}
+	for i, trade := range trades {
+		if row := &f.Rows[i]; row.Outcome && trade.Terms != (protocol.Terms{}) && c.compareTrade(row, trade).differs == "" {
+			row.Terms = trade.Terms
+		}
+	}
+	return ctx.Err()
+}
+
 // asideLimit bounds a read that only adds to an answer, and so must not hold up what is to be sent.
 func (c *caller) asideLimit(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, min(c.timeout/8, 15*time.Second))

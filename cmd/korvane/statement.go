@@ -66,6 +66,9 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		case cycle == 0 && !protocol.Date(day).Valid():
 			return exitError{error: errors.New("give a cycle from 1, or a real day such as 20270104"), code: exitUsage}
 		}
+		if err := c.requireAccounts(); err != nil {
+			return err
+		}
 		settled, err := c.lastSettled(ctx)
 		if err != nil {
 			return err
@@ -79,11 +82,11 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		ok := cycle <= max(settled, c.network.Due(time.Now()))
 		name := fmt.Sprint("cycle-", cycle)
 		if cycle == 0 {
-			if err := c.checkSchedule(ctx, settled); err != nil {
-				return err
-			}
 			name = fmt.Sprint("day-", day)
 			period, ok = statement.Day(c.network, protocol.Date(day), settled)
+			if err := c.checkSchedule(ctx, period, settled); err != nil {
+				return err
+			}
 		}
 		if !ok {
 			return exitError{error: fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), code: exitNo}
@@ -130,11 +133,11 @@ func (c *caller) awaitCycle(ctx context.Context, cycle uint64) error {
 	return c.refresh(ctx)
 }
 
-// checkSchedule fails unless it is certain on which days the settled cycles fall.
-func (c *caller) checkSchedule(ctx context.Context, settled uint64) error {
+// checkSchedule fails unless it is certain which cycles fall on a day.
+func (c *caller) checkSchedule(ctx context.Context, day statement.Period, settled uint64) error {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	early, err := statement.CutEarly(ctx, c.Handle, c.network, settled, time.Now())
+	early, err := day.MayMove(ctx, c.Handle, c.network, settled, time.Now())
 	if early {
 		return exitError{code: exitNo, error: fmt.Errorf("cycle %d was cut before its time, or this host's clock is behind. "+
 			"A repair of the schedule would move cycles between days, so ask again once a cycle has settled on time, or use --cycle", settled)}

@@ -74,6 +74,9 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 			p = toSignCancellations
 		}
 		f, err := o.read(&c, args, p)
+		if err == nil && cancel {
+			err = c.completeOutcomes(ctx, f)
+		}
 		if err != nil {
 			return err
 		}

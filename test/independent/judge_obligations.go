@@ -122,7 +122,7 @@ func (j *judge) submissions() {
 				alone = append(alone, func() {
 					if t.saved == nil {
 						t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, t.cancelled.batch
-						j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.configVersionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+						j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.barsRow(j.net.configVersionOf(t.first), o, true) == "", x.entry, o, "cycle", t.first)
 						j.saw(cancelsWin, "it saved an obligation that was never acknowledged itself", true)
 					}
 				})
@@ -138,7 +138,7 @@ func (j *judge) submissions() {
 				t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, proof.number
 				afterwards = append(afterwards, func() {
 					j.hold(replacedKeys, "an obligation is saved on its cycle's keys", j.signedFor(t, t.first, false) || t.cancelled.cycle == t.first, x.entry, o, "cycle", t.first)
-					j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.configVersionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+					j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.barsRow(j.net.configVersionOf(t.first), o, t.cancelled.cycle == t.first) == "", x.entry, o, "cycle", t.first)
 				})
 				if o.AcceptByMs != 0 || o.LastDay != 0 {
 					j.hold(acceptedInTime, "nothing is saved for a cycle after its time for acceptance, or its last day", !j.lateFor(o, a.Cycle), x.entry, o, "cycle", a.Cycle)
@@ -174,7 +174,7 @@ func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, configVersions []*configVersion) {
 	t := j.trades[identityOf(o)]
 	j.hold(ownConfigVersion, "an obligation is refused only by a configuration version that was in force", slices.ContainsFunc(configVersions, func(ed *configVersion) bool {
-		return cmp.Or(j.earned(ed, o), ed.barsObligation(o)) == reason
+		return cmp.Or(j.earned(ed, o), j.net.barsRow(ed, o, o.Cancel)) == reason
 	}), e, o, reason)
 	answered := t.saved != nil && t.batch < batch
 	if answered && bundled(o) && reason == "KEY_REPLACED" {

@@ -174,6 +174,11 @@ func (ed *configVersion) barsObligation(o *pb.Obligation) string {
 	return cmp.Or(ed.bars(o.Isin, o.Buyer, o.Seller), unless(!ed.barred[o.Venue], "VENUE_SUSPENDED"))
 }
 
+// barsRow is barsObligation for a row that may be a cancellation. From version 3 that is barred only if both its parties are.
+func (n *network) barsRow(ed *configVersion, o *pb.Obligation, cancels bool) string {
+	return unless(cancels && n.protocolVersion(ed.since) >= 3 && !(ed.barred[o.Buyer] && ed.barred[o.Seller]), ed.barsObligation(o))
+}
+
 // strikesVenue reports whether a venue is suspended, or was by this version's motion, even if that also reinstated it.
 func (ed *configVersion) strikesVenue(venue string) bool {
 	return ed.barred[venue] || slices.ContainsFunc(ed.motion.changes, func(c change) bool { return c.kind == suspendVenue && c.name == venue })

@@ -80,13 +80,49 @@ func TestACancellationThatOvertakesADatedTradeTakesNobodysRoom(t *testing.T) {
 }
 
 func TestACancellationSavesNoTradeOfASuspendedVenue(t *testing.T) {
-	w := exchange(t, hourly)
+	w := exchange(t, hourly, func(g *protocol.Genesis) { g.Version = 2 })
 	saved, unsent := venueTrade(w, on(tomorrow), xams, 1), w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
 	w.Enact(protocol.SuspendVenue{Venue: xams})
 	story.Want(t, "of a trade that the venue has not sent", cancel(w, unsent), protocol.Answer{Reason: protocol.VenueSuspended})
 	story.Want(t, "of one that is saved", cancel(w, saved), protocol.Answer{Cycle: 2})
 	w.Enact(protocol.ReinstateVenue{Venue: xams})
 	story.Want(t, "after the suspension", cancel(w, unsent), protocol.Answer{Cycle: 3})
+}
+
+func TestATradeThatABarRefusesCanBeCancelledForGood(t *testing.T) {
+	gilt := exchange(t).NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1).ISIN
+	for reason, c := range map[protocol.Reason]struct{ bar, lift protocol.Change }{
+		protocol.VenueSuspended:   {protocol.SuspendVenue{Venue: xams}, protocol.ReinstateVenue{Venue: xams}},
+		protocol.MemberSuspended:  {protocol.Suspend{Member: "bob"}, protocol.Reinstate{Member: "bob"}},
+		protocol.SecurityDelisted: {protocol.Delist{ISIN: gilt}, protocol.List{ISIN: gilt, FaceValue: 100}},
+	} {
+		w := exchange(t, hourly)
+		refused := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
+		w.Enact(c.bar)
+		story.Want(t, "the trade", w.SubmitBundle(refused)[0], protocol.Answer{Reason: reason})
+		story.Want(t, "its cancellation", cancel(w, refused), protocol.Answer{Cycle: 2})
+		w.Enact(c.lift)
+		story.Want(t, "the trade, sent again", w.SubmitBundle(refused)[0], protocol.Answer{Cycle: 2})
+		w.Settle()
+		story.Want(t, "its end", w.Status(refused).Reason, protocol.Cancelled)
+	}
+}
+
+func TestATradeThatIsRefusedForAFutureDateCanBeCancelled(t *testing.T) {
+	knownbug.Expect(t, "future-row-settles-later", `FUTURE_TRADE_DATE`, func(t *testing.T) {
+		w := exchange(t, hourly)
+		early := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
+		early.TradeDate = early.TradeDate.AddDays(10)
+		if answer := cancel(w, early); answer.Reason != protocol.OK {
+			t.Errorf("its cancellation is refused as %s", answer.Reason)
+		}
+	})
+}
+
+func TestTwoSuspendedMembersSaveNothingByCancellations(t *testing.T) {
+	w := exchange(t, hourly)
+	w.Enact(protocol.Suspend{Member: "ada"}, protocol.Suspend{Member: "bob"})
+	story.Want(t, "the answer", cancel(w, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)), protocol.Answer{Reason: protocol.MemberSuspended})
 }
 
 // The table of costs in PROMISES.md, and test/netting, measure hostile books of 200,000 obligations.

@@ -123,6 +123,7 @@ func TestAOneSidedRowThatIsWrongInItselfIsRefused(t *testing.T) {
 		"a venue":                   {edit: func(o *protocol.Obligation) { o.Venue = cast.Venues[0] }, want: protocol.BadSide},
 		"a wide tolerance":          {edit: func(o *protocol.Obligation) { o.Side.Tolerance = protocol.MaxTolerance + 1 }, want: protocol.BadTolerance},
 		"a seller's tolerance":      {edit: func(o *protocol.Obligation) { o.Side = protocol.Side{From: seller, Reference: "B", Tolerance: 1} }, want: protocol.BadTolerance},
+		"a hold and a first cycle":  {edit: func(o *protocol.Obligation) { o.Side.Hold, o.Side.FirstCycle = true, 1 }, want: protocol.BadSide},
 		"a withdrawal with terms":   {edit: func(o *protocol.Obligation) { o.Side.Withdraw = true }, want: protocol.BadSide},
 		"a request with terms":      {edit: func(o *protocol.Obligation) { o.Cancel = true }, want: protocol.BadSide},
 		"a side with a first cycle": {edit: func(o *protocol.Obligation) { o.Side.FirstCycle = 1 }, want: protocol.BadSide},

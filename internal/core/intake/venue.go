@@ -45,13 +45,11 @@ func (s *Shard) venueLimitReached() bool {
 // refusal says why a row whose identity is new may not be saved now.
 func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Date) protocol.Reason {
 	bundled := row.bundledBy() != 0
-	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
+	switch barred := s.bar(row); {
 	case !bundled && s.keyReplaced(row, signedIn):
 		return protocol.KeyReplaced
 	case barred != protocol.OK:
 		return barred
-	case row.Venue != 0 && s.net.VenueSuspended(row.Venue):
-		return protocol.VenueSuspended
 	case bundled && !s.mandated(row):
 		return protocol.NoMandate
 	case row.TradeDate < earliest:

@@ -161,6 +161,8 @@ func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 		return protocol.KeyReplaced
 	case first != nil:
 		return protocol.OK
+	case o.Cancel && c.Net.CancelsRefusedTrades() && !(l.suspended[c.Account(o.Buyer, o.ISIN).Member()] && l.suspended[c.Account(o.Seller, o.ISIN).Member()]):
+		return protocol.OK
 	case c.bars(l, o.Buyer, o.Seller, o.ISIN) == protocol.OK && o.Venue != "" && l.venueSuspended[slices.Index(cast.Venues, o.Venue)]:
 		return protocol.VenueSuspended
 	}

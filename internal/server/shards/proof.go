@@ -46,7 +46,7 @@ func (s *Service) ProveRow(ctx context.Context, request *pb.GetRowProofRequest) 
 func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
 	id := api.ToIdentity(request.Identity)
 	statuses := make([]*pb.Status, 1)
-	if err := s.lookUp(ctx, d, &pb.GetStatusRequest{Pass: request.Pass}, []protocol.Identity{id}, []int{0}, statuses); err != nil {
+	if err := s.lookUp(ctx, d, s.set.verdicts.settled(), &pb.GetStatusRequest{Pass: request.Pass}, []protocol.Identity{id}, []int{0}, statuses); err != nil {
 		return nil, fromWorker(err)
 	}
 	status, index := partStatus(statuses[0], request.Part)

@@ -35,12 +35,31 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if err != nil {
 		return nil, err
 	}
-	statuses := make([]*pb.Status, len(identities))
-	settled := s.set.verdicts.settled() // It is read first, so that no status is older.
+	var response *pb.GetStatusResponse
+	err = apiserver.InOneCycle(ctx, func(parts *apiserver.Parts) (err error) {
+		response, err = s.gatherStatuses(ctx, parts, request, identities, rows)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if rows := countParts(response.Statuses) / partsPerRow; rows > 0 {
+		// The parts can make the response many times as long as the request, and it may never be read.
+		if err := s.Reads.Lengthen(ctx, request.Pass, rows); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// gatherStatuses asks each shard once, wherever it is.
+func (s *Service) gatherStatuses(ctx context.Context, parts *apiserver.Parts, request *pb.GetStatusRequest, identities []protocol.Identity, rows split) (_ *pb.GetStatusResponse, err error) {
+	statuses, settled := make([]*pb.Status, len(identities)), s.set.verdicts.settled()
+	response := &pb.GetStatusResponse{Statuses: statuses, SettledCycle: settled}
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
-		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows), WithTerms: request.WithTerms})
+		theirs, err := worker.GetStatus(parts.Part(ctx), &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows), WithTerms: request.WithTerms})
 		return func() {
-			settled = min(settled, theirs.SettledCycle)
+			response.SettledCycle = min(response.SettledCycle, theirs.SettledCycle)
 			for i, status := range theirs.Statuses {
 				statuses[rows[i]] = status
 			}
@@ -52,19 +71,10 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	}
 	for shard, some := range byShard {
 		if len(some) > 0 && err == nil {
-			err = s.lookUp(ctx, s.set.batchers[shard], request, identities, some, statuses)
+			err = s.lookUp(parts.Part(ctx), s.set.batchers[shard], settled, request, identities, some, statuses)
 		}
 	}
-	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
-		return nil, err
-	}
-	if rows := countParts(statuses) / partsPerRow; rows > 0 {
-		// The parts can make the response many times as long as the request, and it may never be read.
-		if err := s.Reads.Lengthen(ctx, request.Pass, rows); err != nil {
-			return nil, err
-		}
-	}
-	return &pb.GetStatusResponse{Statuses: statuses, SettledCycle: settled}, nil
+	return response, cmp.Or(forwarded(), fromWorker(err))
 }
 
 // partsPerRow is how many parts of shaped trades in a response count for one row against its caller's share of reads.
@@ -97,8 +107,8 @@ type finding struct {
 }
 
 // lookUp fills in the statuses of some rows, all of one shard. They are as of one block of the shard and one settled cycle.
-func (s *Service) lookUp(ctx context.Context, d *batcher, request *pb.GetStatusRequest, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
-	authToken, settled := request.Pass, s.set.verdicts.settled()
+func (s *Service) lookUp(ctx context.Context, d *batcher, settled uint64, request *pb.GetStatusRequest, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+	authToken := request.Pass
 	// A trade that has ended never changes, so it does not matter at which block that is found.
 	found := apiserver.Map(s.ReadCores, authToken.Member, rows, func(rows []int) (found []finding) {
 		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
@@ -317,8 +327,9 @@ func (s *Service) FindObligation(ctx context.Context, request *pb.FindObligation
 	}
 	// The operator is told what the buyer would be, or the seller if it was the one who was short.
 	var told [2]*pb.Status
+	settled := s.set.verdicts.settled()
 	for i, party := range []string{id.Buyer, id.Seller} {
-		if err := s.lookUp(ctx, d, &pb.GetStatusRequest{Pass: &pb.Pass{Member: party}}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
+		if err := s.lookUp(ctx, d, settled, &pb.GetStatusRequest{Pass: &pb.Pass{Member: party}}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
 			return nil, fromWorker(err)
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	id, member := s.id("camt.053", s.First, s.Last), s.Source.Name()
+	id, member := s.periodID("camt.053"), s.Source.Name()
 	opened, closed := timestamp(s.appliedAt(b.ledger, s.First-1)), timestamp(s.appliedAt(b.ledger, s.Last))
 	d := newDocument(w, "camt.053.001.08", "BkToCstmrStmt")
 	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", closed)))
@@ -162,7 +162,7 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 		frequency = "DAIL"
 	}
 	d := newDocument(w, "semt.002.001.11", "SctiesBalCtdyRpt")
-	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.id("semt.002", s.First, s.Last)), leaf("StmtDtTm/DtTm", timestamp(s.appliedAt(b.ledger, s.Last))),
+	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.periodID("semt.002")), leaf("StmtDtTm/DtTm", timestamp(s.appliedAt(b.ledger, s.Last))),
 		leaf("Frqcy/Cd", frequency), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 		leaf("ActvtyInd", fmt.Sprint(len(holdings) > 0)), leaf("SubAcctInd", "false")),
 		tree("SfkpgAcct", leaf("Id", accountID(s.Source.Name())), leaf("Nm", s.Source.Name())))

@@ -2,10 +2,15 @@ package statement
 
 import (
 	"context"
+	"iter"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
 )
@@ -87,4 +92,42 @@ func TestNoDayIsStatedWhileCyclesAreEarly(t *testing.T) {
 			t.Errorf("%s: early is %v: %v", name, early, err)
 		}
 	}
+}
+
+func TestADayThatEndedOnTimeIsStatedWhileLaterCyclesAreEarly(t *testing.T) {
+	before, _, start := earlySchedule(t)
+	now := start.Add(30 * time.Hour)
+	for day, want := range map[protocol.Date]bool{2027_01_04: false, 2027_01_05: true, 2027_01_06: true} {
+		period, _ := Day(before, day, 2000)
+		if moves, err := period.MayMove(t.Context(), appliedAt{time: now}, before, 2000, now); moves != want || err != nil {
+			t.Errorf("the cycles of %d may move: %v, %v", day, moves, err)
+		}
+	}
+}
+
+func TestTwoMessagesHaveOneIDOnlyIfTheyAreTheSame(t *testing.T) {
+	whole := written(t)
+	for _, format := range []string{"camt.053", "semt.002"} {
+		byID := map[string]string{}
+		for _, period := range []Period{{}, {Day: 2027_01_04}, {Day: 2027_01_04, Interim: true}} {
+			period.First, period.Last = 2, 2
+			s := &Statement{Source: idle{}, Network: whole.Network, Period: period, Dir: t.TempDir()}
+			if err := s.Write(t.Context(), format); err != nil {
+				t.Fatal(err)
+			}
+			message, err := os.ReadFile(filepath.Join(s.Dir, format+".xml"))
+			id := string(regexp.MustCompile(`<(Msg|Stmt)Id>\w+`).Find(message))
+			if other, used := byID[id]; err != nil || id == "" || used && other != string(message) {
+				t.Errorf("the %s of %+v has the id of another, %q: %v", format, period, id, err)
+			}
+			byID[id] = string(message)
+		}
+	}
+}
+
+// idle is a member who has nothing.
+type idle struct{ pestered }
+
+func (idle) Movements(context.Context, protocol.Group, uint64, uint64) iter.Seq2[client.Movement, error] {
+	return all[client.Movement]()
 }

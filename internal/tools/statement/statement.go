@@ -49,8 +49,8 @@ func Day(net *protocol.Network, day protocol.Date, settled uint64) (Period, bool
 // clockTolerance is how far the reader's clock, or a ledger's, may be behind the authorities'.
 const clockTolerance = 10 * time.Second
 
-// CutEarly reports whether the last settled cycle was cut ahead of the schedule, by the reader's clock or by a ledger's.
-// No day's statement can be relied on then, because a repair of the schedule will move cycles from one day to another.
+// CutEarly reports whether a settled cycle was cut ahead of the schedule, by the reader's clock or by a ledger's.
+// No statement of its day or a later one can be relied on then, because a repair of the schedule will move cycles from one day to another.
 func CutEarly(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
 	if settled == 0 {
 		return false, nil
@@ -65,6 +65,16 @@ func CutEarly(ctx context.Context, source Source, net *protocol.Network, settled
 		}
 	}
 	return false, nil
+}
+
+// MayMove reports whether a repair of the schedule could still change which cycles a day has.
+// It cannot once the latest cycle has been cut on time, or the first after that day.
+func (p Period) MayMove(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
+	early, err := CutEarly(ctx, source, net, settled, now)
+	if !early || p.Last >= settled {
+		return early, err
+	}
+	return CutEarly(ctx, source, net, p.Last+1, now)
 }
 
 func midnight(d protocol.Date) time.Time {
@@ -243,4 +253,15 @@ func (s *Statement) eachMovement(ctx context.Context, b books, visit func(m clie
 		}
 	}
 	return nil
+}
+
+// periodID returns the id of a message about the whole period. The same cycles can be a day so far, a whole day, or just one cycle.
+func (s *Statement) periodID(format string) string {
+	switch {
+	case s.Interim:
+		return s.id(format, s.First, s.Last, "interim")
+	case s.Day != 0 && s.First == s.Last && format == "semt.002": // Its frequency differs. The two camt.053 are one message.
+		return s.id(format, s.First, s.Last, "day")
+	}
+	return s.id(format, s.First, s.Last)
 }
