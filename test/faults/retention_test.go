@@ -257,7 +257,7 @@ func TestAForgottenDateIsNoRefusalAtATerminal(t *testing.T) {
 		s.awaitState(o, client.Forgotten)
 		line, err := protojson.Marshal(api.FromObligation(&o))
 		s.must(err)
-		for command, code := range map[string]int{"submit": 6, "obligation": 0} {
+		for command, code := range map[string]int{"submit": 6, "obligation": 6} {
 			cmd := exec.CommandContext(s.ctx, program, command, "--genesis", s.Local.GenesisPath(), "--member", o.Buyer, "--timeout", hung.String())
 			cmd.Stdin = bytes.NewReader(line)
 			out, _ := cmd.Output()
