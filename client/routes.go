@@ -60,15 +60,42 @@ func (c *Client) refresh(n *node, lately time.Duration) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), routesTimeout)
 		defer cancel()
-		response, err := n.router.GetRoutes(ctx, &pb.GetRoutesRequest{})
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.asking = false
-		r.asked = time.Now()
-		if err == nil && len(response.Addresses) == c.Network().Shards {
-			c.reroute(n, response.Addresses)
-		}
+		c.askRoutes(ctx, n)
 	}()
+}
+
+// askRoutes returns the holders that an authority names now, or nil if it names none.
+func (c *Client) askRoutes(ctx context.Context, n *node) []*node {
+	response, err := n.router.GetRoutes(ctx, &pb.GetRoutesRequest{})
+	r := &n.routes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.asking = false
+	r.asked = time.Now()
+	if err != nil || len(response.Addresses) != c.Network().Shards {
+		return nil
+	}
+	c.reroute(n, response.Addresses)
+	return r.holders
+}
+
+// UnconfirmedUnreachableShards lists the shards for which an authority names a worker that does not answer this client before ctx ends.
+func (c *Client) UnconfirmedUnreachableShards(ctx context.Context, authority int) (shards []uint32) {
+	holders := c.askRoutes(ctx, c.seat(protocol.Council.Node(authority)))
+	failures := make([]error, len(holders))
+	var calls sync.WaitGroup
+	for shard, worker := range holders {
+		if worker != nil && slices.Index(holders, worker) == shard {
+			calls.Go(func() { _, failures[shard] = worker.about.GetInfo(ctx, &pb.GetInfoRequest{}) })
+		}
+	}
+	calls.Wait()
+	for shard, worker := range holders {
+		if failures[slices.Index(holders, worker)] != nil {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
 }
 
 // reroute keeps the connections that are still of use. It needs n.routes.mu.

@@ -26,6 +26,8 @@ import (
 const (
 	// reportTimeout ends a report that the council process sits on.
 	reportTimeout = 5 * time.Second
+	// hungAfter is how long the disk may store nothing before the worker falls silent, and so gives its shards to their standbys.
+	hungAfter = 10 * time.Second
 	// outcomesTimeout ends the fetching of one list of outcomes.
 	outcomesTimeout = 10 * time.Second
 )
@@ -69,6 +71,10 @@ func (w *worker) report(ctx context.Context) error {
 	n, c := w.node, w.node.Config
 	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
 	for ctx.Err() == nil {
+		if w.hung() {
+			idle.For(ctx, replica.RetryInterval)
+			continue
+		}
 		if !w.Trusted() {
 			w.shards.Doubt(0)
 		}
@@ -106,6 +112,8 @@ func (w *worker) report(ctx context.Context) error {
 	return nil
 }
 
+func (w *worker) hung() bool { return w.node.Fetcher.Blobs.Stalled() > hungAfter }
+
 // Trusted implements [shards.Process]. It reports whether it is too soon for the council process to have taken this one for dead.
 func (w *worker) Trusted() bool {
 	until := w.trustedUntil.Load()
@@ -136,6 +144,9 @@ func (*worker) OrderedElsewhere(protocol.Hash) bool { return false }
 
 // Readiness implements [replica.Mirror].
 func (w *worker) Readiness() error {
+	if w.hung() {
+		return errors.New("its disk hangs")
+	}
 	if !w.councilReady.Load() {
 		return errors.New("its council process is not ready")
 	}

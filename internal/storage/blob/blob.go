@@ -39,6 +39,7 @@ type Store struct {
 	large    *largeFiles
 	recent   cache
 	failure  failure
+	stall    stall
 	readOnly bool
 
 	mu     sync.RWMutex // Close takes it to wait for calls in progress.
@@ -152,6 +153,8 @@ func (s *Store) put(hashes [][32]byte, data [][]byte) error {
 	if err := s.failure.err(); err != nil {
 		return err
 	}
+	s.stall.begin()
+	defer s.stall.end()
 
 	var fresh []entry
 	seen := make(map[[32]byte]bool, len(data))

@@ -254,11 +254,14 @@ func (r *Report) addShards(s *observations) {
 		if silent := s.infos[id].SilentWorkers; len(silent) > 0 {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s does not hear its workers %v.", id, silent[:min(len(silent), 16)]))
 		}
+		if shards := s.unreachable[id]; len(shards) > 0 {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s's workers for the shards %v cannot be reached from here.", id, shards))
+		}
 	}
 	var stuck, bare []int
 	for shard := range s.network.Shards {
 		serving := len(slices.DeleteFunc(slices.Clone(signing), func(id protocol.NodeID) bool {
-			return slices.Contains(s.infos[id].UnservedShards, uint32(shard))
+			return slices.Contains(s.infos[id].UnservedShards, uint32(shard)) || slices.Contains(s.unreachable[id], uint32(shard))
 		}))
 		switch spare := serving - protocol.Council.Quorum(); {
 		case serving == len(signing):

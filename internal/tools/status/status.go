@@ -132,6 +132,7 @@ type observations struct {
 	equivocated [protocol.Nodes]bool
 	overviews   [protocol.Authorities]*pb.GetOverviewResponse
 	refused     [protocol.Authorities]bool
+	unreachable [protocol.Authorities][]uint32 // shards
 }
 
 // Take asks every node at once, and waits so long for those that are silent.
@@ -181,6 +182,9 @@ func ask(ctx context.Context, c *client.Client, timeout time.Duration, watchers 
 				}
 			}
 		})
+	}
+	for authority := range s.unreachable {
+		calls.Go(func() { s.unreachable[authority] = c.UnconfirmedUnreachableShards(ctx, authority) })
 	}
 	for _, o := range watchers {
 		calls.Go(func() {
