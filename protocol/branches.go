@@ -62,3 +62,6 @@ func (n *Network) EndsBlocksAtCommits() bool { return n.ProtocolVersion() >= 3 }
 // MeasuresOutages reports whether the authorities tell the log when the service was away. Members then get back their time to fund,
 // and a venue's trade waits for room after any outage, never at another's cost, and never past the end of its mandate.
 func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }
+
+// CoversConfirmations reports whether a node holds a confirmation back until another group has saved a signed head that covers it. Nothing replicated depends on that.
+func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }

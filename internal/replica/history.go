@@ -78,6 +78,18 @@ func (s *Self) awaitHeads(ctx context.Context) error {
 	return s.heads.Await(ctx)
 }
 
+// AwaitCovered returns once this node may confirm what the log has ordered up to a height: see [heads.Guard.Cover].
+func (s *Self) AwaitCovered(ctx context.Context, height uint64) error {
+	switch {
+	case !s.Net().CoversConfirmations():
+	case s.heads != nil:
+		return s.heads.Cover(ctx, height)
+	case s.mirror != nil:
+		return s.mirror.Cover(ctx, height)
+	}
+	return nil
+}
+
 // Progress implements [heads.History].
 func (h *history) Progress() (height, applied uint64) {
 	height, applied, _ = h.followers.Progress()

@@ -177,6 +177,7 @@ type stillMirror struct{ Log }
 
 func (stillMirror) Height() uint64                       { return 0 }
 func (stillMirror) Head(context.Context) (uint64, error) { return 0, nil }
+func (stillMirror) Cover(context.Context, uint64) error  { return nil }
 func (stillMirror) Blame(uint64, int, int)               {}
 func (stillMirror) Current() bool                        { return false }
 func (stillMirror) Readiness() error                     { return nil }

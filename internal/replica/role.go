@@ -57,6 +57,8 @@ type Mirror interface {
 	Log
 	// Head asks the source how far its log has come. It fails while the source is catching up.
 	Head(ctx context.Context) (uint64, error)
+	// Cover has the source do [Self.AwaitCovered].
+	Cover(ctx context.Context, height uint64) error
 	// Current reports whether the source has lately said that it may sign.
 	Current() bool
 	// Readiness returns an error unless the source is ready in the sense of [Health.Readiness].

@@ -249,3 +249,20 @@ func TestReplicasOnAShortForkAreNotSaidToBeCatchingUp(t *testing.T) {
 		s.awaitStatus(program, "reserve/1 (other history)", func(code int) bool { return code == 3 })
 	})
 }
+
+// Nothing comes between the confirmation and the loss.
+func TestAGroupThatGoesBackStraightAfterAConfirmationStops(t *testing.T) {
+	t.Parallel()
+	tellOverDays(t, protocol.DefaultGenesis("last second"), 1, 0, func(s *story) {
+		s.mintCash("first", 1)
+		s.wantAnswer(s.trade("first", s.Network.Day(1), 10), protocol.Answer{Cycle: 1}, client.Pending)
+		s.awaitHeadsKept(authorities)
+		s.each(s.Local.Backup, authorities...)
+		trade := s.trade("last", s.Network.Day(1), 10)
+		_, err := s.as(trade.Buyer).Submit(s.ctx, trade)
+		s.must(err)
+		s.restoreBackups(authorities)
+		s.each(s.Local.StartNode, authorities...)
+		s.awaitStopped(authorities, false)
+	})
+}

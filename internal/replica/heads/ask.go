@@ -37,6 +37,8 @@ type keeper struct {
 
 	sent   []byte // the last deposit since that answer
 	sentAt time.Time
+	// pressed is the last block whose head it has been asked to save at once, and saved the last that it has said is saved.
+	pressed, saved uint64
 }
 
 // An answer is how a question to a keeper ended. Its heads are verified.
@@ -138,11 +140,20 @@ func (g *Guard) deposit() {
 		return
 	}
 	for _, k := range g.keepers {
-		if k.current && !g.awaits(k) && (!bytes.Equal(k.sent, g.bundle) || time.Since(k.sentAt) >= repeatEvery) {
-			g.send(k.id, msgDeposit, append(wire.AppendUint(nil, k.run), g.bundle...))
-			k.sent = g.bundle
-			k.sentAt = time.Now()
+		height := g.latest[Block].Height
+		pressing := k.pressed < min(height, g.needed)
+		if !k.current || g.awaits(k) || !pressing && bytes.Equal(k.sent, g.bundle) && time.Since(k.sentAt) < repeatEvery {
+			continue
 		}
+		if msg := append(wire.AppendUint(nil, k.run), g.bundle...); k.saved < min(height, g.needed) {
+			g.send(k.id, msgDepositNow, append(wire.AppendUint(nil, height), msg...))
+			k.pressed = height
+		} else {
+			g.send(k.id, msgDeposit, msg)
+			k.pressed = max(k.pressed, k.saved)
+		}
+		k.sent = g.bundle
+		k.sentAt = time.Now()
 	}
 	if g.anyQuorum(func(k *keeper) bool { return bytes.Equal(k.sent, g.bundle) }) {
 		g.kept.Store(g.latest[Block].Height)

@@ -20,10 +20,12 @@ const beat = 100 * time.Millisecond
 
 // The first byte of a one-way message. The topic's one call is the question to a keeper.
 const (
-	msgMarks    = iota + 1 // to a peer: sign these
-	msgShares              // the reply
-	msgDeposit             // to a keeper: its run, and the heads
-	msgAskAgain            // from a keeper: that deposit named another run
+	msgMarks      = iota + 1 // to a peer: sign these
+	msgShares                // the reply
+	msgDeposit               // to a keeper: its run, and the heads
+	msgAskAgain              // from a keeper: that deposit named another run
+	msgDepositNow            // as msgDeposit, after a height: save it at once
+	msgSaved                 // the reply: that height
 )
 
 // maxMessage is more than any honest one-way message.
@@ -56,22 +58,27 @@ type Guard struct {
 	// run tells this run of the node from others, which may have had other disks.
 	run uint64
 
-	wake    chan struct{}
-	unsaved chan struct{}
-	answers chan answer
-	waiters chan chan struct{}
-	lack    atomic.Pointer[Lack]
-	kept    atomic.Uint64 // see Kept
-	heard   atomic.Bool   // see Heard
+	wake       chan struct{}
+	unsaved    chan struct{}
+	answers    chan answer
+	waiters    chan chan struct{}
+	confirming chan confirmation
+	urgent     chan struct{} // a deposit is to be saved at once
+	covered    atomic.Uint64 // the last block whose head a quorum of some keepers has saved
+	lack       atomic.Pointer[Lack]
+	kept       atomic.Uint64 // see Kept
+	heard      atomic.Bool   // see Heard
 
 	mu       sync.Mutex
 	deposits [protocol.Nodes][]byte // of the other groups' seats, as they came, and this node's own
 	lacked   []head                 // what stops this node, for the next start
 	mail     [protocol.Nodes]mail
+	owed     [protocol.Nodes]uint64 // the height that each seat is to be told once its deposit is saved, or 0
 
 	keepers []*keeper
 	judge
 	renewer
+	coverer
 }
 
 // mail is what one node has sent, and the guard's goroutine has yet to look at. Newer replaces older.
@@ -79,6 +86,7 @@ type mail struct {
 	marks    []head
 	shares   []head
 	askAgain bool
+	saved    uint64
 }
 
 // New returns a guard that starts from what an earlier one saved, if anything. Call it before the links start.
@@ -86,6 +94,7 @@ func New(c Config, saved Saved) *Guard {
 	g := &Guard{
 		Config: c, group: c.Self.Group(), run: rand.Uint64(),
 		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),
+		confirming: make(chan confirmation), urgent: make(chan struct{}, 1),
 	}
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if g.keeps(id) {
@@ -110,8 +119,8 @@ func (g *Guard) receive(from int, msg []byte) {
 		return
 	}
 	kind, body := msg[0], msg[1:]
-	if kind == msgDeposit && g.keeps(sender) {
-		g.takeDeposit(sender, body)
+	if (kind == msgDeposit || kind == msgDepositNow) && g.keeps(sender) {
+		g.takeDeposit(sender, body, kind == msgDepositNow)
 		return
 	}
 	heads, err := wire.Parse(body, readHeads)
@@ -121,6 +130,9 @@ func (g *Guard) receive(from int, msg []byte) {
 	switch m := &g.mail[sender]; {
 	case kind == msgAskAgain:
 		m.askAgain = true
+	case kind == msgSaved:
+		m.saved = max(m.saved, wire.NewReader(body).Uint())
+		signal(g.wake)
 	case kind == msgMarks && fromPeer:
 		m.marks = heads
 		signal(g.wake)
@@ -139,9 +151,15 @@ func (g *Guard) Run(ctx context.Context) error {
 	g.began = time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var soon <-chan time.Time
 	for {
 		select {
 		case <-g.wake:
+		case <-soon:
+			soon = nil
+		case c := <-g.confirming:
+			g.confirmations = append(g.confirmations, c)
+			g.needed = max(g.needed, c.height)
 		case a := <-g.answers:
 			g.hear(a)
 			g.review()
@@ -156,8 +174,12 @@ func (g *Guard) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		g.readMail()
+		behind := g.readMail()
+		if tooSoon := g.hurry(); (tooSoon || behind) && soon == nil {
+			soon = time.After(glance)
+		}
 		g.deposit()
+		g.release()
 	}
 }
 

@@ -14,11 +14,18 @@ import (
 // saveEvery bounds how often the deposits are written. They are served from memory meanwhile.
 const saveEvery = time.Second
 
+// saveNowEvery is the same while confirmations wait.
+const saveNowEvery = 20 * time.Millisecond
+
 var errNotKept = errors.New("this node does not keep the caller's heads")
 
 // takeDeposit replaces what a seat has left here. One that names another run has not seen what this disk holds.
-func (g *Guard) takeDeposit(seat protocol.NodeID, msg []byte) {
+func (g *Guard) takeDeposit(seat protocol.NodeID, msg []byte, now bool) {
 	r := wire.NewReader(msg)
+	var height uint64
+	if now {
+		height = r.Uint()
+	}
 	run := r.Uint()
 	deposit := r.Rest()
 	if run != g.run {
@@ -30,6 +37,10 @@ func (g *Guard) takeDeposit(seat protocol.NodeID, msg []byte) {
 	if !bytes.Equal(deposit, g.deposits[seat]) {
 		g.deposits[seat] = bytes.Clone(deposit)
 		signal(g.unsaved)
+	}
+	if now {
+		g.owed[seat] = height
+		signal(g.urgent)
 	}
 }
 
@@ -52,17 +63,17 @@ func (g *Guard) serve(from int, request []byte) ([]byte, error) {
 
 // Keep saves what has changed, until ctx ends. The owners can deposit it again, so a failure stops nothing.
 func (g *Guard) Keep(ctx context.Context) error {
-	for failing := false; ctx.Err() == nil; _ = idle.For(ctx, saveEvery) {
-		select {
-		case <-g.unsaved:
-		case <-ctx.Done():
-		}
-		if idle.For(ctx, g.UntilCalm()) != nil {
-			break
-		}
-		err := g.Save(g.encode())
+	for failing, last := false, (time.Time{}); g.untilSaving(ctx, last) == nil; {
+		last = time.Now()
+		data, owed := g.encode()
+		err := g.Save(data)
 		if err != nil {
 			signal(g.unsaved)
+		}
+		for seat, height := range owed {
+			if height > 0 && err == nil {
+				g.send(protocol.NodeID(seat), msgSaved, wire.AppendUint(nil, height))
+			}
 		}
 		if err != nil && !failing {
 			g.Log.Warn("cannot save the signed heads, and will keep trying", "err", err)
@@ -72,10 +83,33 @@ func (g *Guard) Keep(ctx context.Context) error {
 	return nil
 }
 
-func (g *Guard) encode() []byte {
+// untilSaving waits for a change, and then for a calm moment, unless a confirmation waits.
+func (g *Guard) untilSaving(ctx context.Context, last time.Time) error {
+	waited := func(over <-chan time.Time, changed <-chan struct{}) bool {
+		select {
+		case <-over:
+		case <-changed:
+		case <-g.urgent:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+		return true
+	}
+	if waited(nil, g.unsaved) && waited(time.After(time.Until(last.Add(saveEvery))), nil) {
+		waited(time.After(g.UntilCalm()), nil)
+	}
+	idle.For(ctx, time.Until(last.Add(saveNowEvery)))
+	return ctx.Err()
+}
+
+// encode returns what is to be saved, and takes over the debt to those who wait for that.
+func (g *Guard) encode() (_ []byte, owed [protocol.Nodes]uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return appendHeads(wire.AppendChunks(nil, g.deposits[:]), g.lacked)
+	owed = g.owed
+	clear(g.owed[:])
+	return appendHeads(wire.AppendChunks(nil, g.deposits[:]), g.lacked), owed
 }
 
 // Saved is what a guard leaves for the next start. The zero value is that of an empty data folder.

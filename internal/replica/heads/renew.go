@@ -12,7 +12,9 @@ const (
 	// renewEvery is how often a history that changes gets a new head. Near a cut-off it is half as often.
 	renewEvery = 500 * time.Millisecond
 	// maxRounds is how many marks may wait for shares, so that those of distant peers still count.
-	maxRounds = 16
+	maxRounds = 128
+	// maxAsks is how many of a peer's marks may wait for this node to come so far.
+	maxAsks = 4
 )
 
 // renewer is the guard's state for having its group sign.
@@ -25,6 +27,9 @@ type renewer struct {
 	// What each peer has last asked this node to sign, and when its marks were last looked for.
 	asks     [protocol.Authorities][]head
 	lookedAt [protocol.Authorities]time.Time
+	// When that came, and the highest block that has been looked for at its wish.
+	askedAt    [protocol.Authorities]time.Time
+	lookedUpTo [protocol.Authorities]uint64
 }
 
 // A round gathers the shares for one mark.
@@ -59,8 +64,14 @@ func (g *Guard) renew() {
 	if since < renewEvery || since < 2*renewEvery && g.UntilCalm() > 0 {
 		return
 	}
-	var marks []head
-	for kind := range kinds {
+	if len(g.askPeers(Block, AuditRecord)) > 0 {
+		g.renewedAt = time.Now()
+	}
+}
+
+// askPeers begins a round for each of some tips that has no head, and returns their marks.
+func (g *Guard) askPeers(of ...Kind) (marks []head) {
+	for _, kind := range of {
 		tip, ok := g.History.Tip(kind)
 		if at := g.latest[kind]; !ok || at.Mark == tip && at.Epoch == g.Net().Epoch() {
 			continue
@@ -71,14 +82,14 @@ func (g *Guard) renew() {
 		}
 	}
 	if len(marks) == 0 {
-		return
+		return nil
 	}
-	g.renewedAt = time.Now()
 	for i := range g.group.Size() {
 		if peer := g.group.Node(i); peer != g.Self {
 			g.send(peer, msgMarks, appendHeads(nil, marks))
 		}
 	}
+	return marks
 }
 
 func (g *Guard) begin(own head) {
@@ -94,13 +105,15 @@ func (g *Guard) roundOf(h head) *round {
 	return nil
 }
 
-func (g *Guard) readMail() {
+// readMail reports whether a peer has just asked for a block that this node is yet to have.
+func (g *Guard) readMail() (behind bool) {
 	g.mu.Lock()
 	all := g.mail
 	clear(g.mail[:])
 	g.mu.Unlock()
 	for _, k := range g.keepers {
 		k.current = k.current && !all[k.id].askAgain
+		k.saved = max(k.saved, min(all[k.id].saved, g.latest[Block].Height))
 	}
 	for peer := range g.group.Size() {
 		m := all[g.group.Node(peer)]
@@ -108,20 +121,46 @@ func (g *Guard) readMail() {
 			g.count(peer, share)
 		}
 		if m.marks != nil {
-			g.asks[peer] = m.marks
+			waiting := slices.DeleteFunc(g.asks[peer], func(h head) bool { return h.Kind == Block && h.Height <= g.lookedUpTo[peer] })
+			g.asks[peer] = latestOf(waiting, m.marks)
+			g.askedAt[peer] = time.Now()
 		}
 		g.oblige(peer)
+		behind = behind || g.newBlockIn(peer) > 0 && time.Since(g.askedAt[peer]) < beat
 	}
+	return behind
+}
+
+// newBlockIn returns the height of a block that a peer asks for, if it is higher than any before, and otherwise 0.
+func (g *Guard) newBlockIn(peer int) uint64 {
+	for _, h := range g.asks[peer] {
+		if h.Kind == Block && h.Height > g.lookedUpTo[peer] {
+			return h.Height
+		}
+	}
+	return 0
 }
 
 // oblige signs those of a peer's marks that this node has. It keeps any that it may have in a moment.
+// A confirmation may wait for it, so each new block is looked for at once. Anything else has to take its turn.
 func (g *Guard) oblige(peer int) {
-	if len(g.asks[peer]) == 0 || time.Since(g.lookedAt[peer]) < renewEvery/2 {
+	if len(g.asks[peer]) == 0 {
 		return
 	}
-	g.lookedAt[peer] = time.Now()
+	height, _ := g.History.Progress()
+	inTurn := time.Since(g.lookedAt[peer]) >= renewEvery/2
 	var shares []head
 	g.asks[peer] = slices.DeleteFunc(g.asks[peer], func(h head) bool {
+		switch {
+		case h.Height > height || len(shares) == int(kinds):
+			return false
+		case h.Kind == Block && h.Height > g.lookedUpTo[peer]:
+			g.lookedUpTo[peer] = h.Height
+		case !inTurn:
+			return false
+		default:
+			g.lookedAt[peer] = time.Now()
+		}
 		finding := g.History.Find(h.Mark)
 		if finding != Held {
 			return finding != Short && finding != Pending
@@ -150,4 +189,12 @@ func (g *Guard) count(peer int, share head) {
 		slices.SortFunc(r.Shares, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
 		g.adopt(r.head)
 	}
+}
+
+// latestOf adds marks to those that wait. Earlier ones stay only if they are lower, since a node that lags might otherwise never sign any.
+func latestOf(waiting, marks []head) []head {
+	for _, m := range marks {
+		waiting = append(slices.DeleteFunc(waiting, func(h head) bool { return h.Kind == m.Kind && (h.Kind != Block || h.Height >= m.Height) }), m)
+	}
+	return waiting[max(0, len(waiting)-maxAsks):]
 }

@@ -82,6 +82,7 @@ type batch struct {
 
 	ordered   chan struct{} // closed once answered is set
 	answered  intake.Answered
+	height    uint64        // of the block that has it
 	overtaken []int         // its rows that another authority's batch saved meanwhile
 	done      chan struct{} // closed once attestation is set, or it is given up
 	// attestation is empty if a state sync took this node past the batch, and so never saw its answers,
@@ -334,6 +335,7 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 		}
 		if b := d.sent[a.Batch]; b != nil {
 			b.answered = a
+			b.height = d.shard.Applied()
 			b.overtaken = d.races.overtaken(shard, a, d.node.Fetcher.Blobs.Get)
 			close(b.ordered)
 			delete(d.sent, a.Batch)

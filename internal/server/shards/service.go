@@ -175,9 +175,16 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return nil, err
 	}
 
+	var height uint64
+	for _, p := range sent {
+		height = max(height, p.batch.height)
+	}
 	for _, p := range sent {
 		if len(p.batch.attestation.Shares) == 0 {
 			return nil, api.Error(protocol.NotReady)
+		}
+		if err := apiserver.AwaitCovered(ctx, s.set.node, height); err != nil {
+			return nil, err
 		}
 		p.answer(response, request.RangePaths)
 		response.Trickle = p.batcher.trickle.trickling(s.set.node.Now())

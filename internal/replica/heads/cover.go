@@ -1,0 +1,98 @@
+package heads
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// hurryEvery is the least time between two heads that confirmations call for.
+	hurryEvery = 40 * time.Millisecond
+	// coverPatience is how long a confirmation waits for keepers that are linked, and do not answer.
+	coverPatience = 3 * time.Second
+	// glance is how soon the guard looks again when a confirmation waits for a moment to pass, or for a block.
+	glance = 3 * time.Millisecond
+)
+
+// A confirmation waits until a kept head covers a block.
+type confirmation struct {
+	height uint64
+	since  time.Time
+	done   chan struct{}
+}
+
+// coverer is the guard's state for those.
+type coverer struct {
+	confirmations []confirmation // oldest first
+	// needed is the highest block that any has waited for, and hurried the last for which a head has been asked for.
+	needed, hurried uint64
+	hurriedAt       time.Time
+	// overdue is a block that was waited for in vain. Nothing waits again until it is covered.
+	overdue uint64
+}
+
+// Cover returns once keepers have saved a head that covers a block of this node's log, so that the group cannot lose it unnoticed.
+// The group's work must not depend on another's, so it also returns if no keeper is in reach, or they do not answer.
+func (g *Guard) Cover(ctx context.Context, height uint64) error {
+	if height <= g.covered.Load() {
+		return nil
+	}
+	c := confirmation{height: height, since: time.Now(), done: make(chan struct{})}
+	select {
+	case g.confirming <- c:
+	case <-ctx.Done():
+	}
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// hurry asks for a head at once if a confirmation needs one. It reports whether it is too soon after the last.
+func (g *Guard) hurry() (tooSoon bool) {
+	if g.needed <= max(g.hurried, g.latest[Block].Height) {
+		return false
+	}
+	if time.Since(g.hurriedAt) < hurryEvery {
+		return true
+	}
+	g.hurried = g.needed // If this fails, the next renewal sees to it.
+	g.hurriedAt = time.Now()
+	if marks := g.askPeers(Block); len(marks) > 0 {
+		g.hurried = marks[0].Height
+	}
+	return false
+}
+
+// release lets go of the confirmations that have nothing more to wait for.
+func (g *Guard) release() {
+	if g.needed <= g.covered.Load() && len(g.confirmations) == 0 {
+		return
+	}
+	for _, k := range g.keepers {
+		if k.saved > g.covered.Load() && g.anyQuorum(func(other *keeper) bool { return other.saved >= k.saved }) {
+			g.covered.Store(k.saved)
+		}
+	}
+	reached := g.needed // by all the keepers that are in reach, however few
+	for _, k := range g.keepers {
+		if g.Links.Alive(int(k.id)) {
+			reached = min(reached, k.saved)
+		}
+	}
+	reached = max(reached, g.covered.Load())
+	if len(g.confirmations) > 0 && time.Since(g.confirmations[0].since) >= coverPatience {
+		g.overdue = g.needed
+		g.Log.Warn("no other group has saved the signed head, so this node confirms without one until they do", "height", g.overdue)
+	}
+	waits := reached >= g.overdue && g.anyQuorum(hasAnswered)
+	g.confirmations = slices.DeleteFunc(g.confirmations, func(c confirmation) bool {
+		if waits && c.height > reached {
+			return false
+		}
+		close(c.done)
+		return true
+	})
+}

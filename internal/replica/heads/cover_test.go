@@ -1,0 +1,73 @@
+package heads
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// confirm has a group order a block, and returns how long its first node holds the confirmation back.
+func (w *world) confirm(g protocol.Group, height uint64) time.Duration {
+	w.grow(height, seats(g)...)
+	began := time.Now()
+	if err := w.nodes[g.Node(0)].guard.Cover(w.Context(), height); err != nil {
+		w.Fatal(err)
+	}
+	return time.Since(began)
+}
+
+func keepersOf(g protocol.Group) []protocol.NodeID {
+	if g.IsLedger() {
+		return seats(council)
+	}
+	return slices.Concat(seats(protocol.TitleNet), seats(reserve))
+}
+
+// The keepers lose their power at the same moment.
+func TestWhatWasConfirmedAnInstantAgoIsNotLostUnnoticed(t *testing.T) {
+	for _, g := range protocol.Groups {
+		inWorld(t, func(w *world) {
+			for height := uint64(11); height <= 20; height++ {
+				if took := w.confirm(g, height); took > hurryEvery+saveNowEvery+glance {
+					t.Errorf("a confirmation waits for %v", took)
+				}
+			}
+			w.kill(seats(g)...)
+			w.restart(keepersOf(g)...)
+			w.start(past{height: 19}, seats(g)...)
+			w.pass(time.Minute)
+			w.want("after the restore", Lack{Height: 20}, seats(g)...)
+		})
+	}
+}
+
+func TestAConfirmationWaitsForPeersThatLagByAMoment(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow(11, 0)
+		time.AfterFunc(10*time.Millisecond, func() { w.grow(11, seats(council)...) })
+		began, g := time.Now(), w.nodes[0].guard
+		if err := g.Cover(w.Context(), 11); err != nil || g.covered.Load() != 11 || time.Since(began) > 10*time.Millisecond+glance+saveNowEvery {
+			t.Errorf("after %v block %d is covered (error: %v)", time.Since(began), g.covered.Load(), err)
+		}
+	})
+}
+
+func TestConfirmationsGoOnWithoutKeepers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.change(keepersOf(council), func(n *node) { n.handle = func(int, []byte) {} })
+		if first, next := w.confirm(council, 11), w.confirm(council, 12); first < coverPatience || first > coverPatience+beat || next > 0 {
+			t.Errorf("with deaf keepers one confirmation waits for %v, and the next for %v", first, next)
+		}
+		w.restart(keepersOf(council)...)
+		w.pass(repeatEvery + askEvery)
+		if w.confirm(council, 13); w.nodes[0].guard.covered.Load() != 13 {
+			t.Error("a confirmation does not wait for keepers that answer again")
+		}
+		w.kill(keepersOf(council)...)
+		if took := w.confirm(council, 14); took > 0 {
+			t.Errorf("with no keeper in reach a confirmation waits for %v", took)
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package apiserver
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+// confirming lists the calls that tell a caller that its write is saved. Submit knows its block, and waits for itself.
+var confirming = []string{"Reserve", "SubmitMandates", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
+
+// AwaitCovered holds an answer back until another group could tell if this one lost a block.
+func AwaitCovered(ctx context.Context, n *replica.Node, height uint64) error {
+	if n.AwaitCovered(ctx, height) != nil {
+		return api.Error(protocol.NotReady)
+	}
+	return nil
+}
+
+func onceCovered(n *replica.Node) connect.ServerInterceptor {
+	return func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			if slices.Contains(confirming, path.Base(spec.Procedure)) {
+				stream = heldBack{ServerStream: stream, await: func() error { return AwaitCovered(ctx, n, n.Orderer.Log().Height()) }}
+			}
+			return next(ctx, spec, stream)
+		}
+	}
+}
+
+type heldBack struct {
+	connect.ServerStream
+	await func() error
+}
+
+func (s heldBack) Send(message any) error {
+	if err := s.await(); err != nil {
+		return err
+	}
+	return s.ServerStream.Send(message)
+}
