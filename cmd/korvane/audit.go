@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 func exportCommand() *cobra.Command {
@@ -139,8 +141,8 @@ export, or any parts of one, with --extends: this history must begin with the wh
 
 Nearly all the work is in the shards, and can be divided among hosts. Each host audits
 some with --shards, and writes their reports in the folder --reports. Gather those on
-one host, and audit the rest there with --reports alone. Reports are believed, so take
-them only from your own hosts, and compare the hashes that both steps print.
+one host, and audit the rest there with --reports alone. Reports are believed, so every
+step needs the same --key, which signs them: any key file that only you hold.
 
 With --balances it prints, as CSV, what each member held just after that cycle settled, as
 its statement closes, and puts its report on standard error. With --balances end it prints what
@@ -151,14 +153,16 @@ It exits with 3 if something is wrong with the history, or if that ends before t
   korvane audit --history history --genesis genesis.json --json | jq .finding
   korvane audit --history tuesday --extends monday
   korvane audit --history history --balances 4711 > balances.csv
-  korvane audit --history history --shards 0-3 --reports reports
-  korvane audit --history history --reports reports`,
+  korvane audit --history history --shards 0-3 --reports reports --key auditor/member.key
+  korvane audit --history history --reports reports --key auditor/member.key`,
 		Args: cobra.NoArgs,
 	}
 	genesisFlag(cmd, &genesis)
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
 	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
+	cmd.Flags().String("key", "", "your own key `file`, which signs those reports")
+	cmd.MarkFlagsRequiredTogether("reports", "key")
 	cmd.Flags().StringVar(&earlier, "extends", "", "`folder` of an earlier export, which this one must extend")
 	cmd.Flags().StringVar(&balances, "balances", "", "print the balances at the end of this `cycle`, or with \"end\" the last ones, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
@@ -226,7 +230,9 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report) error {
 func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, balances string) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
 	if err == nil && reports != "" {
-		err = a.UseReports(reports)
+		var key edsig.Signer
+		key, err = auditorsKey(cmd)
+		err = cmp.Or(err, a.UseReports(reports, key))
 	}
 	if err == nil && earlier != "" {
 		err = a.Extends(earlier)
@@ -260,6 +266,10 @@ func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, ea
 	if err != nil {
 		return nil, false, exitError{error: fmt.Errorf("--shards: %w", err), code: exitUsage}
 	}
+	key, err := auditorsKey(cmd)
+	if err != nil {
+		return nil, false, err
+	}
 	a, err := audit.NewOfShards(network, dir, shards)
 	if err == nil && earlier != "" {
 		err = a.Extends(earlier)
@@ -268,10 +278,14 @@ func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, ea
 		return nil, false, err
 	}
 	end := showAudit(cmd, a)
-	report, err := a.RunShards(cmd.Context(), reports)
+	report, err := a.RunShards(cmd.Context(), reports, key)
 	passed = err == nil && report.Passed
 	end(passed)
 	return report, passed, err
+}
+
+func auditorsKey(cmd *cobra.Command) (edsig.Signer, error) {
+	return config.ReadKey(cmd.Flag("key").Value.String())
 }
 
 // showAudit shows an audit's progress until end is called.

@@ -20,6 +20,7 @@ import (
 // Each folder stands for a host, and has only what that host exported.
 func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
 	m := open(t, 2)
+	auditor := m.OperatorKeyPath(0)
 	var obligations []protocol.Obligation
 	for i := range 20 {
 		o, _ := m.trade(fmt.Sprint(i), []string{scarce, plentiful}[i%2], 1)
@@ -49,15 +50,15 @@ func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
 	says("council.tape", "export", "--history", first, "--shards", "none")
 	m.want("the first host's files", files(first), "[council.tape reserve.tape titlenet.tape]")
 	for _, shard := range []string{"0", "1"} {
-		if out, err := korvane("audit", "--history", first, "--reports", reports); err == nil || !strings.Contains(out, "shard-"+shard+".tape: the file is missing") {
+		if out, err := korvane("audit", "--history", first, "--reports", reports, "--key", auditor); err == nil || !strings.Contains(out, "shard-"+shard+".tape: the file is missing") {
 			t.Fatalf("without shard %s the audit says: %v\n%s", shard, err, out)
 		}
 		host := t.TempDir()
 		says(filepath.Join(host, "shard-"+shard+".tape"), "export", "--history", host, "--shards", shard)
 		m.want("a shard's host's files", files(host), "[shard-"+shard+".tape]")
-		says("Shard "+shard+" is sound in itself", "audit", "--history", host, "--shards", shard, "--reports", reports)
+		says("Shard "+shard+" is sound in itself", "audit", "--history", host, "--shards", shard, "--reports", reports, "--key", auditor)
 	}
-	says("20 saved: 10 settled, 0 rejected, 10 still open", "audit", "--history", first, "--reports", reports)
+	says("20 saved: 10 settled, 0 rejected, 10 still open", "audit", "--history", first, "--reports", reports, "--key", auditor)
 
 	read := func(path string) []byte {
 		data, err := os.ReadFile(path)
@@ -69,7 +70,7 @@ func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	for words, data := range map[string][]byte{"damaged": damaged, "it is of shard 1": read(filepath.Join(reports, "shard-1.report"))} {
 		m.must(os.WriteFile(report, data, 0o600))
-		if out, err := korvane("audit", "--history", first, "--reports", reports); err == nil || !strings.Contains(out, words) {
+		if out, err := korvane("audit", "--history", first, "--reports", reports, "--key", auditor); err == nil || !strings.Contains(out, words) {
 			t.Errorf("with a false report the audit should say %q: %v\n%s", words, err, out)
 		}
 	}
@@ -78,6 +79,7 @@ func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
 // Every set of the export's five files is damaged in turn, so the two audits must also agree on which finding is the first.
 func TestADividedAuditNamesTheSameFirstFinding(t *testing.T) {
 	m := open(t, 0)
+	auditor := m.OperatorKeyPath(0)
 	var obligations []protocol.Obligation
 	for i := range 20 {
 		o, _ := m.trade(fmt.Sprint(i), []string{scarce, plentiful}[i%2], 1)
@@ -110,13 +112,13 @@ func TestADividedAuditNamesTheSameFirstFinding(t *testing.T) {
 			}
 			m.must(errors.Join(os.WriteFile(filepath.Join(whole, file), data, 0o600), os.WriteFile(filepath.Join(host, file), data, 0o600)))
 			if host != first {
-				code, _ := korvane("audit", "--history", host, "--shards", fmt.Sprint(i), "--reports", reports)
+				code, _ := korvane("audit", "--history", host, "--shards", fmt.Sprint(i), "--reports", reports, "--key", auditor)
 				m.want("the exit code of the audit of "+file, code, fmt.Sprint(3*(damaged>>i&1)))
 			}
 		}
 		code, finding := korvane("audit", "--history", whole)
 		m.want("the exit code of the undivided audit, and whether it found nothing", []any{code, finding == nil}, fmt.Sprint([]any{3 * min(damaged, 1), damaged == 0}))
-		dividedCode, dividedFinding := korvane("audit", "--history", first, "--reports", reports)
+		dividedCode, dividedFinding := korvane("audit", "--history", first, "--reports", reports, "--key", auditor)
 		m.want(fmt.Sprintf("the divided audit, with the files %05b damaged", damaged), []any{dividedCode, dividedFinding}, fmt.Sprint([]any{code, finding}))
 	}
 }

@@ -28,9 +28,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // An Audit is of one export, and runs once.
@@ -52,6 +54,8 @@ type Audit struct {
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
+	// key signs the shards' reports. Unless the audit is divided, it is made for this one alone.
+	key edsig.Signer
 }
 
 // New prepares to audit the export in a folder. It fails only if that cannot be read.
@@ -78,7 +82,7 @@ func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
 	if err := disk.FinishReplacing(dir); err != nil {
 		return nil, err
 	}
-	return &Audit{genesis: genesis, dir: dir, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil
+	return &Audit{genesis: genesis, dir: dir, key: edsig.NewKey(config.NewSeed()), cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil
 }
 
 func (a *Audit) addLog(name auditlog.Name) (*replayedLog, error) {
@@ -224,7 +228,7 @@ func (a *Audit) completeReports(ctx context.Context, dir string) (err error) {
 	}
 	for _, s := range a.shards {
 		if s.report == nil {
-			s.report, err = openShardReport(filepath.Join(dir, ShardReportFile(s.index)), a.genesis, s.index)
+			s.report, err = a.openShardReport(filepath.Join(dir, ShardReportFile(s.index)), s.index)
 		}
 		if err != nil {
 			return err

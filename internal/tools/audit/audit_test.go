@@ -146,7 +146,7 @@ func (e export) reportOnShards(reports string) {
 		network, dir := e.host(auditlog.Shard(shard))
 		a, err := audit.NewOfShards(network, dir, []int{shard})
 		must(e.t, err)
-		_, err = a.RunShards(e.t.Context(), reports)
+		_, err = a.RunShards(e.t.Context(), reports, auditor)
 		must(e.t, errors.Join(err, os.RemoveAll(dir)))
 	}
 }
@@ -154,7 +154,7 @@ func (e export) reportOnShards(reports string) {
 func (e export) auditWith(network *protocol.Network, dir, reports string) (*audit.Report, error) {
 	a, err := audit.New(network, dir)
 	must(e.t, err)
-	must(e.t, a.UseReports(reports))
+	must(e.t, a.UseReports(reports, auditor))
 	return a.Run(e.t.Context())
 }
 

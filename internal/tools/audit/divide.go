@@ -16,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // A ShardResult describes one shard's report.
@@ -69,8 +70,9 @@ func NewOfShards(genesis *protocol.Network, dir string, shards []int) (*Audit, e
 	return a, err
 }
 
-// RunShards audits each shard by itself, and writes its report in a folder. An error says nothing about the history.
-func (a *Audit) RunShards(ctx context.Context, reports string) (*ShardsReport, error) {
+// RunShards audits each shard by itself, and writes its report in a folder, signed by the auditor. An error says nothing about the history.
+func (a *Audit) RunShards(ctx context.Context, reports string, auditor edsig.Signer) (*ShardsReport, error) {
+	a.key = auditor
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	a.fail = fail
@@ -153,13 +155,14 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 		return ShardResult{}, ctx.Err() // What the audit log seems to lack was only not read.
 	}
 	c.Finding = s.finding
-	sum, err := out.finish(c)
+	sum, err := out.finish(c, s.audit.key)
 	return c.result(sum), err
 }
 
-// UseReports has the audit take a shard's report from a folder, if that has one, in place of auditing the shard. The
-// reports are believed, so they must come from the auditor's own hosts, and never from those who made the export.
-func (a *Audit) UseReports(dir string) error {
+// UseReports has the audit take a shard's report from a folder, if that has one, in place of auditing the shard.
+// A report is believed, so the auditor's own key must have signed it.
+func (a *Audit) UseReports(dir string, auditor edsig.Signer) error {
+	a.key = auditor
 	if _, err := os.ReadDir(dir); err != nil {
 		return err
 	}
@@ -178,7 +181,7 @@ func (a *Audit) UseReports(dir string) error {
 // takeReport stands in for the skim of a shard that was audited elsewhere. The signed head is verified again, so that
 // it is held to the latest roster of the whole export. If the shard's audit log is here too, it must be the same.
 func (s *shardPart) takeReport(ctx context.Context) (err error) {
-	s.report, err = openShardReport(s.reportPath, s.audit.genesis, s.index)
+	s.report, err = s.audit.openShardReport(s.reportPath, s.index)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func TestAShardsOwnHostCatchesEveryChangedByteAndEveryTruncation(t *testing.T) {
 				e.put(name, data)
 				a, err := audit.NewOfShards(e.network, e.dir, []int{shard})
 				must(t, err)
-				if report, err := a.RunShards(t.Context(), reports); err != nil || report.Passed {
+				if report, err := a.RunShards(t.Context(), reports, auditor); err != nil || report.Passed {
 					t.Fatalf("at byte %d: %v, %v", at, report, err)
 				}
 			}

@@ -26,7 +26,7 @@ func BenchmarkHistory(b *testing.B) {
 		for b.Loop() {
 			a, err := audit.NewOfShards(genesis, *history, shards)
 			must(b, err)
-			if report, err := a.RunShards(b.Context(), reports); err != nil || !report.Passed {
+			if report, err := a.RunShards(b.Context(), reports, auditor); err != nil || !report.Passed {
 				b.Fatal(report, err)
 			}
 		}
@@ -35,7 +35,7 @@ func BenchmarkHistory(b *testing.B) {
 		for b.Loop() {
 			a, err := audit.New(genesis, *history)
 			must(b, err)
-			must(b, a.UseReports(reports))
+			must(b, a.UseReports(reports, auditor))
 			if report, err := a.Run(b.Context()); err != nil || !report.Passed {
 				b.Fatal(report, err)
 			}

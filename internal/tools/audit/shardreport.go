@@ -3,6 +3,7 @@ package audit
 import (
 	"bufio"
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -17,15 +18,16 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // A shard report is what the audit of one shard hands to the audit of the council. Its file is a title, and then parts, each
 // after its length in four bytes. A closed cycle has one part for each chunk of its contribution, and then one with the
 // cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
-// offset in eight bytes, and the hash of all before the hash.
+// offset in eight bytes, the hash of all before the hash, and the auditor's signature of that hash.
 const (
-	shardReportTitle = "korvane shard report 4\n"
-	shardReportTail  = 8 + sha256.Size
+	shardReportTitle = "korvane shard report 5\n"
+	shardReportTail  = 8 + sha256.Size + ed25519.SignatureSize
 )
 
 // ShardReportFile returns the name of a shard's report.
@@ -82,7 +84,7 @@ func (w *shardReportWriter) part(data []byte) {
 }
 
 // finish returns the report's hash.
-func (w *shardReportWriter) finish(c conclusion) (sum protocol.Hash, _ error) {
+func (w *shardReportWriter) finish(c conclusion, key edsig.Signer) (sum protocol.Hash, _ error) {
 	data, err := json.Marshal(c)
 	offset := w.offset
 	w.part(data)
@@ -91,7 +93,11 @@ func (w *shardReportWriter) finish(c conclusion) (sum protocol.Hash, _ error) {
 		return sum, err
 	}
 	sum = protocol.Hash(w.sum.Sum(nil))
-	_, err = w.file.Write(sum[:])
+	signature, err := key.Sign(sum)
+	if err != nil {
+		return sum, err
+	}
+	_, err = w.file.Write(append(sum[:], signature[:]...))
 	if err := errors.Join(err, w.file.Sync(), w.file.Close()); err != nil {
 		return sum, err
 	}
@@ -107,7 +113,7 @@ func (w *shardReportWriter) abandon() {
 	_ = os.Remove(w.file.Name())
 }
 
-// A shardReport is an open file whose hash has been checked.
+// A shardReport is an open file whose hash and signature have been checked.
 type shardReport struct {
 	conclusion
 	file *os.File
@@ -115,14 +121,14 @@ type shardReport struct {
 	sum  protocol.Hash
 }
 
-func openShardReport(path string, genesis *protocol.Network, shard int) (*shardReport, error) {
+func (a *Audit) openShardReport(path string, shard int) (*shardReport, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	r := &shardReport{file: file}
-	err = r.load()
-	if err == nil && (r.Genesis != genesis.ID || r.Shard != shard) {
+	err = r.load(a.key.Public())
+	if err == nil && (r.Genesis != a.genesis.ID || r.Shard != shard) {
 		err = fmt.Errorf("it is of shard %d of genesis %x", r.Shard, r.Genesis[:])
 	}
 	if err != nil {
@@ -131,9 +137,12 @@ func openShardReport(path string, genesis *protocol.Network, shard int) (*shardR
 	return r, nil
 }
 
-var errDamagedReport = errors.New("it is damaged, or is no shard report of this version")
+var (
+	errDamagedReport = errors.New("it is damaged, or is no shard report of this version")
+	errForeignReport = errors.New("your key has not signed it")
+)
 
-func (r *shardReport) load() error {
+func (r *shardReport) load(auditor protocol.Key) error {
 	info, err := r.file.Stat()
 	if err != nil {
 		return err
@@ -146,13 +155,16 @@ func (r *shardReport) load() error {
 	_, errTitle := r.file.ReadAt(title, 0)
 	_, errTail := r.file.ReadAt(tail, r.size-shardReportTail)
 	sum := sha256.New()
-	_, errAll := io.Copy(sum, io.NewSectionReader(r.file, 0, r.size-sha256.Size))
+	_, errAll := io.Copy(sum, io.NewSectionReader(r.file, 0, r.size-shardReportTail+8))
 	if err := errors.Join(errTitle, errTail, errAll); err != nil {
 		return err
 	}
 	r.sum = protocol.Hash(sum.Sum(nil))
-	if string(title) != shardReportTitle || !bytes.Equal(tail[8:], r.sum[:]) {
+	if string(title) != shardReportTitle || !bytes.HasPrefix(tail[8:], r.sum[:]) {
 		return errDamagedReport
+	}
+	if !edsig.VerifyOnce(auditor, r.sum, edsig.Signature(tail[8+sha256.Size:])) {
+		return errForeignReport
 	}
 	last := partReader{report: r, offset: int64(binary.BigEndian.Uint64(tail))}
 	data, err := last.next()

@@ -43,7 +43,7 @@ func TestAHistoryOfALaterReleaseGetsNoVerdict(t *testing.T) {
 		network, dir := e.host(auditlog.Shard(0))
 		part, err := audit.NewOfShards(network, dir, []int{0})
 		must(t, err)
-		if report, err := part.RunShards(t.Context(), reports); !errors.Is(err, protocol.ErrUnknownVersion) {
+		if report, err := part.RunShards(t.Context(), reports, auditor); !errors.Is(err, protocol.ErrUnknownVersion) {
 			t.Errorf("the audit of a shard of %s ends with %v, and reports %v", name, err, report)
 		}
 	}

@@ -29,7 +29,7 @@ func TestAFileThatThisHostCannotReadIsNoFinding(t *testing.T) {
 		a, err = audit.NewOfShards(e.network, e.dir, []int{0})
 		must(t, err)
 		reports := t.TempDir()
-		_, err = a.RunShards(t.Context(), reports)
+		_, err = a.RunShards(t.Context(), reports, auditor)
 		if written, _ := os.ReadDir(reports); err == nil || len(written) > 0 {
 			t.Errorf("the audit of that shard ends with %v, and writes %v", err, written)
 		}
