@@ -2,9 +2,11 @@ package site
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -18,6 +20,8 @@ import (
 
 const (
 	sessionLife = 12 * time.Hour
+	// A browser that has logged in keeps a second cookie for so long, whose name ends in this.
+	browserLife, browserSuffix = 400 * 24 * time.Hour, "-browser"
 	// maxSessions is for one user. A further login ends the oldest.
 	maxSessions = 16
 
@@ -68,6 +72,8 @@ type Sessions struct {
 	addresses map[netip.Prefix]*rate.Limiter
 	// homes has where each user last logged in. A crowd of guessers cannot use up the tries of those.
 	homes map[string]netip.Prefix
+	// browsers has the tries of each user's known browsers, wherever they are, and whatever the crowd behind their proxy.
+	browsers map[string]*rate.Limiter
 }
 
 // NewSessions returns none yet. Each site of a host needs its own name for the cookie, since browsers ignore the port.
@@ -75,6 +81,7 @@ func NewSessions(cookieName string, users Directory, now func() time.Time) *Sess
 	return &Sessions{
 		cookieName: cookieName, users: users, now: now, byHash: map[[32]byte]*Session{},
 		all: rate.NewLimiter(rate.Every(allInterval), triesInAll), addresses: map[netip.Prefix]*rate.Limiter{}, homes: map[string]netip.Prefix{},
+		browsers: map[string]*rate.Limiter{},
 	}
 }
 
@@ -95,10 +102,31 @@ func (ss *Sessions) mayTry(user string, network netip.Prefix) bool {
 	return ss.addresses[network].AllowN(now, 1) && (atHome || ss.all.AllowN(now, 1))
 }
 
+// browserMark is what only a browser that has logged in with a password has. It needs no state, so it outlasts a restart.
+func browserMark(passwordHash []byte) string {
+	mac := hmac.New(sha256.New, passwordHash)
+	mac.Write([]byte(browserSuffix))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// browserMayTry counts a try of a browser with the user's mark.
+func (ss *Sessions) browserMayTry(user, mark string) bool {
+	hash, known := ss.users.Current()[user]
+	if marked := hmac.Equal([]byte(mark), []byte(browserMark(hash))); !marked || !known {
+		return false
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.browsers[user] == nil {
+		ss.browsers[user] = rate.NewLimiter(rate.Every(addressInterval), triesPerAddress)
+	}
+	return ss.browsers[user].AllowN(ss.now(), 1)
+}
+
 // open returns the cookie of a new session.
-func (ss *Sessions) open(user, password string, from netip.Addr) (string, error) {
+func (ss *Sessions) open(user, password string, from netip.Addr, mark string) (string, error) {
 	network, _ := from.Prefix(min(from.BitLen(), 64)) // One host has a whole network of IPv6.
-	if !ss.mayTry(user, network) {
+	if !ss.mayTry(user, network) && !ss.browserMayTry(user, mark) {
 		return "", errTooManyTries
 	}
 	users := ss.users.Current()
@@ -159,7 +187,11 @@ func (ss *Sessions) Of(r *http.Request) *Session {
 func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logger) (user string, _ error) {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // The server wrote it.
 	user = r.PostFormValue("user")
-	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap())
+	var mark string
+	if browser, err := r.Cookie(ss.cookieName + browserSuffix); err == nil {
+		mark = browser.Value
+	}
+	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap(), mark)
 	if err == nil && ss.Record != nil {
 		err = ss.Record(r, user)
 		if err != nil {
@@ -169,10 +201,16 @@ func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logg
 	switch err {
 	case nil:
 		log.Info("logged in", "user", user, "from", from.Addr())
-		http.SetCookie(w, &http.Cookie{
-			Name: ss.cookieName, Value: cookie, Path: "/", MaxAge: int(sessionLife.Seconds()),
-			HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: r.TLS != nil,
-		})
+		set := func(name, value string, life time.Duration) {
+			http.SetCookie(w, &http.Cookie{
+				Name: name, Value: value, Path: "/", MaxAge: int(life.Seconds()),
+				HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: r.TLS != nil,
+			})
+		}
+		set(ss.cookieName, cookie, sessionLife)
+		if s := ss.find(cookie); s != nil { // The password may just have changed.
+			set(ss.cookieName+browserSuffix, browserMark(s.password), browserLife)
+		}
 	case errWrongLogin:
 		// The name is left out, for people do type a password in its place.
 		log.Warn("a login failed", "from", from.Addr())

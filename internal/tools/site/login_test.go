@@ -1,7 +1,12 @@
 package site
 
 import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,7 +38,7 @@ func TestGuessesAreSlowAndSessionsEnd(t *testing.T) {
 	address := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}) }
 	try := func(password string, from int, want error) string {
 		t.Helper()
-		cookie, err := ss.open("olive", password, address(from))
+		cookie, err := ss.open("olive", password, address(from), "")
 		if err != want {
 			t.Fatalf("got %v, want %v", err, want)
 		}
@@ -112,13 +117,13 @@ func TestOnlyAHashIsSaved(t *testing.T) {
 func TestACrowdCannotShutOutAUsersOwnHost(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	ss, own := NewSessions("test", olive(t), func() time.Time { return now }), netip.AddrFrom4([4]byte{127, 0, 1, 1})
-	cookie, err := ss.open("olive", password, own)
+	cookie, err := ss.open("olive", password, own, "")
 	check(t, err)
 	ss.End(ss.find(cookie))
 	for i := range 2 * triesInAll {
-		_, _ = ss.open("olive", "guess", netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}))
+		_, _ = ss.open("olive", "guess", netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}), "")
 	}
-	_, err = ss.open("olive", password, own)
+	_, err = ss.open("olive", password, own, "")
 	check(t, err)
 
 	for range triesPerAddress {
@@ -135,12 +140,46 @@ func TestANewPasswordHoldsAtOnce(t *testing.T) {
 	path, from := filepath.Join(t.TempDir(), "users"), netip.IPv6Loopback()
 	check(t, os.WriteFile(path, append([]byte("olive:"), olive(t)["olive"]...), 0o600))
 	ss := NewSessions("test", UsersFile(path), time.Now)
-	cookie, err := ss.open("olive", password, from)
+	cookie, err := ss.open("olive", password, from, "")
 	check(t, err)
 	check(t, SetUser(path, "olive", "another "+password))
 	if _, err := ss.open("olive", password, from); err != errWrongLogin || ss.find(cookie) != nil {
 		t.Errorf("the old password or its session still works: %v", err)
 	}
-	_, err = ss.open("olive", "another "+password, from)
+	_, err = ss.open("olive", "another "+password, from, "")
 	check(t, err)
+}
+
+func TestACrowdCannotShutOutAKnownBrowserAfterARestart(t *testing.T) {
+	now, users := time.Unix(1e9, 0), olive(t)
+	login := func(ss *Sessions, password string, from int, cookies ...*http.Cookie) ([]*http.Cookie, error) {
+		answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)
+		request.RemoteAddr = fmt.Sprintf("127.0.0.%d:1", from)
+		request.PostForm = url.Values{"user": {"olive"}, "password": {password}}
+		for _, cookie := range cookies {
+			request.AddCookie(cookie)
+		}
+		_, err := ss.Login(answer, request, slog.New(slog.DiscardHandler))
+		return answer.Result().Cookies(), err
+	}
+	known, err := login(NewSessions("test", users, time.Now), password, 200)
+	check(t, err)
+
+	// The crowd has used up the tries of all addresses, and of the proxy that she is behind.
+	ss := NewSessions("test", users, func() time.Time { return now })
+	for i := range 2 * triesInAll {
+		_, _ = login(ss, "guess", i/triesPerAddress)
+	}
+	_, err = login(ss, password, 0, known...)
+	check(t, err)
+
+	if _, err := login(ss, password, 0, &http.Cookie{Name: "test" + browserSuffix, Value: "forged"}); err != errTooManyTries {
+		t.Errorf("with a forged cookie: %v", err)
+	}
+	for from := range triesPerAddress + 1 {
+		_, err = login(ss, "guess", 100+from, known...)
+	}
+	if err != errTooManyTries {
+		t.Errorf("whoever steals her cookie may guess without end: %v", err)
+	}
 }
