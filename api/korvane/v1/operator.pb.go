@@ -89,8 +89,10 @@ type GetOverviewResponse struct {
 	Used *TotalsUsed `protobuf:"bytes,10,opt,name=used,proto3" json:"used,omitempty"`
 	// The authority did not see that attempt begin, so lock_age_ms counts from its cycle's cut-off.
 	LockAgeIsBound bool `protobuf:"varint,11,opt,name=lock_age_is_bound,json=lockAgeIsBound,proto3" json:"lock_age_is_bound,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The next cycle waits, to give members back the time to fund that an outage took.
+	AwaitsFunding bool `protobuf:"varint,12,opt,name=awaits_funding,json=awaitsFunding,proto3" json:"awaits_funding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -196,6 +198,13 @@ func (x *GetOverviewResponse) GetUsed() *TotalsUsed {
 func (x *GetOverviewResponse) GetLockAgeIsBound() bool {
 	if x != nil {
 		return x.LockAgeIsBound
+	}
+	return false
+}
+
+func (x *GetOverviewResponse) GetAwaitsFunding() bool {
+	if x != nil {
+		return x.AwaitsFunding
 	}
 	return false
 }
@@ -1471,7 +1480,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x19korvane/v1/operator.proto\x12\n" +
 	"korvane.v1\x1a\x18korvane/v1/korvane.proto\x1a\x19korvane/v1/matching.proto\":\n" +
 	"\x12GetOverviewRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\x85\x03\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xac\x03\n" +
 	"\x13GetOverviewResponse\x12!\n" +
 	"\fclosed_cycle\x18\x01 \x01(\x04R\vclosedCycle\x12#\n" +
 	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\x12\x18\n" +
@@ -1484,7 +1493,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\awaiting\x18\t \x01(\x04R\awaiting\x12*\n" +
 	"\x04used\x18\n" +
 	" \x01(\v2\x16.korvane.v1.TotalsUsedR\x04used\x12)\n" +
-	"\x11lock_age_is_bound\x18\v \x01(\bR\x0elockAgeIsBound\"n\n" +
+	"\x11lock_age_is_bound\x18\v \x01(\bR\x0elockAgeIsBound\x12%\n" +
+	"\x0eawaits_funding\x18\f \x01(\bR\rawaitsFunding\"n\n" +
 	"\n" +
 	"TotalsUsed\x12 \n" +
 	"\vobligations\x18\x01 \x01(\rR\vobligations\x12\x14\n" +

@@ -14,6 +14,8 @@ type Overview struct {
 	Carried, Waiting, Reservations, OpenRequests int
 	// Deferred is how many obligations were due in cycle Settled, and had no turn.
 	Deferred int
+	// AwaitsFunding says that cycle Settled+1 is giving members back the time that an outage took.
+	AwaitsFunding bool
 }
 
 // An Exchange is how far the council has come with one ledger, by the numbers of instructions.
@@ -31,6 +33,8 @@ type Exchange struct {
 func (c *Council) Overview() Overview {
 	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Waiting: c.waiting.size, Reservations: c.reservations.Standing(), OpenRequests: c.Reservations().OpenRequests()}
 	o.Deferred = c.waiting.deferred
+	owed, _ := c.Owed()
+	o.AwaitsFunding = len(owed) > 0
 	if attempt := c.settling.undecided(); attempt != nil {
 		o.Attempt = attempt.Proposal.Attempt
 	}

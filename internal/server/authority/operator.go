@@ -51,7 +51,7 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 	o, _, lock := s.watch.Now()
 	apiserver.Name(ctx, apiserver.Counts{api.CycleMark: o.Settled})
 	response := &pb.GetOverviewResponse{
-		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt,
+		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt, AwaitsFunding: o.AwaitsFunding,
 		Carried: uint64(o.Carried), Waiting: uint64(o.Waiting), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
 	}
 	if net := s.node.Net(); net.HoldsTheMarket() {

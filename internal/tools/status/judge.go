@@ -338,6 +338,8 @@ func (s *observations) step(r *Report, o *pb.GetOverviewResponse) string {
 		return fmt.Sprintf("Cycle %d waits to be cut and netted. A cut takes five authorities whose clocks say that it is due.", cycle)
 	case o == nil:
 		return fmt.Sprintf("Cycle %d is cut, and has no verdict. With an authority's watch key, this would say whose answer it waits for.", cycle)
+	case o.AwaitsFunding && who == "":
+		return fmt.Sprintf("Cycle %d would reject a trade, so it first gives members back the time to fund that an outage took. That ends by itself.", cycle)
 	case o.Attempt != 0 && who != "":
 		return fmt.Sprintf("Attempt %d at cycle %d waits for %s to answer the lock.", o.Attempt, cycle, who)
 	case who != "":

@@ -75,6 +75,11 @@ func TestJudge(t *testing.T) {
 			s.edit(0, 6, func(i *client.Info) { i.ClosedCycle = 11 })
 			s.overviews[3] = &pb.GetOverviewResponse{Awaited: []string{"reserve"}}
 		}, Late, 2, "waits for ReserveLedger to answer the last abort or commit"},
+		"a cycle waits for funding": {func(s *observations) {
+			s.at = s.at.Add(2 * time.Minute)
+			s.edit(0, 6, func(i *client.Info) { i.ClosedCycle = 11 })
+			s.overviews[3] = &pb.GetOverviewResponse{AwaitsFunding: true}
+		}, Late, 2, "gives members back the time to fund"},
 		"a shard lacks its quorum": {func(s *observations) {
 			s.edit(0, 2, func(i *client.Info) { i.UnservedShards = []uint32{0} })
 		}, Settling, 2, "Shards [0] take no obligations"},
