@@ -126,7 +126,8 @@ func (ss *Sessions) browserMayTry(user, mark string) bool {
 // open returns the cookie of a new session.
 func (ss *Sessions) open(user, password string, from netip.Addr, mark string) (string, error) {
 	network, _ := from.Prefix(min(from.BitLen(), 64)) // One host has a whole network of IPv6.
-	if !ss.mayTry(user, network) && !ss.browserMayTry(user, mark) {
+	byAddress := ss.mayTry(user, network)
+	if !byAddress && !ss.browserMayTry(user, mark) {
 		return "", errTooManyTries
 	}
 	users := ss.users.Current()
@@ -136,7 +137,7 @@ func (ss *Sessions) open(user, password string, from netip.Addr, mark string) (s
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.homes[user] = network
-	if tries := ss.addresses[network]; tries != nil {
+	if tries := ss.addresses[network]; tries != nil && byAddress {
 		tries.AllowN(ss.now(), -1) // It was no guess, and a firm's staff may all have one address.
 	}
 	var oldest [32]byte

@@ -127,11 +127,11 @@ func TestACrowdCannotShutOutAUsersOwnHost(t *testing.T) {
 	check(t, err)
 
 	for range triesPerAddress {
-		if _, err := ss.open("olive", "guess", own); err != errWrongLogin {
+		if _, err := ss.open("olive", "guess", own, ""); err != errWrongLogin {
 			t.Errorf("a right password has used up a try: %v", err)
 		}
 	}
-	if _, err := ss.open("olive", "guess", own); err != errTooManyTries {
+	if _, err := ss.open("olive", "guess", own, ""); err != errTooManyTries {
 		t.Errorf("her host may guess without end: %v", err)
 	}
 }
@@ -143,7 +143,7 @@ func TestANewPasswordHoldsAtOnce(t *testing.T) {
 	cookie, err := ss.open("olive", password, from, "")
 	check(t, err)
 	check(t, SetUser(path, "olive", "another "+password))
-	if _, err := ss.open("olive", password, from); err != errWrongLogin || ss.find(cookie) != nil {
+	if _, err := ss.open("olive", password, from, ""); err != errWrongLogin || ss.find(cookie) != nil {
 		t.Errorf("the old password or its session still works: %v", err)
 	}
 	_, err = ss.open("olive", "another "+password, from, "")
