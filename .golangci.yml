@@ -30,6 +30,7 @@ linters:
         # Its error is only the context's, which the loop around it looks at.
         - korvane.example/korvane/internal/base/idle.For
         - korvane.example/korvane/internal/base/idle.Beat
+        - (*korvane.example/korvane/internal/base/idle.Pulse).Beat
         # These fail only on a closed connection, which the next read or write reports.
         - (net.Conn).SetDeadline
         - (*net.TCPConn).SetLinger
