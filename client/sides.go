@@ -74,11 +74,24 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 		requests = append(requests, request)
 	}
 	answers, err := h.Cancel(ctx, requests...)
+	var kept []int
 	for i, row := range sent {
 		results[row] = answers[i]
-		// A shard keeps a request for any saved trade, since it does not know which have ended.
-		if answers[i].Kept() && statuses[row].Final() {
-			results[row].decide(statuses[row], true)
+		if answers[i].Kept() {
+			kept = append(kept, row)
+		}
+	}
+	// A shard keeps a request for any saved trade, since it does not know which have ended. One may have since the first read.
+	latest := pick(statuses, kept)
+	if err == nil {
+		latest, err = h.Status(ctx, pick(identities, kept)...)
+		err = AfterSending(protocol.Council, err)
+	}
+	for i, row := range kept {
+		for _, status := range []Status{statuses[row], latest[i]} {
+			if status.Final() {
+				results[row].decide(status, true)
+			}
 		}
 	}
 	return results, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -137,5 +138,25 @@ func TestARequestToCancelATradeThatHasEndedIsTooLate(t *testing.T) {
 	w.must(err)
 	if r := results[0]; !r.Kept() || !r.Decided || r.Won || r.Status.State != Settled {
 		t.Errorf("kept: %v, decided: %v, won: %v, status: %q", r.Kept(), r.Decided, r.Won, r.Status.State)
+	}
+}
+
+func TestARequestToCancelATradeThatEndsMeanwhileIsTooLate(t *testing.T) {
+	w := newWorld(t)
+	var requested atomic.Bool
+	for _, f := range w.fakes[:protocol.Authorities] {
+		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			requested.Store(true)
+			return f.answerWith(r, protocol.Answer{Reason: protocol.CancellationRequested})
+		}
+	}
+	w.give(byzantineIn(func(m *pb.GetStatusResponse) {
+		if !requested.Load() {
+			m.Statuses[0] = &pb.Status{State: pb.Status_STATE_PENDING, FirstCycle: 3}
+		}
+	}), council, upTo(protocol.Authorities)...)
+	results, err := w.alice.RequestCancellation(w.ctx, w.obligation("T1").Identity)
+	if w.must(err); !results[0].Decided || results[0].Won {
+		t.Errorf("the trade has settled, and its request is told %+v", results[0])
 	}
 }

@@ -119,14 +119,14 @@ var advice = map[Reason]string{
 	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
 	StaleTradeDate:  "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
-	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date.",
+	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date, unless both parties have first had it cancelled.",
 	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day; agree later ones, and sign again under the same id and date.",
 	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:        "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
 	Cancelled:       "Both parties cancelled it." + rebooking,
 
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
-	CancellationRequested: "This is not a refusal: the request is kept, and the trade stays due until the counterparty asks to cancel it too.",
+	CancellationRequested: "This is not a refusal: the request is kept, and changes nothing unless the counterparty asks too before the trade has ended; ask for its status.",
 
 	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
 	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",

@@ -13,6 +13,9 @@ func (d Date) AddDays(days int) Date { return DateOf(d.Midnight().AddDate(0, 0, 
 // Day returns the date on which a cycle is due to close.
 func (n *Network) Day(cycle uint64) Date { return DateOf(n.Cutoff(cycle)) }
 
+// EarlyCancellationDays is how far beyond the window a trade's date may be, for both parties to cancel it. That covers a mistyped year.
+const EarlyCancellationDays = 400
+
 // Window returns the earliest and the latest trade date of a new obligation while a cycle
 // is open. It follows the schedule, and not a clock, so that all agree on it.
 func (n *Network) Window(cycle uint64) (earliest, latest Date) {

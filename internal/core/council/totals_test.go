@@ -108,17 +108,6 @@ func TestATradeThatABarRefusesCanBeCancelledForGood(t *testing.T) {
 	}
 }
 
-func TestATradeThatIsRefusedForAFutureDateCanBeCancelled(t *testing.T) {
-	knownbug.Expect(t, "future-row-settles-later", `FUTURE_TRADE_DATE`, func(t *testing.T) {
-		w := exchange(t, hourly)
-		early := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
-		early.TradeDate = early.TradeDate.AddDays(10)
-		if answer := cancel(w, early); answer.Reason != protocol.OK {
-			t.Errorf("its cancellation is refused as %s", answer.Reason)
-		}
-	})
-}
-
 func TestTwoSuspendedMembersSaveNothingByCancellations(t *testing.T) {
 	w := exchange(t, hourly)
 	w.Enact(protocol.Suspend{Member: "ada"}, protocol.Suspend{Member: "bob"})

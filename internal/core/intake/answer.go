@@ -71,6 +71,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	maybeSaved := s.records.MayHave(a.batch.keys, shortKeySize)
+	s.screenEarly(a.batch, maybeSaved)
 	s.screenSides(a.batch.sides)
 	for i := range count {
 		if a.batch.Rows[i].OneSided() {
@@ -120,13 +121,18 @@ func (s *Shard) numberOfRow(i int) rowNumber { return rowNumber((s.open.last+1)*
 // save gives the obligations of the new trade that row i makes the next positions, and puts its identity in the index.
 func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search) {
 	a.taken.add(key)
-	if earlier.crowded {
-		key = longKey(key, row)
+	lasting := false
+	if s.cancelsEarly(row, a.latest) {
+		s.saveEarly(row, key)
+	} else {
+		if earlier.crowded {
+			key = longKey(key, row)
+		}
+		a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
+		s.records.Put(key, a.scratch)
+		lasting = s.keepIfLasting(row)
+		s.takePlaces(row)
 	}
-	a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
-	s.records.Put(key, a.scratch)
-	lasting := s.keepIfLasting(row)
-	s.takePlaces(row)
 	before := len(a.saved.terms)
 	a.saved.add(row)
 	for number, part := range a.saved.terms[before:] {

@@ -8,6 +8,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // Each trade's sides differ by two cents at most, and the buyer's tolerance reaches some twenty other trades.
@@ -32,4 +33,14 @@ func TestSidesThatWaitAcrossTheSwitchAreTakenByCash(t *testing.T) {
 	story.Want(t, "before", w.Submit(w.Side(bargain("", 102), seller, "S1", 0))[0].Match.Reference, "B0")
 	w.Enact(protocol.SetVersion{Version: 2})
 	story.Want(t, "after", w.Submit(w.Side(bargain("", 102), seller, "S2", 0))[0].Match.Reference, "B2")
+}
+
+// The buyer's two trades are for 100 and 104. The seller's side of the second comes while only the first is there to match.
+func TestSidesThatComeInAnyOrderMatchWhole(t *testing.T) {
+	knownbug.Expect(t, "dense-book-mismatches", `the sides left`, func(t *testing.T) {
+		w := story.New(t)
+		w.Submit(w.Side(bargain("", 100), buyer, "B1", 5), w.Side(bargain("", 104), seller, "S2", 0),
+			w.Side(bargain("", 104), buyer, "B2", 0), w.Side(bargain("", 100), seller, "S1", 0))
+		story.Want(t, "the sides left", w.Shards[0].UnmatchedSides(), 0)
+	})
 }

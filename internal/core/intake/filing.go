@@ -142,7 +142,9 @@ func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
 	if ref.Cycle < s.Open() {
 		s.usage.cancelled.add(trade.Buyer, trade.Seller, int64(parts))
 	}
-	s.freePlaces(trade, ref.Cycle)
+	if _, latest := s.net.Window(s.Open()); ref.Cycle < s.Open() || !s.cancelsEarly(trade, latest) {
+		s.freePlaces(trade, ref.Cycle)
+	}
 	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, s.Open()), s.open.last+1))
 	for part := range parts {
 		s.cancelled = append(s.cancelled, PartRef(ref, part))

@@ -63,6 +63,8 @@ type search struct {
 	trade savedTrade
 	// crowded says that the short key belongs to another identity.
 	crowded bool
+	// early says that a cancellation saved the trade before its date had come.
+	early bool
 }
 
 // search looks for a row's identity, given its short key.
@@ -74,6 +76,11 @@ func (s *Shard) search(row *Row, key []byte) (result search) {
 	if result.found && !result.trade.sameIdentity(row) {
 		result.crowded = true
 		result.trade, result.found = s.tradeUnder(longKey(key, row))
+	}
+	if !result.found {
+		if early := s.searchEarly(row, key); early.found {
+			return early
+		}
 	}
 	return result
 }

@@ -26,14 +26,18 @@ func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool)
 // keepIfLasting copies such a trade as it is saved.
 func (s *Shard) keepIfLasting(row *Row) (lasting bool) {
 	lastDay, lasting := s.lastDayIfLasting(row)
-	if !lasting {
-		return false
+	if lasting {
+		s.keepLasting(row, lastDay)
 	}
+	return lasting
+}
+
+// keepLasting copies a trade that is being saved, to be found until a day is forgotten.
+func (s *Shard) keepLasting(row *Row, lastDay protocol.Date) {
 	terms := *row
 	terms.TradeID = "" // The key has it.
 	value := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, lastDay), s.Open()), s.saved)
 	s.records.Put(lastingKey(row), terms.append(value, row.TradeDate))
-	return true
 }
 
 // searchLasting looks for an identity whose trade date is forgotten. It finds it until its last day is forgotten too.

@@ -255,6 +255,9 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 	if row.TradeID != "" && !trail.unsaved {
 		ruling.earlier = s.searchFor(row)
 	}
+	if ruling.earlier.early && row.TradeDate > latest { // The side's own records must not have a future date either.
+		return refuseSide(protocol.FutureTradeDate)
+	}
 	if trade := &ruling.earlier.trade; ruling.earlier.found {
 		return s.judgeLateSide(row, trade)
 	}

@@ -16,11 +16,13 @@ import (
 
 // The first byte of each kind of record.
 const (
+	keyEarlyDate   = 'a' // a trade date: some trade was cancelled before that came
 	keyBatch       = 'b' // a batch's hash: it has been answered
 	keyCycle       = 'c' // a closed cycle: its span
 	keyLasting     = 'd' // the identity of a trade with a distant last day: its position and terms
 	keySideEnd     = 'e' // a side: the answer that it has for good
 	keyFiling      = 'f' // a batch's number: what became of its rows
+	keyEarly       = 'g' // an identity's short key: it may have been cancelled before its trade date came
 	keyModified    = 'h' // a Ref and a number: the trade's conditions after so many modifications
 	keyIdentity    = 'i' // an identity, short or whole: the row that saved it
 	keyCounterpart = 'j' // the number of a matched side without a trade id: that of the other

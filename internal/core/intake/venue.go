@@ -54,7 +54,7 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.NoMandate
 	case row.TradeDate < earliest:
 		return protocol.StaleTradeDate
-	case row.TradeDate > latest:
+	case row.TradeDate > latest && !s.cancelsEarly(row, latest):
 		return protocol.FutureTradeDate
 	case s.tooLate(row):
 		return protocol.TooLate

@@ -1,0 +1,64 @@
+package intake_test
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
+)
+
+func futureTrade(id string, days int) protocol.Obligation {
+	o := bargain(id, 100)
+	o.TradeDate = cast.Today.AddDays(days)
+	return o
+}
+
+func TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood(t *testing.T) {
+	for _, timing := range []protocol.Timing{{}, {SettlementDate: cast.Today.AddDays(50), LastDay: cast.Today.AddDays(80)}} {
+		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() })
+		w.Deposit("ada", protocol.CashName, 1000)
+		w.Deposit("bob", "GILT", 40)
+		mistake, other := futureTrade("MISTAKE", 20), futureTrade("OTHER", 20)
+		mistake.Timing, mistake.Shape = timing, 2
+		trade, cancellation := w.Obligation(mistake), w.Obligation(mistake.Cancellation())
+		sides := []protocol.Obligation{w.Side(mistake, buyer, "A", 0), w.Side(mistake, seller, "B", 0)}
+		saved, future := protocol.Answer{Cycle: 1}, protocol.Answer{Reason: protocol.FutureTradeDate}
+		story.Want(t, "in one batch", w.Submit(trade, cancellation, trade, cancellation, sides[0]), []protocol.Answer{future, saved, saved, saved, future})
+		story.Want(t, "another trade of that date", w.Submit(w.Obligation(other))[0], future)
+
+		w.SettleUntil(mistake.TradeDate)
+		story.Want(t, "on its date", w.Submit(trade, cancellation), []protocol.Answer{saved, saved})
+		for _, answer := range w.Submit(sides...) {
+			story.Want(t, "the cycle of its side", answer.Cycle, uint64(1))
+		}
+		story.Want(t, "its end", w.PartStatuses(trade)[1].Reason, protocol.Cancelled)
+		story.Want(t, "the other trade", w.Submit(w.Obligation(other))[0].Reason, protocol.OK)
+		w.SettleUntil(mistake.TradeDate.AddDays(w.Net.TradeDays + 4))
+		story.Want(t, "once its date is forgotten", w.Submit(trade)[0].Reason, protocol.Forgotten)
+		w.Holds("bob", protocol.CashName, 100, 0)
+	}
+}
+
+func TestHowEarlyATradeCanBeCancelled(t *testing.T) {
+	for _, c := range []struct {
+		version, days int
+		want          protocol.Reason
+	}{{2, 2, protocol.FutureTradeDate}, {3, protocol.EarlyCancellationDays + 1, protocol.OK}, {3, protocol.EarlyCancellationDays + 2, protocol.FutureTradeDate}} {
+		w := story.New(t, func(g *protocol.Genesis) { g.Version = c.version })
+		o := futureTrade("T", c.days)
+		o.SettlementDate = o.TradeDate.AddDays(30)
+		o.LastDay = o.SettlementDate.AddDays(30)
+		story.Want(t, "the answer", w.Submit(w.Obligation(o.Cancellation()))[0].Reason, c.want)
+		w.Settle()
+	}
+}
+
+func TestASideThatIsRefusedForAFutureDateCanBeWithdrawn(t *testing.T) {
+	knownbug.Expect(t, "future-side-matches-later", `FUTURE_TRADE_DATE`, func(t *testing.T) {
+		w := story.New(t)
+		story.Want(t, "its withdrawal", w.Submit(w.Withdrawal(w.Side(futureTrade("", 20), buyer, "A", 0)))[0].Reason, protocol.OK)
+	})
+}
