@@ -109,3 +109,14 @@ func TestOneReplicaCanNeitherHideNorChangeATransactionsResult(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestIsAwaitedAtFiveAuthorities(t *testing.T) {
+	t.Parallel()
+	w, q := newWorld(t), protocol.Request{ID: "margin"}
+	w.give(refusing(protocol.NotReady), council, 0, 1)
+	w.must(w.alice.AwaitRequest(w.ctx, q))
+	w.give(refusing(protocol.NotReady), council, 2)
+	if err := w.alice.AwaitRequest(w.briefly(), q); !maybeSaved(err) {
+		t.Errorf("four authorities have it, and the wait ends with %v", err)
+	}
+}

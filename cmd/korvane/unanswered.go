@@ -139,7 +139,9 @@ func (o *order) claim(note string) error {
 		return nil
 	}
 	lock, err := disk.Lock(note)
-	if err != nil {
+	if errors.Is(err, disk.ErrLocked) && len(o.Given) == len(earlier.Given)+len(earlier.MadeUp) {
+		lock = io.NopCloser(nil) // This command names that very order, so its result ends the note, though the first still runs.
+	} else if err != nil {
 		return err
 	}
 	if _, err := os.Stat(path); err != nil { // It has just had its result.

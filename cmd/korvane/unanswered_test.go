@@ -17,12 +17,12 @@ import (
 )
 
 // sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
-func sendUnanswered(dir string) (*caller, string, error) {
+func sendUnanswered(dir string, flags ...string) (*caller, string, error) {
 	c := &caller{cmd: &cobra.Command{Use: "transfer"}, genesis: filepath.Join(dir, "genesis.json"), network: new(protocol.Network), timeout: time.Minute}
 	c.cmd.SetErr(io.Discard)
 	var id requestID
 	id.flag(c.cmd)
-	if err := c.recall(nil); err != nil {
+	if err := errors.Join(c.cmd.ParseFlags(flags), c.recall(nil)); err != nil {
 		return c, "", err
 	}
 	chosen, _ := id.choose(c)
@@ -51,6 +51,18 @@ func TestCommandsThatRunAtTheSameTimeShareNoID(t *testing.T) {
 	}
 	if len(ids) != 3 || !ids[firstID] || !ids[secondID] {
 		t.Errorf("%s and %s are unanswered, and three commands send %v", firstID, secondID, ids)
+	}
+}
+
+func TestARepeatByIDEndsAnOrderWhoseFirstRunStillWaits(t *testing.T) {
+	dir := t.TempDir()
+	first, id, unanswered := sendUnanswered(dir)
+	repeat, _, _ := sendUnanswered(dir, "--id", id)
+	_ = repeat.conclude(repeat.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
+	_ = first.conclude(unanswered)
+	next, nextID, _ := sendUnanswered(dir)
+	if _ = next.conclude(unanswered); nextID == id {
+		t.Error("the order has had its result, and the same line is still taken for it")
 	}
 }
 

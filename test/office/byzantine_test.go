@@ -196,7 +196,7 @@ func TestACommandReportsAPaymentOnlyOnceThreeReplicasShowIt(t *testing.T) {
 	// The command finds its keys beside the genesis.
 	genesis := filepath.Join(filepath.Dir(m.GenesisPath()), "lagging.json")
 	m.must(os.WriteFile(genesis, m.genesisThrough(rpc.NodeServiceGetInfoProcedure, lag, replicasOf(protocol.ReserveLedger)[:2]...), 0o600))
-	for _, args := range [][]string{{"transfer", "--member", "ada", "--to", "cyd"}, {"burn", "--from", "ada"}} {
+	for _, args := range [][]string{{"transfer", "--member", "ada", "--to", "cyd"}, {"burn", "--from", "ada"}, {"mint", "--to", "ada"}} {
 		answers.Store(0)
 		args = append(args, "--asset", cash, "--amount", "1", "--genesis", genesis, "--timeout", "4m")
 		if out, err := exec.CommandContext(m.ctx, harness.Korvane(t), args...).CombinedOutput(); err != nil {

@@ -1,0 +1,13 @@
+# day-statement-changes: no day's statement was written while any cycle was early
+
+**Found by.** The review of 0856bba, by reading.
+
+**How it showed.** After clocks had run ahead, even last week's statement was refused.
+
+**Cause.** The command looked only at the latest cycle.
+
+**Fix.** A day is stated if the first cycle after it was on time. The day on which cycles ran ahead, and later ones, still wait for a cycle that is on time: a repair may move their cycles, so none is stated before that.
+
+**Cost.** One more read, while cycles are early.
+
+**Tests.** `TestADayThatEndedOnTimeIsStatedWhileLaterCyclesAreEarly`.
