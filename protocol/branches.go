@@ -59,6 +59,9 @@ func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 // EndsBlocksAtCommits reports whether a ledger takes no further instruction in a block that has committed a cycle. A recovered ledger then closes each cycle where the lost one did.
 func (n *Network) EndsBlocksAtCommits() bool { return n.ProtocolVersion() >= 3 }
 
+// KeepsDatesAfterOutcomes reports whether the council remembers when trades ended, so that their dates are kept for a day after that.
+func (n *Network) KeepsDatesAfterOutcomes() bool { return n.ProtocolVersion() >= 3 }
+
 // MeasuresOutages reports whether the authorities tell the log when the service was away. Members then get back their time to fund,
 // and a venue's trade waits for room after any outage, never at another's cost, and never past the end of its mandate.
 func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }

@@ -92,6 +92,7 @@ func (n *Node) sendPulses(ctx context.Context, waiting func() bool) error {
 	for idle.Beat(ctx, RetryInterval) == nil {
 		now := time.Now()
 		watch.observe(now, n.Orderer.log.Height(), waiting())
+		n.stalled.Store(watch.stalled)
 		if now.Truncate(PulsePeriod).Equal(sent) {
 			continue
 		}

@@ -58,6 +58,7 @@ type Self struct {
 	configVersion atomic.Pointer[protocol.Network] // see Net
 	ready         atomic.Bool                      // it has passed its signing guard
 	retired       atomic.Bool                      // its seat has gone to other keys
+	stalled       atomic.Bool                      // see LogStalled
 	resting       atomic.Bool                      // see Resting
 	mirror        Mirror                           // nil if it has a log of its own
 	shortLog      func() bool                      // nil unless it has one
@@ -113,6 +114,9 @@ func (s *Self) Ready() bool {
 // Resting reports whether no cut-off is near, every cycle is settled, and no link has lately come or gone.
 // A message is then unlikely to have been lost, and nothing urgent waits for one, so the node repeats itself less often.
 func (s *Self) Resting() bool { return s.resting.Load() }
+
+// LogStalled reports whether the node's log has entries to order, and has ordered none for [ShortestOutage].
+func (s *Self) LogStalled() bool { return s.stalled.Load() }
 
 // Now returns the time of day by this node's clock, which does not follow a jump of the host's.
 func (s *Self) Now() time.Time { return s.Clock.Now() }

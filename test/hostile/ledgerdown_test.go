@@ -90,6 +90,22 @@ func TestALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
 	refusedRow(t, "Ada's reservation on the other ledger", response.Results[0].Refusal, protocol.OK)
 }
 
+func TestAMembersCallsToALedgerThatIsDownLeaveItsShareOfTheOther(t *testing.T) {
+	t.Parallel()
+	c, _ := startWithout(t, 0, protocol.ReserveLedger)
+	l := c.dial(t, authority, binary)
+	for _, id := range []string{"first", "second"} {
+		if !c.leaveWaiting(t, l, ada, id, cash) {
+			t.Fatalf("Ada's %s call was not taken", id)
+		}
+	}
+	onBonds := margin(ada, bob, "bonds")
+	onBonds.Asset = bond
+	response, err := l.Reserve(t.Context(), &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(onBonds, ada))}})
+	check(t, err)
+	refusedRow(t, "Ada's reservation on the other ledger", response.Results[0].Refusal, protocol.OK)
+}
+
 // Calls that wait in the line for the cash ledger must not use up what bounds each member's share either.
 func TestTheLineForALedgerThatIsDownTakesNoRoomFromTheOther(t *testing.T) {
 	t.Parallel()

@@ -57,6 +57,7 @@ type state struct {
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest
 	netted          uint64        // the obligations of the cycles committed since the genesis or the last Restore
+	notices         []notice
 	pace            pace
 	away            absence
 	carried         carried

@@ -334,6 +334,7 @@ func (c *Council) commit() {
 	if c.disturbed() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
 	}
+	c.giveNotice()
 	c.keepPatience()
 	c.keepPace()
 	c.settled++

@@ -34,7 +34,7 @@ func (c *Council) SnapshotParts() [][]byte {
 	if c.settling != nil {
 		b = c.settlementToSave().append(b)
 	}
-	return append(parts, c.appendOutages(c.appendDrafts(c.appendLateness(b))))
+	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
 }
 
 // encode works in parts, since there may be millions, and a list that grew to hold them all would be copied many times.
@@ -84,6 +84,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.readLateness(r)
 	s.readDrafts(r)
 	s.readOutages(r)
+	s.readNotices(r)
 	if err := r.Done(); err != nil {
 		return err
 	}

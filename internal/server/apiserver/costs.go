@@ -50,7 +50,6 @@ type Room int
 // The rooms.
 const (
 	Obligations Room = iota
-	Requests
 	BondRequests
 	CashRequests
 	MixedRequests
@@ -98,7 +97,6 @@ var rooms = [roomCount]struct {
 }{
 	Obligations: {calls: "`Submit`: its rows", ofLog: true},
 	// These rows go through a log, where a cut or a lock queues behind them. So those of one log come to about a block.
-	Requests:      {calls: "`Reserve`: its requests, here and in one of the next three", size: endless, share: 2 * api.MaxRequests},
 	BondRequests:  {calls: "`Reserve` of bonds, until TitleNet answers", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	CashRequests:  {calls: "`Reserve` of cash, until ReserveLedger answers", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	MixedRequests: {calls: "`Reserve` of both, until both answer", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},

@@ -73,6 +73,7 @@ type clock struct {
 	asked     time.Time                    // zero once that balance check is answered
 	askedUpTo [len(protocol.Groups)]uint64 // the last instruction to each ledger at that time
 	took      []time.Duration
+	saidUpTo  uint64 // the last cycle whose cut has been said
 	held      uint64 // the last cycle for whose cut the log was held
 
 	// onDue is told of each cut-off, perhaps more than once.
@@ -288,6 +289,14 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
 }
 
+// lastCutToSay adds no cuts to those that a stalled log has yet to order. They would be ordered one by one, and only cycles that are cut together hand on their room.
+func (c *clock) lastCutToSay(due uint64, stalled bool) uint64 {
+	if !stalled || c.saidUpTo <= c.closed {
+		c.saidUpTo = min(due, c.closed+maxCutsAhead)
+	}
+	return min(due, c.saidUpTo)
+}
+
 // readAt returns what the schedule calls for at a time, and when it will call for more.
 func (c *clock) readAt(net *protocol.Network, now time.Time) (say []protocol.Claim, next time.Time) {
 	due := net.Due(now)
@@ -295,7 +304,7 @@ func (c *clock) readAt(net *protocol.Network, now time.Time) (say []protocol.Cla
 		c.onDue(due, time.Duration(net.CycleMS)*time.Millisecond, c.blockTime(), c.distance())
 	}
 	// The latest goes first, so that the log knows the earlier cycles to be late before it tries any.
-	for cycle := min(due, c.closed+maxCutsAhead); cycle > c.closed; cycle-- {
+	for cycle := c.lastCutToSay(due, c.node.LogStalled()); cycle > c.closed; cycle-- {
 		say = append(say, net.ClockVote(protocol.Cut, cycle, c.round))
 	}
 	if retentionCutoff := min(c.dueRetentionCutoff, c.allowedRetentionCutoff); retentionCutoff > c.retentionCutoff {

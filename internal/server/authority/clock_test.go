@@ -23,3 +23,15 @@ func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCutsThatAStalledLogMissesAreSaidTogether(t *testing.T) {
+	c := &clock{closed: 4}
+	for due := uint64(4); due <= 20; due++ {
+		if got := c.lastCutToSay(due, true); got != min(due, 5) {
+			t.Fatalf("with cycle %d due, cuts are said up to %d", due, got)
+		}
+	}
+	if got := c.lastCutToSay(20, false); got != 20 {
+		t.Fatalf("once the log moves, cuts are said up to %d", got)
+	}
+}

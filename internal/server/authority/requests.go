@@ -37,36 +37,19 @@ func (l ledgerSet) backlogged(c *council.Council, requests []protocol.Request, l
 
 // requestQueues bound the calls to Reserve. A call keeps its room until its ledgers have answered. Each set
 // of ledgers therefore has room of its own, so that calls to a ledger that is down cannot take the other's.
-type requestQueues struct {
-	// byMember only enforces each member's share. It also counts the calls in the lines of byLedgers, and so must never be full.
-	byMember  *apiserver.Queue
-	byLedgers map[ledgerSet]*apiserver.Queue
-}
+type requestQueues map[ledgerSet]*apiserver.Queue
 
 func newRequestQueues(s *apiserver.Scheduler) requestQueues {
+	mixed := s.Queue(apiserver.MixedRequests)
 	return requestQueues{
-		byMember: s.Queue(apiserver.Requests),
-		byLedgers: map[ledgerSet]*apiserver.Queue{
-			{titleNet: true}:                s.Queue(apiserver.BondRequests),
-			{reserve: true}:                 s.Queue(apiserver.CashRequests),
-			{titleNet: true, reserve: true}: s.Queue(apiserver.MixedRequests),
-		},
+		{titleNet: true}:                s.Queue(apiserver.BondRequests),
+		{reserve: true}:                 s.Queue(apiserver.CashRequests),
+		{titleNet: true, reserve: true}: mixed,
+		{}:                              mixed,
 	}
 }
 
 // enter takes room for a call, as [apiserver.Queue.Enter] does.
 func (r requestQueues) enter(ctx context.Context, request *pb.ReserveRequest, ledgers ledgerSet) (leave func(), err error) {
-	leaveMember, err := r.byMember.Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
-	if err != nil || len(request.Requests) == 0 {
-		return leaveMember, err
-	}
-	leaveLedgers, err := r.byLedgers[ledgers].Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
-	if err != nil {
-		leaveMember()
-		return nil, err
-	}
-	return func() {
-		leaveLedgers()
-		leaveMember()
-	}, nil
+	return r[ledgers].Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
 }
