@@ -95,13 +95,15 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 
 	// Each venue reads the exceptions among its own trades, and no others.
 	for venue, want := range map[string]int{stolen: 3, rival: 0} {
-		listed := 0
+		listed := map[string]bool{} // A late cycle queues one, and the next lists it again.
 		for page, err := range c.as(venue).Feed(t.Context(), client.Selection{Last: c.net.Due(time.Now()), ExceptionsOnly: true}) {
 			check(t, err)
-			listed += len(page.Outcomes)
+			for _, o := range page.Outcomes {
+				listed[o.Venue+o.TradeID] = true
+			}
 		}
-		if listed != want {
-			t.Errorf("%s is shown %d exceptions, and has %d", venue, listed, want)
+		if len(listed) != want {
+			t.Errorf("%s is shown %d exceptions, and has %d", venue, len(listed), want)
 		}
 	}
 }

@@ -195,9 +195,19 @@ func (m *market) fundAndSell() {
 	m.resumeAndExpectSettled(m.bob, sale, last)
 }
 
-// A trade is judged by the mandate at its place in the log (V3), so a higher limit does not bring it back.
-func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T) {
+// It gets its room only from a commit, and by the limit that is in force then.
+func TestFundingCountsOnNoPurchaseThatWaitsForRoom(t *testing.T) {
 	m := open(t, 0)
+	purchase := m.overMandate(m.haltWithMandates())
+	m.mandate(m.bob, 100, protocol.NoLimit)
+
+	m.fundAndSell()
+	m.reach(m.bob, purchase, client.Settled)
+}
+
+// In version 2 a trade is judged by the mandate at its place in the log, so a higher limit does not bring it back.
+func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T) {
+	m := openAt(t, 2, 0, 2)
 	purchase := m.overMandate(m.haltWithMandates())
 	m.mandate(m.bob, 100, protocol.NoLimit)
 

@@ -199,6 +199,10 @@ func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
 	m.reach(venue, within, client.Settled)
 	m.reach(venue, raised, client.Settled)
+	// After a halt it waits, for the room that the failing trade holds.
+	m.want("that the trade that was over is queued", m.reach(venue, over, client.Carried).Queued(), "true")
+	_, err = m.ada.RevokeMandate(m.ctx, exchange)
+	m.must(err)
 	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
 }
 
