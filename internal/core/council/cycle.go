@@ -115,11 +115,11 @@ func (c *Council) advance() {
 
 // propose makes the next attempt. It runs in a job, on a copy of the council.
 func (c *Council) propose(chooser Chooser) {
+	c.settling.late = c.late()
 	c.heedNews()
 	s, d := c.settling, c.due()
 	c.fit(chooser)
 	c.drafts = drafts{}
-	s.late = c.late()
 	s.carry = c.carrying()
 	s.netting.charge(s.round, d.book, s.fit)
 	var cover []protocol.Leg

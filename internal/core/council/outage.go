@@ -35,9 +35,9 @@ func (c *Council) takeAway(e machine.Entry) {
 // AwayUpTo returns the last cycle in which the log knows the service to have been away, or zero.
 func (c *Council) AwayUpTo() uint64 { return c.away.last }
 
-// disturbed reports whether an outage has touched the oldest cycle without a commit. Once true, it stays so until the commit.
+// disturbed reports whether an outage has touched the cycle that is being settled. Once true, it stays so until the commit.
 func (c *Council) disturbed() bool {
-	return c.rules.MeasuresOutages() && (c.settled < c.away.last || c.late())
+	return c.rules.MeasuresOutages() && (c.settled < c.away.last || c.settling.late)
 }
 
 func disturbedKey(cycle uint64) []byte {
