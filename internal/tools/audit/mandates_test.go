@@ -86,3 +86,32 @@ func TestAHistoryWithAQueueAfterAnOutagePasses(t *testing.T) {
 		t.Fatalf("FAILED: %v", report.Finding)
 	}
 }
+
+// A last try waits for funding, one queue runs out of patience, and another ends with its member's key.
+func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
+	w := withVenue(t)
+	w.Trade("cyd", "bob", "GILT", 1, 10)
+	queue := func(trades int) {
+		w.Away(w.Council.Closed() + 1)
+		for range trades {
+			w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
+		}
+	}
+	queue(14)
+	for range 14 {
+		w.Settle()
+		if w.Council.Overview().AwaitsFunding {
+			w.MakeUp()
+			w.Run()
+		}
+	}
+	queue(3)
+	w.Settle()
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	w.Settle()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "settled", report.Figures.Settled, 13)
+}

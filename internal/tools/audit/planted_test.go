@@ -42,6 +42,24 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is carried beyond its last try": {
 			{"../../core/council/late.go", "n.spared++", "n.spared += 2"},
 		},
+		"is rejected without the time to fund that an outage took": {
+			{"../../core/council/outage.go", "if s.madeUp || ", "if true || "},
+		},
+		"the cycle was disturbed, and is not called so": {
+			{"../../core/council/outage.go", "c.settled < c.away.last || ", ""},
+		},
+		"waits for room under a mandate, though no outage is recent": {
+			{"../../core/council/patience.go", "p.credit == 0 && (!behindQueue", "false && (!behindQueue"},
+		},
+		"waits for room under a mandate beyond its patience": {
+			{"../../core/council/patience.go", "waited++", ""},
+		},
+		"is rejected as over a mandate, though an outage lets it wait": {
+			{"../../core/council/patience.go", "waited++", "waited = d.cycle + 1 - r.Ref.Cycle"},
+		},
+		"waited for room under a mandate that has ended": {
+			{"../../core/council/admission.go", "|| e.net.KeyReplacedBetween", "|| false && e.net.KeyReplacedBetween"},
+		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
 		},
@@ -120,7 +138,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}
