@@ -90,6 +90,28 @@ func TestATradeWithinItsMandateIsNeverPushedOut(t *testing.T) {
 	}
 }
 
+// With no outage, both come between a cut and its commit.
+func TestATradeThatIsJudgedAgainPushesOutNone(t *testing.T) {
+	w := exchange(t)
+	w.Give(w.NextMandate("ada", xams, 15, 0))
+	w.VenueTrade(xams, "ada", "bob", "GILT", 1, 6)
+	w.Cut()
+	trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "GILT", 1, 12), w.VenueTrade(xams, "ada", "bob", "GILT", 1, 5)}
+	w.Run()
+	settleAndWant(t, w, trades, "os")
+}
+
+func TestTradesWaitBehindOneThatALedgersOutageSpares(t *testing.T) {
+	w := roomForOne(t, carry(1))
+	trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)}
+	w.Cut()
+	for range 3 {
+		w.Cut()
+		trades = append(trades, sendQueue(w, 1, protocol.Timing{})...)
+	}
+	settleAndWant(t, w, trades, "cqqq", "cqqq", "rqqq", "rsqq", "rssq", "rsss")
+}
+
 func TestAnyOutageQueuesWhatIsOver(t *testing.T) {
 	for name, outage := range map[string]func(*story.World){
 		"one that misses no cut": func(w *story.World) { w.Away(1) },

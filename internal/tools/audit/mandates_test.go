@@ -100,7 +100,7 @@ func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	queue(14)
 	for range 14 {
 		w.Settle()
-		if w.Council.Overview().AwaitsFunding {
+		if owed, _ := w.Council.Owed(); len(owed) > 0 {
 			w.MakeUp()
 			w.Run()
 		}
