@@ -239,6 +239,9 @@ func (f *Funding) Held(ctx context.Context) iter.Seq2[Outcome, error] {
 	}
 }
 
+// All yields every obligation that was counted, whenever it is due.
+func (f *Funding) All(ctx context.Context) iter.Seq2[Outcome, error] { return f.obligations(ctx) }
+
 // obligations yields all that were counted. It ends after yielding an error.
 func (f *Funding) obligations(ctx context.Context) iter.Seq2[Outcome, error] {
 	return func(yield func(Outcome, error) bool) {

@@ -4,6 +4,7 @@ package watch
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -38,6 +39,8 @@ type market struct {
 	today  string
 	client *http.Client
 	tokens map[[2]string]string // by firm and caller
+	// program runs its gateways, unless it is empty.
+	program string
 }
 
 // TestGateways has its parts share one cluster, one after another.
@@ -64,9 +67,7 @@ func TestGateways(t *testing.T) {
 	roots.AppendCertsFromPEM(authority)
 	m.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
 	for _, firm := range []string{ada, bob, cyd, dan, exchange} {
-		for name, rights := range map[string]string{"desk": "read,instruct", "chief": "read,instruct,approve"} {
-			m.tokens[[2]string{firm, name}] = m.admin(firm, "caller", name, "--may", rights)
-		}
+		m.addCallers(firm)
 		m.admin(firm, "sums", "--cash", "unlimited", "--face", "unlimited")
 	}
 	for _, part := range []struct {
@@ -74,6 +75,8 @@ func TestGateways(t *testing.T) {
 		run  func(market)
 	}{
 		{"StockClients", stockClients}, {"EveryKindOfCall", everyKindOfCall}, {"Mandates", mandates}, {"AnOlderFolder", anOlderFolder},
+		{"OneReferenceForATrade", oneReferenceForATrade}, {"ChangesKeepTheirOrder", changesKeepTheirOrder}, {"MessagesTellThePresent", messagesTellThePresent},
+		{"AnOlderFolderAndOtherKinds", anOlderFolderAndOtherKinds},
 		{"SumsSideBySide", sumsSideBySide}, {"KilledUnderLoad", killedUnderLoad}, {"ThePage", theOperationsPage}, {"TheNetworkIsDown", theNetworkIsDown},
 	} {
 		t.Run(part.name, func(t *testing.T) {
@@ -81,6 +84,12 @@ func TestGateways(t *testing.T) {
 			own.cluster = &cluster{Cluster: c.Cluster, t: t, dir: c.dir, sdk: c.sdk}
 			part.run(own)
 		})
+	}
+}
+
+func (m market) addCallers(firm string) {
+	for name, rights := range map[string]string{"desk": "read,instruct", "chief": "read,instruct,approve"} {
+		m.tokens[[2]string{firm, name}] = m.admin(firm, "caller", name, "--may", rights)
 	}
 }
 
@@ -120,7 +129,7 @@ func (m market) gateway(firm string) gateway {
 }
 
 func (m market) gatewayWith(firm string, timeout time.Duration, flags ...string) gateway {
-	cmd := exec.Command(harness.Korvane(m.t), "gateway", "--member", firm, "--dir", firm, "--listen", "127.0.0.1:0", "--timeout", timeout.String(), "--json")
+	cmd := exec.Command(cmp.Or(m.program, harness.Korvane(m.t)), "gateway", "--member", firm, "--dir", firm, "--listen", "127.0.0.1:0", "--timeout", timeout.String(), "--json")
 	cmd.Args = append(cmd.Args, flags...)
 	cmd.Dir, cmd.Stderr = m.dir, m.t.Output()
 	out, err := cmd.StdoutPipe()

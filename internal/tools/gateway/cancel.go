@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -40,7 +41,7 @@ func (n *names) stopMeant(o *order) (stopped []*order) {
 		case e.Unsent():
 			stop(e, cancelling)
 			n.amended(o, e)
-		case m.recallable():
+		case n.recallable(m):
 			stop(e, recalling)
 			n.Save(e)
 			n.Log(o.entry.Caller, "amended", e.Reference, e.Outcome)
@@ -53,7 +54,7 @@ func (n *names) stopMeant(o *order) (stopped []*order) {
 }
 
 // recallable reports whether an instruction that has been let through can still be stopped.
-func (o *order) recallable() bool {
+func (n *names) recallable(o *order) bool {
 	e := &o.entry
 	switch {
 	case o.approval || o.row == nil && o.bar == nil: // A mandate is ended by its revocation.
@@ -62,7 +63,7 @@ func (o *order) recallable() bool {
 		why := protocol.Reason(resultOf(e).Reason)
 		return e.Outcome == provisional && (why == protocol.NotSaved || why == unknownReference) // Nothing of it was signed.
 	}
-	return e.Outcome == store.Unknown || e.Outcome == provisional
+	return e.Outcome == store.Unknown || e.Outcome == provisional || n.mayBeLost(o)
 }
 
 // finishMeant finishes the instructions that some cancellations have stopped.
@@ -147,7 +148,7 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 	case loose && f.taken == nil && f.side.State != client.Unmatched && !f.forgotten():
 		return result(provisional, protocol.NotSaved, "No trade is saved, but what was signed for it cannot be taken back. Send this again if it is saved. Name a side by its reference.")
 	case allEnded && (o.entry.Local || f.side.State != client.Withdrawn):
-		return result(noted, protocol.Cancelled, "The network has not had it, and the gateway will not send it.")
+		return result(noted, protocol.Cancelled, strings.TrimSpace("The network has not had it, and the gateway will not send it. "+resultOf(&f.maker.entry).Advice))
 	case !f.forgotten() && (f.arrived() || f.maker != nil && f.side.State != ""):
 		return nil
 	}

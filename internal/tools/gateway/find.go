@@ -22,6 +22,8 @@ type finding struct {
 	// The question is a target, and the number of the instruction that has it.
 	target target
 	number uint64
+	// listedAs is the firm's reference, if a list has told it.
+	listedAs string
 
 	// meant has the instructions that it means, and maker is the one of them that counts now.
 	meant []*order
@@ -304,18 +306,23 @@ func (g *Gateway) Find(ctx context.Context, request *gw.FindRequest) (*gw.FindRe
 	if record != nil && !slices.Contains(callerOf(ctx).Rights, Instruct) {
 		record.Result.Signature = nil // Whoever passes it on commits the firm.
 	}
-	response := &gw.FindResponse{Record: record}
+	return &gw.FindResponse{Record: record, Status: g.ofFinding(ctx, found)}, nil
+}
+
+// ofFinding returns nil if the network was not asked, or has something else under the name.
+func (g *Gateway) ofFinding(ctx context.Context, f *finding) (s *gw.Status) {
 	switch {
-	case found.trade.State != "":
-		response.Status = g.ofTrade(found.id, found.trade.Terms, found.trade.Status)
-		response.Status.Reference = request.Target.Reference
-		if found.saved() && found.maker != nil {
-			response.Status.Reference = found.maker.entry.Reference
+	case f.trade.State != "":
+		s = g.ofTrade(f.id, f.trade.Terms, f.trade.Status)
+		s.Why = clauses(s.Why, g.limitsOfHold(f.trade.Terms, f.trade.Status, pointsOf(ctx).committed()))
+		s.Reference = cmp.Or(f.listedAs, f.target.reference())
+		if f.saved() && f.maker != nil {
+			s.Reference = f.maker.entry.Reference
 		}
-		response.Status.CounterpartyReference = found.side.Match.Reference
-	case found.side.State != "":
-		response.Status = g.ofSide(found.side)
-		response.Status.OnHoldBy = found.standing().OnHoldBy.String()
+		s.CounterpartyReference = f.side.Match.Reference
+	case f.side.State != "":
+		s = g.ofSide(f.side)
+		s.OnHoldBy = f.standing().OnHoldBy.String()
 	}
-	return response, nil
+	return s
 }

@@ -47,6 +47,9 @@ type Gateway struct {
 	// timeout is how long a call waits for the network.
 	timeout time.Duration
 	log     *slog.Logger
+	now     func() time.Time
+	// recovered gives the epoch of a group's last recovery.
+	recovered func(protocol.Group) uint32
 
 	callers  callers
 	underWay *semaphore.Weighted
@@ -79,7 +82,11 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	if owner != self {
 		return nil, fmt.Errorf("the folder is that of %s, and not of %s", owner, self)
 	}
-	return &Gateway{client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay)}, nil
+	recovered := func(group protocol.Group) uint32 { return c.Network().Roster().Recovered(group) }
+	return &Gateway{
+		client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
+		callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
+	}, nil
 }
 
 func (g *Gateway) isVenue() bool {

@@ -78,6 +78,8 @@ type fixture struct {
 	key      *jammedKey
 	dir, url string
 	tokens   map[string]string
+	// ahead is how far the gateway's clock is past noon.
+	ahead atomic.Int64
 }
 
 func (f *fixture) must(err error) {
@@ -110,6 +112,7 @@ func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
 	f.Gateway, err = New(t.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
 	f.network = emptyNetwork{f.firm}
+	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
 	urls, ended := make(chan string), make(chan error)
 	go func() { ended <- f.Serve(t.Context(), "127.0.0.1:0", nil, func(url string) { urls <- url }) }()
 	t.Cleanup(func() { f.must(errors.Join(<-ended, s.Close())) })
@@ -206,6 +209,9 @@ func TestNoOtherSiteCanUseALogin(t *testing.T) {
 	f.post(procedures+"GetInfo", "{}", 401, "Cookie", cookie)
 	f.post(procedures+"GetInfo", "{}", 403, "Cookie", cookie, "X-Csrf-Token", token, "Sec-Fetch-Site", "cross-site")
 	f.post(procedures+"GetInfo", "{}", 200, "Cookie", cookie, "X-Csrf-Token", token)
+	f.ahead.Store(int64(12 * time.Hour))
+	f.post(procedures+"GetInfo", "{}", 401, "Cookie", cookie, "X-Csrf-Token", token)
+	f.ahead.Store(0)
 	f.post("/api/logout", "", 200, "Cookie", cookie, "X-Csrf-Token", token)
 	f.post(procedures+"GetInfo", "{}", 401, "Cookie", cookie, "X-Csrf-Token", token)
 }

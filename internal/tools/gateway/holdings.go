@@ -23,7 +23,7 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 	// No account can hold twice the largest amount.
 	void, most := o, protocol.Posting{Member: t.To, Asset: t.Asset, Amount: math.MaxInt64}
 	void.Postings = []protocol.Posting{most, most}
-	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o), bar: barByID(g.transfer(void), g.transfer(o))}
+	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(void), g.readTransfer(o, true))}
 }
 
 func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
@@ -41,12 +41,12 @@ func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
 	}
 }
 
-func (g *Gateway) readTransfer(o protocol.Transaction) sender {
+func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 	return func(ctx context.Context, _ *store.Entry) *gw.Result {
 		switch statuses, err := g.network.Transactions(ctx, o.Ledger, o.ID); {
 		case err != nil:
 			return ofError(err)
-		case statuses[0].State == client.Waiting:
+		case statuses[0].State == client.Waiting, statuses[0].State == client.Unknown && used:
 			return ofError(errors.New("a transfer with its id waits at the ledger"))
 		case statuses[0].State == client.Decided && statuses[0].Digest == g.client.Network().TransactionDigest(&o):
 			return ofPlaced([]client.Result{statuses[0].Result}, nil)
@@ -67,7 +67,11 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	f.check(f.CheckRequestTerms(&q))
 	// This names the reservation that was made under its own id, and there is none while that id is free.
 	void := protocol.Request{Action: protocol.Release, ID: reference, Member: *signer, Beneficiary: *signer, Asset: protocol.CashName, Amount: 1, Reservation: reference}
-	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(void), g.request(q))}
+	whose := g.readRequest(q)
+	if !action.Reserves() {
+		whose = g.request(q) // No read tells its id. But that is used, so to send it can do nothing except get its answer.
+	}
+	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(void), whose)}
 }
 
 func (g *Gateway) request(unsigned protocol.Request) sender {
@@ -157,6 +161,9 @@ func (g *Gateway) GetFunding(ctx context.Context, request *gw.GetFundingRequest)
 	}
 	response.MoreHeld = more
 	response.Held, err = g.ofOutcomes(ctx, held)
+	for i, s := range response.Held {
+		s.Why = clauses(s.Why, g.limitsOfHold(held[i].Terms, held[i].Status, funding.After))
+	}
 	return response, err
 }
 

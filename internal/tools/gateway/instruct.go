@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -55,6 +54,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		orders = append(orders, o)
 	}
 	g.refresh(ctx, orders)
+	known := g.lastRecovery(&plan{atLedger: true})
 	var removed error
 	err := g.update(ctx, orders, func(n *names, orders []*order) {
 		removed = stillCalling(ctx, n.Tx)
@@ -75,8 +75,10 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	}
 	g.carryOut(ctx, orders)
 	beside.Wait()
-	if remembered != nil && !g.heard.Load() {
+	if remembered != nil {
 		g.learnOfRecoveries(ctx)
+	}
+	if g.lastRecovery(&plan{atLedger: true}) > known {
 		g.sendEarlier(ctx, remembered)
 	}
 	g.refreshSides(ctx, remembered)
@@ -137,7 +139,7 @@ func (g *Gateway) entry(ctx context.Context, reference string) (*store.Entry, er
 // take records the instructions, and gives a result to each that needs no network now. A call is in no order, so its
 // cancellations and holds apply to all that it has, before any of that is sent.
 func (n *names) take(orders []*order) {
-	now := time.Now()
+	now := n.g.now()
 	day := allowance{limit: n.DailySums(), used: n.Used(now)}
 	before := day.used
 	changed := map[uint64]bool{}

@@ -167,7 +167,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 // standing returns the status of a side's trade. Until it has matched, that has just the side's own hold.
 func (f *finding) standing() client.Status {
 	status := f.trade.Status
-	if f.side.State == client.Unmatched && f.maker != nil && onHold(&f.maker.entry) {
+	if f.side.State == client.Unmatched && (f.side.Hold || !f.side.HoldTold && f.maker != nil && onHold(&f.maker.entry)) {
 		status.OnHoldBy = f.side.From
 	}
 	return status

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -46,6 +47,7 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	committed := pointsOf(ctx).committed()
 	overruled, err := m.overruled(ctx, orders, found)
 	if err != nil {
 		return err
@@ -91,6 +93,9 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 			othersFault := a.Reason == protocol.NotHoldable && (o.mark != holdMark || !o.on)
 			if a.Answered && a.Reason != protocol.StaleVersion && !othersFault && (!overruled[i] || !a.Saved()) {
 				o.result = ofAnswer(a, nil)
+			}
+			if first := max(t.status.FirstCycle, committed+1); o.result != nil && o.mark == holdMark && o.on && first < o.result.Cycle {
+				o.result.Advice = fmt.Sprintf("Cycle %d was cut before the hold, and can still settle the trade if it is due.", first)
 			}
 		}
 	}
@@ -168,22 +173,28 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 }
 
 // since returns the first version whose replacement by another desk overtakes a change.
-func (o *order) since() uint64 {
+func (o *order) since(tries []store.Try) uint64 {
 	switch {
 	case o.fresh: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
 	case o.entry.Basis != store.NoBasis, o.mark == holdMark && o.on:
 		return o.entry.Basis
 	}
-	// It was given in an outage, so nobody knows which came first. A hold then goes ahead, and nothing else does.
-	return 1
+	// It was given in an outage, so of what came since the folder's last try, nobody knows which was first. A hold then goes ahead, and nothing else does.
+	since := uint64(1)
+	for _, try := range tries {
+		if try.Last != 0 && try.Last < o.entry.Number {
+			since = max(since, try.Version)
+		}
+	}
+	return since
 }
 
 // unasked returns the earlier rows whose fate is needed, and not yet known.
 func (m *marking) unasked(t *tradeChanges, tries []store.Try, orders []*order) (rows []modification) {
 	since, own := uint64(store.NoBasis), map[uint64]bool{}
 	for _, i := range t.places {
-		since = min(since, orders[i].since())
+		since = min(since, orders[i].since(tries))
 		own[orders[i].entry.Number] = true
 	}
 	for _, try := range tries {
@@ -236,7 +247,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case overruled[i] && !pending[o.entry.Number]:
 			o.result = laterWord()
 		case overruled[i]: // Its try could still arrive, until another row has used up that version.
-		case unbroken > o.since() && *o.mark.in(&now) != o.on && !pending[o.entry.Number]:
+		case unbroken > o.since(tries) && *o.mark.in(&now) != o.on && !pending[o.entry.Number]:
 			o.result = result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
 		default:
 			*o.mark.in(&wanted) = o.on

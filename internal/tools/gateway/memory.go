@@ -14,7 +14,7 @@ import (
 func (g *Gateway) lastRecovery(p *plan) (epoch uint32) {
 	for _, group := range protocol.Groups {
 		if group == protocol.Council || p.atLedger {
-			epoch = max(epoch, g.client.Network().Roster().Recovered(group))
+			epoch = max(epoch, g.recovered(group))
 		}
 	}
 	return epoch

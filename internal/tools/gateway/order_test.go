@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -100,6 +102,66 @@ func TestAnOutageLosesNoPlaceInTheOrder(t *testing.T) {
 	f.giveAll("stop", `"revokeMandate": "XAMS"`, "hold", `"hold": {"tradeId": "T", `+parties+`}`, "new", `"transfer": {"to": "Newco", "asset": "CASH", "amount": "1.00"}`)
 	for _, reference := range []string{"stop", "hold", "new"} {
 		f.recorded(reference, store.Unknown)
+	}
+}
+
+func TestMidnightBringsNewSumsAndApprovesNothing(t *testing.T) {
+	f := start(t)
+	f.give("A", side(1, "60.00"), `"unknown"`)
+	f.give("B", side(2, "60.00"), "awaiting_approval")
+	f.ahead.Store(int64(12 * time.Hour))
+	f.give("A", side(1, "60.00"), `"unknown"`)
+	f.give("B", side(2, "60.00"), "awaiting_approval")
+	f.give("C", side(3, "99.99"), `"unknown"`)
+	f.ask(Read, "GetInfo", "{}", 200, "99.99")
+}
+
+// A countingNetwork applies every transfer, and counts its calls.
+type countingNetwork struct {
+	emptyNetwork
+	calls atomic.Int64
+}
+
+func (n *countingNetwork) Trades(ctx context.Context, ids ...protocol.Identity) ([]client.Trade, error) {
+	n.calls.Add(1)
+	return n.emptyNetwork.Trades(ctx, ids...)
+}
+
+func (*countingNetwork) SignTransaction(*protocol.Transaction) error { return nil }
+
+func (n *countingNetwork) SubmitTransactions(context.Context, protocol.Group, ...protocol.Transaction) ([]client.Result, error) {
+	n.calls.Add(1)
+	return []client.Result{{Answered: true}}, nil
+}
+
+func TestManyHoldsShareOneRead(t *testing.T) {
+	f, network := start(t), new(countingNetwork)
+	f.network = network
+	var holds []string
+	for i := range 1000 {
+		holds = append(holds, fmt.Sprint("H", i), fmt.Sprintf(`"hold": {"tradeId": "T%d", %s}`, i, parties))
+	}
+	f.giveAll(holds...)
+	f.recorded("H999", provisional)
+	if reads := network.calls.Load(); reads != 1 {
+		t.Errorf("they took %d reads", reads)
+	}
+}
+
+func TestWhatWasSavedBeforeARecoveryIsSentAgain(t *testing.T) {
+	f, network := start(t), new(countingNetwork)
+	f.network = network
+	payment := strings.Replace(largePayment, "500", "5", 1)
+	for epoch := range uint32(3) {
+		f.recovered = func(g protocol.Group) uint32 { return map[protocol.Group]uint32{protocol.ReserveLedger: epoch}[g] }
+		if epoch > 0 {
+			f.ask(Read, "Find", `{"target": {"reference": "P"}}`, 200, `"unknown"`, "recovered")
+		}
+		f.give("P", payment, "saved")
+		f.give("P", payment, "saved")
+		if sent := network.calls.Load(); sent != int64(epoch)+1 {
+			t.Errorf("after %d recoveries it has been sent %d times", epoch, sent)
+		}
 	}
 }
 

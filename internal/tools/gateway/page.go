@@ -4,7 +4,6 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
-	"time"
 
 	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -45,8 +44,8 @@ func (g *Gateway) mountPage(mux *http.ServeMux, sessions *site.Sessions) {
 	mux.HandleFunc("POST /api/logout", session)
 }
 
-func (g *Gateway) newSessions(cookieName string, now func() time.Time) *site.Sessions {
-	sessions := site.NewSessions(cookieName, &g.callers, now)
+func (g *Gateway) newSessions(cookieName string) *site.Sessions {
+	sessions := site.NewSessions(cookieName, &g.callers, g.now)
 	sessions.Record = func(r *http.Request, user string) error {
 		from := r.RemoteAddr
 		_, err := store.Update(r.Context(), g.store, func(tx *store.Tx) bool {

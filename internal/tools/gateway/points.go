@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
 )
@@ -32,6 +33,9 @@ func (p *points) recall(e *store.Entry) {
 	defer p.mu.Unlock()
 	p.recalled = p.recalled.Join(earlier)
 }
+
+// committed returns the last cycle that the call's reads are known to heed.
+func (p *points) committed() uint64 { return p.reader.Point().At(api.CycleMark) }
 
 func (p *points) latest() client.Point {
 	p.mu.Lock()

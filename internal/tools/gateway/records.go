@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -13,12 +12,15 @@ import (
 
 // ListOpen implements the API.
 func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*gw.ListOpenResponse, error) {
-	if !slices.Contains([]string{"", store.AwaitingApproval, store.Withheld, store.Unknown}, request.Outcome) {
-		return nil, refuse(badField, "outcome must be awaiting_approval, withheld or unknown.")
+	list := (*store.Tx).Open
+	if request.Outcome == provisional || request.Outcome == refused {
+		list = (*store.Tx).Failed
+	} else if !slices.Contains([]string{"", store.AwaitingApproval, store.Withheld, store.Unknown}, request.Outcome) {
+		return nil, refuse(badField, "outcome must be awaiting_approval, withheld, unknown, provisional or refused.")
 	}
 	var more bool
 	entries, err := store.View(ctx, g.store, func(tx *store.Tx) (page []*store.Entry) {
-		page, more = tx.Open(request.Outcome, request.After, pageSize)
+		page, more = list(tx, request.Outcome, request.After, pageSize)
 		return page
 	})
 	response := new(gw.ListOpenResponse)
@@ -61,7 +63,7 @@ func ReadLog(ctx context.Context, s *store.Store, after uint64) (events []*gw.Ev
 func (g *Gateway) GetInfo(ctx context.Context, _ *gw.GetInfoRequest) (*gw.GetInfoResponse, error) {
 	net, caller := g.client.Network(), callerOf(ctx)
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.GetInfoResponse {
-		limit, used := tx.DailySums(), tx.Used(time.Now())
+		limit, used := tx.DailySums(), tx.Used(g.now())
 		return &gw.GetInfoResponse{
 			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights,
 			DailyCash: Money(net, limit.Cash), DailyFace: Money(net, limit.Face),

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -43,6 +45,9 @@ func (g *Gateway) ofSide(s client.SideStatus) *gw.Status {
 	m := &gw.Status{Trade: tradeOf(g.client.Network(), s.Identity, s.Terms), State: string(s.State), Reason: s.Code()}
 	if s.Name(s.From) == g.firm.Name() {
 		m.Reference = s.Reference
+		if s.Hold && s.State == client.Unmatched {
+			m.OnHoldBy = s.From.String()
+		}
 	} else {
 		m.CounterpartyReference = s.Reference
 	}
@@ -84,6 +89,24 @@ func (g *Gateway) ofTrade(id protocol.Identity, terms protocol.Terms, s client.S
 		m.Parts = append(m.Parts, p)
 	}
 	return m
+}
+
+// limitsOfHold says what a hold does not do, as of the last cycle that was committed before the status was read.
+func (g *Gateway) limitsOfHold(terms protocol.Terms, s client.Status, committed uint64) string {
+	if s.OnHoldBy == 0 {
+		return ""
+	}
+	net := g.client.Network()
+	var late string
+	if cut := net.Due(g.now()); cut > committed && cut >= s.FirstCycle && terms.SettlementDate <= protocol.DateOf(net.Cutoff(cut)) {
+		late = fmt.Sprintf("but cycle %d is not yet decided, and can still settle it if the hold came after that cut-off", max(committed+1, s.FirstCycle))
+	}
+	if last := cmp.Or(s.TriedUntil, terms.LastDay); last != 0 {
+		return clauses(late, "it is rejected if it is held beyond "+dateText(last))
+	} else if terms.SettlementDate != 0 {
+		return late
+	}
+	return clauses(late, fmt.Sprintf("it has no dates, so it is rejected once %d cycles have left it out", net.CarryCycles+1))
 }
 
 func (g *Gateway) ofOutcomes(ctx context.Context, outcomes []client.Outcome) (all []*gw.Status, _ error) {
@@ -162,6 +185,50 @@ func (g *Gateway) ListSides(ctx context.Context, request *gw.ListSidesRequest) (
 	for _, side := range sides {
 		response.Sides = append(response.Sides, g.ofSide(side))
 	}
+	return response, err
+}
+
+// ListCancellationRequests implements the API.
+func (g *Gateway) ListCancellationRequests(ctx context.Context, request *gw.ListCancellationRequestsRequest) (*gw.ListCancellationRequestsResponse, error) {
+	limit, err := listLimit(ctx, request.Limit, 1)
+	if err != nil {
+		return nil, err
+	}
+	funding, err := g.firm.Funding(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	response := new(gw.ListCancellationRequestsResponse)
+	var page []*finding
+	// Only a trade's own status tells of a request.
+	ask := func() error {
+		err := g.look(ctx, page)
+		for _, f := range page {
+			if f.trade.CancellationRequestedBy == f.id.PartyOf(g.firm.Name()).Other() {
+				response.Trades = append(response.Trades, g.ofFinding(ctx, f))
+			}
+		}
+		page = nil
+		return err
+	}
+	for o, err := range funding.All(ctx) {
+		if err == nil && len(page) == pageSize {
+			err = ask()
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Trades) > limit {
+			break
+		}
+		if o.PartOf.Part <= 1 {
+			own, _ := g.referencesOf(&o)
+			page = append(page, &finding{target: target{id: protocol.SideID{Identity: o.Identity}}, number: math.MaxUint64, listedAs: *own})
+		}
+	}
+	err = ask()
+	response.More = len(response.Trades) > limit
+	response.Trades = response.Trades[:min(limit, len(response.Trades))]
 	return response, err
 }
 

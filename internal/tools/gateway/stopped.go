@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -52,7 +54,9 @@ func unbarred(e *store.Entry) *gw.Result {
 	if stopReason(e) == recalling {
 		return result(provisional, recalling, "It is not saved, and the gateway will not send it again. But it was signed, so whoever has seen it may yet have it saved.")
 	}
-	return barred(e)
+	r := barred(e)
+	r.Advice = strings.TrimSpace(r.Advice + " Only a signature from before a restore of the gateway's folder could still have it saved.")
+	return r
 }
 
 // finish has the network bar some stopped instructions. One that it has had after all gets the result of that.
@@ -115,12 +119,12 @@ func (g *Gateway) withdraw(ctx context.Context, sides []protocol.SideID) ([]clie
 }
 
 // barByID bars a transfer or a reservation request, whose id the network answers once. It sends a void one under that
-// id, which can only be refused. If the id is used, to send the real one can do nothing but read its answer.
-func barByID(void, send sender) sender {
+// id, which can only be refused. If the id is used, read tells whether it was by this instruction.
+func barByID(void, read sender) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		r := void(ctx, e)
 		if r.Reason == string(protocol.IDReused) {
-			r = send(ctx, e)
+			r = cmp.Or(read(ctx, e), r)
 		}
 		switch r.Outcome {
 		case refused:

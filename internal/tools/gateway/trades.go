@@ -85,6 +85,9 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		if a.Saved() {
 			o.result.TradeId = o.row.Trade(a.Match).TradeID
 		}
+		if a.Reason == protocol.Conflict && a.Differs == protocol.TermMayHold && o.entry.Hold {
+			o.result = result(refused, tradeRepeated, "A trade with this date, parties and trade id is saved already, and this instruction has not held it.")
+		}
 		// An acknowledgement with no counterpart may be that of a retry, of a trade that something else has made. And a side
 		// that awaited approval may have been sent before the folder was restored, and held or released before that.
 		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -80,5 +81,19 @@ func TestACashStatementNamesItsServicerDatesAndCounterparties(t *testing.T) {
 	entries := []entry{{day, "", "bob"}, {day, "", ""}, {day, "", ""}, {day, "bob", ""}, {day, "", "KORVANE"}}
 	if got := slices.Compact(cash.Entries); cash.Created != "2027-01-16T09:05:00.000Z" || cash.Servicer != "KORVANE" || !slices.Equal(got, slices.Compact(entries)) {
 		t.Errorf("got %+v", cash)
+	}
+}
+
+func TestATradeFailsOnceItsSettlementDateIsOver(t *testing.T) {
+	s := &Statement{Source: history{}, Network: written(t).Network}
+	o := &client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob"}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1}}
+	o.Status = client.Status{State: client.Carried, Cycle: 1}
+	o.SettlementDate = s.nextDay(1)
+	for asOf, want := range map[uint64]string{1: "<Pdg>", s.Network.Due(s.Network.Cutoff(2).Add(24 * time.Hour)): "<Flng>"} {
+		var message strings.Builder
+		s.AsOf = asOf
+		if err := s.AdviseOutcome(&message, o, late); err != nil || !strings.Contains(message.String(), want) {
+			t.Errorf("%s is wanted as of cycle %d: %v\n%s", want, asOf, err, &message)
+		}
 	}
 }

@@ -1470,7 +1470,7 @@ func (x *FindResponse) GetStatus() *Status {
 
 type ListOpenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of the three, or empty for all.
+	// One of the three, or empty for them all. It may also be provisional or refused, which are listed newest first.
 	Outcome       string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1689,6 +1689,103 @@ func (x *ListSidesResponse) GetMore() bool {
 	return false
 }
 
+type ListCancellationRequestsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most to list: 1,000 by default, and up to 100,000.
+	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCancellationRequestsRequest) Reset() {
+	*x = ListCancellationRequestsRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCancellationRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCancellationRequestsRequest) ProtoMessage() {}
+
+func (x *ListCancellationRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCancellationRequestsRequest.ProtoReflect.Descriptor instead.
+func (*ListCancellationRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListCancellationRequestsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListCancellationRequestsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trades        []*Status              `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCancellationRequestsResponse) Reset() {
+	*x = ListCancellationRequestsResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCancellationRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCancellationRequestsResponse) ProtoMessage() {}
+
+func (x *ListCancellationRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCancellationRequestsResponse.ProtoReflect.Descriptor instead.
+func (*ListCancellationRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListCancellationRequestsResponse) GetTrades() []*Status {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *ListCancellationRequestsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type GetFundingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most trades to list: 1,000 by default, and up to 100,000.
@@ -1699,7 +1796,7 @@ type GetFundingRequest struct {
 
 func (x *GetFundingRequest) Reset() {
 	*x = GetFundingRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1808,7 @@ func (x *GetFundingRequest) String() string {
 func (*GetFundingRequest) ProtoMessage() {}
 
 func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1821,7 @@ func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingRequest.ProtoReflect.Descriptor instead.
 func (*GetFundingRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetFundingRequest) GetLimit() uint32 {
@@ -1752,7 +1849,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1861,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1874,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Need) GetDay() string {
@@ -1846,7 +1943,7 @@ type GetFundingResponse struct {
 
 func (x *GetFundingResponse) Reset() {
 	*x = GetFundingResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1955,7 @@ func (x *GetFundingResponse) String() string {
 func (*GetFundingResponse) ProtoMessage() {}
 
 func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1968,7 @@ func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingResponse.ProtoReflect.Descriptor instead.
 func (*GetFundingResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetFundingResponse) GetCutoff() string {
@@ -1931,7 +2028,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2040,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2053,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 type Position struct {
@@ -1972,7 +2069,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2081,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2094,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Position) GetAsset() string {
@@ -2038,7 +2135,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2147,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2160,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetPositionsResponse) GetCycle() uint64 {
@@ -2092,7 +2189,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2201,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2214,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListOutcomesRequest) GetFrom() string {
@@ -2147,7 +2244,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2256,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2269,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Status {
@@ -2204,7 +2301,7 @@ type ListMandatesRequest struct {
 
 func (x *ListMandatesRequest) Reset() {
 	*x = ListMandatesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2313,7 @@ func (x *ListMandatesRequest) String() string {
 func (*ListMandatesRequest) ProtoMessage() {}
 
 func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2326,7 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 type MandateStatus struct {
@@ -2247,7 +2344,7 @@ type MandateStatus struct {
 
 func (x *MandateStatus) Reset() {
 	*x = MandateStatus{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2356,7 @@ func (x *MandateStatus) String() string {
 func (*MandateStatus) ProtoMessage() {}
 
 func (x *MandateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2369,7 @@ func (x *MandateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MandateStatus.ProtoReflect.Descriptor instead.
 func (*MandateStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MandateStatus) GetMember() string {
@@ -2326,7 +2423,7 @@ type ListMandatesResponse struct {
 
 func (x *ListMandatesResponse) Reset() {
 	*x = ListMandatesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2435,7 @@ func (x *ListMandatesResponse) String() string {
 func (*ListMandatesResponse) ProtoMessage() {}
 
 func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2448,7 @@ func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
@@ -2369,7 +2466,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2478,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2491,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 type ListReservationsResponse struct {
@@ -2407,7 +2504,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2516,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2529,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListReservationsResponse) GetMargins() []*Reservation {
@@ -2464,7 +2561,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2573,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2586,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatementRequest) GetFormat() string {
@@ -2552,7 +2649,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2661,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2674,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatementResponse) GetFiles() map[string]string {
@@ -2605,7 +2702,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2714,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2727,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetProofRequest) GetTarget() *Target {
@@ -2656,7 +2753,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2765,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2778,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -2700,7 +2797,7 @@ type RenewProofRequest struct {
 
 func (x *RenewProofRequest) Reset() {
 	*x = RenewProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2809,7 @@ func (x *RenewProofRequest) String() string {
 func (*RenewProofRequest) ProtoMessage() {}
 
 func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2822,7 @@ func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofRequest.ProtoReflect.Descriptor instead.
 func (*RenewProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewProofRequest) GetProof() []byte {
@@ -2744,7 +2841,7 @@ type RenewProofResponse struct {
 
 func (x *RenewProofResponse) Reset() {
 	*x = RenewProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2853,7 @@ func (x *RenewProofResponse) String() string {
 func (*RenewProofResponse) ProtoMessage() {}
 
 func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2866,7 @@ func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofResponse.ProtoReflect.Descriptor instead.
 func (*RenewProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RenewProofResponse) GetProof() []byte {
@@ -2789,7 +2886,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2898,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2911,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -2836,7 +2933,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2945,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2958,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetCycleResponse) GetCycle() uint64 {
@@ -2894,7 +2991,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3003,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3016,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -2946,7 +3043,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3055,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3068,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3032,7 +3129,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3141,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3154,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetLogResponse) GetEvents() []*Event {
@@ -3075,7 +3172,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3184,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3197,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 type GetInfoResponse struct {
@@ -3121,7 +3218,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3230,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3243,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetInfoResponse) GetFirm() string {
@@ -3336,6 +3433,11 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"Y\n" +
 	"\x11ListSidesResponse\x120\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x05sides\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"7\n" +
+	"\x1fListCancellationRequestsRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"j\n" +
+	" ListCancellationRequestsResponse\x122\n" +
+	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\")\n" +
 	"\x11GetFundingRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"\x92\x01\n" +
@@ -3443,14 +3545,15 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"cash_today\x18\b \x01(\tR\tcashToday\x12\x1d\n" +
 	"\n" +
-	"face_today\x18\t \x01(\tR\tfaceToday2\xd9\f\n" +
+	"face_today\x18\t \x01(\tR\tfaceToday2\xe6\r\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
 	"\aDecline\x12\".korvane.gateway.v1.DeclineRequest\x1a#.korvane.gateway.v1.DeclineResponse\x12N\n" +
 	"\x04Find\x12\x1f.korvane.gateway.v1.FindRequest\x1a .korvane.gateway.v1.FindResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\bListOpen\x12#.korvane.gateway.v1.ListOpenRequest\x1a$.korvane.gateway.v1.ListOpenResponse\"\x03\x90\x02\x01\x12]\n" +
-	"\tListSides\x12$.korvane.gateway.v1.ListSidesRequest\x1a%.korvane.gateway.v1.ListSidesResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\tListSides\x12$.korvane.gateway.v1.ListSidesRequest\x1a%.korvane.gateway.v1.ListSidesResponse\"\x03\x90\x02\x01\x12\x8a\x01\n" +
+	"\x18ListCancellationRequests\x123.korvane.gateway.v1.ListCancellationRequestsRequest\x1a4.korvane.gateway.v1.ListCancellationRequestsResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\n" +
 	"GetFunding\x12%.korvane.gateway.v1.GetFundingRequest\x1a&.korvane.gateway.v1.GetFundingResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fGetPositions\x12'.korvane.gateway.v1.GetPositionsRequest\x1a(.korvane.gateway.v1.GetPositionsResponse\"\x03\x90\x02\x01\x12f\n" +
@@ -3477,56 +3580,58 @@ func file_korvane_gateway_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_korvane_gateway_v1_gateway_proto_rawDescData
 }
 
-var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
-	(*Instruction)(nil),              // 0: korvane.gateway.v1.Instruction
-	(*Trade)(nil),                    // 1: korvane.gateway.v1.Trade
-	(*Target)(nil),                   // 2: korvane.gateway.v1.Target
-	(*Mandate)(nil),                  // 3: korvane.gateway.v1.Mandate
-	(*Transfer)(nil),                 // 4: korvane.gateway.v1.Transfer
-	(*Reservation)(nil),              // 5: korvane.gateway.v1.Reservation
-	(*Result)(nil),                   // 6: korvane.gateway.v1.Result
-	(*Record)(nil),                   // 7: korvane.gateway.v1.Record
-	(*Status)(nil),                   // 8: korvane.gateway.v1.Status
-	(*InstructRequest)(nil),          // 9: korvane.gateway.v1.InstructRequest
-	(*InstructResponse)(nil),         // 10: korvane.gateway.v1.InstructResponse
-	(*ApproveRequest)(nil),           // 11: korvane.gateway.v1.ApproveRequest
-	(*ApproveResponse)(nil),          // 12: korvane.gateway.v1.ApproveResponse
-	(*DeclineRequest)(nil),           // 13: korvane.gateway.v1.DeclineRequest
-	(*DeclineResponse)(nil),          // 14: korvane.gateway.v1.DeclineResponse
-	(*FindRequest)(nil),              // 15: korvane.gateway.v1.FindRequest
-	(*FindResponse)(nil),             // 16: korvane.gateway.v1.FindResponse
-	(*ListOpenRequest)(nil),          // 17: korvane.gateway.v1.ListOpenRequest
-	(*ListOpenResponse)(nil),         // 18: korvane.gateway.v1.ListOpenResponse
-	(*ListSidesRequest)(nil),         // 19: korvane.gateway.v1.ListSidesRequest
-	(*ListSidesResponse)(nil),        // 20: korvane.gateway.v1.ListSidesResponse
-	(*GetFundingRequest)(nil),        // 21: korvane.gateway.v1.GetFundingRequest
-	(*Need)(nil),                     // 22: korvane.gateway.v1.Need
-	(*GetFundingResponse)(nil),       // 23: korvane.gateway.v1.GetFundingResponse
-	(*GetPositionsRequest)(nil),      // 24: korvane.gateway.v1.GetPositionsRequest
-	(*Position)(nil),                 // 25: korvane.gateway.v1.Position
-	(*GetPositionsResponse)(nil),     // 26: korvane.gateway.v1.GetPositionsResponse
-	(*ListOutcomesRequest)(nil),      // 27: korvane.gateway.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),     // 28: korvane.gateway.v1.ListOutcomesResponse
-	(*ListMandatesRequest)(nil),      // 29: korvane.gateway.v1.ListMandatesRequest
-	(*MandateStatus)(nil),            // 30: korvane.gateway.v1.MandateStatus
-	(*ListMandatesResponse)(nil),     // 31: korvane.gateway.v1.ListMandatesResponse
-	(*ListReservationsRequest)(nil),  // 32: korvane.gateway.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 33: korvane.gateway.v1.ListReservationsResponse
-	(*GetStatementRequest)(nil),      // 34: korvane.gateway.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 35: korvane.gateway.v1.GetStatementResponse
-	(*GetProofRequest)(nil),          // 36: korvane.gateway.v1.GetProofRequest
-	(*GetProofResponse)(nil),         // 37: korvane.gateway.v1.GetProofResponse
-	(*RenewProofRequest)(nil),        // 38: korvane.gateway.v1.RenewProofRequest
-	(*RenewProofResponse)(nil),       // 39: korvane.gateway.v1.RenewProofResponse
-	(*GetCycleRequest)(nil),          // 40: korvane.gateway.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),         // 41: korvane.gateway.v1.GetCycleResponse
-	(*GetLogRequest)(nil),            // 42: korvane.gateway.v1.GetLogRequest
-	(*Event)(nil),                    // 43: korvane.gateway.v1.Event
-	(*GetLogResponse)(nil),           // 44: korvane.gateway.v1.GetLogResponse
-	(*GetInfoRequest)(nil),           // 45: korvane.gateway.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),          // 46: korvane.gateway.v1.GetInfoResponse
-	nil,                              // 47: korvane.gateway.v1.GetStatementResponse.FilesEntry
+	(*Instruction)(nil),                      // 0: korvane.gateway.v1.Instruction
+	(*Trade)(nil),                            // 1: korvane.gateway.v1.Trade
+	(*Target)(nil),                           // 2: korvane.gateway.v1.Target
+	(*Mandate)(nil),                          // 3: korvane.gateway.v1.Mandate
+	(*Transfer)(nil),                         // 4: korvane.gateway.v1.Transfer
+	(*Reservation)(nil),                      // 5: korvane.gateway.v1.Reservation
+	(*Result)(nil),                           // 6: korvane.gateway.v1.Result
+	(*Record)(nil),                           // 7: korvane.gateway.v1.Record
+	(*Status)(nil),                           // 8: korvane.gateway.v1.Status
+	(*InstructRequest)(nil),                  // 9: korvane.gateway.v1.InstructRequest
+	(*InstructResponse)(nil),                 // 10: korvane.gateway.v1.InstructResponse
+	(*ApproveRequest)(nil),                   // 11: korvane.gateway.v1.ApproveRequest
+	(*ApproveResponse)(nil),                  // 12: korvane.gateway.v1.ApproveResponse
+	(*DeclineRequest)(nil),                   // 13: korvane.gateway.v1.DeclineRequest
+	(*DeclineResponse)(nil),                  // 14: korvane.gateway.v1.DeclineResponse
+	(*FindRequest)(nil),                      // 15: korvane.gateway.v1.FindRequest
+	(*FindResponse)(nil),                     // 16: korvane.gateway.v1.FindResponse
+	(*ListOpenRequest)(nil),                  // 17: korvane.gateway.v1.ListOpenRequest
+	(*ListOpenResponse)(nil),                 // 18: korvane.gateway.v1.ListOpenResponse
+	(*ListSidesRequest)(nil),                 // 19: korvane.gateway.v1.ListSidesRequest
+	(*ListSidesResponse)(nil),                // 20: korvane.gateway.v1.ListSidesResponse
+	(*ListCancellationRequestsRequest)(nil),  // 21: korvane.gateway.v1.ListCancellationRequestsRequest
+	(*ListCancellationRequestsResponse)(nil), // 22: korvane.gateway.v1.ListCancellationRequestsResponse
+	(*GetFundingRequest)(nil),                // 23: korvane.gateway.v1.GetFundingRequest
+	(*Need)(nil),                             // 24: korvane.gateway.v1.Need
+	(*GetFundingResponse)(nil),               // 25: korvane.gateway.v1.GetFundingResponse
+	(*GetPositionsRequest)(nil),              // 26: korvane.gateway.v1.GetPositionsRequest
+	(*Position)(nil),                         // 27: korvane.gateway.v1.Position
+	(*GetPositionsResponse)(nil),             // 28: korvane.gateway.v1.GetPositionsResponse
+	(*ListOutcomesRequest)(nil),              // 29: korvane.gateway.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),             // 30: korvane.gateway.v1.ListOutcomesResponse
+	(*ListMandatesRequest)(nil),              // 31: korvane.gateway.v1.ListMandatesRequest
+	(*MandateStatus)(nil),                    // 32: korvane.gateway.v1.MandateStatus
+	(*ListMandatesResponse)(nil),             // 33: korvane.gateway.v1.ListMandatesResponse
+	(*ListReservationsRequest)(nil),          // 34: korvane.gateway.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),         // 35: korvane.gateway.v1.ListReservationsResponse
+	(*GetStatementRequest)(nil),              // 36: korvane.gateway.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),             // 37: korvane.gateway.v1.GetStatementResponse
+	(*GetProofRequest)(nil),                  // 38: korvane.gateway.v1.GetProofRequest
+	(*GetProofResponse)(nil),                 // 39: korvane.gateway.v1.GetProofResponse
+	(*RenewProofRequest)(nil),                // 40: korvane.gateway.v1.RenewProofRequest
+	(*RenewProofResponse)(nil),               // 41: korvane.gateway.v1.RenewProofResponse
+	(*GetCycleRequest)(nil),                  // 42: korvane.gateway.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),                 // 43: korvane.gateway.v1.GetCycleResponse
+	(*GetLogRequest)(nil),                    // 44: korvane.gateway.v1.GetLogRequest
+	(*Event)(nil),                            // 45: korvane.gateway.v1.Event
+	(*GetLogResponse)(nil),                   // 46: korvane.gateway.v1.GetLogResponse
+	(*GetInfoRequest)(nil),                   // 47: korvane.gateway.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                  // 48: korvane.gateway.v1.GetInfoResponse
+	nil,                                      // 49: korvane.gateway.v1.GetStatementResponse.FilesEntry
 }
 var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	1,  // 0: korvane.gateway.v1.Instruction.side:type_name -> korvane.gateway.v1.Trade
@@ -3555,59 +3660,62 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	8,  // 23: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
 	7,  // 24: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
 	8,  // 25: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
-	22, // 26: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
-	22, // 27: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
-	8,  // 28: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
-	8,  // 29: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	25, // 30: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 31: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	3,  // 32: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	30, // 33: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 34: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 35: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	47, // 36: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 37: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 38: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	43, // 39: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 40: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 41: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 42: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 43: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	17, // 44: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	19, // 45: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	21, // 46: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	24, // 47: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	27, // 48: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	29, // 49: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	32, // 50: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	34, // 51: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	36, // 52: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	38, // 53: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	40, // 54: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	42, // 55: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	45, // 56: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 57: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 58: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 59: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 60: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	18, // 61: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	20, // 62: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	23, // 63: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	26, // 64: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	28, // 65: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	31, // 66: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	33, // 67: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	35, // 68: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	37, // 69: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	39, // 70: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	41, // 71: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	44, // 72: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	46, // 73: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 26: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
+	24, // 27: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
+	24, // 28: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
+	8,  // 29: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
+	8,  // 30: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
+	27, // 31: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 32: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	3,  // 33: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	32, // 34: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 35: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 36: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	49, // 37: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 38: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 39: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	45, // 40: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 41: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 42: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 43: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 44: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	17, // 45: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	19, // 46: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	21, // 47: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	23, // 48: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	26, // 49: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	29, // 50: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	31, // 51: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	34, // 52: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	36, // 53: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	38, // 54: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	40, // 55: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	42, // 56: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	44, // 57: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	47, // 58: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 59: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 60: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 61: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 62: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	18, // 63: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	20, // 64: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	22, // 65: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	25, // 66: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	28, // 67: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	30, // 68: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	33, // 69: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	35, // 70: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	37, // 71: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	39, // 72: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	41, // 73: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	43, // 74: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	46, // 75: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	48, // 76: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	59, // [59:77] is the sub-list for method output_type
+	41, // [41:59] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -3631,7 +3739,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_Draw)(nil),
 		(*Instruction_ReleaseReservation)(nil),
 	}
-	file_korvane_gateway_v1_gateway_proto_msgTypes[34].OneofWrappers = []any{
+	file_korvane_gateway_v1_gateway_proto_msgTypes[36].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),
 	}
@@ -3641,7 +3749,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_gateway_v1_gateway_proto_rawDesc), len(file_korvane_gateway_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

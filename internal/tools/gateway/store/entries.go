@@ -17,6 +17,7 @@ const (
 	Stopped = "stopped"
 
 	isOpen    = "(outcome = '" + AwaitingApproval + "' OR outcome = '" + Withheld + "' OR outcome = '" + Unknown + "')"
+	isFailed  = "(outcome = 'refused' OR outcome = 'provisional')"
 	isStopped = "outcome = '" + Stopped + "'"
 )
 
@@ -97,17 +98,27 @@ func (tx *Tx) Entry(reference string) *Entry {
 
 // Open returns the next page of open entries: those with one outcome, or all if it is empty.
 func (tx *Tx) Open(outcome string, after, most uint64) (page []*Entry, more bool) {
+	return tx.page(selectSizes+"open WHERE "+isOpen+" AND number > ?1 AND ?2 IN ('', outcome) UNION ALL "+
+		selectSizes+"stopped WHERE "+isStopped+" AND number > ?1 AND ?2 IN ('', '"+Unknown+"') ORDER BY number LIMIT ?3", after, outcome, most)
+}
+
+// Failed returns the next page of the entries that are refused, or else provisional, newest first. After is 0 for the first.
+func (tx *Tx) Failed(outcome string, after, most uint64) (page []*Entry, more bool) {
+	return tx.page(selectSizes+"failed WHERE "+isFailed+" AND outcome = ?2 AND number <= ?1 ORDER BY number DESC LIMIT ?3", after-1, outcome, most)
+}
+
+const selectSizes = "SELECT number, octet_length(body) FROM entries INDEXED BY "
+
+func (tx *Tx) page(query string, from uint64, outcome string, most uint64) (page []*Entry, more bool) {
 	var number, size, total uint64
 	var numbers []uint64
-	tx.each("SELECT number, octet_length(body) FROM entries INDEXED BY open WHERE "+isOpen+" AND number > ?1 AND ?2 IN ('', outcome) UNION ALL "+
-		"SELECT number, octet_length(body) FROM entries INDEXED BY stopped WHERE "+isStopped+" AND number > ?1 AND ?2 IN ('', '"+Unknown+"') ORDER BY number LIMIT ?3",
-		[]any{min(after, math.MaxInt64), outcome, most + 1}, []any{&number, &size}, func() {
-			total += size
-			more = uint64(len(numbers)) == most || numbers != nil && total > bytesPerPage
-			if !more {
-				numbers = append(numbers, number)
-			}
-		})
+	tx.each(query, []any{min(from, math.MaxInt64), outcome, most + 1}, []any{&number, &size}, func() {
+		total += size
+		more = uint64(len(numbers)) == most || numbers != nil && total > bytesPerPage
+		if !more {
+			numbers = append(numbers, number)
+		}
+	})
 	for _, number := range numbers {
 		if e := tx.Numbered(number); e != nil {
 			page = append(page, e)

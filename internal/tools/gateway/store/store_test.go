@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -166,12 +167,7 @@ func TestAPageOfLongMessagesIsShort(t *testing.T) {
 func TestWhatIsGivenUpBehindABlockedWriterIsDropped(t *testing.T) {
 	s := open(t, filepath.Join(t.TempDir(), "g"))
 	defer s.Close()
-	frozen, thaw := make(chan struct{}), make(chan struct{})
-	s.Later(t.Context(), func(*Tx) {
-		close(frozen)
-		<-thaw
-	})
-	<-frozen
+	thaw := freeze(t, s)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for len(s.changes) == 0 {
@@ -180,8 +176,34 @@ func TestWhatIsGivenUpBehindABlockedWriterIsDropped(t *testing.T) {
 			return true
 		})
 	}
-	close(thaw)
+	thaw()
 	if fresh := add(t, s, "a"); fresh != 50 {
 		t.Errorf("%d references are new", fresh)
 	}
+}
+
+func TestAFrozenWriterDoesNotBlockItsTwin(t *testing.T) {
+	knownbug.Expect(t, "frozen-gateway-blocks-its-twin", "the twin cannot write", func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "g")
+		one, twin := open(t, dir), open(t, dir)
+		defer one.Close()
+		defer twin.Close()
+		defer freeze(t, one)()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := Update(ctx, twin, func(*Tx) bool { return true }); err != nil {
+			t.Errorf("the twin cannot write: %v", err)
+		}
+	})
+}
+
+// freeze stops a store in the middle of a commit.
+func freeze(t *testing.T, s *Store) (thaw func()) {
+	frozen, thawed := make(chan struct{}), make(chan struct{})
+	s.Later(t.Context(), func(*Tx) {
+		close(frozen)
+		<-thawed
+	})
+	<-frozen
+	return func() { close(thawed) }
 }

@@ -8,18 +8,20 @@ type Try struct {
 	// Version is that of the conditions which it replaces, or the number of a mandate.
 	Version uint64
 	Row     []byte
+	// Last is the number of the last entry when it was first noted. Every version up to its own is older than any later entry.
+	Last uint64
 }
 
 // AddTry notes a try on a subject, such as a trade's identity, unless the same is noted already.
 func (tx *Tx) AddTry(subject string, t Try) {
-	tx.run("INSERT OR IGNORE INTO tries VALUES (?, ?, ?, coalesce(?, x''))", []byte(subject), t.Version, t.Entry, t.Row)
+	tx.run("INSERT OR IGNORE INTO tries VALUES (?, ?, ?, coalesce(?, x''), (SELECT max(number) FROM entries))", []byte(subject), t.Version, t.Entry, t.Row)
 }
 
 // Tries returns the tries on a subject, by version.
 func (tx *Tx) Tries(subject string) (all []Try) {
 	var t Try
-	tx.each("SELECT version, entry, row FROM tries WHERE subject = ? ORDER BY version", []any{[]byte(subject)},
-		[]any{&t.Version, &t.Entry, &t.Row}, func() { all = append(all, t) })
+	tx.each("SELECT version, entry, row, last FROM tries WHERE subject = ? ORDER BY version", []any{[]byte(subject)},
+		[]any{&t.Version, &t.Entry, &t.Row, &t.Last}, func() { all = append(all, t) })
 	return all
 }
 

@@ -15,7 +15,7 @@ function describeTrade(t, info) {
   return sentence(t.isin && `${deal} for ${money(t.cash, info)}`, t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
     t.settlementDate && `to settle ${t.settlementDate}`, t.lastDay && `tried until ${t.lastDay}`, t.acceptBy && `if accepted by ${t.acceptBy}`,
     t.tradeId?.length <= 64 && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
-    t.mayHold && "may be held", t.hold && "on hold");
+    t.mayHold && "may be held");
 }
 
 const describeTarget = t => sentence(t.reference, t.tradeId, t.buyer && `${t.buyer} buying from ${t.seller} on ${t.tradeDate}`);
@@ -33,23 +33,23 @@ const kinds = {
 };
 
 // A kind with no words of its own is shown whole.
-function describe({ reference, ...rest }, info) {
+function describe({ instruction: { reference, ...rest }, onHold }, info) {
   const [[kind, fields]] = Object.entries(rest);
-  return kinds[kind]?.(fields, info) ?? `${kind} ${JSON.stringify(fields)}`;
+  return sentence(kinds[kind]?.(fields, info) ?? `${kind} ${JSON.stringify(fields)}`, onHold && "on hold until any instructor releases it");
 }
 
 export const describeResult = r => `${sentence(r.outcome.replace("_", " "), r.cycle && `from cycle ${r.cycle}`, r.reason)}. ${r.advice ?? ""}`;
 
 // A button holds all that it will ask and send. The dialog shows that, so a row that moves cannot turn a click into another act.
-function button(info, label, subject, method, request) {
+function button(info, label, subject, method, request, caution) {
   return info.rights.includes(method === "Instruct" ? "instruct" : "approve") &&
-    h("button", { "data-act": JSON.stringify({ label, subject, method, request }), "aria-label": `${label} ${subject}` }, label);
+    h("button", { "data-act": JSON.stringify({ label, subject, caution, method, request }), "aria-label": `${label} ${subject}` }, label);
 }
 
-const change = (info, label, subject, target) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target }] });
+const change = (info, label, subject, target, caution) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target }] }, caution);
 
-function recordButtons({ instruction, instructedBy, result }, info) {
-  const { reference } = instruction, subject = `${reference}: ${describe(instruction, info)}`;
+function recordButtons(record, info) {
+  const { instruction, instructedBy, decidedBy, result } = record, { reference } = instruction, subject = `${reference}: ${describe(record, info)}`;
   switch (result.outcome) {
   case "awaiting_approval":
     return instructedBy === info.caller ? change(info, "Cancel", subject, { reference }) :
@@ -57,17 +57,49 @@ function recordButtons({ instruction, instructedBy, result }, info) {
   case "withheld":
     return ["Release", "Cancel"].map(label => change(info, label, subject, { reference }));
   case "unknown": case "provisional":
-    return button(info, "Send again", subject, "Instruct", { instructions: [instruction] });
+    if (isStopped(result)) {
+      return result.reason === "DECLINING" ? button(info, "Decline", subject, "Decline", { reference }) : change(info, "Cancel", subject, { reference });
+    }
+    return [
+      button(info, "Send again", subject, "Instruct", { instructions: [instruction] }) || decidedBy && button(info, "Send again", subject, "Approve", { reference }),
+      instruction.release && change(info, "Hold", describeTarget(instruction.release), instruction.release),
+      (result.outcome === "provisional" || !meaningOfSilence(instruction)) && !instruction.mandate && change(info, "Cancel", subject, { reference })];
   }
 }
 
+const isStopped = result => ["DECLINING", "CANCELLING", "RECALLING"].includes(result.reason);
+
+const meaningOfSilence = ({ hold, release, cancel, urgent, notUrgent, revokeMandate }) =>
+  hold && "The trade may NOT be held, and can settle." || release && "The trade may be released, and can settle, or it may still be held." ||
+  cancel && "It may NOT be cancelled." || revokeMandate && "The venue may STILL have its mandate." || (urgent || notUrgent) && "The mark may not have changed.";
+
+function explain({ instruction, result }) {
+  if (result.outcome !== "unknown") return `${result.reason}. ${result.advice ?? ""}`;
+  if (isStopped(result)) return "It is stopped here, and the network has yet to confirm that it never had it.";
+  return meaningOfSilence(instruction) || "The network may have it, so do not book it anew.";
+}
+
+export function targetOf({ state, reference, trade: { tradeDate, buyer, seller, tradeId, venue } }) {
+  return { tradeDate, buyer, seller, tradeId, venue, reference: state === "unmatched" ? reference : undefined };
+}
+
+const isOpen = s => s.parts?.some(isOpen) ?? ["pending", "waiting", "carried"].includes(s.state);
+
+// A shaped trade is what its parts are.
+function stateOf({ state, parts }) {
+  const states = [...new Set(parts?.map(p => p.state) ?? [state])];
+  return states.length > 1 ? states.map(s => `partly ${s}`).join(" and ") : states[0];
+}
+
 function statusButtons(s, info) {
-  const { tradeDate, buyer, seller, tradeId, venue } = s.trade, target = { tradeDate, buyer, seller, tradeId, venue };
-  const subject = `${s.reference ?? tradeId}: ${describeTrade(s.trade, info)}${s.part ? ", and the trade's other parts" : ""}`;
-  if (s.state === "unmatched") return s.reference && change(info, "Cancel", subject, { ...target, reference: s.reference });
-  if (info.venue || !["pending", "waiting", "carried", "shaped"].includes(s.state)) return null;
-  const weHold = ["both", buyer === info.firm ? "buyer" : "seller"].includes(s.onHoldBy);
-  return [weHold ? "Release" : "Hold", "Cancel"].map(label => change(info, label, subject, target));
+  const t = s.trade, target = targetOf(s);
+  const subject = `${s.reference ?? t.tradeId}: ${describeTrade(t, info)}${s.part ? ", and the trade's other parts" : ""}`;
+  if (s.state === "unmatched") return s.reference && change(info, "Cancel", subject, target);
+  if (info.venue || !isOpen(s)) return null;
+  const weHold = ["both", t.buyer === info.firm ? "buyer" : "seller"].includes(s.onHoldBy);
+  const caution = `A cycle that is already cut can still settle it. ${t.settlementDate || t.lastDay ?
+    "If it is held beyond its last day" : "It has no dates, so if it is held for a few cycles"}, it is rejected for good.`;
+  return [weHold ? change(info, "Release", subject, target) : change(info, "Hold", subject, target, caution), change(info, "Cancel", subject, target)];
 }
 
 // A feed has the last answer to a question, when that was asked, and any trouble since.
@@ -79,18 +111,38 @@ function section(title, feed, body) {
   ];
 }
 
+// More is true if rows are left out, or else the name of a feed that can be asked for them.
 function list(headings, rows, more, none) {
-  return [rows.length ? table(headings, rows) : !more && h("p.none", none), more && h("p.bad", `This shows ${rows.length}, and there may be more. The API lists them.`)];
+  return [rows.length ? table(headings, rows) : !more && h("p.none", none),
+    more && h("p.bad", `This shows ${rows.length}, and there are more. `, more === true ? "The API lists them." : h("button", { "data-more": more }, "Show more"))];
 }
 
 const statuses = (all = [], more, none, info) => list(["Reference", "Trade", "Why", "#Action"], all.map(s => [
   s.reference ?? (s.counterpartyReference ? `their ${s.counterpartyReference}` : s.trade.tradeId),
-  sentence(describeTrade(s.trade, info), s.part && `part ${s.part}`), `${s.why ?? s.state}${s.reason ? ` (${s.reason})` : ""}`, statusButtons(s, info),
+  sentence(describeTrade(s.trade, info), s.part && `part ${s.part}`, s.state === "unmatched" && s.onHoldBy && "on hold"),
+  `${sentence(s.state === "rejected" && `rejected in cycle ${s.cycle}`, s.why) || stateOf(s)}${s.reason ? ` (${s.reason})` : ""}`, statusButtons(s, info),
 ]), more, none);
 
-const records = ({ records = [], next }, none, info) => list(["Reference", "Instruction", "Given by", "#Action"], records.map(r => [
-  r.instruction.reference, describe(r.instruction, info), `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
-]), next, none);
+function records({ records = [], next }, none, info, explained) {
+  return list(["Reference", "Instruction", ...explained ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
+    r.instruction.reference, describe(r, info), ...explained ? [explain(r)] : [], `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
+  ]), Boolean(next), none);
+}
+
+// listed returns every side and trade that the page shows.
+export const listed = feeds => Object.values(feeds).flatMap(({ answer: a = {} }) => [a.atRisk, a.held, a.sides, a.trades]).flat().filter(Boolean);
+
+function finding({ record, status }, info) {
+  const known = status && status.state !== "unknown", given = record.instruction.side;
+  return [
+    h("p", describe(record, info)),
+    h("p", sentence(`Given by ${record.instructedBy} at ${moment(record.instructedAt)}`, record.decidedBy && `decided by ${record.decidedBy}`)),
+    h("p", h("strong", known ? `It is ${sentence(stateOf(status),
+      given && status.trade.cash && figure(status.trade.cash) !== figure(given.cash) && `for ${money(status.trade.cash, info)} as it was matched`,
+      status.state === "unmatched" && status.onHoldBy && "on hold", status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` : `It is ${describeResult(record.result)}`)),
+    status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} for ${money(p.trade.cash, info)}: ${sentence(p.state, p.reason, p.why)}`)),
+    h("p", recordButtons(record, info), status && statusButtons(status, info))];
+}
 
 function needs(all = [], info) {
   const lacking = all.filter(n => !isZero(n.worst));
@@ -108,17 +160,18 @@ export const sections = {
     h("span.spacer"), h("span", `${info.caller} may ${info.rights.join(", ")}`)],
   funding: ({ funding }, info) => funding && section("To fund before the next cut-off", funding, f => [
     h("p", `The next cut-off is at ${moment(f.cutoff)}.`), needs(f.needs, info), f.later && [h("h3", "On later days"), needs(f.later, info)]]),
-  failing: ({ funding }, info) => funding && section("Failing or at risk", funding, f => statuses(f.atRisk, f.moreAtRisk, "Nothing is failing.", info)),
-  held: ({ funding }, info) => funding && section("Held", funding, f => statuses(f.held, f.moreHeld, "No trade is held.", info)),
-  unmatched: ({ unmatched }, info) => unmatched && section("Unmatched", unmatched, a => statuses(a.sides, a.more, "No side of yours is unmatched.", info)),
-  alleged: ({ alleged }, info) => alleged && section("Alleged against you", alleged, a => statuses(a.sides, a.more, "No side waits for yours.", info)),
+  failing: ({ funding }, info) => funding && section("Failing or at risk", funding, f => statuses(f.atRisk, f.moreAtRisk && "funding", "No open trade is failing.", info)),
+  held: ({ funding }, info) => funding && section("Held", funding, f => statuses(f.held, f.moreHeld && "funding", "No trade is held.", info)),
+  unmatched: ({ unmatched }, info) => unmatched && section("Unmatched", unmatched, a => statuses(a.sides, a.more && "unmatched", "No side of yours is unmatched.", info)),
+  alleged: ({ alleged }, info) => alleged && section("Alleged against you", alleged, a => statuses(a.sides, a.more && "alleged", "No side waits for yours.", info)),
   approvals: ({ approvals }, info) => section("Awaiting approval", approvals, a => records(a, "Nothing awaits approval.", info)),
   withheld: ({ withheld }, info) => hasAny(withheld) && section("Withheld at the gateway", withheld, a => records(a, "Nothing is withheld.", info)),
-  unknown: ({ unknown }, info) => hasAny(unknown) && section("Sent, and not yet answered", unknown, a => records(a, "All is answered.", info)),
-  found: ({ found }, info) => found && section(found.request.target.reference, found, ({ record, status }) => [
-    h("p", describe(record.instruction, info)),
-    h("p", sentence(`Given by ${record.instructedBy} at ${moment(record.instructedAt)}`, record.decidedBy && `decided by ${record.decidedBy}`)),
-    h("p", h("strong", status && status.state !== "unknown" ? `It is ${sentence(status.state, status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` : `It is ${describeResult(record.result)}`)),
-    status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} for ${money(p.trade.cash, info)}: ${sentence(p.state, p.reason, p.why)}`)),
-    h("p", recordButtons(record, info), status && statusButtons(status, info))]),
+  unknown: ({ unknown }, info) => hasAny(unknown) && section("Not yet answered", unknown, a => records(a, "All is answered.", info, true)),
+  provisional: ({ provisional }, info) => hasAny(provisional) && section("Refused for now", provisional, a => records(a, "Nothing is.", info, true)),
+  refused: ({ refused }, info) => hasAny(refused) && section("Refused, newest first", refused, a => records(a, "Nothing is refused.", info, true)),
+  rejected: ({ rejected }, info) => section("Rejected, newest first", rejected, a => [
+    h("p.muted", `From cycle ${a.since} on. These will never settle.`), statuses(a.trades, a.more && "rejected", "No trade has been rejected.", info)]),
+  requests: ({ requests }, info) => requests && section("Counterparties ask to cancel", requests, a => statuses(a.trades, a.more && "requests", "No request waits for yours.", info)),
+  found: ({ found }, info) => found && section(found.request.text, found, a => a.record ? finding(a, info) :
+    statuses(a.others, a.more, "No instruction of this gateway has that reference, and nor has anything that this page lists. A statement has what came another way.", info)),
 };

@@ -36,6 +36,9 @@ const (
 	GatewayServiceListOpenProcedure = "/korvane.gateway.v1.GatewayService/ListOpen"
 	// GatewayServiceListSidesProcedure is the procedure name of the GatewayService's ListSides RPC.
 	GatewayServiceListSidesProcedure = "/korvane.gateway.v1.GatewayService/ListSides"
+	// GatewayServiceListCancellationRequestsProcedure is the procedure name of the GatewayService's
+	// ListCancellationRequests RPC.
+	GatewayServiceListCancellationRequestsProcedure = "/korvane.gateway.v1.GatewayService/ListCancellationRequests"
 	// GatewayServiceGetFundingProcedure is the procedure name of the GatewayService's GetFunding RPC.
 	GatewayServiceGetFundingProcedure = "/korvane.gateway.v1.GatewayService/GetFunding"
 	// GatewayServiceGetPositionsProcedure is the procedure name of the GatewayService's GetPositions
@@ -108,6 +111,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListSides"),
 			Procedure:        GatewayServiceListSidesProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	gatewayServiceListCancellationRequestsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListCancellationRequests"),
+			Procedure:        GatewayServiceListCancellationRequestsProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -215,6 +226,8 @@ type GatewayServiceClient interface {
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
+	// Lists the open trades that a counterparty has asked to cancel. It reads every open trade.
+	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
 	// Gives the holdings on both ledgers, as of one cycle.
@@ -259,6 +272,8 @@ type GatewayServiceHandler interface {
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
+	// Lists the open trades that a counterparty has asked to cancel. It reads every open trade.
+	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
 	// Gives the holdings on both ledgers, as of one cycle.
@@ -294,6 +309,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceFindSpec(), Handler: adapter.find},
 		connect.Method{Spec: gatewayServiceListOpenSpec(), Handler: adapter.listOpen},
 		connect.Method{Spec: gatewayServiceListSidesSpec(), Handler: adapter.listSides},
+		connect.Method{Spec: gatewayServiceListCancellationRequestsSpec(), Handler: adapter.listCancellationRequests},
 		connect.Method{Spec: gatewayServiceGetFundingSpec(), Handler: adapter.getFunding},
 		connect.Method{Spec: gatewayServiceGetPositionsSpec(), Handler: adapter.getPositions},
 		connect.Method{Spec: gatewayServiceListOutcomesSpec(), Handler: adapter.listOutcomes},
@@ -333,6 +349,10 @@ func (UnimplementedGatewayServiceHandler) ListOpen(context.Context, *v1.ListOpen
 
 func (UnimplementedGatewayServiceHandler) ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.ListSides is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.ListCancellationRequests is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error) {
@@ -426,6 +446,14 @@ func (c *gatewayServiceClient) ListOpen(ctx context.Context, req *v1.ListOpenReq
 func (c *gatewayServiceClient) ListSides(ctx context.Context, req *v1.ListSidesRequest) (*v1.ListSidesResponse, error) {
 	var res v1.ListSidesResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceListSidesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) ListCancellationRequests(ctx context.Context, req *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error) {
+	var res v1.ListCancellationRequestsResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListCancellationRequestsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -587,6 +615,18 @@ func (h gatewayServiceHandler) listSides(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.ListSides(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) listCancellationRequests(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListCancellationRequestsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListCancellationRequests(ctx, &req)
 	if err != nil {
 		return err
 	}

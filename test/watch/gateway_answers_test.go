@@ -1,0 +1,237 @@
+//go:build long
+
+package watch
+
+import (
+	"encoding/base64"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
+)
+
+func countersigned(terms string, signed *gw.Result) string {
+	return fmt.Sprintf(`{"counterpartySignature": %q, %s`, base64.StdEncoding.EncodeToString(signed.Signature), terms[1:])
+}
+
+func onHold(terms string) string { return `{"hold": true, ` + terms[1:] }
+
+// oneCall joins calls of one instruction each.
+func oneCall(calls ...string) string {
+	return strings.ReplaceAll(strings.Join(calls, ""), `]}{"instructions": [`, ",")
+}
+
+func (g gateway) comesToHealth(want string) {
+	g.t.Helper()
+	await(g.t, want, func() bool {
+		_, text, _ := g.request("POST", "grpc.health.v1.Health/Check", "{}")
+		return strings.Contains(text, `"`+want+`"`)
+	})
+}
+
+// forgetting restores the folder to what it was before something was done, and returns the gateway that then runs on it.
+func (g gateway) forgetting(do func(gateway)) gateway {
+	g.kill()
+	g.tool("cp", "-a", g.firm, "older")
+	meanwhile := g.gatewayWith(g.firm, hung)
+	do(meanwhile)
+	meanwhile.kill()
+	check(g.t, os.RemoveAll(filepath.Join(g.dir, g.firm)))
+	g.tool("mv", "older", g.firm)
+	return g.gatewayWith(g.firm, hung)
+}
+
+func oneReferenceForATrade(m market) {
+	buyer, seller := m.gateway(ada), m.gateway(bob)
+	deal := func(id string, quantity int) string {
+		return m.terms(ada, quantity, "1.00", fmt.Sprintf(`"tradeId": %q`, id))
+	}
+	confirms := func(id, owner string, others ...string) {
+		m.t.Helper()
+		cycle := buyer.comesTo(owner, "settled").Cycle
+		buyer.answers("GET", "iso20022?reference="+owner, "", 200, "sese.025")
+		for _, other := range others {
+			buyer.answers("GET", "iso20022?reference="+other, "", 200, "sese.024", "Rjctd")
+		}
+		await(m.t, id+" in the feed as "+owner, func() bool {
+			return slices.ContainsFunc(call[gw.ListOutcomesResponse](buyer, `{"from": "%d"}`, cycle).Outcomes,
+				func(s *gw.Status) bool { return s.Trade.TradeId == id && s.Reference == owner })
+		})
+		m.has(fmt.Sprint(call[gw.GetStatementResponse](buyer, `{"format": "sese.025", "cycle": %d}`, cycle).Files), "<AcctOwnrTxId>"+owner+"<")
+	}
+
+	theirs := seller.instruct("R1-signed", "trade", deal("R1", 1), "signed")
+	buyer.instruct("R1-side", "side", deal("R1", 1), "saved UNMATCHED")
+	seller.instruct("R1-side", "side", deal("R1", 1), "saved")
+	buyer.instruct("R1-again", "side", deal("R1", 1), "refused TRADE_REPEATED")
+	buyer.instruct("R1-whole", "trade", countersigned(deal("R1", 1), theirs), "refused TRADE_REPEATED")
+	confirms("R1", "R1-side", "R1-again", "R1-whole")
+
+	ours := buyer.instruct("R2-first", "trade", deal("R2", 1), "signed")
+	buyer.instruct("R2-corrected", "trade", deal("R2", 5), "signed")
+	buyer.instruct("R2-held", "trade", onHold(countersigned(deal("R2", 1), theirs)), "refused TRADE_REPEATED")
+	seller.instruct("R2-first", "trade", countersigned(deal("R2", 1), ours), "saved")
+	confirms("R2", "R2-first", "R2-corrected")
+
+	buyer.instruct("R3-signed", "trade", deal("R3", 1), "signed")
+	buyer.instruct("R3-wrong", "trade", countersigned(deal("R3", 1), theirs), "provisional BAD_SIGNATURE")
+	buyer.instruct("R3-right", "trade", countersigned(deal("R3", 1), seller.instruct("R3-signed", "trade", deal("R3", 1), "signed")), "saved")
+	confirms("R3", "R3-right", "R3-signed", "R3-wrong")
+}
+
+func changesKeepTheirOrder(m market) {
+	buyer, seller := m.gateway(ada), m.gateway(bob)
+	whole := m.terms(ada, 1, "1.00", `"tradeId": "C1"`)
+	whole = onHold(countersigned(whole, seller.instruct("C1", "trade", whole, "signed")))
+	for _, r := range call[gw.InstructResponse](buyer, "%s", oneCall(instruction("C1", "trade", whole), instruction("C1-go", "release", named("C1")))).Results {
+		buyer.is(r, "saved")
+	}
+
+	side := m.terms(ada, 1, "1.00", `"tradeId": "C2"`)
+	buyer.instruct("C2", "side", onHold(side), "saved UNMATCHED")
+	buyer.instruct("C2-early", "release", named("C2"), "provisional NOT_SAVED")
+	first := seller.instruct("C2", "side", side, "saved").Cycle
+	if s := buyer.comesTo("C2", "carried"); strings.Contains(s.Why, fmt.Sprintf("cycle %d is not yet decided", first)) {
+		m.t.Errorf("a cycle that has carried it is called undecided: %v", s)
+	}
+	day, _ := time.Parse(time.DateOnly, m.today)
+	_, err := m.as(ada).Hold(m.t.Context(), protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: ada, Seller: bob, TradeID: "C2"})
+	check(m.t, err)
+	buyer.instruct("C2-early", "release", named("C2"), "refused OVERTAKEN")
+	for _, r := range call[gw.InstructResponse](buyer, "%s", oneCall(instruction("C2-go", "release", named("C2")), instruction("C2-first", "urgent", named("C2")))).Results {
+		buyer.is(r, "saved")
+	}
+	buyer.comesTo("C2", "settled")
+	buyer.loseAnswer("C2-go")
+	buyer.instruct("C2-go", "release", named("C2"), "saved")
+	buyer.instruct("C2-late", "hold", named("C2"), "refused ALREADY_ENDED")
+}
+
+func messagesTellThePresent(m market) {
+	m.admin(ada, "party", ada, "ADAADEF0", "70010000")
+	m.admin(ada, "party", bob, "7002EU01", "BOBBFRP0", "TEST00000000000BOB00")
+	m.admin(ada, "party", "KORVANE", "KORVDEF0")
+	buyer, seller := m.gateway(ada), m.gateway(bob)
+	message := func(reference string) string {
+		return m.sese023(reference, "<Ind>false", "<Ind>true", "248750.10", "5.00", "250000", "5", "</Pmt>", "</Pmt><CmonId>I1</CmonId>")
+	}
+	buyer.answers("POST", "iso20022?Tolerance=0.00", message("I1"), 400, "Tolerance")
+	buyer.answers("POST", "iso20022", message("I1"), 200, "CMIS", "PREA")
+	seller.instruct("I1", "side", m.terms(ada, 5, "5.00", fmt.Sprintf(`"tradeId": "I1", "settlementDate": %q`, m.today)), "saved")
+	buyer.comesTo("I1", "carried")
+	seller.instruct("I1-hold", "hold", named("I1"), "saved")
+	buyer.instruct("I1-go", "release", named("I1"), "saved")
+	buyer.instruct("I1-end", "cancel", named("I1"), "saved CANCELLATION_REQUESTED")
+	buyer.answers("GET", "iso20022?reference=I1", "", 200, "PRCY", "PdgCxl", "<AnyBIC>BOBBFRP0<")
+	seller.instruct("I1-end", "cancel", named("I1"), "saved CANCELLED")
+	await(m.t, "a repeat to tell of the cancellation", func() bool {
+		_, text, _ := buyer.request("POST", "iso20022", message("I1"))
+		return strings.Contains(text, "CANI")
+	})
+	buyer.answers("POST", "iso20022", message("I1-anew"), 422, "TRADE_REPEATED")
+}
+
+func anOlderFolderAndOtherKinds(m market) {
+	g := m.gateway(cyd)
+	m.gateway(ada).instruct("K-surety", "guarantee", `{"beneficiary": "Cyd", "asset": "CASH", "amount": "4.00"}`, "saved")
+	m.admin(cyd, "sums", "--cash", "0", "--face", "0")
+	kinds := map[string]string{
+		"transfer": payment(bob, "1.00"), "margin": `{"beneficiary": "Bob", "asset": "CASH", "amount": "2.00"}`,
+		"draw": `{"member": "Ada", "id": "K-surety", "asset": "CASH", "amount": "4.00"}`, "mandate": `{"venue": "XAMS", "cash": "5.00", "face": "5.00"}`,
+	}
+	give := func(g gateway, reference, kind string) {
+		m.has(call[gw.InstructResponse](g, "%s", instruction(reference, kind, kinds[kind])).String(), "awaiting_approval")
+	}
+	for kind := range kinds {
+		give(g, "K-"+kind, kind)
+		give(g, "K-unsent-"+kind, kind)
+		g.is(call[gw.DeclineResponse](g.by("chief"), "%s", named("K-unsent-"+kind)).Result, "declined")
+	}
+	g = g.forgetting(func(g gateway) {
+		for kind := range kinds {
+			g.approve("K-"+kind, "saved")
+		}
+		give(g, "K-lost", "transfer")
+		g.approve("K-lost", "saved")
+	})
+	give(g, "K-lost", "transfer")
+	for _, reference := range []string{"K-transfer", "K-margin", "K-draw", "K-mandate", "K-lost"} {
+		g.by("chief").answers("POST", service+"/Decline", named(reference), 400, "Its outcome is saved")
+	}
+	if out, code := m.korvane("", "gateway", "sums", "--cash", "0", "--face", "0", "--dir", "misspelt"); code == 0 {
+		m.t.Errorf("sums are set in a folder that is no gateway's: %s", out)
+	}
+	m.gateway(exchange).comesToHealth("SERVING")
+}
+
+func TestAGatewayAfterANewKey(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	buyer, seller, side := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung), m.terms(ada, 1, "1.00", inAWeek())
+	buyer.instruct("S", "side", side, "saved UNMATCHED")
+	seller.instruct("S", "side", side, "saved")
+	buyer.instruct("END", "cancel", named("S"), "saved CANCELLATION_REQUESTED")
+	buyer.instruct("W", "trade", side, "signed")
+	buyer.comesToHealth("SERVING")
+
+	m.tool(harness.Korvane(t), "keygen", "--dir", "new", "--member", ada)
+	key, err := config.ReadKey(filepath.Join(c.dir, "new", "member.key"))
+	check(t, err)
+	check(t, c.Enact(t.Context(), c.sdk, protocol.ReplaceKey{Member: ada, Key: key.Public()}))
+	buyer.comesToHealth("NOT_SERVING")
+	buyer = m.gatewayWith(ada, hung, "--key", "new/member.key")
+	await(t, "the request to lapse", func() bool {
+		found, _ := try[gw.FindResponse](buyer, `{"target": {"reference": "END"}}`)
+		return found.GetRecord().GetResult().GetOutcome() == "unknown"
+	})
+	buyer.instruct("END", "cancel", named("S"), "saved CANCELLATION_REQUESTED")
+	seller.instruct("END", "cancel", named("S"), "saved CANCELLED")
+	seller.instruct("W", "trade", countersigned(side, buyer.instruct("W", "trade", side, "signed")), "saved")
+}
+
+func TestATradeThatIsPutOffStarvesNoHold(t *testing.T) {
+	t.Parallel()
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
+		g.CycleMS = time.Hour.Milliseconds()
+		g.ObligationLimit = 1
+	})
+	c.start(0)
+	m := plainMarket(c)
+	buyer, seller := m.gatewayWith(ada, time.Hour), m.gatewayWith(bob, hung)
+	deal := func(id string) string {
+		terms := m.terms(ada, 1, "1.00", `"mayHold": true`)
+		return countersigned(terms, seller.instruct(id, "trade", terms, "signed"))
+	}
+	buyer.instruct("FITS", "trade", deal("FITS"), "saved")
+	both := oneCall(instruction("WAITS", "trade", deal("WAITS")), instruction("STOP", "hold", named("FITS")))
+	go func() { _, _ = try[gw.InstructResponse](buyer, both) }() // It ends with the test.
+	await(t, "the hold", func() bool { return buyer.find("FITS").Status.OnHoldBy == "buyer" })
+}
+
+func TestAnOlderFolderCancelsNoTradeThatItHasSigned(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "restored-gateway-cancels-signed-trade", "is saved after all", func(t *testing.T) {
+		c := create(t, localnet.Options{})
+		c.start(0)
+		m := plainMarket(c)
+		buyer, terms := m.gatewayWith(ada, hung), m.terms(ada, 1, "1.00")
+		buyer.instruct("W", "trade", onHold(terms), "withheld HELD")
+		buyer = buyer.forgetting(func(g gateway) { terms = countersigned(terms, g.instruct("GO", "release", named("W"), "signed")) })
+		cancelled := call[gw.InstructResponse](buyer, "%s", instruction("END", "cancel", named("W"))).Results[0].Outcome == "noted"
+		if call[gw.InstructResponse](m.gatewayWith(bob, hung), "%s", instruction("W", "trade", terms)).Results[0].Outcome == "saved" && cancelled {
+			t.Error("a cancelled trade is saved after all")
+		}
+	})
+}
