@@ -1,0 +1,279 @@
+//go:build long
+
+package watch
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/protocol"
+)
+
+var (
+	intentSeed     = flag.Uint64("intent-seed", 1, "`seed` of the instructions and faults that TestAGatewayKeepsToTheFirmsIntent deals")
+	gatewayProgram = flag.String("gateway-program", "", "`path` of another korvane, of protocol version 2 or later, for that test's gateway")
+)
+
+// A story is one trade, payment or venue of which the firm keeps changing its mind. The seed decides what it says, and the host when that arrives.
+type story interface {
+	// step says one thing more. It may use the network directly unless that is in trouble.
+	step(trouble bool)
+	// judge compares the network with what the firm meant and was told, once all is answered.
+	judge()
+	desk() *desk
+}
+
+// A word is one call of a story.
+type word struct {
+	method, reference, kind, body string
+	// result is the last answer, and nil while the call may not even be recorded.
+	result *gw.Result
+	// told has every outcome and reason that it was given.
+	told []string
+	// restored says that the folder has been restored since it was first said.
+	restored bool
+	// blind says that it got no answer from the network at first, in a folder that had been restored.
+	blind bool
+}
+
+func (w *word) wasTold(prefix string) bool {
+	return slices.ContainsFunc(w.told, func(told string) bool { return strings.HasPrefix(told, prefix) })
+}
+
+// A desk says a story's words as the manual tells it to.
+type desk struct {
+	*rand.Rand
+	g      *gateway
+	name   string
+	words  []*word
+	copied int // how many of them the folder's copy has
+	diary  []string
+	// restored says that the folder has ever been, and hasty that the gateway now gives up soon.
+	restored, hasty bool
+}
+
+func (d *desk) desk() *desk { return d }
+
+func (d *desk) require(ok bool, format string, args ...any) {
+	if !ok {
+		d.g.t.Errorf("%s: %s, after:\n%s", d.name, fmt.Sprintf(format, args...), strings.Join(d.diary, "\n"))
+	}
+}
+
+func (d *desk) instruct(kind, fields string) *word {
+	reference := fmt.Sprint(d.name, "-", len(d.words))
+	return d.add(&word{method: "Instruct", reference: reference, kind: kind, body: instruction(reference, kind, fields)})
+}
+
+func (d *desk) decide(method string, on *word) *word {
+	return d.add(&word{method: method, reference: on.reference, kind: method, body: named(on.reference)})
+}
+
+func (d *desk) add(w *word) *word {
+	d.words = append(d.words, w)
+	d.say(w)
+	w.blind = d.restored && (w.result == nil || w.result.Outcome == "unknown" || w.kind == "mandate" && d.hasty)
+	return w
+}
+
+func (d *desk) say(w *word) {
+	r, err := d.call(w)
+	if err != nil && strings.Contains(err.Error(), "NOT_AWAITING_APPROVAL") {
+		r = &gw.Result{Outcome: "too late"}
+	}
+	d.diary = append(d.diary, fmt.Sprintf("%s %s -> %v %v", w.method, w.body, r, err))
+	if r == nil {
+		return
+	}
+	ended := slices.ContainsFunc([]string{"refused", "cancelled", "declined"}, w.wasTold)
+	w.result = r
+	w.told = append(w.told, r.Outcome+" "+r.Reason)
+	d.require(w.restored || !w.wasTold("saved") || !ended && (r.Outcome == "saved" || r.Outcome == "unknown"), "%s was told both %q", w.reference, w.told)
+}
+
+func (d *desk) call(w *word) (*gw.Result, error) {
+	switch w.method {
+	case "Approve":
+		answer, err := try[gw.ApproveResponse](d.g.by("chief"), w.body)
+		return answer.GetResult(), err
+	case "Decline":
+		answer, err := try[gw.DeclineResponse](d.g.by("chief"), w.body)
+		return answer.GetResult(), err
+	}
+	answer, err := try[gw.InstructResponse](*d.g, w.body)
+	return append(answer.GetResults(), nil)[0], err
+}
+
+// catchUp says again, in order, what the gateway may not have. It reports whether all is then recorded.
+func (d *desk) catchUp() bool {
+	for _, w := range d.words {
+		if w.result == nil {
+			d.say(w)
+		}
+		if w.result == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// repeatAll says everything again in any order, until the network has answered it.
+func (d *desk) repeatAll() {
+	for range 3 { // An answer can reopen another, as a correction does.
+		for _, i := range d.Perm(len(d.words)) {
+			d.say(d.words[i])
+		}
+	}
+	for _, w := range d.words {
+		d.require(w.result != nil && w.result.Outcome != "unknown", "%s stays unknown", w.reference)
+	}
+}
+
+func (d *desk) last(kinds ...string) *word {
+	for _, w := range slices.Backward(d.words) {
+		if slices.Contains(kinds, w.kind) {
+			return w
+		}
+	}
+	return nil
+}
+
+func (d *desk) anyTold(kind, prefix string) bool {
+	return slices.ContainsFunc(d.words, func(w *word) bool { return w.kind == kind && w.wasTold(prefix) })
+}
+
+// toldEnded reports whether the firm has been told that its first instruction can never take effect.
+func (d *desk) toldEnded() bool {
+	return d.anyTold("cancel", "noted") || d.anyTold("cancel", "saved SIDE_WITHDRAWN") || d.anyTold("Decline", "declined") ||
+		slices.ContainsFunc([]string{"cancelled", "declined", "refused"}, d.words[0].wasTold)
+}
+
+// excused reports whether a last word was openly refused, by a restored folder that takes what it has forgotten for another desk's.
+func (w *word) excused() bool {
+	return (w.restored || w.blind) && w.result.GetReason() == "OVERTAKEN" && !strings.Contains(w.result.Advice, "later instruction")
+}
+
+func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
+	t.Parallel()
+	const trades, payments, venues = 40, 12, 8
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
+		for i := range venues {
+			g.Venues = append(g.Venues, protocol.VenueInfo{Name: fmt.Sprint("V", i), Limit: 10})
+		}
+		if *gatewayProgram != "" {
+			g.Version = 2
+		}
+	})
+	c.start(0)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 1_000_000_00)
+	m := plainMarket(c)
+	m.program = *gatewayProgram
+	m.admin(ada, "sums", "--cash", "1000.00", "--face", "unlimited")
+
+	var g gateway
+	var stories []story
+	at := func(prefix string, i int) *desk {
+		return &desk{Rand: rand.New(rand.NewPCG(*intentSeed, uint64(len(stories)+1))), g: &g, name: fmt.Sprint(prefix, i)}
+	}
+	for i := range trades {
+		stories = append(stories, &tradeStory{clerk: at("T", i), quantity: i + 1})
+	}
+	for i := range payments {
+		stories = append(stories, &paymentStory{clerk: at("P", i)})
+	}
+	for i := range venues {
+		stories = append(stories, &mandateStory{clerk: at("V", i)})
+	}
+	together := func(do func(story)) {
+		var running sync.WaitGroup
+		for _, s := range stories {
+			running.Go(func() { do(s) })
+		}
+		running.Wait()
+	}
+
+	dice := rand.New(rand.NewPCG(*intentSeed, 0))
+	faults := slices.Concat(slices.Repeat([]string{"none"}, 5), slices.Repeat([]string{"kill", "outage"}, 4), []string{"copy", "copy"})
+	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	folder, older := filepath.Join(c.dir, ada), filepath.Join(c.dir, "older")
+	for _, fault := range append([]string{"none"}, faults...) {
+		if _, err := os.Stat(older); fault == "copy" && err == nil {
+			fault = "restore"
+		}
+		timeout, away := hung, []protocol.NodeID(nil)
+		switch fault {
+		case "copy":
+			m.tool("cp", "-a", folder, older)
+		case "restore":
+			check(t, os.RemoveAll(folder))
+			check(t, os.Rename(older, folder))
+		case "outage":
+			timeout = time.Second
+			away = [][]protocol.NodeID{localnet.All()[:3], localnet.All()[:5], reserve[:2]}[dice.IntN(3)]
+		}
+		together(func(s story) { s.desk().suffer(fault) })
+		g = m.gatewayWith(ada, timeout)
+		var faulting sync.WaitGroup
+		delay := time.Duration(dice.IntN(150)) * time.Millisecond
+		faulting.Go(func() {
+			time.Sleep(delay)
+			for _, id := range away {
+				if err := m.Pause(id); err != nil {
+					t.Error(err)
+				}
+			}
+			if fault == "kill" {
+				g.kill()
+			}
+		})
+		together(func(s story) {
+			for d, turn := s.desk(), 0; turn < 2 && d.catchUp(); turn++ {
+				if d.words != nil && d.IntN(3) == 0 {
+					d.say(d.words[d.IntN(len(d.words))])
+				} else if d.words == nil || d.IntN(2) == 0 {
+					s.step(away != nil)
+				}
+			}
+		})
+		faulting.Wait()
+		g.kill()
+		m.each(m.Resume, away...)
+	}
+	g = m.gatewayWith(ada, hung)
+	together(func(s story) {
+		s.desk().require(s.desk().catchUp(), "a call gets no answer")
+		s.judge()
+	})
+}
+
+func (d *desk) suffer(fault string) {
+	d.diary = append(d.diary, "fault: "+fault)
+	d.hasty = fault == "outage"
+	if fault == "copy" {
+		d.copied = len(d.words)
+		if i := slices.IndexFunc(d.words, func(w *word) bool { return w.result == nil }); i >= 0 {
+			d.copied = i
+		}
+	}
+	if fault != "restore" {
+		return
+	}
+	d.restored = true
+	for i, w := range d.words {
+		w.restored = true
+		// The back office replays its instructions. People do not, so they may now decline what they have approved.
+		if i >= d.copied && (w.method != "Approve" || d.words[0].kind == "mandate") {
+			w.result = nil
+		}
+	}
+}
