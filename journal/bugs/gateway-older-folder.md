@@ -1,15 +1,8 @@
-# gateway-older-folder: a restored gateway takes sent instructions for unsent
+# gateway-older-folder: a restored gateway took sent instructions for unsent
 
-An instruction awaits approval, or is withheld, when the folder is copied. It is then sent, and the copy is restored. A cancellation or a hold was `noted`, and a refusal `declined`, while the network went on with it.
+Found by reading 0856bba. A transfer awaited approval when the folder was copied. It was paid, the copy was restored, and it was called declined.
 
-## Fixed for sides and trades that the network has
-
-A restore needs a restart. So before it amends or declines an entry from before its start, a gateway asks the network, and corrects the entry. `TestGateways/AnOlderFolder` failed before that.
-The cost is that those calls need the network. To ask about every entry would have made them all need it.
-
-## Open
-
-- Transfers, reservations and mandates are not asked about. The SDK cannot read a transfer by its id, and to send it again would pay it. `TestAnOlderFolderDeclinesNoTransferThatMayBeSent` is expected to fail.
-- It asks, and bars nothing. A side that is still on its way, or a trade whose signature the counterparty holds, can be saved afterwards.
-
-The advice no longer says "never signed or sent". After a restore, compare what awaits approval with the statements, reservations and mandates.
+- **Cause.** The folder's word was believed. A first fix asked only about sides and trades from before the start. That also missed an instruction which the copy lacked, and which a retry made anew.
+- **Fix.** No folder is believed. To decline or cancel stops an instruction, and only the network's answer ends it. A side is withdrawn. The id of a transfer or a request is used up by a void one, which can only be refused. A whole trade and a mandate are looked for, and so is what a hold takes for unsent. [One case](restored-gateway-cancels-signed-trade.md) is open.
+- **Cost.** Those calls say `unknown` while the network is away, though they hold at the gateway. A bar is a row of the member's quota. To hold a transfer, or to decline one whose id is used, is confirmed only by ledgers of this release.
+- **Test.** `TestGateways/AnOlderFolderAndOtherKinds`, `TestAnOlderFolderDeclinesNoTransferThatMayBeSent`, `TestAGatewayKeepsToTheFirmsIntent`.
