@@ -35,5 +35,5 @@ To send every repeat again would have cured recoveries without epochs, but would
 ## The model
 
 `TestAGatewayKeepsToTheFirmsIntent` plays 60 stories through 16 rounds of kills, outages and a restore. With `-gateway-program` set to 0856bba, seed 1 has 21 complaints.
-Of the first ten seeds against the new gateway, one failed. A mark whose first call was killed yielded to a version that a restore had forgotten long before. A try now notes the last entry at its time,
+Of the first eleven seeds against the new gateway, two failed in the same way. A mark whose first call was killed yielded to a version that a restore had forgotten long before. A try now notes the last entry at its time,
 which proves such a version older. The model allows an open `OVERTAKEN` after a restore, for a word from before it or one whose first call had no answer.

@@ -1,9 +1,13 @@
 package protocol
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
+
+	"github.com/bojanz/currency"
 )
 
 func TestAmountsRespectTheCurrencysMinorDigits(t *testing.T) {
@@ -54,5 +58,17 @@ func TestAFaceValueIsFixedForGood(t *testing.T) {
 		if err := enact(List{ISIN: isin, FaceValue: want}); err != nil || net.FaceValue(isin) != want {
 			t.Errorf("%s has the face value %d, not %d: %v", isin, net.FaceValue(isin), want, err)
 		}
+	}
+}
+
+// A genesis is checked against the library's list, so an update of that could shut a running network out.
+func TestTheListOfCurrenciesIsTheOneThatNetworksWereFoundedOn(t *testing.T) {
+	var list []byte
+	for _, code := range currency.GetCurrencyCodes() {
+		c, _ := CurrencyOf(code)
+		list = fmt.Appendln(list, c.Code, c.MinorDigits)
+	}
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(list)); got != "fc648d9da5ee1039" {
+		t.Errorf("the list is now %s: register each currency that has gone or changed as it was, and only then change this test", got)
 	}
 }

@@ -128,7 +128,7 @@ func writeSecret(path, text string) error {
 	if err := disk.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return disk.WriteOutput(path, []byte(text))
+	return disk.WriteNew(path, []byte(text))
 }
 
 // readSeeds returns the named seeds from a file that holds those and no more.

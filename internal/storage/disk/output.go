@@ -44,6 +44,22 @@ func WriteOutput(path string, data []byte) error {
 	return writeBeside(target, data)
 }
 
+// WriteNew is WriteOutput for a file that must replace none, however many make it at once. It needs a file system with hard links.
+func WriteNew(path string, data []byte) error {
+	f, err := CreateBeside(path)
+	if err != nil {
+		return err
+	}
+	err = writeAndClose(f, data)
+	if err == nil {
+		err = os.Link(f.Name(), path)
+	}
+	if err := errors.Join(err, os.Remove(f.Name())); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
 // writeBeside is WriteFile by way of a new file.
 func writeBeside(path string, data []byte) error {
 	f, err := CreateBeside(path)
