@@ -47,11 +47,14 @@ A wait without a bound would give the first property to the letter, and let one 
 ## What the stories found
 
 `TestAnOutageCostsNoTradeAndPassesNoMandate` plays each story twice. Under version 2 it shows lost trades of both kinds, and settlements beyond a mandate. Under the first draft of version 3, one of 60 failed:
-a trade that the outage had held up was saved just before the overdue cut, and so belonged to a cycle whose time had been served. Such a trade's span now begins a cycle later.
+a trade that the outage had held up was saved just before the overdue cut, and so belonged to a cycle whose time had been served. Such a trade's span now begins a cycle later, and 300 stories pass.
+
+The audit's mixed histories found one more mistake. A cut during a second attempt made a cycle disturbed though it was not called late.
 
 ## What remains
 
 - A queued trade is rejected when its last day ends, after seven days behind dated trades, or behind more than its patience can clear.
+- A queued trade without dates holds back archiving for as long as it waits. While over a third of all cycles are disturbed, patience keeps growing.
 - An outage of one shard's workers alone is not measured.
 - The wait does not end early when everybody has funded.
 - A corrupt ledger can call itself away. Trades that are over then wait, and cycles with last tries stand still, as they do if it does not answer.

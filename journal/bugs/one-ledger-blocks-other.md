@@ -12,7 +12,7 @@ Each ledger had a room of its own, but one more room counted a member's rows for
 
 ## Fix
 
-That room is gone. A call that names both ledgers still waits for both, though its rows for the one that is up are carried out.
+That room is gone. **This part is open:** a call that names both ledgers still waits for both, though its rows for the one that is up are carried out.
 
 ## Cost
 
@@ -20,4 +20,4 @@ One member can have three times as many rows in progress. All members together c
 
 ## Tests
 
-`TestAMembersCallsToALedgerThatIsDownLeaveItsShareOfTheOther`.
+`TestAMembersCallsToALedgerThatIsDownLeaveItsShareOfTheOther`. `TestACallToBothLedgersIsAnsweredForTheOneThatIsUp` is expected to fail.
