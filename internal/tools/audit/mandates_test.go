@@ -90,6 +90,9 @@ func TestAHistoryWithAQueueAfterAnOutagePasses(t *testing.T) {
 // A last try waits for funding, one queue runs out of patience, and another ends with its member's key.
 func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	w := withVenue(t)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51) // is over, with no outage
+	w.Settle()
 	w.Trade("cyd", "bob", "GILT", 1, 10)
 	queue := func(trades int) {
 		w.Away(w.Council.Closed() + 1)
@@ -113,5 +116,5 @@ func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	if !report.Passed {
 		t.Fatalf("FAILED: %v", report.Finding)
 	}
-	story.Want(t, "settled", report.Figures.Settled, 13)
+	story.Want(t, "settled", report.Figures.Settled, 14)
 }
