@@ -304,12 +304,6 @@ func (e *episode) revive() {
 
 // undo ends every fault, and waits until the network settles again and the fault budget is whole.
 func (e *episode) undo() {
-	// A switch of the protocol version waits for a silent worker, until its council process is restarted.
-	for _, node := range e.divided() {
-		if e.firstVersion && len(e.cluster.Processes(protocol.NodeID(node))) > len(e.processes(node)) {
-			e.hit("kill", node, 0)
-		}
-	}
 	if e.revive(); e.err != nil {
 		return
 	}

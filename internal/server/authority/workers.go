@@ -29,8 +29,9 @@ func (a *authority) serveWorkers() {
 	readers, started := logtail.Serve(n), time.Now()
 	n.Workers = func() replica.Versions {
 		staff, versions := a.scheduler.staffing(), readers.Versions(a.scheduler.live())
+		awaited := slices.ContainsFunc(a.scheduler.workers(), func(w placement.Worker) bool { return w.Awaited(time.Now()) })
 		// The list of workers begins empty at each start.
-		versions.Unheard = len(staff.Silent) > 0 || len(staff.Unserved) > 0 || time.Since(started) < 2*placement.SilentAfter
+		versions.Unheard = awaited || len(staff.Unserved) > 0 || time.Since(started) < 2*placement.SilentAfter
 		return versions
 	}
 	n.Links.Serve(replica.TopicOutcomes, n.ForOwn(a.serveOutcomes))

@@ -12,6 +12,8 @@ import (
 const (
 	// SilentAfter is how long a worker may fail to report before others are given its shards.
 	SilentAfter = 1500 * time.Millisecond
+	// awaitedFor is how long a switch of the protocol version waits for a silent worker, which may only be restarting.
+	awaitedFor = time.Minute
 	// forgottenAfter is when a silent worker leaves the list, unless it still holds a shard.
 	forgottenAfter = time.Hour
 	// maxKeptBlocks is how much more of the log is kept for a live holder than its peers keep for theirs.
@@ -28,6 +30,10 @@ type Worker struct {
 
 // Live reports whether it has reported lately. The council process always has.
 func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < SilentAfter }
+
+// Awaited reports whether it has fallen silent so lately that it may be on its way back. One that returns
+// with too old a release after a switch is given no block that it would misread, so to wait for it is only a courtesy.
+func (w Worker) Awaited(now time.Time) bool { return !w.Live(now) && now.Sub(w.Heard) < awaitedFor }
 
 // ShardProgress returns how far it is with a shard, if it is set up to run that.
 func (w Worker) ShardProgress(shard int) (ShardProgress, bool) {

@@ -173,3 +173,12 @@ func TestEveryWorkerThatCanBeConfiguredCanBePlaced(t *testing.T) {
 		t.Errorf("workers are placed up to number %d, and configured up to %d", MaxWorker, config.MaxWorker)
 	}
 }
+
+func TestASwitchAwaitsASilentWorkerOnlyForAsLongAsARestartTakes(t *testing.T) {
+	w := Worker{Place: Place{Worker: 1}, Heard: start}
+	for silence, want := range map[time.Duration]bool{0: false, SilentAfter: true, 59 * time.Second: true, time.Minute: false} {
+		if w.Awaited(start.Add(silence)) != want {
+			t.Errorf("after %v, it should be awaited: %t", silence, want)
+		}
+	}
+}
