@@ -27,6 +27,7 @@ import (
 // The most that one call may carry.
 const (
 	MaxRows         = 4096 // obligations or identities
+	MaxAssets       = 4160 // in a read of positions
 	MaxRequests     = 1024 // reservation requests or ledger transactions
 	MaxPostings     = 2048 // over all the ledger transactions
 	MaxTimelines    = 64   // cycles

@@ -185,6 +185,10 @@ func oversizeCalls(t *testing.T, c *cluster, d dialect) {
 		})
 	}
 	_, errs["assets"] = ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerAuthToken, Assets: make([]string, 1<<20)})
+	_, errs["one asset too many"] = ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerAuthToken, Assets: make([]string, api.MaxAssets+1)})
+	if _, err := ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerAuthToken, Assets: make([]string, api.MaxAssets)}); api.ReasonOf(err) == protocol.TooLarge {
+		t.Error("the most assets are too many")
+	}
 	for what, err := range errs {
 		refused(t, "too many "+what, err, protocol.TooLarge)
 	}

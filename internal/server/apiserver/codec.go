@@ -83,6 +83,9 @@ func binaryParts(data []byte, message any) (parts int) {
 	if _, hasNumbers := message.(*pb.GetOverrunsRequest); hasNumbers && batchNumbers(data) > protocol.MaxShards {
 		return maxParts + 1
 	}
+	if _, ofAssets := message.(*pb.GetPositionsRequest); ofAssets {
+		parts = api.MaxRows - api.MaxAssets
+	}
 	_, nested := message.(*pb.PlaceOrdersRequest)
 	serving.EachField(data, func(number protowire.Number, value []byte) bool {
 		parts++

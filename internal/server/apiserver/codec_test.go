@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -64,5 +65,15 @@ func TestAListOfNumbersIsCountedBeforeItIsDecoded(t *testing.T) {
 				t.Errorf("%d numbers %s give the error %v, and should give %v", count, how, err, want)
 			}
 		}
+	}
+}
+
+func TestAReadOfPositionsMayNameTheMostAssets(t *testing.T) {
+	data, err := proto.Marshal(&pb.GetPositionsRequest{Pass: new(pb.Pass), MinVersion: 1, MinCycle: 1, Assets: slices.Repeat([]string{"XS0000000009"}, api.MaxAssets)})
+	if err == nil {
+		err = codecs(NewScheduler(nil).Cores(Decoding))[0].UnmarshalRead(context.WithValue(t.Context(), visitKey{}, new(visit)), bytes.NewBuffer(data), new(pb.GetPositionsRequest))
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -99,7 +99,7 @@ func (s *service) latestCounts() (latest apiserver.Counts) {
 
 func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
 	apiserver.AwaitPoint(ctx, s.latestCounts)
-	leave, err := s.reads.Enter(ctx, request.Pass, len(request.Assets)/apiserver.RowsPerView, api.MaxRows/apiserver.RowsPerView)
+	leave, err := s.reads.Enter(ctx, request.Pass, (len(request.Assets)+apiserver.RowsPerView-1)/apiserver.RowsPerView, api.MaxAssets/apiserver.RowsPerView)
 	if err != nil {
 		return nil, err
 	}
