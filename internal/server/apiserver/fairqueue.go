@@ -41,7 +41,9 @@ type fairQueue struct {
 	holders    int // the members with rows in progress
 	// ahead counts those of the rows in progress that are light callers', and went ahead of a full window or of waiting calls.
 	ahead int
-	pace  callPace
+	// held counts the rows of calls that have ended, which a [brake] has yet to let go. They count against no member, but the least window of them closes it.
+	held int
+	pace callPace
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
@@ -173,7 +175,7 @@ func (q *fairQueue) hasRoomAhead(rows int) bool {
 // windowOpen reports whether a call that waits may begin. Light callers take up at most half of the
 // window, however many rows they have. They do not wait, so a few dozen could otherwise keep it full for good.
 func (q *fairQueue) windowOpen() bool {
-	return q.inProgress-q.ahead+min(q.ahead, int(q.window)/2) < int(q.window)
+	return q.held < minWindow && q.inProgress-q.ahead+min(q.ahead, int(q.window)/2) < int(q.window)
 }
 
 func (q *fairQueue) hasRoom(rows int) bool {

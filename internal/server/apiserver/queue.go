@@ -31,8 +31,9 @@ type Queue struct {
 	// streams is nil unless the room is for calls that last as long as their callers like. Such a room is never full, or a few
 	// members could fill it once and keep everybody else out for good. Instead the member with the most loses its oldest.
 	streams *eviction.Pool
-	// meter is nil but for Submit.
+	// meter and brake are nil but for Submit.
 	meter *monitor.IntakeMeter
+	brake *brake
 
 	mu   sync.Mutex
 	fair *fairQueue
@@ -78,7 +79,22 @@ func (q *Queue) admit(ctx context.Context, v *visit, caller string, rows int, or
 	if c.retryAfter > 0 {
 		return nil, api.RetryLater(c.retryAfter)
 	}
-	return q.note(v, c.flow, rows, func() { q.fair.finish(c, ordered(), time.Now()) }), nil
+	return q.note(v, c.flow, rows, func() { q.finish(c, ordered()) }), nil
+}
+
+// finish ends a call, and holds its rows for as long as the brake says. It needs q.mu.
+func (q *Queue) finish(c *queuedCall, ordered int) {
+	if hold := q.brake.pay(ordered); hold != nil {
+		q.fair.held += ordered
+		go func() {
+			hold()
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.fair.held -= ordered
+			q.fair.serve(time.Now())
+		}()
+	}
+	q.fair.finish(c, ordered, time.Now())
 }
 
 // note returns an admission, which calls release with the lock held.

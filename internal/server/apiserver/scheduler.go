@@ -50,7 +50,12 @@ func (s *Scheduler) Queue(room Room) *Queue { return s.queues[room] }
 func (s *Scheduler) Cores(class Class) *Cores { return &s.processor.classes[class] }
 
 // Settled tells the scheduler the last cycle for whose settlement this process has nothing more to do.
-func (s *Scheduler) Settled(cycle uint64) { s.rightOfWay.settled(cycle) }
+func (s *Scheduler) Settled(cycle uint64) {
+	s.rightOfWay.settled(cycle)
+	if b := s.queues[Obligations].brake; b != nil {
+		b.settled(cycle)
+	}
+}
 
 // Committed tells an authority's scheduler the last cycle whose certificate it has signed.
 func (s *Scheduler) Committed(cycle uint64) { s.checkPause.committed(cycle) }

@@ -33,6 +33,8 @@ func (s *Scheduler) Submissions() *Submissions {
 		defer q.mu.Unlock()
 		return q.fair.window
 	})
+	q.brake = &brake{schedule: func() schedule { return n.Net() }, now: n.Now, rows: map[uint64]int{}}
+	n.Monitor.Gauge("intake_braked_rows_per_second", "The rate to which this process has slowed intake, because cycles take longer to settle than they last. Otherwise 0.", q.brake.limit)
 	s.submissions = q
 	return q
 }

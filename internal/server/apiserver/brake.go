@@ -1,0 +1,137 @@
+package apiserver
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+const (
+	// slowCycles is how many cycles in a row must take longer to settle than they lasted. An outage makes only one do so.
+	slowCycles = 3
+	// brakedPart is the part of settlement's pace that intake then has, so that the backlog clears about as quickly as it grew.
+	brakedPart = 0.5
+	// leastRate is the rows a second that each process always lets in.
+	leastRate = 500
+	// maxHold is the longest that a call's rows are held.
+	maxHold = time.Minute
+)
+
+// A schedule says when cycles open and close.
+type schedule interface {
+	Due(now time.Time) uint64
+	Opened(cycle uint64) time.Time
+	Cutoff(cycle uint64) time.Time
+}
+
+// A brake slows intake while cycles take longer to settle than they last, until settlement has caught up.
+//
+// It delays no answer. It keeps the window closed until the rows that have come are paid for at
+// its rate, and so the fair queue shares that rate as it does any other. Light callers still go ahead. It lets go if commits stop coming, since
+// that is an outage, which fewer rows would not shorten.
+type brake struct {
+	schedule func() schedule
+	now      func() time.Time
+
+	mu        sync.Mutex
+	rows      map[uint64]int // that this process has had ordered, by the cycle that was open
+	last      uint64         // the last cycle that is settled
+	settledAt time.Time
+	slow      int // cycles in a row
+	// released is nil unless it is on. It is closed at lapses, if not before.
+	released  chan struct{}
+	lapses    *time.Timer
+	slowest   time.Duration // of the cycles since it last was off
+	rate      float64
+	paidUntil time.Time
+}
+
+// settled takes the last cycle that is settled.
+func (b *brake) settled(cycle uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if cycle <= b.last {
+		return
+	}
+	schedule, now, first := b.schedule(), b.now(), b.last+1
+	took := min(now.Sub(b.settledAt), now.Sub(schedule.Cutoff(first)))
+	rows := 0
+	maps.DeleteFunc(b.rows, func(of uint64, count int) bool {
+		if of <= cycle {
+			rows += count
+		}
+		return of <= cycle
+	})
+	b.last = cycle
+	b.settledAt = now
+	b.slow++
+	if took <= schedule.Cutoff(cycle).Sub(schedule.Opened(first)) {
+		b.slow = 0
+	}
+	switch {
+	case schedule.Due(now) <= cycle:
+		b.release()
+	case b.released != nil || b.slow >= slowCycles:
+		b.apply(rows, max(took, time.Millisecond))
+	}
+}
+
+// apply needs b.mu.
+func (b *brake) apply(rows int, took time.Duration) {
+	if b.released == nil {
+		b.released = make(chan struct{})
+		b.lapses = time.AfterFunc(time.Hour, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.release()
+		})
+	}
+	b.rate = max(brakedPart*float64(rows)/took.Seconds(), leastRate)
+	b.slowest = max(b.slowest, took)
+	b.lapses.Reset(slowCycles * b.slowest)
+}
+
+// release needs b.mu.
+func (b *brake) release() {
+	if b.released != nil {
+		close(b.released)
+		b.lapses.Stop()
+	}
+	b.released = nil
+	b.slow = 0
+	b.slowest = 0
+	b.paidUntil = time.Time{}
+}
+
+// limit returns the rows a second that it lets in, or 0 if it is off.
+func (b *brake) limit() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.released == nil {
+		return 0
+	}
+	return b.rate
+}
+
+// pay counts a call's rows that were ordered. If they are to be held, it returns a function that waits so long.
+func (b *brake) pay(rows int) (hold func()) {
+	if b == nil || rows == 0 {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := b.now()
+	b.rows[b.schedule().Due(now)+1] += rows
+	if b.released == nil {
+		return nil
+	}
+	wait := min(max(b.paidUntil.Sub(now), 0)+time.Duration(float64(rows)/b.rate*float64(time.Second)), maxHold)
+	b.paidUntil = now.Add(wait)
+	released := b.released
+	return func() {
+		select {
+		case <-time.After(wait):
+		case <-released:
+		}
+	}
+}
