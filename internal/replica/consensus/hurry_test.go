@@ -2,24 +2,37 @@ package consensus
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
 // The Byzantine nodes vote for no block as soon as each round begins, so the others give it up without
-// two distant honest nodes, whose votes they need. Only the growth of the wait for votes ends that.
+// two distant honest nodes, whose votes they need. Only a longer wait for votes ends that.
 func TestByzantineHasteCannotShutOutDistantNodesForACycle(t *testing.T) {
 	t.Parallel()
-	const limit = 150 * time.Second // Half a cycle.
-	const oneWay = 2 * time.Second
+	for _, oneWay := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, toAll := range []bool{false, true} {
+			t.Run(fmt.Sprint(oneWay, " to all ", toAll), func(t *testing.T) { hurry(t, oneWay, toAll) })
+		}
+	}
+}
+
+func hurry(t *testing.T, oneWay time.Duration, toAll bool) {
+	limit := 15 * oneWay
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 7)
 		honest, distant := c.nodes[:c.chain.quorum], c.nodes[:c.chain.faults]
+		hurried := honest[len(distant):]
+		if toAll {
+			hurried = honest
+		}
 		var byzantine []int
 		for _, n := range c.nodes[c.chain.quorum:] {
 			byzantine = append(byzantine, n.index)
@@ -47,7 +60,7 @@ func TestByzantineHasteCannotShutOutDistantNodesForACycle(t *testing.T) {
 		began, near, next := time.Now(), honest[len(distant)].log.Load(), 0
 		for ; near.Height() == 0; time.Sleep(plotterStep) {
 			for ; next <= near.Status().Round; next++ {
-				for _, n := range honest[len(distant):] {
+				for _, n := range hurried {
 					for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
 						n.log.Load().Receive(byzantine[0], c.votes(int32(next), kind, types.BlockID{}, byzantine...))
 					}
@@ -58,5 +71,27 @@ func TestByzantineHasteCannotShutOutDistantNodesForACycle(t *testing.T) {
 			}
 		}
 		t.Logf("decided after %v, in round %d", time.Since(began), next-1)
+	})
+}
+
+func TestNodesThatAreLateAndThenSilentCostAHeightOnlySoMuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p patience
+		for height := int64(1); height <= 2; height++ {
+			var added time.Duration
+			for round := range int32(20) {
+				p.began(timeout{Height: height, Round: round, Step: cstypes.RoundStepPrevoteWait})
+				if round == 0 && p.lengthen(round, voteTimeout, 1, []int{6}) != voteTimeout {
+					t.Error("a height begins with patience")
+				}
+				p.late[6] = time.Duration(round) * time.Second
+				wait := p.lengthen(round, voteTimeout, 1, []int{6})
+				time.Sleep(wait)
+				added += wait - voteTimeout
+			}
+			if added != maxPatience {
+				t.Errorf("they have added %v", added)
+			}
+		}
 	})
 }
