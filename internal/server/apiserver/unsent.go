@@ -21,7 +21,8 @@ const (
 // unsent bounds the memory of responses that their members have yet to read.
 //
 // When there are many, a member that has its part already loses those that are made for it next. Only a large league can fill
-// the memory even so. The response that has stalled for longest then goes, or if all are being read, one of the member that has the most.
+// the memory even so. Among members with more than assuredBytes, the response that has stalled for longest
+// then goes, or if all are being read, one of the member that has the most.
 type unsent struct {
 	mu        sync.Mutex
 	bytes     int
@@ -69,7 +70,7 @@ func (u *unsent) loser(newest *unsentResponse) *unsentResponse {
 	greediest := newest
 	most := u.byMember[newest.member]
 	for r := range u.responses {
-		if r.moved.Before(stalest.moved) {
+		if r.moved.Before(stalest.moved) && u.byMember[r.member] > assuredBytes {
 			stalest = r
 		}
 		if has := u.byMember[r.member]; has > most {

@@ -163,3 +163,20 @@ func TestALeaguesUnreadRowsPushNoResponseOutOfALimiter(t *testing.T) {
 		answer(fmt.Sprint("after", i), api.MaxRows-1, func() {})
 	}
 }
+
+// Ada's response is the oldest, and has stalled. The league's keep moving.
+func TestAMemberWithinItsPartLosesNoResponseHoweverSlowlyItReads(t *testing.T) {
+	for _, leagueBytes := range []int{assuredBytes + 1, 2 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			u := newUnsent()
+			u.take(&unsentResponse{member: "ada", bytes: assuredBytes, evict: func() { t.Error("Ada has lost her response") }})
+			time.Sleep(time.Minute)
+			for member := range 3000 {
+				u.take(&unsentResponse{member: fmt.Sprint(member), bytes: leagueBytes, evict: func() {}})
+			}
+			if u.bytes > mostUnsentBytes {
+				t.Errorf("%d bytes are kept", u.bytes)
+			}
+		})
+	}
+}
