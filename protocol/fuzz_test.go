@@ -11,7 +11,7 @@ import (
 )
 
 // roundTrip demands that whatever parses encodes back to the same bytes, and
-// that use can be given it without a panic. Even without fuzzing, it parses every slightly damaged copy of each seed.
+// that use can be given it without a panic. Even without fuzzing, it tries every slightly damaged copy of each seed.
 func roundTrip[T any](f *testing.F, read func(*wire.Reader) T, encode func(T, []byte) []byte, use func(T), seeds ...T) {
 	for _, seed := range seeds {
 		b := encode(seed, nil)
@@ -20,8 +20,12 @@ func roundTrip[T any](f *testing.F, read func(*wire.Reader) T, encode func(T, []
 		}
 		f.Add(b)
 		for damaged := range mutate.Each(b) {
-			if v, err := wire.Parse(damaged, read); err == nil && !bytes.Equal(encode(v, nil), damaged) {
+			v, err := wire.Parse(damaged, read)
+			if err == nil && !bytes.Equal(encode(v, nil), damaged) {
 				f.Fatalf("%x came back as %x", damaged, encode(v, nil))
+			}
+			if err == nil && use != nil {
+				use(v)
 			}
 		}
 	}
@@ -80,7 +84,30 @@ func FuzzBallot(f *testing.F) {
 }
 
 func FuzzHandover(f *testing.F) {
-	roundTrip(f, ReadHandover, Handover.Append, func(h Handover) { _ = home.CheckHandover(h) }, handoverSamples()[0].value)
+	roundTrip(f, ReadHandover, Handover.Append, func(h Handover) {
+		_ = home.CheckHandover(h)
+		h.Attestation.Claim = h.Claim(h.Attestation.Epoch + 1) // Anybody can mend that.
+		_ = home.CheckHandover(h)
+	}, handoverSamples()[0].value, signedHandover(1, recoveryOf(Council)), signedHandover(1, recoveryOf(TitleNet)))
+}
+
+func recoveryOf(g Group) Transition {
+	r := Recovery{Group: g, Height: RecoveryLeap}
+	for i := range g.Size() {
+		r.Nodes[i] = heir(g.Node(i)).Info
+	}
+	return home.TransitionOf(r)
+}
+
+func FuzzDecree(f *testing.F) {
+	roundTrip(f, ReadDecree, Decree.Append, func(d Decree) {
+		for _, ledger := range Ledgers {
+			_ = home.CheckDecree(ledger, d)
+		}
+		if d.Transition != nil { // As if five operators had approved it.
+			_ = home.checkTransition(home.Roster(), *d.Transition)
+		}
+	}, Decree{Lapses: 1}, Decree{Transition: new(recoveryOf(Council)), Approvals: make([]SignatureShare, 5), Witnesses: make([]SignatureShare, 3)})
 }
 
 func FuzzClosing(f *testing.F) {

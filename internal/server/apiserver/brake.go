@@ -9,8 +9,10 @@ import (
 const (
 	// slowCycles is how many cycles in a row must take longer to settle than they lasted. An outage makes only one do so.
 	slowCycles = 3
-	// brakedPart is the part of settlement's pace that intake then has, so that the backlog clears about as quickly as it grew.
-	brakedPart = 0.5
+	// tolerance is how late finality may be even so. Short cycles are often slow for a spell, and then catch up by themselves.
+	tolerance = 15 * time.Second
+	// brakedPart is the part of settlement's pace that intake then has. The rest clears the backlog.
+	brakedPart = 0.75
 	// leastRate is the rows a second that each process always lets in.
 	leastRate = 500
 	// maxHold is the longest that a call's rows are held.
@@ -71,7 +73,7 @@ func (b *brake) settled(cycle uint64) {
 	switch {
 	case schedule.Due(now) <= cycle:
 		b.release()
-	case b.released != nil || b.slow >= slowCycles:
+	case b.released != nil || b.slow >= slowCycles && now.Sub(schedule.Cutoff(cycle)) > tolerance:
 		b.apply(rows, max(took, time.Millisecond))
 	}
 }
