@@ -57,7 +57,9 @@ These were tried later, on the code as it is now:
 ## Fix
 
 Only Go can cure it. The helper keeps its argument alive, so that a failed test tells of its own failure. A node unwinds and goes on in a few places, such as a read of an archived day that is away.
-Their frames have not been searched for such an argument. A node that met it would crash, and be started again.
+The compiler's listing of `korvane` (`-gcflags=-S`) was searched for functions that have a deferred call, and a stack object at the place of their first argument. Of 1,057 of ours with such a call, 14 have both.
+Five are in a node: `Network.LearnMove`, `Network.learn`, `Transport.Link`, `Router.Link` and the blob cache's `add`. By reading, none calls anything that raises a panic which a node outlives: a read of records, of an index, or netting's search.
+So a node should not meet the fault. Libraries' frames were not searched, and no test repeats the search.
 
 ## Tests
 

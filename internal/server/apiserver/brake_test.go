@@ -11,6 +11,7 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/test/knownbug"
 )
 
 const brakedCycle = 5 * time.Second
@@ -114,4 +115,15 @@ func TestAnOutageOfSettlementSlowsNoIntake(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABacklogClearsThoughEvenEmptyCyclesAreTooSlow(t *testing.T) {
+	knownbug.Expect(t, "backlog-never-clears", `cycles behind`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			o := overloadFor(t, 60, 0, func(uint64) time.Duration { return 2 * brakedCycle })
+			if behind := 60 - o.settled.Load(); behind > 8 {
+				t.Errorf("settlement is %d cycles behind", behind)
+			}
+		})
+	})
 }

@@ -18,6 +18,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // A slowReader takes nothing of its response until a channel is closed.
@@ -167,16 +168,24 @@ func TestALeaguesUnreadRowsPushNoResponseOutOfALimiter(t *testing.T) {
 // Ada's response is the oldest, and has stalled. The league's keep moving.
 func TestAMemberWithinItsPartLosesNoResponseHoweverSlowlyItReads(t *testing.T) {
 	for _, leagueBytes := range []int{assuredBytes + 1, 2 << 20} {
-		synctest.Test(t, func(t *testing.T) {
-			u := newUnsent()
-			u.take(&unsentResponse{member: "ada", bytes: assuredBytes, evict: func() { t.Error("Ada has lost her response") }})
-			time.Sleep(time.Minute)
-			for member := range 3000 {
-				u.take(&unsentResponse{member: fmt.Sprint(member), bytes: leagueBytes, evict: func() {}})
-			}
-			if u.bytes > mostUnsentBytes {
-				t.Errorf("%d bytes are kept", u.bytes)
-			}
-		})
+		pauseBesideALeague(t, assuredBytes, leagueBytes)
 	}
+}
+
+func pauseBesideALeague(t *testing.T, adaBytes, leagueBytes int) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newUnsent()
+		u.take(&unsentResponse{member: "ada", bytes: adaBytes, evict: func() { t.Error("Ada has lost her response") }})
+		time.Sleep(time.Minute)
+		for member := range 3000 {
+			u.take(&unsentResponse{member: fmt.Sprint(member), bytes: leagueBytes, evict: func() {}})
+		}
+		if u.bytes > mostUnsentBytes {
+			t.Errorf("%d bytes are kept", u.bytes)
+		}
+	})
+}
+
+func TestALongResponseOutlastsItsReadersPause(t *testing.T) {
+	knownbug.Expect(t, "league-drops-responses", `lost her response`, func(t *testing.T) { pauseBesideALeague(t, 1<<20, 2<<20) })
 }

@@ -1,0 +1,27 @@
+# backlog-never-clears: once cycles took longer to settle than they lasted, the network fell ever further behind
+
+## How it showed
+
+The review of 0856bba found it. Earlier runs on starved hosts had settled 97 of 232 cycles, and floods had left finality 67 s behind. **Part of this bug is open.**
+
+## Cause
+
+Nothing tied intake to settlement. Its window follows only the log's speed.
+
+## Fix
+
+Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../docs/LIMITS.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
+Nothing replicated changes. An outage makes only one cycle slow, and so never brakes intake. [The design](../88a-backlog.md) has the runs.
+
+## Cost
+
+In such an overload, acknowledgements wait in place of finality, and fewer rows are taken in all.
+
+## Tests
+
+`TestIntakeSlowsUntilSettlementHasCaughtUp` was 101 of 200 cycles behind. `TestAnOutageOfSettlementSlowsNoIntake` keeps promise 9.
+
+## What is still open
+
+If a cycle takes longer than it lasts with hardly any new rows, because it is very short or its carried book is very large, the backlog still grows. Operators must lengthen the cycle.
+A cure would settle several cycles by one certificate, which changes what proposals, ledgers and statements mean. `TestABacklogClearsThoughEvenEmptyCyclesAreTooSlow` shows it in a model of one process.
