@@ -55,7 +55,8 @@ func (b *brake) settled(cycle uint64) {
 	if cycle <= b.last {
 		return
 	}
-	schedule, now, first := b.schedule(), b.now(), b.last+1
+	schedule, now := b.schedule(), b.now()
+	first := b.last + 1
 	took := min(now.Sub(b.settledAt), now.Sub(schedule.Cutoff(first)))
 	rows := 0
 	maps.DeleteFunc(b.rows, func(of uint64, count int) bool {
