@@ -1,0 +1,27 @@
+# 88a A brake on intake
+
+## The problem
+
+A network whose cycles take longer to settle than they last [fell ever further behind](bugs/backlog-never-clears.md), while it went on acknowledging all that came.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Settle overdue cycles together (reasoned) | It alone cures a cycle that is too short for its fixed costs. It changes proposals, ledgers, statements and the audit, and makes a book that is too large larger. |
+| Slow intake whenever cycles are overdue (reasoned) | An outage of a ledger would then slow intake, against promise 9. |
+| Refuse calls beyond a rate (reasoned) | Whoever retries most would get most. |
+| Close the fair queue's window, at the pace that commits have shown | Chosen |
+
+## Runs
+
+These are single replays of the shape `cash10`, with 80 cycles of 500 ms and 10,000 obligations. The host was shared.
+
+| cores | brake | finality: median, worst | acknowledgement: median, p99 | obligations a second |
+| --- | --- | --- | --- | --- |
+| 4 | none (0856bba) | 0.4 s, 1.3 s | 0.2 s, 0.6 s | 19,900 |
+| 4 | after three slow cycles, to half the pace | 1.4 s, 5.4 s | 1.4 s, 8.5 s | 18,400 |
+| 3 | none | 8.6 s, 12.0 s | 0.4 s, 0.9 s | 19,900 |
+| 3 | after three slow cycles, to half the pace | 2.7 s, 10.5 s | 23 s, 39 s | 11,500 |
+
+That first rule did clear the backlog, but it was too eager. It braked a network that would have caught up by itself, and half the pace wasted much of the capacity. So the brake now also waits until finality is 15 s late, and leaves three quarters.
