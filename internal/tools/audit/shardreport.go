@@ -139,7 +139,7 @@ func (a *Audit) openShardReport(path string, shard int) (*shardReport, error) {
 
 var (
 	errDamagedReport = errors.New("it is damaged, or is no shard report of this version")
-	errForeignReport = errors.New("your key has not signed it")
+	errForeignReport = errors.New("its signature is damaged, or your key has not signed it")
 )
 
 func (r *shardReport) load(auditor protocol.Key) error {
