@@ -49,6 +49,9 @@ func (n *Network) PricesContestedBooks() bool { return n.ProtocolVersion() >= 2 
 // Recovers reports whether an issuer's keys can be changed, and a group that is lost beyond its fault budget can be recovered.
 func (n *Network) Recovers() bool { return n.ProtocolVersion() >= 2 }
 
+// PutsOffStragglers reports whether a batch says when its rows came, so that a shard can put off those that only a later change has let in.
+func (n *Network) PutsOffStragglers() bool { return n.ProtocolVersion() >= 3 }
+
 // CancelsRefusedTrades reports whether both parties can cancel a trade that a suspension or a delisting keeps from being saved,
 // so that it can never settle afterwards.
 func (n *Network) CancelsRefusedTrades() bool { return n.ProtocolVersion() >= 3 }

@@ -80,6 +80,10 @@ func (j *judge) submissions() {
 			if a.Refusal != nil {
 				j.hold(readsTrue, "a row that is refused is not also kept, or forgotten", a.Kept == nil && a.Forgotten == "", x.entry, o, a)
 			}
+			if a.Refusal.GetReason() == "NOT_READY" && a.Attestation != nil {
+				j.straggled(x.entry, o)
+				continue
+			}
 			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.earned(ed, o) }) {
 				continue
 			}
@@ -168,6 +172,14 @@ func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 	return t.saved != nil && slices.ContainsFunc(t.copies, func(o *pb.Obligation) bool {
 		return !oneSided(o) && o.Cancel == cancel && differences(o, t.saved) == 0 && j.earned(j.net.configVersionOf(cycle), o) == ""
 	})
+}
+
+// straggled checks that a shard has put off only a row which something could have refused before it was ordered.
+func (j *judge) straggled(e *entry, o *pb.Obligation) {
+	refusable := bundled(o) || o.TradeDate > dateOf(time.UnixMicro(e.Sent)) || slices.ContainsFunc(j.net.configVersions, func(ed *configVersion) bool {
+		return cmp.Or(ed.checkAsset(o.Isin), ed.barsObligation(o)) != ""
+	})
+	j.hold(ownConfigVersion, "a shard puts off as a straggler only what a mandate, a motion or a new day has let in", refusable && j.net.protocolVersion(j.net.latest().since) >= 3, e, o)
 }
 
 // barred checks a refusal that is due to an amendment.

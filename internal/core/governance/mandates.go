@@ -26,6 +26,9 @@ func (s *Standing) Live(net *protocol.Network, member protocol.Member) bool {
 	return s.Number > 0 && !s.Revoked && (s.signedIn == net.ConfigVersion || !net.KeyReplaced(member, s.signedIn))
 }
 
+// ChangedIn returns the cycle that was open when the mandate was taken.
+func (s *Standing) ChangedIn() uint64 { return s.cycle }
+
 const pageMembers = 32
 
 type page [pageMembers]Standing

@@ -16,6 +16,7 @@ type answering struct {
 
 	batch            *Prepared
 	earliest, latest protocol.Date
+	lifted           lifts // since the batch's rows came
 	saved            savedBatch
 	filing           Filing
 
@@ -53,6 +54,7 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 	}
 	a.batch = batch
 	a.earliest, a.latest = s.net.Window(s.closed + 1)
+	a.lifted = s.liftsSince(batch.Came.Cycle)
 	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: make([]netting.Obligation, 0, len(batch.Rows))}
 	a.filing = Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}, passedAnswers: a.filing.passedAnswers[:0]}
 	a.indexes = a.indexes[:0]
@@ -100,6 +102,10 @@ func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer 
 		earlier = s.search(row, key)
 	}
 	answer, isNew := s.judge(row, &earlier, a.batch.ConfigVersion, a.earliest, a.latest)
+	if isNew && s.straggles(row, a.batch.Came) {
+		answer = protocol.Answer{Reason: protocol.NotReady}
+		isNew = false
+	}
 	ref := s.refOf(&earlier.trade)
 	if isNew {
 		ref = Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}

@@ -23,7 +23,12 @@ type Header struct {
 	Cycle uint64
 	// ConfigVersion is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
 	ConfigVersion uint32
+	// Came, unless it is zero, is a moment no later than that at which any of its rows came.
+	Came Moment
 }
+
+// namesMoment is added to the origin of a header that ends with a moment.
+const namesMoment = 64
 
 // A Batch is rows of one shard that one authority took in together.
 //
@@ -48,8 +53,7 @@ func (b *Batch) Encode() []byte {
 		rows = b.Rows[i].append(rows, usualDate)
 	}
 	data := make([]byte, 0, 64+len(rows)+len(b.Bundles)*2*minBundleSize+b.signedRows()*len(Signatures{}))
-	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
-	data = wire.AppendUint(wire.AppendUint(data, b.Cycle), b.ConfigVersion)
+	data = b.Header.append(data)
 	data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, usualDate), len(b.Rows)), rows)
 	data = wire.AppendList(data, b.Bundles, Bundle.append)
 	for i := range b.Rows {
@@ -67,14 +71,40 @@ func (b *Batch) signedRows() (count int) {
 	return count
 }
 
+func (h *Header) append(b []byte) []byte {
+	origin := h.Origin
+	if h.Came.Cycle != 0 {
+		origin += namesMoment
+	}
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Shard), origin), h.Nonce)
+	b = wire.AppendUint(wire.AppendUint(b, h.Cycle), h.ConfigVersion)
+	if h.Came.Cycle != 0 {
+		b = wire.AppendUint(wire.AppendUint(b, h.Came.Cycle), h.Came.Mandates)
+	}
+	return b
+}
+
 func readHeader(r *wire.Reader, net *protocol.Network) Header {
-	return Header{
+	h := Header{
 		Shard:         int(r.UpTo(uint64(net.Shards - 1))),
-		Origin:        int(r.UpTo(protocol.Authorities - 1)),
+		Origin:        int(r.UpTo(namesMoment + protocol.Authorities - 1)),
 		Nonce:         r.Uint(),
 		Cycle:         r.Uint(),
 		ConfigVersion: r.Uint32(),
 	}
+	if h.Origin >= namesMoment {
+		h.Origin -= namesMoment
+		h.Came.Cycle = r.Uint()
+		h.Came.Mandates = r.Uint()
+		r.Require(h.Came.Cycle != 0)
+	}
+	r.Require(h.Origin < protocol.Authorities)
+	return h
+}
+
+// Fits reports whether an authority may vouch for a batch with this header. An earlier release cannot read a moment.
+func (h *Header) Fits(net *protocol.Network) bool {
+	return h.Came.Cycle == 0 || net.PutsOffStragglers()
 }
 
 // ParseHeader returns the header of an encoded batch, and looks no further.

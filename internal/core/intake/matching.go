@@ -368,6 +368,9 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	a.indexes = append(a.indexes, uint32(s.saved))
 	trail := s.matching.screened.nextTrail(!maybeSaved && !a.taken.mayHave(a.key(i)))
 	ruling := s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
+	if (ruling.effect == keepSide || ruling.effect == matchSide) && s.straggles(row, a.batch.Came) {
+		ruling = refuseSide(protocol.NotReady)
+	}
 	switch trade := &ruling.earlier.trade; ruling.effect {
 	case noEffect:
 	case matchSide:

@@ -30,6 +30,7 @@ const (
 	keyLastingSide = 'l' // a side of a trade with a distant last day: its acknowledgement and its row
 	keyEarlierSide = 'm' // the position of a trade that was matched in version 1: its earlier side
 	keyInStretch   = 'n' // a stretch and a number: an obligation in it with a distant last day
+	keyLiveSince   = 'o' // a venue, a member and a mandate's number: since when the member has had a live one
 	keyPair        = 'p' // the position of a matched trade: its pair
 	keyRequest     = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout      = 'r' // a batch's number: where its rows are
@@ -132,7 +133,11 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			continue
 		}
 		if governance.Reads(e.Claim.Slot) {
-			s.governance.Apply(height, e)
+			if e.Claim.Kind == protocol.Mandates {
+				s.takeMandates(height, e)
+			} else {
+				s.governance.Apply(height, e)
+			}
 			if s.governance.Closed() > s.closed {
 				s.holdQueuePlaces(s.net)
 			}

@@ -50,9 +50,10 @@ type batcher struct {
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
-	standsInFor    atomic.Int64  // the worker that holds the shard while this process stands by, or else 0
-	emitted        atomic.Bool   // the shard has been restored, so the next three are its own figures
-	closed         atomic.Uint64 // the last cycle that the shard has cut
+	standsInFor    atomic.Int64                  // the worker that holds the shard while this process stands by, or else 0
+	emitted        atomic.Bool                   // the shard has been restored, so the next three are its own figures
+	closed         atomic.Uint64                 // the last cycle that the shard has cut
+	now            atomic.Pointer[intake.Moment] // of the shard's last block
 	fill           atomic.Pointer[intake.Fill]
 	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
@@ -72,7 +73,8 @@ type batcher struct {
 
 // A batch on its way. It goes on to the end even if its members have hung up.
 type batch struct {
-	configVersion uint32 // by whose keys they are signed
+	configVersion uint32        // by whose keys they are signed
+	came          intake.Moment // when its first rows did
 	consignments  []consignment
 	// size is the number of its rows and of its bundles' omissions.
 	rows, size int
@@ -134,6 +136,9 @@ func (d *batcher) add(configVersion uint32, p consignment) (b *batch, first int)
 	}
 	if b == nil || b.size+p.size() > intake.MaxBatch {
 		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
+		if now := d.now.Load(); now != nil {
+			b.came = *now
+		}
 		d.filling = append(d.filling, b)
 	}
 	first = b.rows
@@ -232,7 +237,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	b.cycle = d.closed.Load() + 1
 	ctx, b.giveUp = context.WithCancel(ctx)
 	defer b.giveUp()
-	header := intake.Header{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion}
+	header := intake.Header{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion, Came: b.came}
 	whole := intake.Batch{Header: header, Rows: make([]intake.Row, 0, b.rows)}
 	for _, p := range b.consignments {
 		whole.Add(n.Net(), p.bundle, p.obligations...)
@@ -311,6 +316,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	closed := shard.Open() - 1
 	d.closed.Store(closed)
+	d.now.Store(new(shard.Now()))
 	d.fill.Store(new(shard.Fill()))
 	d.limitReached.Store(shard.LimitReached())
 	for origin := range d.noOpRowsLeft {

@@ -178,7 +178,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return nil
 	}
 	net, reached := w.configVersion(ctx, header.ConfigVersion)
-	if !reached {
+	if !reached || !header.Fits(net) {
 		w.forget(a.hash)
 		return nil
 	}
