@@ -8,6 +8,6 @@
 **Fix.** Each sentence is now safe wherever its reason is given. A new identity is advised only for what a status shows as rejected. The help of `mandate --revoke` no longer
 calls a repeat always safe: it ends a mandate given meanwhile, as it is meant to.
 
-**Not done.** The parties still cannot cancel a suspended venue's unsaved trade, so they must wait for a reinstatement, or until its date is too old.
+**Not done.** The parties still cannot cancel a suspended venue's unsaved trade, so they must wait for a reinstatement, or until its date is too old. ([refused-row-settles-later](refused-row-settles-later.md) has since done that.)
 
 **Tests.** `TestNoAdviceCanHaveATradeBookedTwice`, `TestScripts/suspendedvenue`.
