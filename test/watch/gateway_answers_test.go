@@ -12,9 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 	"korvane.example/korvane/test/knownbug"
@@ -115,6 +118,33 @@ func changesKeepTheirOrder(m market) {
 	buyer.loseAnswer("C2-go")
 	buyer.instruct("C2-go", "release", named("C2"), "saved")
 	buyer.instruct("C2-late", "hold", named("C2"), "refused ALREADY_ENDED")
+
+	// Another desk's hold comes after a release that the network never heard of.
+	side = m.terms(ada, 1, "1.00", `"tradeId": "C3"`, inAWeek())
+	id := protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: ada, Seller: bob, TradeID: "C3"}
+	seller.instruct("C3", "side", side, "saved UNMATCHED")
+	buyer.instruct("C3", "side", side, "saved")
+	release := &gw.Instruction_Release{Release: &gw.Target{Reference: "C3"}}
+	buyer.plant(&gw.Instruction{Reference: "C3-unheard", Kind: release}, store.NoBasis)
+	_, err = m.as(ada).Hold(m.t.Context(), id)
+	check(m.t, err)
+	buyer.instruct("C3-unheard", "release", named("C3"), "refused OVERTAKEN")
+
+	// A release by 0856bba, which noted no tries, arrives after a hold was recorded.
+	buyer.plant(&gw.Instruction{Reference: "C3-old", Kind: release}, 1)
+	buyer.plant(&gw.Instruction{Reference: "C3-hold", Kind: &gw.Instruction_Hold{Hold: release.Release}}, 1)
+	_, err = m.as(ada).Release(m.t.Context(), id)
+	check(m.t, err)
+	buyer.instruct("C3-hold", "hold", named("C3"), "saved")
+}
+
+// plant leaves an instruction in the folder as an outage does.
+func (g gateway) plant(in *gw.Instruction, basis uint64) {
+	body, err := proto.Marshal(in)
+	check(g.t, err)
+	g.edit(func(tx *store.Tx) {
+		tx.Add(&store.Entry{Reference: in.Reference, Body: body, At: time.Now(), Basis: basis, Outcome: store.Unknown})
+	})
 }
 
 func messagesTellThePresent(m market) {
@@ -139,6 +169,11 @@ func messagesTellThePresent(m market) {
 		return strings.Contains(text, "CANI")
 	})
 	buyer.answers("POST", "iso20022", message("I1-anew"), 422, "TRADE_REPEATED")
+
+	// The first is how 0856bba read the second.
+	misdeclared := m.sese023("MÜ-1", "UTF-8", "ISO-8859-1")
+	buyer.answers("POST", "iso20022", misdeclared, 200, "MÃ")
+	buyer.answers("POST", "iso20022", "\ufeff"+misdeclared, 200, "MÃ")
 }
 
 func anOlderFolderAndOtherKinds(m market) {
@@ -233,5 +268,18 @@ func TestAnOlderFolderCancelsNoTradeThatItHasSigned(t *testing.T) {
 		if call[gw.InstructResponse](m.gatewayWith(bob, hung), "%s", instruction("W", "trade", terms)).Results[0].Outcome == "saved" && cancelled {
 			t.Error("a cancelled trade is saved after all")
 		}
+	})
+}
+
+func TestARevocationFromAnOutageSparesAnotherDesksLaterMandate(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "outage-revocation-ends-later-mandate", "want refused OVERTAKEN", func(t *testing.T) {
+		c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+		c.start(0)
+		g := plainMarket(c).gatewayWith(ada, hung)
+		g.plant(&gw.Instruction{Reference: "STOP", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}}, store.NoBasis)
+		_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
+		check(t, err)
+		g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	})
 }

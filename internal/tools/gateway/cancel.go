@@ -38,7 +38,7 @@ func (g *Gateway) hasAskedToCancel(f *finding) bool {
 func (n *names) stopMeant(o *order) (stopped []*order) {
 	for _, m := range n.meant(*o.target, o.entry.Number) {
 		switch e := n.reload(m); {
-		case e.Unsent():
+		case n.unsent(e):
 			stop(e, cancelling)
 			n.amended(o, e)
 		case n.recallable(m):
@@ -141,7 +141,7 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 	switch {
 	case f.saved() && g.isVenue():
 		return result(refused, badField, "The trade is saved, so only its parties can cancel it.")
-	case f.saved() && byID && f.meant != nil && f.maker != nil && !slices.ContainsFunc(f.meant, f.maker.is):
+	case f.saved() && byID && f.maker != nil && !slices.ContainsFunc(f.meant, f.maker.is):
 		return result(refused, overtaken, fmt.Sprintf("The later instruction %q has made the trade with this id. What was given before it can no longer match.", f.maker.entry.Reference))
 	case f.saved():
 		return nil

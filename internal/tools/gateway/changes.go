@@ -27,6 +27,7 @@ func (m mark) in(c *protocol.Conditions) *bool {
 
 func (g *Gateway) planChange(f *form, m *gw.Target, which mark, on bool) plan {
 	t := g.target(f, m)
+	t.ahead = which == holdMark && on
 	// A release can send a transfer that was withheld.
 	return plan{target: &t, mark: which, on: on, atLedger: which == holdMark && !on, bar: g.barChange(t, func(f *finding) bool {
 		return f.trade.Own.Version > 0 && *which.in(&f.trade.Own) == on
@@ -102,7 +103,7 @@ func (g *Gateway) overruled(ctx context.Context, orders []*order, found []*findi
 		f := found[i]
 		overruled[i] = last[f.subject(o.mark)].on != o.on
 		// A side on hold that has replaced the one which a release meant is a later word too.
-		if m := f.maker; o.mark == holdMark && !o.on && m != nil && m.entry.Hold && f.meant != nil && byNumber(f.meant[len(f.meant)-1], m) < 0 {
+		if m := f.maker; o.mark == holdMark && !o.on && m != nil && m.entry.Hold && f.target.reference() == "" && byNumber(o, m) < 0 {
 			overruled[i] = true
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -42,8 +44,13 @@ func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
 }
 
 func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
-	return func(ctx context.Context, _ *store.Entry) *gw.Result {
-		switch statuses, err := g.network.Transactions(ctx, o.Ledger, o.ID); {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		asking, cancel := context.WithTimeout(ctx, g.timeout/3)
+		defer cancel()
+		switch statuses, err := g.network.Transactions(asking, o.Ledger, o.ID); {
+		case g.ledgerTooOld(err) && used:
+			return g.transfer(o)(ctx, e) // That can do nothing except get its answer.
+		case g.ledgerTooOld(err):
 		case err != nil:
 			return ofError(err)
 		case statuses[0].State == client.Waiting, statuses[0].State == client.Unknown && used:
@@ -53,6 +60,12 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 		}
 		return nil
 	}
+}
+
+// ledgerTooOld reports whether a ledger has no read by id. Every release that can run version 3 has.
+func (g *Gateway) ledgerTooOld(err error) bool {
+	unanswered, _ := errors.AsType[*client.UnansweredError](err)
+	return unanswered != nil && connect.CodeOf(unanswered.Last) == connect.CodeUnimplemented && g.client.Network().ProtocolVersion() < 3
 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -240,6 +241,7 @@ func (n *names) admit(o *order, day *allowance) {
 	default:
 		letThrough(e)
 	}
+	e.Key = n.keyOf(o)
 	if o.row != nil {
 		o.rivalled = !o.row.IsSide() && n.makersOf(o.row.Identity) != nil
 		delete(n.byTrade, o.row.Identity)
@@ -248,6 +250,7 @@ func (n *names) admit(o *order, day *allowance) {
 		setResult(e, result(store.Unknown, notChecked, "The network has yet to say whether it knows these names. Send the same again."))
 	}
 	n.Add(e)
+	n.firstAdded = cmp.Or(n.firstAdded, e.Number)
 	n.LogAdded(e, o.source)
 	if e.Unsent() {
 		o.result = resultOf(e)
@@ -321,6 +324,10 @@ func (n *names) resume(o *order) {
 		n.Save(e)
 	case e.Outcome == provisional:
 		setResult(e, &gw.Result{Outcome: store.Unknown})
+		n.Save(e)
+	}
+	if e.Outcome == store.Unknown && e.Markable && !e.Hold && n.lastHoldWord(o, e.Number) {
+		e.Hold = true // If the network lacks the side, it must not get it without the hold that has come since.
 		n.Save(e)
 	}
 	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -120,6 +121,9 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		reader.Network = s.Network
 		read, err = reader.Read(message)
 	}
+	if err == nil {
+		read, err = g.asFirstRead(ctx, reader, message, read)
+	}
 	maps.Copy(s.BICs, read.BICs) // The answer goes to the branch that asked.
 	if read.MessageID != "" {
 		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
@@ -164,10 +168,24 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	return http.StatusOK, s.AdviseSide(w, found.side, found.standing())
 }
 
+// asFirstRead keeps a repeat from becoming a second side, if the folder has it from a release that went by its declared encoding alone.
+func (g *Gateway) asFirstRead(ctx context.Context, reader iso20022.Reader, message []byte, read iso20022.Instruction) (iso20022.Instruction, error) {
+	if reference := read.Side.Side.Reference; utf8.RuneCountInString(reference) == len(reference) {
+		return read, nil
+	}
+	reader.Charset = ""
+	declared, _ := reader.Read(bytes.TrimPrefix(message, []byte("\ufeff"))) // What cannot be read has no reference.
+	e, err := g.entry(ctx, declared.Side.Side.Reference)
+	if e != nil {
+		read = declared
+	}
+	return read, err
+}
+
 // standing returns the status of a side's trade. Until it has matched, that has just the side's own hold.
 func (f *finding) standing() client.Status {
 	status := f.trade.Status
-	if f.side.State == client.Unmatched && (f.side.Hold || !f.side.HoldTold && f.maker != nil && onHold(&f.maker.entry)) {
+	if f.side.State == client.Unmatched && (f.side.Hold || !f.side.HoldTold && f.maker != nil && f.maker.entry.Hold) {
 		status.OnHoldBy = f.side.From
 	}
 	return status

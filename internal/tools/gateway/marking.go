@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -34,6 +35,9 @@ type marking struct {
 type tradeChanges struct {
 	id     protocol.Identity
 	status client.Status
+	// first is the version with which it began, and maker its instruction, if that is known.
+	first uint64
+	maker *order
 	// places has those of its orders in the round, and riding those of them that wait for the row.
 	places, riding []int
 	row            modification
@@ -109,16 +113,19 @@ func byTrade(found []*finding) (trades []*tradeChanges) {
 			continue
 		}
 		if known[f.id] == nil {
-			known[f.id] = &tradeChanges{id: f.id, status: f.trade.Status}
+			known[f.id] = &tradeChanges{id: f.id, status: f.trade.Status, first: 1}
 			trades = append(trades, known[f.id])
 		}
-		known[f.id].places = append(known[f.id].places, i)
+		t := known[f.id]
+		t.places = append(t.places, i)
+		t.first = min(t.first, f.firstVersion())
+		t.maker = cmp.Or(t.maker, f.maker)
 	}
 	return trades
 }
 
 func laterWord() *gw.Result {
-	return result(refused, overtaken, "A later instruction says the opposite, so this one is not sent.")
+	return result(refused, overtaken, "A later instruction says the opposite, so this one is not sent from now on. See that the later one is saved.")
 }
 
 // changeNothing answers a change whose trade is not saved.
@@ -130,11 +137,19 @@ func (n *names) changeNothing(o *order, f *finding, overruled bool) {
 	if overruled {
 		o.result = laterWord()
 	}
-	if m := f.maker; m != nil && !m.entry.Unsent() && !m.entry.Hold && f.target.reference() != "" {
-		n.RaiseBasis(&o.entry, 0)
-	} else {
-		n.RaiseBasis(&o.entry, 1) // The hold of a side is the first version, from the match on.
+	n.RaiseBasis(&o.entry, f.firstVersion())
+}
+
+// firstVersion returns 1 if the trade begins with the hold of its side, or may, and otherwise 0.
+func (f *finding) firstVersion() uint64 {
+	unheld := f.maker != nil && !f.maker.entry.Hold
+	if f.side.HoldTold {
+		unheld = !f.side.Hold
 	}
+	if f.arrived() && unheld || f.saved() && !f.trade.Matched || f.maker != nil && f.maker.GetTrade() != nil {
+		return 0
+	}
+	return 1
 }
 
 // triesOn returns the tries on a trade. For a repeat it adds those that it would have made, which a restored folder may have forgotten.
@@ -173,7 +188,7 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 }
 
 // since returns the first version whose replacement by another desk overtakes a change.
-func (o *order) since(tries []store.Try) uint64 {
+func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
 	case o.fresh: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
@@ -181,7 +196,7 @@ func (o *order) since(tries []store.Try) uint64 {
 		return o.entry.Basis
 	}
 	// It was given in an outage, so of what came since the folder's last try, nobody knows which was first. A hold then goes ahead, and nothing else does.
-	since := uint64(1)
+	since := t.first
 	for _, try := range tries {
 		if try.Last != 0 && try.Last < o.entry.Number {
 			since = max(since, try.Version)
@@ -194,7 +209,7 @@ func (o *order) since(tries []store.Try) uint64 {
 func (m *marking) unasked(t *tradeChanges, tries []store.Try, orders []*order) (rows []modification) {
 	since, own := uint64(store.NoBasis), map[uint64]bool{}
 	for _, i := range t.places {
-		since = min(since, orders[i].since(tries))
+		since = min(since, t.since(orders[i], tries))
 		own[orders[i].entry.Number] = true
 	}
 	for _, try := range tries {
@@ -247,7 +262,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case overruled[i] && !pending[o.entry.Number]:
 			o.result = laterWord()
 		case overruled[i]: // Its try could still arrive, until another row has used up that version.
-		case unbroken > o.since(tries) && *o.mark.in(&now) != o.on && !pending[o.entry.Number]:
+		case unbroken > t.since(o, tries) && *o.mark.in(&now) != o.on && !pending[o.entry.Number] && !n.outrunByOwnRelease(t, o, unbroken-1, pending):
 			o.result = result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
 		default:
 			*o.mark.in(&wanted) = o.on
@@ -269,6 +284,18 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		}
 		n.AddTry(t.subject(), try)
 	}
+}
+
+// outrunByOwnRelease reports whether a hold may have lost a version to an earlier release that has no try, as none of 0856bba has.
+func (n *names) outrunByOwnRelease(t *tradeChanges, o *order, version uint64, tried map[uint64]bool) bool {
+	earlier := n.About(store.ChangesOf(t.id), 0)
+	if t.maker != nil {
+		earlier = append(earlier, n.About(store.ChangesNaming(t.maker.entry.Reference), 0)...)
+	}
+	return o.GetHold() != nil && slices.ContainsFunc(earlier, func(e *store.Entry) bool {
+		_, hasTry := tried[e.Number]
+		return e.Number < o.entry.Number && !hasTry && e.Basis == version && n.order(e).GetRelease() != nil
+	})
 }
 
 // lastCycle returns the cycle in which a trade ended.

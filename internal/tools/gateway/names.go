@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -13,6 +14,8 @@ import (
 type target struct {
 	own string
 	id  protocol.SideID
+	// ahead lets a trade id mean an instruction that comes later. That may be a correction, which only a hold cannot harm.
+	ahead bool
 }
 
 func (t target) reference() string { return cmp.Or(t.own, t.id.Reference) }
@@ -42,6 +45,8 @@ type names struct {
 	g        *Gateway
 	byNumber map[uint64]*order
 	byTrade  map[protocol.Identity][]*order
+	// firstAdded is the number of the first entry that the transaction has added, or 0.
+	firstAdded uint64
 }
 
 func (g *Gateway) names(tx *store.Tx) *names {
@@ -73,6 +78,11 @@ func (n *names) reload(o *order) *store.Entry {
 	return &o.entry
 }
 
+// unsent includes an entry that was let through in this very transaction.
+func (n *names) unsent(e *store.Entry) bool {
+	return e.Unsent() || e.Outcome == store.Unknown && n.firstAdded != 0 && e.Number >= n.firstAdded && n.order(e).target == nil && n.order(e).mandate == nil
+}
+
 // makersOf returns the sides and whole trades that were given with an identity, oldest first.
 func (n *names) makersOf(id protocol.Identity) []*order {
 	makers, known := n.byTrade[id]
@@ -89,11 +99,11 @@ func (n *names) makersOf(id protocol.Identity) []*order {
 }
 
 // meant returns the instructions that a target means, in the instruction with a number. A trade id means all that were given
-// with it before then, or else the first that came afterwards. So a repeat does not reach what has replaced its target.
+// with it before then. So a cancellation does not reach what has replaced its target.
 func (n *names) meant(t target, number uint64) (meant []*order) {
 	if t.reference() == "" {
 		for _, m := range n.makersOf(t.id.Identity) {
-			if m.entry.Outcome != refused && (m.entry.Number < number || meant == nil) {
+			if m.entry.Outcome != refused && (m.entry.Number < number || meant == nil && t.ahead) {
 				meant = append(meant, m)
 			}
 		}
@@ -131,6 +141,21 @@ func (n *names) changesOf(m *order, from uint64) (changes []*order) {
 	}
 	slices.SortFunc(changes, byNumber)
 	return slices.Compact(changes)
+}
+
+// keyOf returns the [store.Entry.Key] of a new instruction: its place among the whole trades with its identity, or what it sets.
+func (n *names) keyOf(o *order) []byte {
+	name := map[mark]string{holdMark: "hold", urgentMark: "urgent"}[o.mark]
+	switch {
+	case o.GetTrade() != nil:
+		earlier := those(n.makersOf(o.row.Identity), func(m *order) bool { return !m.row.IsSide() })
+		return o.row.Identity.Append(fmt.Appendf(nil, "t%d ", len(earlier)))
+	case o.mark == 0:
+		return nil
+	case o.target.reference() != "":
+		return fmt.Appendf(nil, "c%s %t reference %s", name, o.on, o.target.reference())
+	}
+	return o.target.id.Identity.Append(fmt.Appendf(nil, "c%s %t trade ", name, o.on))
 }
 
 func (o *order) is(other *order) bool { return other != nil && o.entry.Number == other.entry.Number }

@@ -3,10 +3,14 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/ncruces/go-sqlite3"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -163,6 +167,60 @@ func TestWhatWasSavedBeforeARecoveryIsSentAgain(t *testing.T) {
 			t.Errorf("after %d recoveries it has been sent %d times", epoch, sent)
 		}
 	}
+}
+
+func TestACancellationByTradeIDSparesWhatComesLater(t *testing.T) {
+	f := start(t)
+	for range 2 {
+		f.giveAll("end", `"cancel": {"tradeId": "T", `+parties+`}`, "S", row("side", "500.00"))
+		f.recorded("S", store.AwaitingApproval)
+	}
+}
+
+func TestAHoldAppliesToWhatItsCallWouldSend(t *testing.T) {
+	f := start(t)
+	f.giveAll("hold", `"hold": {"reference": "P"}`, "P", strings.Replace(largePayment, "500", "5", 1), "W", row("trade", "1.00"), "end", `"cancel": {"reference": "W"}`)
+	f.recorded("P", store.Withheld)
+	f.recorded("W", cancelled)
+	f.signatures(0)
+}
+
+func TestASideIsSentAgainWithTheHoldThatHasComeSince(t *testing.T) {
+	f := start(t)
+	f.give("S", side(1, "1.00"), `"unknown"`)
+	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
+	f.give("S", side(1, "1.00"), `"unknown"`)
+	f.ask(Read, "ListOpen", "{}", 200, "onHold")
+}
+
+func TestEntriesKeepTheKeysThatAnEarlierReleaseGoesBy(t *testing.T) {
+	f := start(t)
+	f.giveAll("W", row("trade", "500.00"), "hold", `"hold": {"reference": "W"}`)
+	folder, err := sqlite3.Open(filepath.Join(f.dir, "gateway.db"))
+	f.must(err)
+	defer folder.Close()
+	keys, _, err := folder.Prepare("SELECT trade FROM entries ORDER BY number")
+	f.must(err)
+	defer keys.Close()
+	id := protocol.Identity{TradeDate: 20270104, Buyer: "Ada", Seller: "Bob", TradeID: "T"}
+	for _, want := range []string{string(id.Append([]byte("t0 "))), "chold true reference W"} {
+		if !keys.Step() || keys.ColumnText(0) != want {
+			t.Errorf("got %q, want %q", keys.ColumnText(0), want)
+		}
+	}
+}
+
+type oldLedgers struct{ emptyNetwork }
+
+func (oldLedgers) Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error) {
+	return nil, &client.UnansweredError{Cause: context.DeadlineExceeded, Last: connect.NewError(connect.CodeUnimplemented, "")}
+}
+
+func TestATransferCanBeHeldBeforeTheLedgersAreUpgraded(t *testing.T) {
+	f := start(t, func(g *protocol.Genesis) { g.Version = 2 })
+	f.network = oldLedgers{}
+	f.give("P", largePayment, "awaiting_approval")
+	f.give("hold", `"hold": {"reference": "P"}`, "noted")
 }
 
 func TestAVenueCanCancelWhatAwaitsApproval(t *testing.T) {

@@ -160,11 +160,6 @@ func instructionOf(e *store.Entry) (*gw.Instruction, error) {
 	return in, nil
 }
 
-// onHold reports whether an instruction is held at the gateway, or else whether its side was on hold when the network took it.
-func onHold(e *store.Entry) bool {
-	return e.Hold != (e.Outcome == saved && resultOf(e).Reason == string(protocol.SideChanged))
-}
-
 func recordOf(e *store.Entry) (*gw.Record, error) {
 	in, err := instructionOf(e)
 	return &gw.Record{Instruction: in, InstructedBy: e.Caller, InstructedAt: timeText(e.At), DecidedBy: e.Decider, Result: resultOf(e), OnHold: e.Hold && e.Outcome != saved}, err

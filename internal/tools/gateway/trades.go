@@ -78,7 +78,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		return nil
 	}
 	answers, err := g.firm.Submit(ctx, ready...)
-	var doubted []*order
+	var doubted, otherwiseHeld []*order
 	for i, o := range unanswered(orders) {
 		a := answers[i]
 		o.result = ofAnswer(a, err)
@@ -89,7 +89,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			o.result = result(refused, tradeRepeated, "A trade with this date, parties and trade id is saved already, and this instruction has not held it.")
 		}
 		// An acknowledgement with no counterpart may be that of a retry, of a trade that something else has made. And a side
-		// that awaited approval may have been sent before the folder was restored, and held or released before that.
+		// may have arrived before, when it was not yet held or released.
 		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged {
 			doubted = append(doubted, o)
 		}
@@ -103,14 +103,28 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			o.result = ofError(found[i].taken)
 		case o.result.Outcome == refused && found[i].arrived():
 			o.result = found[i].shows()
-			o.result.Reason = string(protocol.SideChanged)
-			o.result.Advice = "The network had this side already, and on hold."
-			if o.entry.Hold {
-				o.result.Advice = "The network had this side already, and NOT on hold. Cancel it, or hold it once it has matched."
+			held := !o.entry.Hold
+			if found[i].saved() {
+				held = found[i].trade.Own.Hold
 			}
+			if held != o.entry.Hold && !found[i].trade.Final() {
+				o.result.Advice = "The network had this side already, and NOT on hold. Cancel it, or hold it once it has matched."
+				if held {
+					o.result.Advice = "The network had this side already, and on hold."
+				}
+			}
+			otherwiseHeld = append(otherwiseHeld, o)
 		}
 	}
-	return nil
+	return g.update(ctx, otherwiseHeld, func(n *names, orders []*order) {
+		for _, o := range orders {
+			sent := o.entry.Hold
+			n.reload(o)
+			n.undoAmendments(o)
+			o.entry.Hold = !sent
+			n.Save(&o.entry)
+		}
+	})
 }
 
 // claimTrades comes before whole trades are signed whose identities other instructions have too. It gives a result to each whose trade is saved already.

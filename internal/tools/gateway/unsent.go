@@ -14,24 +14,33 @@ import (
 func (n *names) holdUnsent(o *order, lastWords map[uint64]bool) (changed []*order) {
 	for _, m := range n.meant(*o.target, o.entry.Number) {
 		e := n.reload(m)
-		if !e.Unsent() {
+		if !n.unsent(e) {
 			continue
 		}
 		if _, known := lastWords[e.Number]; !known {
-			for _, c := range n.changesOf(m, o.entry.Number) {
-				if c.mark == holdMark && stands(n.reload(c)) {
-					lastWords[e.Number] = c.on
-				}
-			}
+			lastWords[e.Number] = n.lastHoldWord(m, o.entry.Number)
 		}
 		if lastWords[e.Number] != o.on {
 			continue
 		}
 		e.Hold = o.on
+		if e.Outcome == store.Unknown && e.Hold && !e.Markable {
+			letThrough(e)
+		}
 		n.amended(o, e)
 		changed = append(changed, m)
 	}
 	return changed
+}
+
+// lastHoldWord reports whether the last of an instruction's holds and releases, from a number on, is a hold.
+func (n *names) lastHoldWord(m *order, from uint64) (hold bool) {
+	for _, c := range n.changesOf(m, from) {
+		if c.mark == holdMark && stands(n.reload(c)) {
+			hold = c.on
+		}
+	}
+	return hold
 }
 
 // amended saves an unsent entry that an order has changed.
@@ -69,10 +78,11 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 		released = append(released, o.moved...)
 	}
 	g.sendEarlier(ctx, distinct(released))
-	for _, o := range orders {
+	for i, o := range orders {
 		if o.moved != nil && o.result != nil {
 			o.result = copyOf(o.moved[0].result)
 		}
+		o.moved = append(o.moved, those(found[i].meant, isAnswered)...)
 	}
 	return nil
 }

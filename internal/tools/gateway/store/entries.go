@@ -24,7 +24,7 @@ const (
 // NoBasis is the basis of an entry about which the network has not yet answered.
 const NoBasis = math.MaxUint64
 
-// An Entry is one instruction. Its first six fields never change.
+// An Entry is one instruction. Its first seven fields never change.
 type Entry struct {
 	Number    uint64
 	Reference string
@@ -33,6 +33,8 @@ type Entry struct {
 	At        time.Time
 	// Markable says that the network can take it together with its hold. Otherwise a hold keeps it at the gateway.
 	Markable bool
+	// Key is only written. The format has it, and a gateway of an earlier release on the same folder goes by it.
+	Key []byte
 
 	// Basis is the version that a change may replace, or the number that a mandate may take, without undoing anything later.
 	Basis uint64
@@ -130,8 +132,8 @@ func (tx *Tx) page(query string, from uint64, outcome string, most uint64) (page
 // Add saves an entry with a new reference, and numbers it.
 func (tx *Tx) Add(e *Entry) {
 	tx.follow()
-	tx.run("INSERT INTO entries VALUES (NULL, ?, ?, ?, ?, NULL, ?, ?, ?, ?, ?, ?, ?, NULL)",
-		e.Reference, e.Body, e.Caller, e.At, e.Basis, e.Local, e.Markable, e.Hold, e.Decider, e.Outcome, e.Result)
+	tx.run("INSERT INTO entries VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL)",
+		e.Reference, e.Body, e.Caller, e.At, e.Key, e.Basis, e.Local, e.Markable, e.Hold, e.Decider, e.Outcome, e.Result)
 	e.Number = uint64(tx.conn.LastInsertRowID())
 	tx.added[referenceKey+e.Reference] = e.Number
 	for _, t := range topicsOf(e.Body) {

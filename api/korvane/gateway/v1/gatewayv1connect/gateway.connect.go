@@ -214,7 +214,7 @@ var (
 
 // GatewayServiceClient is a client for the korvane.gateway.v1.GatewayService service.
 type GatewayServiceClient interface {
-	// Gives up to 10,000 instructions. A target may come anywhere in the call, and of two that disagree the later wins. It needs the right to instruct.
+	// Gives up to 10,000 instructions. A target's reference may come anywhere in the call, and of two that disagree the later wins. It needs the right to instruct.
 	Instruct(context.Context, *v1.InstructRequest) (*v1.InstructResponse, error)
 	// Approves an instruction that somebody else gave, and sends it. It needs the right to approve.
 	Approve(context.Context, *v1.ApproveRequest) (*v1.ApproveResponse, error)
@@ -260,7 +260,7 @@ func NewGatewayServiceClient(client *connect.Client) GatewayServiceClient {
 
 // GatewayServiceHandler is an implementation of the korvane.gateway.v1.GatewayService service.
 type GatewayServiceHandler interface {
-	// Gives up to 10,000 instructions. A target may come anywhere in the call, and of two that disagree the later wins. It needs the right to instruct.
+	// Gives up to 10,000 instructions. A target's reference may come anywhere in the call, and of two that disagree the later wins. It needs the right to instruct.
 	Instruct(context.Context, *v1.InstructRequest) (*v1.InstructResponse, error)
 	// Approves an instruction that somebody else gave, and sends it. It needs the right to approve.
 	Approve(context.Context, *v1.ApproveRequest) (*v1.ApproveResponse, error)
