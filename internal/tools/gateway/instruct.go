@@ -326,8 +326,10 @@ func (n *names) resume(o *order) {
 		setResult(e, &gw.Result{Outcome: store.Unknown})
 		n.Save(e)
 	}
-	if e.Outcome == store.Unknown && e.Markable && !e.Hold && n.lastHoldWord(o, e.Number) {
-		e.Hold = true // If the network lacks the side, it must not get it without the hold that has come since.
+	// If the network lacks the row, it must not get it without the hold that has come since.
+	if e.Outcome == store.Unknown && o.row != nil && !e.Hold && n.lastHoldWord(o, e.Number) {
+		o.heldBack = !e.Markable
+		e.Hold = e.Markable
 		n.Save(e)
 	}
 	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1

@@ -191,6 +191,14 @@ func TestASideIsSentAgainWithTheHoldThatHasComeSince(t *testing.T) {
 	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
 	f.give("S", side(1, "1.00"), `"unknown"`)
 	f.ask(Read, "ListOpen", "{}", 200, "onHold")
+
+	f.give("W", row("trade", "1.00"), `"unknown"`)
+	f.give("hold W", `"hold": {"reference": "W"}`, "provisional")
+	f.give("W", row("trade", "1.00"), "provisional", "HELD")
+	f.signatures(3)
+	f.give("release W", `"release": {"reference": "W"}`, "provisional")
+	f.give("W", row("trade", "1.00"), `"unknown"`)
+	f.signatures(4)
 }
 
 func TestEntriesKeepTheKeysThatAnEarlierReleaseGoesBy(t *testing.T) {

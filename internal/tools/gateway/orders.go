@@ -27,6 +27,8 @@ type order struct {
 	fresh bool
 	// rivalled says that another instruction has the identity of its whole trade.
 	rivalled bool
+	// heldBack says that it is a row which has been held since it was first sent, and cannot carry a hold.
+	heldBack bool
 	// waits says that it is a change whose target must first be sent or ended.
 	waits bool
 	// moved has the instructions that it has sent or ended, with their results.

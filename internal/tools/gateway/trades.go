@@ -51,7 +51,7 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 
 // sendRows signs and submits sides and trades. The SDK signs a venue's, in bundles.
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
-	rivalled := those(orders, func(o *order) bool { return o.rivalled })
+	rivalled := those(orders, func(o *order) bool { return o.rivalled || o.heldBack })
 	fail(rivalled, g.claimTrades(ctx, rivalled))
 	orders = unanswered(orders)
 	rows := make([]protocol.Obligation, len(orders))
@@ -127,7 +127,8 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	})
 }
 
-// claimTrades comes before whole trades are signed whose identities other instructions have too. It gives a result to each whose trade is saved already.
+// claimTrades comes before whole trades are signed whose identities other instructions have too. It gives a result to each whose trade is saved already,
+// and to each that is held back.
 func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
 	found, err := g.findEach(ctx, orders, itself)
 	if err != nil {
@@ -135,9 +136,12 @@ func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
 	}
 	return g.update(ctx, orders, func(n *names, orders []*order) {
 		for i, o := range orders {
-			if f := found[i]; f.taken != nil || f.forgotten() {
+			switch f := found[i]; {
+			case f.taken != nil, f.forgotten():
 				o.result = f.shows()
-			} else if !f.saved() {
+			case o.heldBack:
+				o.result = cmp.Or(f.shows(), result(provisional, protocol.Held, "It is not saved, and is not sent again until it is released."))
+			case !f.saved():
 				n.claim(o)
 			}
 		}
