@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -27,12 +28,39 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 			results[i] = Result{Answered: true, Reason: h.client.Network().CheckRequestTerms(&q)}
 		}
 	}
-	parts := slices.Collect(slices.Chunk(sendable, api.MaxRequests))
-	return results, h.write(ctx, protocol.Council, &h.client.reservePace, parts, results,
-		func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error) {
-			response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: pick(messages, part)})
-			return response.GetResults(), err
-		})
+	write := func(rows []int) error {
+		return h.write(ctx, protocol.Council, &h.client.reservePace, slices.Collect(slices.Chunk(rows, api.MaxRequests)), results,
+			func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error) {
+				response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: pick(messages, part)})
+				return response.GetResults(), err
+			})
+	}
+	cash, bonds := byLedger(requests, sendable)
+	if len(cash) == 0 || len(bonds) == 0 {
+		return results, write(sendable)
+	}
+	cashErr := make(chan error, 1)
+	go func() { cashErr <- write(cash) }()
+	bondsErr := write(bonds)
+	return results, AfterSending(protocol.Council, cmp.Or(<-cashErr, bondsErr))
+}
+
+// byLedger divides some rows, since a call waits for each ledger that it names. A row that repeats an id stays behind the first.
+func byLedger(requests []protocol.Request, rows []int) (cash, bonds []int) {
+	onCash := map[[2]string]bool{}
+	for _, row := range rows {
+		q := &requests[row]
+		id := [2]string{q.Signer(), q.ID}
+		if _, repeated := onCash[id]; !repeated {
+			onCash[id] = q.Asset == protocol.CashName
+		}
+		if onCash[id] {
+			cash = append(cash, row)
+		} else {
+			bonds = append(bonds, row)
+		}
+	}
+	return cash, bonds
 }
 
 // AwaitRequest sends a request again until five authorities have its result. Any three include one of them, so from then on

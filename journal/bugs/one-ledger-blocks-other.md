@@ -12,12 +12,12 @@ Each ledger had a room of its own, but one more room counted a member's rows for
 
 ## Fix
 
-That room is gone. **This part is open:** a call that names both ledgers still waits for both, though its rows for the one that is up are carried out.
+That room is gone. The SDK also gives each ledger's rows calls of their own, side by side, since one call that names both still waits for both.
 
 ## Cost
 
-One member can have three times as many rows in progress. All members together can have no more than before.
+One member can have three times as many rows in progress. All members together can have no more than before. A mixed list takes two calls.
 
 ## Tests
 
-`TestAMembersCallsToALedgerThatIsDownLeaveItsShareOfTheOther`. `TestACallToBothLedgersIsAnsweredForTheOneThatIsUp` is expected to fail.
+`TestAMembersCallsToALedgerThatIsDownLeaveItsShareOfTheOther` and `TestACallToBothLedgersIsAnsweredForTheOneThatIsUp`.
