@@ -27,7 +27,7 @@ An authority that restarts cannot know how long it was gone, so after a restart 
 | Wait before netting, whenever something is on its last try | No. It would wait when nobody is short. |
 | Abort the attempt that would reject, and wait | Chosen. One rule serves tries, last days, portions and slowness, it hears of an outage up to the commit, and the aborted attempt is the record. |
 
-Late cycles still spare, so that a backlog mostly runs without waiting.
+Late cycles still spare, so that a backlog mostly runs without waiting. We had overlooked that they count on a slow network, where [every cycle then aborted](bugs/funding-wait-slows-backlog.md). That took a third claim.
 
 ## Mandates
 

@@ -60,10 +60,12 @@ const (
 	MadeUp
 	// Queued says how many of the venues' trades cycle Number left waiting for room under their mandates. Root has the counts.
 	Queued
+	// Served says that, by the signer's measure, the service has been there for some time since cycle Number opened. Root has that time.
+	Served
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -81,7 +83,7 @@ func (k Kind) Lists() bool {
 
 // IsVote reports whether the council's log orders a claim of this kind as soon as five authorities have signed it.
 func (k Kind) IsVote() bool {
-	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued}, k)
+	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued, Served}, k)
 }
 
 // OfShard reports whether the stream of such a claim is a shard.

@@ -60,6 +60,7 @@ type state struct {
 	notices         []notice
 	pace            pace
 	away            absence
+	served          service
 	carried         carried
 	waiting         waiting
 	mandates        mandateHistory
@@ -133,6 +134,9 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.takeAway(e)
 		case protocol.MadeUp:
 			c.takeMadeUp(e)
+		case protocol.Served:
+			c.concludeNow()
+			c.takeServed(e)
 		case protocol.Queued:
 			c.takeQueueCount(e)
 		case protocol.Receipt:

@@ -2,6 +2,7 @@ package council
 
 import (
 	"encoding/binary"
+	"time"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
@@ -47,6 +48,11 @@ func disturbedKey(cycle uint64) []byte {
 // A Span is some cycles in a row. It is made up once the service has been there, since the first opened, for as long as all of them last.
 type Span struct{ First, Last uint64 }
 
+// Length returns how long its cycles last.
+func (s Span) Length(net *protocol.Network) time.Duration {
+	return time.Duration(net.Elapsed(s.Last)-net.Elapsed(s.First-1)) * time.Millisecond
+}
+
 // A debt is the time to fund that a cycle owes, before it may use up some last tries or end some last days. Either span may be zero.
 type debt struct{ tries, lastDay Span }
 
@@ -79,7 +85,50 @@ func (c *Council) debt() (owed debt) {
 	for _, position := range d.held {
 		fail(int(position))
 	}
-	return owed
+	return debt{tries: c.unserved(owed.tries), lastDay: c.unserved(owed.lastDay)}
+}
+
+// A service says for how long the service has been there since a cycle opened. The cycles of a backlog have mostly had their
+// time before their turn comes. If each had to abort an attempt to learn that, a busy network would never catch up.
+type service struct {
+	since uint64
+	ms    int64
+}
+
+// unserved returns a span, or zero if it is known to be made up.
+func (c *Council) unserved(s Span) Span {
+	if s != (Span{}) && s.First <= c.served.since && s.Length(c.net).Milliseconds() <= c.served.ms {
+		return Span{}
+	}
+	return s
+}
+
+// ServedClaim says that the service has been there for so long since a cycle opened.
+func ServedClaim(since uint64, length time.Duration) protocol.Claim {
+	claim := protocol.Claim{Slot: protocol.Slot{Kind: protocol.Served, Number: since}}
+	binary.BigEndian.PutUint64(claim.Root[:], uint64(length.Milliseconds()))
+	return claim
+}
+
+// Served returns the cycle of the last such claim that the log has. If the next cycle may owe time for
+// want of a later one, it also returns the length that this must have, which is that of all an obligation's tries.
+func (c *Council) Served() (since uint64, wanted time.Duration) {
+	if c.unfinished() > c.away.last || c.served.since > c.settled+1 {
+		return c.served.since, 0
+	}
+	return c.served.since, c.allTries()
+}
+
+func (c *Council) allTries() time.Duration {
+	return time.Duration(int64(c.rules.CarryCycles+1)*c.rules.CycleMS) * time.Millisecond
+}
+
+func (c *Council) takeServed(e machine.Entry) {
+	if !c.net.MeasuresOutages() || e.Claim.Number <= c.served.since || e.Claim != ServedClaim(e.Claim.Number, c.allTries()) {
+		e.Ignore()
+		return
+	}
+	c.served = service{since: e.Claim.Number, ms: c.allTries().Milliseconds()}
 }
 
 // heedOutage is called when both ledgers have locked. It says why the attempt may not commit after all, if it may not.
@@ -137,6 +186,7 @@ func (s *state) appendOutages(b []byte) []byte {
 		return b
 	}
 	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
+	b = wire.AppendInt(wire.AppendUint(b, s.served.since), s.served.ms)
 	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
@@ -152,6 +202,8 @@ func (s *state) readOutages(r *wire.Reader) {
 	s.away.first = r.Uint()
 	s.away.last = r.Uint()
 	s.mandates.patience = readPatience(r)
+	s.served.since = r.Uint()
+	s.served.ms = r.Int()
 	s.mandates.counts.latest = intake.ReadQueueCount(r)
 	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
 	if t := s.settling; t != nil {

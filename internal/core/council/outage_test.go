@@ -115,6 +115,25 @@ func TestALateCycleWithoutPlacesWaitsForFunding(t *testing.T) {
 	wantStates(t, w, outcome.Settled, trades...)
 }
 
+// The network is so slow that its late cycles count, and each has a trade on its last try.
+func TestABacklogThatHasHadItsTimeAbortsNothing(t *testing.T) {
+	w := story.New(t, carry(0))
+	for range 30 {
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Cut()
+	}
+	w.Away(31)
+	_, length := w.Council.Served()
+	w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: council.ServedClaim(24, length)}), w.Entry(machine.Bulletin{Claim: council.ServedClaim(28, length/2)}))
+	for !w.Quiet() {
+		w.Cut()
+		w.Exchange()
+	}
+	wantAttempts(t, w, 23, "shortfall", "commit")
+	story.Want(t, "what that cycle rejects", w.Council.Cycle(23).Rejected, uint64(1))
+	wantOwed(t, w, council.Span{First: 25, Last: 25})
+}
+
 func TestEarlierVersionsTakeNoWordOfAnOutage(t *testing.T) {
 	w := story.New(t, carry(0), versionTwo)
 	o := w.Trade("ada", "bob", "GILT", 1, 10)

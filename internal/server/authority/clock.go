@@ -175,6 +175,8 @@ func (c *clock) spent(s protocol.Claim) bool {
 		return expired || s.Number <= c.outages.told
 	case protocol.MadeUp:
 		return s != c.outages.madeUp
+	case protocol.Served:
+		return s.Number <= c.outages.servedSince
 	case protocol.Queued:
 		return s.Number <= c.outages.queuesCounted
 	case protocol.Renewal:

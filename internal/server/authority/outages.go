@@ -30,6 +30,9 @@ type outageVotes struct {
 	owed      []council.Span
 	owedSince time.Time
 	madeUp    protocol.Claim
+	// The log knows of enough service since the cycle servedSince opened. If the one after settled may need later word, serviceWanted is how much.
+	settled, servedSince uint64
+	serviceWanted        time.Duration
 
 	queueCount    protocol.Claim
 	queuesCounted uint64 // the cycle of the last such count that the log has
@@ -52,6 +55,8 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 	v.told = max(state.AwayUpTo(), state.Settled())
 	waited, counted := v.madeUp, v.queueCount
 	v.owed, v.madeUp = state.Owed()
+	v.settled = state.Settled()
+	v.servedSince, v.serviceWanted = state.Served()
 	v.queueCount, v.queuesCounted = state.QueueCount()
 	if len(v.owed) > 0 && v.madeUp != waited {
 		v.owedSince = v.node.Now()
@@ -80,8 +85,15 @@ func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (sa
 	if v.queueCount.Number > v.queuesCounted {
 		say = append(say, v.queueCount)
 	}
+	// Authorities differ in how far they have come and in what they have measured, so they name round numbers.
+	for step := uint64(128); step > 1 && v.serviceWanted > 0; step /= 4 {
+		since := (v.settled + 1 + step) / step * step
+		if v.uptime.served(v.now(), net.Opened(since).Add(ahead)) >= v.serviceWanted+fundingSlack {
+			say = append(say, council.ServedClaim(since, v.serviceWanted))
+		}
+	}
 	lacking := func(span council.Span) bool {
-		now, length := v.now(), time.Duration(net.Elapsed(span.Last)-net.Elapsed(span.First-1))*time.Millisecond
+		now, length := v.now(), span.Length(net)
 		return v.uptime.served(now, net.Opened(span.First).Add(ahead)) < length+fundingSlack && v.uptime.served(now, v.owedSince) < min(length, cmp.Or(v.node.FundingWait, length))
 	}
 	// Three authorities include an honest one that has measured it, so restarts of the others do not begin the wait again.

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
@@ -87,6 +90,24 @@ func TestAClockCountsOnlyAsFarAsItIsWitnessed(t *testing.T) {
 		p.pass(time.Second, protocol.TitleNet.Node(2), protocol.TitleNet.Node(3))
 		if got := p.unwitnessed(p.moment().node, lastCut); got != wrongBy {
 			t.Errorf("by one ledger's clocks, one that is %s ahead is set back by %s", wrongBy, got)
+		}
+	}
+}
+
+// Cycles 10 to 137 of a second each have been cut, and wait. Tries last four seconds.
+func TestAnAuthoritySaysInAdvanceHowMuchOfABacklogIsServed(t *testing.T) {
+	p := newPulsing()
+	net := cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 1000 }).Net
+	p.pass(137 * time.Second)
+	for id := range p.working {
+		p.working[id].timers = time.Now().Add(time.Hour) // However slow this test is, the pulses are fresh.
+	}
+	n := &replica.Node{Self: &replica.Self{Options: replica.Options{Clock: steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: p.now} })}}}
+	v := &outageVotes{node: n, uptime: p.uptime, serviceWanted: 4 * time.Second}
+	for settled, want := range map[uint64][]uint64{9: {128, 32, 16, 12}, 129: {132}, 131: nil} {
+		v.settled = settled
+		if got := v.afterwards(net, 0); !slices.EqualFunc(got, want, func(s protocol.Claim, since uint64) bool { return s == council.ServedClaim(since, v.serviceWanted) }) {
+			t.Errorf("after cycle %d it says %v, and not %v", settled, got, want)
 		}
 	}
 }

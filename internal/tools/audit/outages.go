@@ -20,6 +20,8 @@ const (
 type outageBook struct {
 	// before and after are what the log had said of outages, as the present block began and ended.
 	before, after absence
+	// servedSince is the last cycle since whose opening five authorities have said that the service was there for long enough.
+	servedSince uint64
 	// madeUp is the last cycle whose wait for funding five authorities have ended.
 	madeUp   uint64
 	mandates mandateBook
@@ -61,6 +63,8 @@ func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *
 			open = max(open, e.Claim.Number+1)
 		case protocol.MadeUp:
 			b.madeUp = e.Claim.Number
+		case protocol.Served:
+			b.servedSince = e.Claim.Number
 		case protocol.Away:
 			// A commit may have come first in this block. The later start asks for the fewer waits.
 			if b.after.last == 0 || unsettled > b.after.last {
@@ -133,9 +137,9 @@ func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
 	if !failedForGood(status) || b.madeUp == b.cycle {
 		return nil
 	}
-	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.before.first
+	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.before.first && d.ref.Cycle > b.servedSince
 	if d.timing.Dated() {
-		owed = b.cycle <= b.before.last
+		owed = b.cycle <= b.before.last && b.cycle > b.servedSince
 	}
 	if owed {
 		return errors.New("is rejected without the time to fund that an outage took from it")
