@@ -85,6 +85,10 @@ func (c *Council) debt() (owed debt) {
 	for _, position := range d.held {
 		fail(int(position))
 	}
+	if owed.tries != (Span{}) && d.cycle < c.away.last && !c.overdue() {
+		// The outage may have pushed a release or a covering purchase past the cut. This lasts until the cycle is late, and so spares.
+		owed.tries = Span{First: d.cycle + 1, Last: d.cycle + 1}
+	}
 	return debt{tries: c.unserved(owed.tries), lastDay: c.unserved(owed.lastDay)}
 }
 

@@ -57,6 +57,20 @@ func TestATradeThatIsSavedBeforeAnOverdueCutKeepsItsTime(t *testing.T) {
 	wantOwed(t, w, council.Span{First: 2, Last: 2})
 }
 
+func TestWhatAnOutagePushesPastTheLastCutStillCounts(t *testing.T) {
+	w := exchange(t, carry(1))
+	held, sale := w.DatedTrade(mayHold, "ada", "bob", "GILT", 1, 10), w.Trade("ada", "cyd", "GILT", 5, 50)
+	w.Modify(held, buyer, hold)
+	w.Settle()
+	w.Away(3)
+	w.Settle()
+	w.Modify(held, buyer, protocol.Conditions{})
+	cover := w.Trade("cyd", "bob", "GILT", 5, 50)
+	wantOwed(t, w, council.Span{First: 3, Last: 3})
+	w.Settle()
+	wantStates(t, w, outcome.Settled, held, sale, cover)
+}
+
 func TestWordOfAnOutageStopsAnAttemptThatIsUnderWay(t *testing.T) {
 	w := story.New(t, carry(0))
 	o := w.Trade("ada", "bob", "GILT", 1, 10)

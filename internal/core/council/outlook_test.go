@@ -49,6 +49,8 @@ type crowded struct {
 	trades []protocol.Obligation
 	firsts []uint64
 	told   map[int][][2]foretelling // by index in trades, for the buyer and the seller
+	// lent has the cycles that were cut before the previous commit.
+	lent map[uint64]bool
 }
 
 func (w *crowded) trade() {
@@ -71,6 +73,12 @@ func (w *crowded) trade() {
 }
 
 func (w *crowded) foretell() {
+	if w.lent == nil {
+		w.lent = map[uint64]bool{}
+	}
+	if closed := w.Council.Closed(); closed > w.Council.Settled()+1 && w.Net.MeasuresOutages() {
+		w.lent[closed] = true
+	}
 	outlook, net := finishedOutlook(w.World, w.IntN(len(w.Shards)+1)), w.Council.Network()
 	for i, o := range w.trades {
 		if w.firsts[i] <= w.Council.Settled() {
@@ -137,7 +145,7 @@ func (w *crowded) check(t *testing.T, i int) {
 			switch {
 			case name == "ada" && reason == protocol.OverMandate && told.Mandate < first:
 				t.Fatalf("trade %d was over Ada's mandate in cycle %d, but she was told %+v", i, first, told)
-			case told.Mandate > 0 && (name != "ada" || (told.Mandate == told.next && !w.Council.Cycle(told.next).Disturbed || !w.Net.HoldsTheMarket()) && !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
+			case told.Mandate > 0 && (name != "ada" || (told.Mandate == told.next && !w.lent[told.next] || !w.Net.HoldsTheMarket()) && !w.borneOut(name, o.Venue, told.Mandate, protocol.OverMandate)):
 				t.Fatalf("%s was wrongly told of a mandate that is passed: %+v", name, told)
 			case told.Dated == told.next && !w.borneOut(name, o.Venue, told.Dated, protocol.DatedLimit):
 				t.Fatalf("%s was wrongly told that the next cycle has no room: %+v", name, told)
@@ -149,6 +157,7 @@ func (w *crowded) check(t *testing.T, i int) {
 // An outlook misses no trade that a limit will reject. It foretells no other, except behind a cycle that waits (B3), and in version 1 only of dated trades.
 func TestAnOutlookForetellsWhatTheLimitsReject(t *testing.T) {
 	outlookForetells(t, protocol.FirstVersion)
+	outlookForetells(t, 2)
 	outlookForetells(t, protocol.Version)
 }
 

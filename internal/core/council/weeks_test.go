@@ -100,7 +100,8 @@ func (w *weeks) act() {
 
 // check follows a cut, so the open cycle has no trades. It returns how many trades have no outcome.
 func (w *weeks) check() (open int) {
-	net, cash, queued := w.Council.Network(), map[string]uint64{}, map[string]uint64{}
+	net, cash, face := w.Council.Network(), map[string]uint64{}, map[string]uint64{}
+	var queued []int
 	for i, o := range w.trades {
 		status := w.Status(o)
 		if before, ended := w.ended[i]; ended && before != status {
@@ -115,19 +116,31 @@ func (w *weeks) check() (open int) {
 		}
 		open++
 		if o.Venue != "" && status.Queued() {
-			queued[o.Buyer] += o.Cash
-			queued[o.Seller] += o.Cash
+			queued = append(queued, i)
 		} else if o.Venue != "" {
 			cash[o.Buyer] += o.Cash
 			cash[o.Seller] += o.Cash
+			face[o.Seller] += o.Quantity * net.FaceValue(o.ISIN)
 		}
 	}
 	if w.Council.Settled() == w.Council.Closed() {
+		limits := func(name string) protocol.Limits {
+			member, _ := net.Member(name)
+			return w.Council.Governance().Mandates().Of(1, member).Limits
+		}
+		for _, i := range queued { // The last commit has given room to those that fit, oldest first.
+			o := w.trades[i]
+			sold := face[o.Seller] + o.Quantity*net.FaceValue(o.ISIN)
+			if cash[o.Buyer]+o.Cash <= limits(o.Buyer).Cash && cash[o.Seller]+o.Cash <= limits(o.Seller).Cash && sold <= limits(o.Seller).Face {
+				cash[o.Buyer] += o.Cash
+				cash[o.Seller] += o.Cash
+				face[o.Seller] = sold
+			}
+		}
 		exposures, _ := w.Council.NewTally().Outlook().Finish(net, w.Council.MandateLog(), w.Height(protocol.Council))
 		for member, name := range cast.Members {
 			got, _ := exposures.Open(1, protocol.Member(member))
-			// The last commit may have given room to what it left queued.
-			story.Want(w.t, "the cash that is open under the mandate of "+name, got, min(max(got, cash[name]), cash[name]+queued[name]))
+			story.Want(w.t, "the cash that is open under the mandate of "+name, got, cash[name])
 		}
 	}
 	return open

@@ -1,0 +1,19 @@
+# queued-behind-a-flood: a good trade can run out of patience behind others
+
+It was foreseen in designing [the rules for outages](../86-measuring-outages.md).
+
+## How it showed
+
+A venue sends nine times its limit around an outage. The last trade was meant for the next cycle, and is rejected after its wait. So is one behind dated trades for seven days, or behind a queue that outlasts 16 patiences.
+
+## Cause
+
+Trades carry no time, so those that would have been rejected anyway queue ahead of it, and every wait has a bound.
+
+## Fix
+
+**There is none yet.** Without a bound, a runaway file would settle in full.
+
+## Tests
+
+`TestAFloodInAnOutageCostsNoLaterTrade` is expected to fail.
