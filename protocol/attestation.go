@@ -51,7 +51,8 @@ const (
 	// Draft says that, by the signer's clock, the step of a cycle's drafts with this [DraftNumber] has come.
 	Draft
 
-	// Recovering marks an entry of a ledger's log that holds a Decree or a Replay. No node signs it.
+	// Recovering marks an entry of a ledger's log that holds a Decree, a Replay or the offer of a Handover. No node signs that.
+	// With a ledger as Stream, it is a [Handover.Countersignature].
 	Recovering
 
 	// Away says that, by the signer's measure, the service was away for some of cycle Number.
@@ -121,6 +122,8 @@ func (s Slot) valid() bool {
 		return s.Stream < MaxShards
 	case Instruction, Receipt, ClosingBalances:
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
+	case Recovering:
+		return s.Stream <= uint16(ReserveLedger)
 	case ClockReadings:
 		return s.Stream < Nodes && NodeID(s.Stream).Group().IsLedger()
 	case EntryStored, SignedHead:
@@ -131,7 +134,7 @@ func (s Slot) valid() bool {
 
 // Speaker returns the group whose signatures count for this slot.
 func (s Slot) Speaker() Group {
-	if s.Kind == Receipt || s.Kind == ClosingBalances || s.Kind == EntryStored || s.Kind == SignedHead {
+	if s.Kind == Receipt || s.Kind == Recovering || s.Kind == ClosingBalances || s.Kind == EntryStored || s.Kind == SignedHead {
 		return Group(s.Stream)
 	}
 	if s.Kind == ClockReadings {

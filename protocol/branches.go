@@ -71,3 +71,6 @@ func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }
 
 // CoversConfirmations reports whether a node holds a confirmation back until another group has saved a signed head that covers it. Nothing replicated depends on that.
 func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }
+
+// Countersigns reports whether a node acts on the council's handover only once a ledger has countersigned it.
+func (n *Network) Countersigns() bool { return n.ProtocolVersion() >= CountersigningVersion }

@@ -185,7 +185,9 @@ func (r *Roster) lists(k Key) bool {
 type rosters struct {
 	mu    sync.Mutex // is held to add one
 	known atomic.Pointer[[]*Roster]
-	moves [Nodes]atomic.Pointer[[]knownMove] // the latest of each seat's last two holders
+	// countersigned is the latest countersignature that is known.
+	countersigned atomic.Pointer[Attestation]
+	moves         [Nodes]atomic.Pointer[[]knownMove] // the latest of each seat's last two holders
 }
 
 func newRosters(first *Roster) *rosters {

@@ -21,7 +21,9 @@ const enquiryTimeout = 2 * time.Second
 type enquirer struct {
 	config *config.Node
 	read   func(context.Context, string) (transport.Notice, error)
-	bySeat [protocol.Nodes]struct {
+	// standsAlone is as in [protocol.Network.Hear]. If it is nil, the genesis decides.
+	standsAlone func(protocol.Handover) bool
+	bySeat      [protocol.Nodes]struct {
 		waiting atomic.Bool                // a patient enquiry is open
 		late    atomic.Pointer[lateAnswer] // what the last one brought
 	}
@@ -52,7 +54,7 @@ func (e *enquirer) ask(ctx context.Context, id protocol.NodeID) notice {
 func (e *enquirer) askBriefly(ctx context.Context, id protocol.NodeID) (posted notice, timedOut bool) {
 	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 	defer cancel()
-	posted = enquire(ctx, e.read, e.config, id)
+	posted = e.enquire(ctx, id)
 	return posted, posted.deciding == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded)
 }
 
@@ -65,7 +67,7 @@ func (e *enquirer) askPatiently(ctx context.Context, id protocol.NodeID) notice 
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	holder := e.config.Network.Node(id).LinkKey
-	posted := enquire(ctx, e.read, e.config, id)
+	posted := e.enquire(ctx, id)
 	seat.late.Store(&lateAnswer{holder: holder, deciding: posted.deciding, at: time.Now()})
 	return posted
 }
@@ -79,19 +81,23 @@ func (e *enquirer) lately(id protocol.NodeID) uint32 {
 	return late.deciding
 }
 
-func enquire(ctx context.Context, read func(context.Context, string) (transport.Notice, error), c *config.Node, id protocol.NodeID) notice {
+func (e *enquirer) enquire(ctx context.Context, id protocol.NodeID) notice {
+	c, read, standsAlone := e.config, e.read, e.standsAlone
+	if standsAlone == nil {
+		standsAlone = c.Network.StandsAlone
+	}
 	address := cmp.Or(c.Dials(id), c.Network.Located(id).PeerAddress) // It may ask a node to which it never links.
 	signed, _ := read(ctx, address)                                   // Nothing does not parse.
 	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
 		return notice{
-			deciding:  r.Uint32(),
-			handovers: readHandovers(r),
+			deciding: r.Uint32(),
+			news:     protocol.ReadNews(r),
 		}
 	})
 	if err != nil {
 		return notice{}
 	}
-	learnFrom(c.Network, posted.handovers)
+	c.Network.Hear(posted.news, standsAlone)
 	if signed.Key != c.Network.Node(id).LinkKey || signed.Genesis != c.Network.ID {
 		return notice{} // Handovers prove themselves, but only the seat's holder may speak of its log.
 	}

@@ -57,7 +57,7 @@ func TestADistantNewcomerHearsThatItHasTheSeat(t *testing.T) {
 	change := protocol.ReplaceNode{Node: id, Info: keys.Info("successor.example:7000", "successor.example:8000")}
 	transition := protocol.Transition{Change: change, Previous: c.Net.Roster().HandoverRoot()}
 	handover := protocol.Handover{Attestation: c.Attest(transition.Claim(1)), Transition: transition}
-	address := faraway(t, posting(t, linkKey(0), c.Net.ID, appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{handover})))
+	address := faraway(t, posting(t, linkKey(0), c.Net.ID, c.Countersigned(handover, protocol.ReserveLedger).Append(wire.AppendUint(nil, 1))))
 	conf := &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)}
 	for i := range conf.PeerAddresses {
 		conf.PeerAddresses[i] = address
@@ -84,7 +84,7 @@ func distantRegistrar(c *cast.Cast, id protocol.NodeID, keys config.Keys, fatal 
 		if err := idle.For(ctx, distantEnquiry); err != nil {
 			return transport.Notice{}, err
 		}
-		return transport.Notice{Key: c.Net.Node(seat).LinkKey, Genesis: c.Net.ID, Body: appendHandovers(wire.AppendUint(nil, 1), nil)}, nil
+		return transport.Notice{Key: c.Net.Node(seat).LinkKey, Genesis: c.Net.ID, Body: protocol.News{}.Append(wire.AppendUint(nil, 1))}, nil
 	}
 	return newRegistrar(&Self{Options: Options{Config: conf, Enquire: read, Links: unlinked{}, Fatal: fatal}, ID: id, Group: id.Group()}, nil, nil, nil)
 }

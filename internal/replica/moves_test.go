@@ -21,7 +21,7 @@ func TestANodeWithNoLinkIsAskedWhereItHasMoved(t *testing.T) {
 		asked = address
 		return transport.Notice{}, transport.ErrDown
 	}
-	enquire(t.Context(), read, &config.Node{ID: protocol.TitleNet.Node(0), Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}, seat)
+	(&enquirer{read: read, config: &config.Node{ID: protocol.TitleNet.Node(0), Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}}).enquire(t.Context(), seat)
 	if asked != m.PeerAddress {
 		t.Errorf("it is asked at %q", asked)
 	}

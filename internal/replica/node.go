@@ -78,6 +78,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Self:       n.ID.Index(),
 		Validators: n.Registrar.validators(0),
 		Handover:   n.Registrar.handover,
+		Premature:  n.Registrar.premature,
 		Retired:    n.Registrar.retiredKey,
 		Replacing:  n.Registrar.Replacing,
 		Key:        o.Config.Keys.Vote,
@@ -240,7 +241,7 @@ func (n *Node) vet(data []byte) bool {
 	case e.Claim.Kind == protocol.Moved:
 		return n.approved(e)
 	case e.Claim.Kind == protocol.NewRoster:
-		return n.Registrar.awaits(e.Claim.Number)
+		return n.Registrar.awaits(e.Claim.Number) && !n.Registrar.premature(data)
 	case e.Claim.Kind == protocol.ClosingBalances:
 		return n.Attester.closings != nil && n.Attester.closings.welcomes(e)
 	case in != nil:

@@ -66,11 +66,9 @@ func (w *Workshop) options(c *config.Node) Options {
 
 // OpenStopped opens the folder of a node that has run, as a start would. It fails if the log contradicts that of another folder.
 func (w *Workshop) OpenStopped(c *config.Node) (*Node, error) {
-	kept, err := loadSealed(rostersPath(c), w.log, readHandovers)
-	if err != nil {
+	if err := recallRosters(c, w.log); err != nil {
 		return nil, err
 	}
-	learnFrom(c.Network, kept)
 	n, err := Open(w.options(c), noRole{}, lastResort{workshop: w})
 	if err != nil {
 		return nil, err
@@ -269,9 +267,4 @@ func (s *Self) HeldHeads(of protocol.Group) []protocol.KeptHead {
 		return nil
 	}
 	return s.heads.Held(of)
-}
-
-// KeepRosters saves the known handovers in a stopped process's folder.
-func KeepRosters(c *config.Node) error {
-	return writeSealed(rostersPath(c), appendHandovers(nil, c.Network.HandoversAfter(0)))
 }

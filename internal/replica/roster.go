@@ -32,25 +32,20 @@ var ErrRetired = errors.New("this node has been replaced")
 type notice struct {
 	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
 	// caught up. Nothing but its own signature proves this.
-	deciding  uint32
-	handovers []protocol.Handover
+	deciding uint32
+	news     protocol.News
 }
 
-func appendHandovers(b []byte, handovers []protocol.Handover) []byte {
-	return wire.AppendList(b, handovers, protocol.Handover.Append)
+// recallRosters learns the handovers on this disk. If that file is damaged, peers have the same.
+func recallRosters(c *config.Node, log *slog.Logger) error {
+	kept, err := loadSealed(rostersPath(c), log, protocol.ReadNews)
+	c.Network.Hear(kept, func(protocol.Handover) bool { return true })
+	return err
 }
 
-func readHandovers(r *wire.Reader) []protocol.Handover {
-	return wire.List(r, 400, protocol.ReadHandover)
-}
-
-// learnFrom takes what is new and genuine in a list. Whoever sent the rest is behind, or Byzantine.
-func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
-	for _, h := range handovers {
-		if h.Attestation.Epoch >= net.Epoch() && net.Learn(h) != nil {
-			return
-		}
-	}
+// KeepRosters saves the known handovers in a process's folder.
+func KeepRosters(c *config.Node) error {
+	return writeSealed(rostersPath(c), c.Network.NewsAfter(0).Append(nil))
 }
 
 func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "rosters") }
@@ -58,11 +53,9 @@ func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "roste
 // AwaitSeat reads the handovers on this disk. If no roster so far lists this node's keys,
 // it then waits until one does. It must come before the links are made.
 func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
-	kept, err := loadSealed(rostersPath(c), log, readHandovers) // If it is damaged, peers have the same.
-	if err != nil {
+	if err := recallRosters(c, log); err != nil {
 		return err
 	}
-	learnFrom(c.Network, kept)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -83,13 +76,15 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	}
 }
 
-// A Registrar keeps a node in step with the roster. A handover proves itself, so the node acts on one
+// A Registrar keeps a node in step with the roster. A countersigned handover proves itself, so the node acts on one
 // as soon as it hears of it, from anyone: it stops hearing and counting the retired keys, and has its
 // log order the handover. Its state machines go by the log alone.
 type Registrar struct {
 	*Self
 	// Lost, unless nil, reports whether a group awaits its recovery, so that no handover can wait for it. Set it before the node runs.
 	Lost func(protocol.Group) bool
+	// Offers has a handover that the council wants a ledger to countersign. It is offered again and again.
+	Offers chan protocol.Handover
 
 	attester  *Attester
 	evidence  *EvidenceFile
@@ -113,15 +108,15 @@ type Registrar struct {
 
 // newRegistrar must come before the log is opened.
 func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers *ProposerRecords) *Registrar {
-	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1)}
-	r.notices = enquirer{config: n.Config, read: n.Enquire}
+	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1), Offers: make(chan protocol.Handover, 1)}
+	r.notices = enquirer{config: n.Config, read: n.Enquire, standsAlone: r.standsAlone}
 	r.roster, _ = n.Net().RosterOf(0)
 	r.forgotten.Store(r.roster)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
 	n.Links.AfterLate(r.forgetLate)
 	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
 		epoch, err := wire.Parse(request, (*wire.Reader).Uint32)
-		return appendHandovers(nil, n.Net().HandoversAfter(epoch)), err
+		return n.Net().NewsAfter(epoch).Append(nil), err
 	}))
 	n.Go(r.run)
 	n.Go(r.askAround)
@@ -161,9 +156,35 @@ func (r *Registrar) Replacing(peer int) bool {
 }
 
 func (r *Registrar) hear(list []byte) {
-	handovers, _ := wire.Parse(list, readHandovers)
-	learnFrom(r.Net(), handovers)
+	news, _ := wire.Parse(list, protocol.ReadNews)
+	if offer := r.Net().Hear(news, r.standsAlone); offer != nil {
+		select {
+		case r.Offers <- *offer:
+		default:
+		}
+	}
 	r.wake()
+}
+
+// standsAlone reports whether a handover needs no countersignature. A node that has yet to restore its state may have passed the switch.
+func (r *Registrar) standsAlone(h protocol.Handover) bool {
+	if r.configVersion.Load() == nil && r.Folder != nil && r.Folder.Version() >= protocol.CountersigningVersion {
+		return false
+	}
+	return r.Net().StandsAlone(h)
+}
+
+// premature reports whether an entry is a handover that may never be countersigned. No honest node
+// proposes such an entry or votes for it, so whatever a log has ordered needs no further proof.
+func (r *Registrar) premature(entry []byte) bool {
+	h, ok := machine.ParseHandover(entry)
+	if !ok {
+		return false
+	}
+	if next, known := r.Net().RosterOf(h.Attestation.Epoch + 1); known && next.HandoverRoot() == h.Attestation.Claim.Root {
+		return false
+	}
+	return !r.standsAlone(h)
 }
 
 // Learn verifies a handover, and has the node act on it.
@@ -237,7 +258,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 	fresh := handovers[r.roster.Epoch:]
 	if until, _ := c.HoldsSeat(); until != 0 && until <= latest.Recovered(r.Group) {
 		r.retired.Store(true) // Its log has ended, so nobody needs its votes.
-		return errors.Join(r.farewell(), writeSealed(rostersPath(c), appendHandovers(nil, handovers)))
+		return errors.Join(r.farewell(), KeepRosters(c))
 	}
 	if until, _ := c.HoldsSeat(); until != 0 && !r.retired.Swap(true) {
 		if r.consensusLog == nil {
@@ -264,7 +285,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 		r.consensusLog.Sweep()
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if config.Linked(c.ID, id) {
-				r.Links.Send(int(id), transport.Urgent, TopicHandovers, appendHandovers(nil, fresh[len(fresh)-1:]))
+				r.Links.Send(int(id), transport.Urgent, TopicHandovers, r.Net().NewsAfter(latest.Epoch-1).Append(nil))
 				r.link(id)
 			}
 		}
@@ -275,7 +296,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 		}
 	}
 	r.forgotten.Store(latest)
-	return writeSealed(rostersPath(c), appendHandovers(nil, handovers))
+	return KeepRosters(c)
 }
 
 // link joins this process to a seat's present holder, wherever that is now.
@@ -302,7 +323,7 @@ func (r *Registrar) steerLog() (behind bool) {
 	}
 	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
 		r.posted = epochs
-		r.Links.Post(appendHandovers(wire.AppendUint(nil, claimed), r.Net().HandoversAfter(0)))
+		r.Links.Post(r.Net().NewsAfter(0).Append(wire.AppendUint(nil, claimed)))
 	}
 	if outgoing := r.outgoing(deciding); outgoing != r.hosted { // Its move may be learned after the handover.
 		r.hosted = outgoing
@@ -457,16 +478,34 @@ func (r *Registrar) HandOver(ctx context.Context, epoch uint32, transition proto
 			r.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
 		}
 	}
+	r.complete(ctx, transition.Claim(epoch), func(a protocol.Attestation) {
+		offer := protocol.News{Handovers: []protocol.Handover{{Attestation: a, Transition: transition}}}
+		if r.Net().Hear(offer, r.standsAlone) == nil {
+			return
+		}
+		for id := protocol.Authorities; id < protocol.Nodes; id++ {
+			r.Links.Send(id, transport.Urgent, TopicHandovers, offer.Append(nil))
+		}
+	})
+}
+
+// Countersign gathers this ledger's signatures on a handover that it has agreed to. It returns once the epoch has begun.
+func (r *Registrar) Countersign(ctx context.Context, h protocol.Handover) {
+	r.complete(ctx, h.Countersignature(r.Group), func(a protocol.Attestation) {
+		r.Net().Hear(protocol.News{Handovers: []protocol.Handover{h}, Countersigned: &a}, r.standsAlone)
+	})
+}
+
+// complete signs a claim until the epoch of its number has begun, and gives the group's attestation to use.
+func (r *Registrar) complete(ctx context.Context, claim protocol.Claim, use func(protocol.Attestation)) {
 	// Each says it again and again, and none on request, or a Byzantine node could have it signed sooner.
-	claim := transition.Claim(epoch)
-	for due() {
+	for uint64(r.Net().Epoch()) < claim.Number && ctx.Err() == nil {
 		r.attester.SayToAll(claim)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
 		if a, err := r.attester.AwaitQuorum(wait, claim, RetryInterval, func(silent []protocol.NodeID) { r.attester.Say(claim, silent...) }); err == nil {
-			if r.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
-				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
-			}
+			use(a)
 			r.wake()
+			_ = r.awaitEpoch(wait, uint32(claim.Number)) // It may wait for a ledger, or the tally may be of another epoch.
 		}
 		cancel()
 	}

@@ -16,6 +16,7 @@ import (
 
 	"korvane.example/korvane/internal/base/host"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
@@ -51,7 +52,7 @@ func linkKey(i byte) ed25519.PrivateKey {
 func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
 	id, other := protocol.TitleNet.Node(0), protocol.TitleNet.Node(3)
 	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[0].LinkKey = protocol.Key(linkKey(0)[32:]) })
-	done := appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{c.Succeed(other)})
+	done := c.Countersigned(c.Succeed(other), protocol.ReserveLedger).Append(wire.AppendUint(nil, 1))
 	for who, poster := range map[string]struct {
 		address  string
 		believed uint32
@@ -65,7 +66,7 @@ func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
 		patiently := func(_ context.Context, address string) (transport.Notice, error) {
 			return must(transport.Enquire(t.Context(), host.Host{}, address)), nil
 		}
-		if got := enquire(t.Context(), patiently, conf, id).deciding; got != poster.believed {
+		if got := (&enquirer{read: patiently, config: conf}).enquire(t.Context(), id).deciding; got != poster.believed {
 			t.Errorf("on the word of %s, the log is taken to be in epoch %d", who, got)
 		}
 	}
@@ -81,7 +82,7 @@ func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 		genesis.TitleNet.Replicas[1].LinkKey = protocol.Key(linkKey(1)[32:])
 		genesis.TitleNet.Replicas[3] = keys.Info("", "")
 	})
-	done := appendHandovers(wire.AppendUint(nil, 1), []protocol.Handover{c.Succeed(id)})
+	done := c.Countersigned(c.Succeed(id), protocol.ReserveLedger).Append(wire.AppendUint(nil, 1))
 	conf := &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)}
 	conf.PeerAddresses[g.Node(0)], conf.PeerAddresses[g.Node(1)] = posting(t, linkKey(0), c.Net.ID, done), posting(t, linkKey(1), c.Net.ID, done)
 
@@ -296,5 +297,29 @@ func TestAWordThatOutlastsItsLinkIsForgottenIfItsKeyIsRetired(t *testing.T) {
 		if _, reports := n.Health.lag.vouched(g, began); reports != want {
 			t.Errorf("with its key retired: %v, %d reports of the peer's count", retired, reports)
 		}
+	}
+}
+
+func TestNoNodeActsOnAHandoverUntilALedgerHasCountersignedIt(t *testing.T) {
+	id, keys := protocol.TitleNet.Node(3), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
+	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[3] = keys.Info("", "") })
+	conf := &config.Node{ID: id, Network: c.Net.WithoutHandovers(), DataDir: t.TempDir(), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)}
+	n := must(Open(Options{Config: conf, Log: slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: new([protocol.Nodes]chan wired)}}, noRole{}, Alone{}))
+	defer n.Registrar.consensusLog.Close()
+	h := c.Succeed(protocol.Council.Node(0))
+	entry := machine.HandoverEntry(h).Encode()
+
+	n.Registrar.hear(protocol.News{Handovers: []protocol.Handover{h}}.Append(nil))
+	if n.Net().Epoch() != 0 || len(n.Registrar.Offers) != 1 || n.vet(entry) || !n.Registrar.premature(entry) {
+		t.Fatal("the council's word alone is taken for more than an offer")
+	}
+	n.Registrar.hear(c.Countersigned(h, protocol.ReserveLedger).Append(nil))
+	if n.Net().Epoch() != 1 || !n.vet(entry) {
+		t.Fatal("a countersigned handover is not taken")
+	}
+	restarted := *conf
+	restarted.Network = c.Net.WithoutHandovers()
+	if must(0, errors.Join(KeepRosters(conf), recallRosters(&restarted, n.Log))); restarted.Network.NewsAfter(0).Countersigned == nil {
+		t.Error("after a restart the node cannot pass the handover on")
 	}
 }

@@ -32,6 +32,7 @@ func (l *Ledger) Dismissed(epoch uint32) bool {
 // JudgeDecree says why a decree would have no effect in a block of some epoch, and whether it has had its effect.
 func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ error) {
 	recovers := d.Transition != nil
+	_, ending := l.Countersigns(epoch)
 	switch witnessed := l.dismissal.witnessed; {
 	case recovers && slices.Contains(witnessed, d.Claim()):
 		return true, nil
@@ -44,6 +45,8 @@ func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ err
 	case l.replaying():
 		return false, errors.New("the ledger's own recovery is not finished")
 	case !recovers:
+	case ending:
+		return false, errors.New("the ledger has countersigned a handover that ends this epoch: plan again")
 	case !l.Dismissed(epoch):
 		return false, errors.New("the council has not been dismissed")
 	case d.Transition.Recovery.Taken[l.group] != l.taken:
@@ -54,8 +57,16 @@ func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ err
 	return false, nil
 }
 
-// takeRecovering takes a replay or a decree.
+// takeRecovering takes a replay, an offer or a decree.
 func (l *Ledger) takeRecovering(e machine.Entry) {
+	if l.countersigning.spoilt == l.version {
+		e.Postpone()
+		return
+	}
+	if h, ok := machine.OfferIn(e); ok {
+		l.takeOffer(e, h)
+		return
+	}
 	if p, ok := machine.ReplayIn(e); ok {
 		l.beginReplay(e, p)
 		return

@@ -41,6 +41,7 @@ func (l *Ledger) amend(a protocol.Amendment) {
 	}
 	before := l.net.ConfigVersion
 	l.net = net
+	l.noteRecoveries(a)
 	l.dropReplaced(before)
 	l.portfolios = lengthened(l.portfolios, len(net.Members))
 	l.supply = lengthened(l.supply, len(net.Securities)+1)

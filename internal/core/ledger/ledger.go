@@ -47,6 +47,7 @@ type Ledger struct {
 	waiting        waitingQueue
 	replay         replay
 	dismissal      dismissal
+	countersigning countersigning
 	journal        journal
 	times          timetable
 	timedCycle     atomic.Uint64 // see Timed

@@ -142,7 +142,8 @@ func (l *Ledger) appendRecovery(b []byte) []byte {
 	if !l.net.Recovers() {
 		return b
 	}
-	return l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.Append(b), l.replay.through), l.replay.enacted))
+	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.Append(b), l.replay.through), l.replay.enacted))
+	return l.appendCountersigning(b)
 }
 
 func (l *Ledger) readRecovery(r *wire.Reader) {
@@ -152,4 +153,5 @@ func (l *Ledger) readRecovery(r *wire.Reader) {
 		l.replay.enacted = r.Uint32()
 		l.dismissal = readDismissal(r)
 	}
+	l.readCountersigning(r)
 }

@@ -114,7 +114,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 	case protocol.ClockReadings:
 		return slot.Speaker() == g
 	case protocol.Recovering:
-		return g.IsLedger()
+		return g.IsLedger() && slot.Stream == 0
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
@@ -213,8 +213,11 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 		e, _ := ParseEntry(data)
 		return genuineBallot(net, epoch, e)
 	}
-	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster || a.Claim.Kind == protocol.Recovering {
+	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
 		return true
+	}
+	if a.Claim.Kind == protocol.Recovering {
+		return !earlyOffer(data, epoch)
 	}
 	holds := func(a protocol.Attestation) bool {
 		a.Epoch = epoch

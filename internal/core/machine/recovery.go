@@ -9,6 +9,7 @@ import (
 const (
 	replayNumber = iota
 	decreeNumber
+	offerNumber
 )
 
 func recoveringEntry(number uint64, item []byte) Entry {
@@ -40,10 +41,28 @@ func DecreeIn(e Entry) (protocol.Decree, bool) {
 	return recoveringIn(e, decreeNumber, protocol.ReadDecree)
 }
 
+// OfferEntry returns the entry that asks a ledger to countersign the council's handover.
+func OfferEntry(h protocol.Handover) Entry { return recoveringEntry(offerNumber, h.Append(nil)) }
+
+// OfferIn undoes OfferEntry.
+func OfferIn(e Entry) (protocol.Handover, bool) {
+	return recoveringIn(e, offerNumber, protocol.ReadHandover)
+}
+
+// earlyOffer reports whether an entry offers the handover of a later epoch than this.
+func earlyOffer(data []byte, epoch uint32) bool {
+	e, _ := ParseEntry(data)
+	h, ok := OfferIn(e)
+	return ok && h.Attestation.Epoch > epoch
+}
+
 func (e *Entry) genuineRecovering(net *protocol.Network, g protocol.Group) bool {
 	if r := net.RecoveryIn(e.Epoch); r != nil && r.Group == g && r.Replay == e.Claim.Root {
 		_, ok := ReplayIn(*e)
 		return ok
+	}
+	if h, ok := OfferIn(*e); ok {
+		return h.Attestation.Epoch <= e.Epoch && !h.RecoversCouncil() && net.CheckHandover(h) == nil
 	}
 	_, ok := DecreeIn(*e)
 	return ok

@@ -98,7 +98,7 @@ func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 
 func (a cometApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	l := a.engine.log
-	if !l.acceptable(req.Height, req.Txs) || l.wasteful(req.Height, req.Txs) && !a.engine.backed(req.Hash) {
+	if l.premature(req.Txs) && !a.engine.backed(req.Hash) || !l.acceptable(req.Height, req.Txs) || l.wasteful(req.Height, req.Txs) && !a.engine.backed(req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil

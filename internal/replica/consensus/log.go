@@ -117,6 +117,8 @@ type Config struct {
 	// It is asked about an epoch only after it has said yes for the one before. All
 	// nodes must get the same answer, and it must be safe for concurrent use.
 	Handover func(epoch uint32, entry []byte) (validators []ed25519.PublicKey, ok bool)
+	// Premature, if set, keeps this node from voting for a block that begins with an entry, for now. Handover is not asked about it then.
+	Premature func(entry []byte) bool
 	// Retired, if set, reports whether a key is known to have lost its place, even
 	// by a handover that this node has not found in the log.
 	Retired func(node int, key ed25519.PublicKey) bool

@@ -68,6 +68,11 @@ func (l *Log) acceptable(height int64, txs [][]byte) bool {
 	return ed25519.Verify(keys[maker], makerMessage(l.chain.id, height, entries), txs[len(entries)][1:])
 }
 
+// premature may differ from node to node, and so only chooses a prevote.
+func (l *Log) premature(txs [][]byte) bool {
+	return len(txs) > 0 && l.cfg.Premature != nil && l.cfg.Premature(txs[0])
+}
+
 // propose returns the entries of this node's block at a height, from the oldest in its pool.
 func (l *Log) propose(height int64, room int) [][]byte {
 	const framing = 8

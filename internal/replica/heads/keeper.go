@@ -52,7 +52,7 @@ func (g *Guard) serve(from int, request []byte) ([]byte, error) {
 	}
 	owners := protocol.NodeID(from).Group()
 	reply := wire.AppendUint(nil, g.run)
-	reply = wire.AppendBytes(reply, wire.AppendList(nil, g.Net().HandoversAfter(epoch), protocol.Handover.Append))
+	reply = wire.AppendBytes(reply, g.Net().NewsAfter(epoch).Append(nil))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range owners.Size() {

@@ -93,7 +93,7 @@ func (s *decrees) PutHandover(ctx context.Context, request *pb.PutHandoverReques
 		return nil, err
 	}
 	h, err := wire.Parse(request.Handover, protocol.ReadHandover)
-	if err != nil || s.Node.Registrar.Learn(h) != nil {
+	if err != nil || !h.RecoversCouncil() || s.Node.Registrar.Learn(h) != nil {
 		return nil, api.Error(protocol.Malformed)
 	}
 	return new(pb.PutHandoverResponse), nil

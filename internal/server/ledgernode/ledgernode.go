@@ -57,6 +57,7 @@ func Run(ctx context.Context, options replica.Options) error {
 	}
 
 	p.closer = newCloser(n, p.books)
+	countersign(n, p.books)
 
 	s := newService(n, p.scheduler, p.books)
 	apiserver.API(p.scheduler, p.progress.cycles, apiserver.NoWorkers, func(server *connect.Server) {
@@ -99,7 +100,7 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 	l.File()
 }
 
-// Spent implements [replica.Role]. A ledger finds out only by applying a claim. It takes a decree only from a caller, for whom it checks that.
+// Spent implements [replica.Role]. A ledger finds out only by applying a claim. It takes a decree only from a caller, for whom it checks that, and an offer only from the registrar.
 func (*process) Spent(s protocol.Claim) bool { return s.Kind == protocol.Recovering }
 
 // Timely implements [replica.Role]. A ledger's log takes no mandates.

@@ -7,7 +7,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // witnessed has both ledgers order a council's plan, and returns its handover.
@@ -136,18 +135,4 @@ func TestARecoveryWhoseNodesNeverStartIsMadeAgainFromTheSameHistory(t *testing.T
 		s.HandOver()
 	}
 	s.wantSeatsAtRest()
-}
-
-func TestADismissedCouncilCannotRivalItsRecovery(t *testing.T) {
-	knownbug.Expect(t, "recovery-rival-handover", `two rosters for epoch 1`, func(t *testing.T) {
-		s := newScene(t)
-		s.Enact(s.Successor(protocol.Council.Node(0)))
-		s.Run()
-		transition, _ := s.Council.Handover()
-		rival := protocol.Handover{Attestation: s.Attest(transition.Claim(1)), Transition: transition}
-		recovery := s.witnessed(s.planCouncil())
-		if s.Net.Learn(rival) == nil && s.Net.Learn(recovery) != nil {
-			t.Fatal("there are two rosters for epoch 1, and whoever hears of the lost council's first refuses the recovery")
-		}
-	})
 }

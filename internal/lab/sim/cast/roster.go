@@ -48,3 +48,8 @@ func (c *Cast) Approval(digest protocol.Hash, authority int) protocol.SignatureS
 func (c *Cast) Witness(id protocol.NodeID, handover protocol.Claim) protocol.SignatureShare {
 	return protocol.SignatureShare{Signer: uint8(id), Signature: c.sign(c.holder(c.Net.Epoch(), id), c.Net.ClaimDigest(handover))}
 }
+
+// Countersigned returns a handover as nodes tell it, once a ledger has countersigned it.
+func (c *Cast) Countersigned(h protocol.Handover, ledger protocol.Group) protocol.News {
+	return protocol.News{Handovers: []protocol.Handover{h}, Countersigned: new(c.AttestIn(h.Attestation.Epoch, h.Countersignature(ledger), 0, 1, 2))}
+}
