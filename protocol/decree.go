@@ -80,6 +80,20 @@ func (n *Network) CheckDecree(ledger Group, d Decree) error {
 	return n.checkTransition(outgoing, *d.Transition)
 }
 
+// WithoutVoidApprovals leaves out the signatures that do not hold, so that one wrong key does not spoil five right ones. It returns their signers.
+func (n *Network) WithoutVoidApprovals(d Decree) (_ Decree, void []int) {
+	signatures := d.Approvals[:min(len(d.Approvals), Authorities)]
+	d.Approvals = nil
+	for _, s := range signatures {
+		if n.Approves(n.DecreeDigest(d), s) {
+			d.Approvals = append(d.Approvals, s)
+		} else {
+			void = append(void, int(s.Signer))
+		}
+	}
+	return d, void
+}
+
 // IsWitness reports whether a share is a replica's, of a handover that recovers the council. Its Signer is the replica's NodeID.
 func (n *Network) IsWitness(epoch uint32, handover Claim, s SignatureShare) bool {
 	roster, known := n.RosterOf(epoch)

@@ -103,5 +103,11 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	if err != nil {
 		return status.Clearance{}, err
 	}
-	return status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter), nil
+	answer := status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter)
+	gap, err := replica.GapSince(node) // The nodes have now told of any recovery.
+	if gap != nil {
+		return status.Clearance{Reasons: []string{fmt.Sprintf("This disk is from before a recovery that lost the history after %s, and may have the only copy of some. "+
+			"Keep it, or at least what 'korvane export --disk' makes of it.", gap.Kept)}}, err
+	}
+	return answer, err
 }

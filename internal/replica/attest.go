@@ -190,6 +190,9 @@ func (at *Attester) Announce(b machine.Bulletin) {
 }
 
 func (at *Attester) send(b machine.Bulletin, to []protocol.NodeID) {
+	if at.heads != nil && !at.heads.Heard() { // Its history may be a fork, which must not get into a sound group.
+		to = slices.DeleteFunc(slices.Clone(to), func(id protocol.NodeID) bool { return id.Group() != at.Group })
+	}
 	share, ok := at.Sign(b.Claim)
 	if !ok {
 		return

@@ -90,6 +90,9 @@ func (s *Self) AwaitCovered(ctx context.Context, height uint64) error {
 	return nil
 }
 
+// BlockHash returns that of a block, which vouches for all before it. It is not for a node with a mirror.
+func (n *Node) BlockHash(height uint64) (protocol.Hash, error) { return n.history.log.Hash(height) }
+
 // Progress implements [heads.History].
 func (h *history) Progress() (height, applied uint64) {
 	height, applied, _ = h.followers.Progress()

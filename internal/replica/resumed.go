@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
@@ -20,10 +21,7 @@ const recoveryMark = "recovery-"
 func (f *DataFolder) findRecovery() (marked uint32, _ error) {
 	c := f.config
 	latest := c.Network.Roster().Recovered(c.ID.Group())
-	entries, err := vfs.ReadDir(c.DataDir)
-	for _, e := range entries {
-		_, _ = fmt.Sscanf(e.Name(), recoveryMark+"%d", &marked) // Any other name leaves it alone.
-	}
+	marked, err := markedRecovery(c.DataDir)
 	if err != nil || marked == latest {
 		return marked, err
 	}
@@ -39,6 +37,25 @@ func (f *DataFolder) findRecovery() (marked uint32, _ error) {
 		return 0, fmt.Errorf("%s is from before its group's recovery in epoch %d: keep it, and give this node an empty folder", c.DataDir, latest)
 	}
 	return marked, nil // Its node is retired, and is about to say so, or the folder is only being read.
+}
+
+func markedRecovery(dataDir string) (epoch uint32, _ error) {
+	entries, err := vfs.ReadDir(dataDir)
+	for _, e := range entries {
+		_, _ = fmt.Sscanf(e.Name(), recoveryMark+"%d", &epoch) // Any other name leaves it alone.
+	}
+	return epoch, err
+}
+
+// GapSince returns a recovery of a process's group that came after its folder was in use, and has given up history. It is nil if there is none.
+func GapSince(c *config.Node) (*protocol.Recovery, error) {
+	marked, err := markedRecovery(c.DataDir)
+	for _, h := range c.Network.HandoversAfter(marked) {
+		if r := h.Recovery; r != nil && r.Group == c.ID.Group() && r.HasGap() {
+			return r, err
+		}
+	}
+	return nil, err
 }
 
 // A resumedLog is a group's log since its last recovery, if it has had one. To the consensus that is a new log, which

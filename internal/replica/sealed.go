@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"path/filepath"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/disk"
@@ -26,4 +27,14 @@ func parseSealed[T any](path string, data []byte, read func(*wire.Reader) T) (no
 		return none, disk.UnknownFormat(path)
 	}
 	return value, nil
+}
+
+// Save replaces a small file in the data folder, durably.
+func (f *DataFolder) Save(name string, data []byte) error {
+	return writeSealed(filepath.Join(f.config.DataDir, name), data)
+}
+
+// Load undoes Save. A file that is missing or damaged gives nil.
+func (f *DataFolder) Load(name string) ([]byte, error) {
+	return readSealed(filepath.Join(f.config.DataDir, name), f.log)
 }

@@ -407,6 +407,7 @@ func TestDrillALedgerIsRecoveredFromAnOldExport(t *testing.T) {
 		d.await("the council to have the receipt", func() bool { return d.step(d.settled(authorities...)+1).cash == reported })
 		d.awaitHeadsKept(reserve)
 		d.loseReserve()
+		unused := d.Local.ConfigPath(reserve[0])
 
 		d.export("history", protocol.Council, protocol.TitleNet)
 		heirs := d.nominateAll(reserve)
@@ -429,6 +430,7 @@ func TestDrillALedgerIsRecoveredFromAnOldExport(t *testing.T) {
 		draw()
 		d.awaitCash(outsider(1), 7)
 		d.wantText(d.korvane("roster --genesis %s", genesis), "Epoch 1", "GAP")
+		d.refused("may have the only copy", "may-destroy disk --config %s", unused)
 		if f := d.auditAll(); f.Settled != 2 || f.Cash != 1507 || !f.Recoveries[0].Gap || len(f.Funded) != 3 {
 			d.failf("the history holds %+v", f)
 		}
@@ -438,8 +440,10 @@ func TestDrillALedgerIsRecoveredFromAnOldExport(t *testing.T) {
 // decree has five operators sign a file, and both ledgers order it.
 func (d *drill) decree(file string) {
 	genesis := d.Local.GenesisPath()
+	d.korvane("recover sign --genesis %s --history history --authority 6 --key %s %s", genesis, d.Local.OperatorKeyPath(0), file) // This key is wrong.
 	for authority := range protocol.Council.Quorum() {
 		if authority == protocol.Council.Quorum()-1 {
+			d.refused("authorities [6] are not", "recover order --genesis %s %s", genesis, file)
 			d.refused("fewer than five", "recover order --genesis %s %s", genesis, file)
 		}
 		d.korvane("recover sign --genesis %s --history history --authority %d --key %s %s", genesis, authority, d.Local.OperatorKeyPath(authority), file)

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -264,5 +265,48 @@ func TestAGroupThatGoesBackStraightAfterAConfirmationStops(t *testing.T) {
 		s.restoreBackups(authorities)
 		s.each(s.Local.StartNode, authorities...)
 		s.awaitStopped(authorities, false)
+	})
+}
+
+// Only the council processes go back, and they pass a cut-off before the ledgers are in reach.
+func TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 1, func(d *drill) {
+		s := d.story
+		swap := func(change func(dir string) error) {
+			s.kill(authorities...)
+			for _, id := range authorities {
+				s.must(change(s.Local.DataDir(id)))
+			}
+			s.each(s.Local.StartNode, authorities...)
+		}
+		swap(func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+		s.awaitReady(authorities...)
+		s.awaitState(d.save("true", 100), client.Settled)
+		s.settles()
+		s.settles()
+		s.awaitHeadsKept(authorities)
+		end := s.height(authorities...)
+
+		s.must(s.Local.Partition(authorities...))
+		swap(func(dir string) error { return errors.Join(os.Rename(dir, dir+".true"), os.Rename(dir+".old", dir)) })
+		for i := 0; i == 0 || s.height(authorities...) < end+10; i++ {
+			d.save(fmt.Sprint("forked-", i), 1)
+		}
+		for _, id := range authorities {
+			s.await("its worker to refuse the fork", func() bool {
+				said, _ := os.ReadFile(s.processes(id)[1].LogPath())
+				return bytes.Contains(said, []byte("history is not that of its council process"))
+			})
+		}
+		s.Local.Heal()
+		s.awaitStopped(authorities, true)
+		swap(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".true", dir)) })
+		s.awaitReady(authorities...)
+		s.awaitState(d.save("afterwards", 5), client.Settled)
+		d.awaitCash(outsider(2), 105)
+		if f := d.auditAll(); f.Saved != 2 {
+			s.failf("the history holds %+v", f)
+		}
 	})
 }

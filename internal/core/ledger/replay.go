@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -137,9 +138,14 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 	return p, nil
 }
 
+// knowsRecovery is also true of a ledger that is recovered from a history of version 1, and has yet to replay the switch.
+func (l *Ledger) knowsRecovery() bool {
+	return l.net.Recovers() || slices.ContainsFunc(l.net.Recoveries(), func(r protocol.Recovery) bool { return r.Group == l.group && r.Height <= l.version })
+}
+
 // appendRecovery appends what only a network that recovers has.
 func (l *Ledger) appendRecovery(b []byte) []byte {
-	if !l.net.Recovers() {
+	if !l.knowsRecovery() {
 		return b
 	}
 	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.Append(b), l.replay.through), l.replay.enacted))
@@ -147,7 +153,7 @@ func (l *Ledger) appendRecovery(b []byte) []byte {
 }
 
 func (l *Ledger) readRecovery(r *wire.Reader) {
-	if l.net.Recovers() {
+	if l.knowsRecovery() {
 		l.replay.Replay = protocol.ReadReplay(r)
 		l.replay.through = r.Uint()
 		l.replay.enacted = r.Uint32()

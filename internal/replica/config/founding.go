@@ -35,6 +35,16 @@ func MarkFounding(dataDir string) error {
 	return disk.WriteFile(filepath.Join(dataDir, foundingFile), nil)
 }
 
+// FoundAgain is MarkFounding for a recovered group's new log. The node's own folder may be that of the lost node, which had founded the old one.
+func (n *Node) FoundAgain() error {
+	if spent, _ := n.hasFounded(); spent {
+		if err := errors.Join(vfs.Remove(filepath.Join(n.Folder, foundedFile)), disk.SyncDir(n.Folder)); err != nil {
+			return err
+		}
+	}
+	return MarkFounding(n.DataDir)
+}
+
 // MayFound reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
 func (n *Node) MayFound(log *slog.Logger) (bool, error) {
 	if spent, err := n.hasFounded(); spent || err != nil {

@@ -116,7 +116,6 @@ func (g *Guard) review() {
 	if len(g.wants) > 0 {
 		g.lookForWants()
 	}
-	g.heard.Store(g.anyQuorum(hasReplied))
 	var lack *Lack
 	var lacked []head
 	for _, w := range g.wants {
@@ -133,6 +132,7 @@ func (g *Guard) review() {
 	if was := g.lack.Swap(lack); (was == nil) != (lack == nil) {
 		g.Stop(lack != nil)
 	}
+	g.heard.Store(g.anyQuorum(hasReplied)) // Whoever sees this sees the lack too.
 	g.report(lack)
 	g.remember(lacked)
 	if lack == nil && len(g.waiting) > 0 && g.asked() {

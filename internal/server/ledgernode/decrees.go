@@ -58,7 +58,11 @@ func (s *decrees) PutDecree(ctx context.Context, request *pb.PutDecreeRequest) (
 	if !n.Ready() {
 		return nil, api.Error(protocol.NotReady)
 	}
+	d, void := n.Net().WithoutVoidApprovals(d)
 	objection := n.Net().CheckDecree(n.Group, d)
+	if objection != nil && len(void) > 0 {
+		objection = fmt.Errorf("%w: the signatures for authorities %v are not by their operators' present keys", objection, void)
+	}
 	decided := func(l *ledger.Ledger) (taken bool) {
 		if objection == nil {
 			taken, objection = l.JudgeDecree(n.Net().Epoch(), d)

@@ -4,6 +4,7 @@ package logtail
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type tailReply struct {
 	blocks []consensus.Block
 	// handovers follow the epoch that the worker knows, so it has the keys before the blocks that need them.
 	handovers []protocol.Handover
+	origin    origin // zero from an earlier release
 }
 
 func (t tailReply) encode() []byte {
@@ -67,7 +69,7 @@ func readTailReply(r *wire.Reader) tailReply {
 
 // Serve lets a council process's workers read its log and submit to it.
 func Serve(n *replica.Node) *Readers {
-	readers := new(Readers)
+	readers := &Readers{run: rand.Uint64() | 1}
 	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, readers, request) }))
 	n.Links.Serve(replica.TopicCover, n.ForOwn(func(request []byte) ([]byte, error) { return serveCover(n, request) }))
 	n.Links.Handle(replica.TopicSubmit, n.FromOwn(func(entry []byte) { _ = n.Orderer.Log().Submit(entry, true) })) // the worker tries again
@@ -93,7 +95,7 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 	log, r := n.Orderer.Log(), wire.NewReader(request)
 	from := r.Uint()
 	epoch := r.Uint32()
-	versioned := readers.hear(r)
+	latest := readers.hear(r)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -117,7 +119,23 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 	reply.ready = n.Ready()
 	reply.status = log.Status()
 	reply.handovers = n.Net().HandoversAfter(epoch)
-	return readers.end(n.Folder, n.Log, reply.encode(), versioned)
+	source := origin{run: readers.run}
+	if count := uint64(len(reply.blocks)); count > 0 {
+		var lacksFirst, lacksLast error
+		source.first, lacksFirst = n.BlockHash(from)
+		source.last = source.first
+		if count > 1 {
+			source.last, lacksLast = n.BlockHash(from + count - 1)
+		}
+		if lacksFirst != nil || lacksLast != nil {
+			reply.blocks = nil // They have just been pruned, or damaged.
+		}
+	}
+	data, err := readers.end(n.Folder, n.Log, reply.encode(), latest > 0)
+	if err == nil && latest >= anchoredVersion {
+		data = source.append(data)
+	}
+	return data, err
 }
 
 // A Tail is a worker's view of its council process's log. It is believed, since both have one operator.
@@ -137,6 +155,8 @@ type Tail struct {
 	covering chan struct{}    // holds a token while covered is used
 	covered  uint64           // the last block that may be confirmed
 
+	anchoring
+
 	mu     sync.Mutex
 	status consensus.Status
 	blocks map[uint64]consensus.Block
@@ -153,10 +173,12 @@ func New(c *config.Node, links transport.Network) *Tail {
 }
 
 // Attach gives the tail the node that reads it, and has that run it.
-func (t *Tail) Attach(n *replica.Node) {
+func (t *Tail) Attach(n *replica.Node) error {
 	t.folder = n.Folder
 	t.fatal = n.Fatal
 	n.Go(t.run)
+	n.Go(func(ctx context.Context) error { return t.keepAnchor(ctx, n.Folder, n.Log) })
+	return t.recallAnchor(n.Folder)
 }
 
 // Current reports whether the council process has lately said that it has passed its signing guard.
@@ -186,12 +208,19 @@ func (t *Tail) run(ctx context.Context) error {
 	return nil
 }
 
+func (t *Tail) request(from uint64) []byte {
+	return wire.AppendUint(wire.AppendUint(nil, from), t.net.Epoch())
+}
+
 func (t *Tail) ask(ctx context.Context, from uint64) (tailReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, replica.CallTimeout)
 	defer cancel()
-	reply, err := t.call(ctx, wire.AppendUint(wire.AppendUint(nil, from), t.net.Epoch()))
+	reply, err := t.call(ctx, t.request(from))
 	if err == nil {
 		err = t.net.Learn(reply.handovers...)
+	}
+	if err == nil {
+		err = t.checkRun(ctx, reply.origin.run)
 	}
 	if err != nil {
 		return reply, err
@@ -199,6 +228,9 @@ func (t *Tail) ask(ctx context.Context, from uint64) (tailReply, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.status = reply.status
+	if last := len(reply.blocks) - 1; last >= 0 && reply.origin.run != 0 && reply.blocks[last].Height > t.anchor.height {
+		t.anchor = anchor{height: reply.blocks[last].Height, hash: reply.origin.last}
+	}
 	for _, block := range reply.blocks {
 		if _, kept := t.blocks[block.Height]; !kept {
 			t.blocks[block.Height] = block

@@ -38,6 +38,8 @@ type folder interface {
 
 // Readers is what a council process knows of the releases that its workers run.
 type Readers struct {
+	run uint64 // see origin
+
 	mu       sync.Mutex
 	byWorker [transport.MaxWorker + 1]replica.Versions
 	plainAt  time.Time
@@ -59,20 +61,20 @@ func (all *Readers) Versions(workers []int) replica.Versions {
 	return least
 }
 
-// hear takes the ending of a request, and reports whether it has one.
-func (all *Readers) hear(r *wire.Reader) (versioned bool) {
+// hear takes the ending of a request, and returns the latest version that the worker knows, or 0 if it has no ending.
+func (all *Readers) hear(r *wire.Reader) (latest int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if r.Len() == 0 {
 		all.plainAt = time.Now()
-		return false
+		return 0
 	}
 	worker := r.UpTo(transport.MaxWorker)
 	all.byWorker[worker] = replica.Versions{
 		Latest: int(r.Uint32()),
 		Ready:  int(r.Uint32()),
 	}
-	return true
+	return max(all.byWorker[worker].Latest, protocol.FirstVersion)
 }
 
 // heed raises the council process's folder for any switch in a block that does not leave it behind. That has the readiness
@@ -135,6 +137,9 @@ func (t *Tail) take(data []byte, err error) (tailReply, error) {
 	r := wire.NewReader(data)
 	reply := readTailReply(r)
 	version := int(r.Uint32())
+	if r.Len() > 0 {
+		reply.origin = readOrigin(r)
+	}
 	if err := r.Done(); err != nil {
 		return tailReply{}, err
 	}

@@ -55,7 +55,9 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	if err != nil {
 		return err
 	}
-	w.Attach(n)
+	if err := w.Attach(n); err != nil {
+		return err
+	}
 	n.Go(w.report)
 	w.shards.DiscardLapsed(func() uint64 { return 0 }) // A worker knows only of its own shards.
 	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(n.Fetcher.ServeBlobs))
@@ -71,7 +73,7 @@ func (w *worker) report(ctx context.Context) error {
 	n, c := w.node, w.node.Config
 	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
 	for ctx.Err() == nil {
-		if w.hung() {
+		if w.hung() || w.Astray() {
 			idle.For(ctx, replica.RetryInterval)
 			continue
 		}
@@ -146,6 +148,9 @@ func (*worker) OrderedElsewhere(protocol.Hash) bool { return false }
 func (w *worker) Readiness() error {
 	if w.hung() {
 		return errors.New("its disk hangs")
+	}
+	if w.Astray() {
+		return errors.New("its history is not that of its council process")
 	}
 	if !w.councilReady.Load() {
 		return errors.New("its council process is not ready")

@@ -105,7 +105,10 @@ func MkdirAll(dir string) error {
 		return errors.Join(err, statErr)
 	}
 	// An earlier run may have made the directory and died before this sync.
-	return SyncDir(parent)
+	if unsynced := SyncDir(parent); err == nil || !errors.Is(unsynced, fs.ErrPermission) {
+		return unsynced
+	}
+	return nil // Somebody else has made it, in a folder that this user may not read.
 }
 
 // Lock locks dir until the result is closed or the process ends. It fails at

@@ -118,7 +118,7 @@ func (p *Plan) Describe(net *protocol.Network) (sentences []string, _ error) {
 		if r != nil {
 			what = r.String()
 		}
-		return []string{what, fmt.Sprintf("It is for epoch %d, and lapses if a cycle from %s is settled. It has %d of the 5 approvals needed.",
+		return []string{what, fmt.Sprintf("It is for epoch %d, and lapses if a cycle from %s is settled. It has %d signatures, and the ledgers will take it if five are by operators' present keys.",
 			p.Epoch, time.UnixMilli(p.Lapses).UTC().Format(time.RFC3339), len(p.Approvals))}, nil
 	}
 	replay, err := p.replay()

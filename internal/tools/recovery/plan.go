@@ -101,9 +101,6 @@ const maxGap = 1 << 32
 
 func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 	books := remains.Ledgers[r.Group]
-	if !books.Network().Recovers() {
-		return nil, errors.New("the ledger's history must reach the switch to protocol version 2")
-	}
 	// A receipt that was still on its way would leave the recovery without effect. One may follow any cut, so one is not enough.
 	if remains.Silence[r.Group] < 2 {
 		return nil, fmt.Errorf("the council was still hearing from %s when it was exported: export it and the other ledger again in two minutes", r.Group)
@@ -112,6 +109,9 @@ func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 	replay, err := books.Rehearse(answered)
 	if err != nil {
 		return nil, err
+	}
+	if len(answered) > 0 { // Those receipts are signed history too, even if no head is kept for them.
+		r.Signed = r.Signed.Join(protocol.Extent{Height: r.Kept.Height + 1, AuditRecords: r.Kept.AuditRecords + 1})
 	}
 	entry := machine.ReplayEntry(replay)
 	r.Earlier = remains.Council.Network().RecoveriesEnacted(r.Group)

@@ -99,3 +99,20 @@ func TestTheAuditListsTheBalancesOfReplayedCycles(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerIsRecoveredFromAnExportOfVersionOne(t *testing.T) {
+	s := newScene(t, func(g *protocol.Genesis) { g.Version = protocol.FirstVersion })
+	s.export(cash)
+	s.Deposit("ada", "CASH", 50)
+	s.Trade("ada", "bob", "GILT", 1, 150)
+	s.Settle()
+	s.Enact(protocol.SetVersion{Version: 2})
+	s.Run()
+	s.missCash()
+	plan, err := s.draft(cash)
+	must(t, err)
+	story.Want(t, "a gap, though no head shows it", plan.Recovery().HasGap(), true)
+	s.Enact(s.consented(plan))
+	s.HandOver()
+	story.Want(t, "Bob's cash", position(s.World, s.recoveredLedger(plan), "bob").Available, 150)
+}

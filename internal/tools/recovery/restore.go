@@ -12,7 +12,6 @@ import (
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
@@ -54,7 +53,7 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 			return err
 		}
 	}
-	return config.MarkFounding(own.DataDir)
+	return own.FoundAgain()
 }
 
 func requireEmpty(dir string) error {

@@ -61,7 +61,12 @@ func TestEveryNewAuthorityIsRestoredToTheSameCheckpoints(t *testing.T) {
 			wantError(t, restore(c, plan), "not the history that was approved")
 			break
 		}
+		c.Folder = t.TempDir()
+		must(t, c.SpendFounding()) // The lost node had the same folder.
 		must(t, restore(c, plan))
+		if founds, err := c.MayFound(slog.New(slog.DiscardHandler)); !founds {
+			t.Fatalf("the restored node will not begin the new log (error: %v)", err)
+		}
 		wantError(t, restore(c, plan), "is not empty")
 
 		paths, err := filepath.Glob(filepath.Join(c.DataDir, "*", "checkpoints", "*"))
