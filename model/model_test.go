@@ -1,4 +1,4 @@
-// Package model checks settlement.pml, a model of lock, decide and apply, with Spin.
+// Package model checks settlement.pml, a model of lock, decide and apply, and handover.pml, with Spin.
 package model
 
 import (
@@ -10,7 +10,8 @@ import (
 	"testing"
 )
 
-func TestModel(t *testing.T) {
+// compile makes the checker of a model, and returns a function that runs commands beside it.
+func compile(t *testing.T, file, design string) func(string, ...string) string {
 	for _, tool := range []string{"spin", "gcc"} { // Spin itself calls gcc by that name, as its preprocessor
 		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") != "" {
 			t.Fatalf("CI must check the model: install %s", tool)
@@ -18,10 +19,29 @@ func TestModel(t *testing.T) {
 			t.Skipf("the model is not checked: install %s", tool)
 		}
 	}
-	source, err := os.ReadFile("settlement.pml")
+	source, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, file), source, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run := func(name string, args ...string) string {
+		command := exec.CommandContext(t.Context(), name, args...)
+		command.Dir = dir
+		out, err := command.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", name, err, out)
+		}
+		return string(out)
+	}
+	run("spin", "-D"+design, "-a", file)
+	run("gcc", "-DSAFETY", "-w", "-o", "pan", "pan.c")
+	return run
+}
+
+func TestModel(t *testing.T) {
 	for _, c := range []struct{ name, design, want string }{
 		{"our design holds", "OURS", "errors: 0"},
 		{"signing once deadlocks", "SIGN_ONCE", "pan:1: invalid end state"},
@@ -31,25 +51,11 @@ func TestModel(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			if err := os.WriteFile(filepath.Join(dir, "settlement.pml"), source, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			run := func(name string, args ...string) string {
-				command := exec.CommandContext(t.Context(), name, args...)
-				command.Dir = dir
-				out, err := command.CombinedOutput()
-				if err != nil {
-					t.Fatalf("%s: %v\n%s", name, err, out)
-				}
-				return string(out)
-			}
-			run("spin", "-D"+c.design, "-a", "settlement.pml")
-			run("gcc", "-DSAFETY", "-w", "-o", "pan", "pan.c")
+			run := compile(t, "settlement.pml", c.design)
 
 			// Signing once is safe, and its only fault is the deadlock. The other
 			// refused designs must be shown unsafe, so their deadlocks are overlooked.
-			search := func(flags ...string) string { return run(filepath.Join(dir, "pan"), append(flags, "-w20")...) }
+			search := func(flags ...string) string { return run("./pan", append(flags, "-w20")...) }
 			report := search("-E")
 			if !strings.Contains(c.want, "assertion") {
 				if !complete(report) {

@@ -2,6 +2,7 @@ package ledgernode
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"korvane.example/korvane/api"

@@ -41,7 +41,7 @@ func (s *source) Call(_ context.Context, _ int, _ transport.Topic, request []byt
 	r.Uint32()
 	var err error
 	if s.readers != nil {
-		reply, err = s.readers.end(&s.folder, slog.New(slog.DiscardHandler), reply, s.readers.hear(r))
+		reply, err = s.readers.end(&s.folder, slog.New(slog.DiscardHandler), reply, s.readers.hear(r) > 0)
 	}
 	if err := errors.Join(err, r.Done()); err != nil {
 		return nil, transport.RemoteError(err.Error())

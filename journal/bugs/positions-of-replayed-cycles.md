@@ -1,0 +1,17 @@
+# positions-of-replayed-cycles: `positions --cycle` called a recovered ledger's answers false
+
+## How it showed
+
+The seventh hunt asked for a cycle that a recovery had replayed.
+
+## Cause
+
+Several commits shared one block, so no version ended with that cycle.
+
+## Fix
+
+That of [statements-change-after-recovery](statements-change-after-recovery.md). Cycles that were replayed under version 2 stay as they are.
+
+## Tests
+
+`TestReplayedCyclesCloseAsTheyDid`.
