@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -271,7 +270,13 @@ func TestAGroupThatGoesBackStraightAfterAConfirmationStops(t *testing.T) {
 // Only the council processes go back, and they pass a cut-off before the ledgers are in reach.
 func TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger(t *testing.T) {
 	t.Parallel()
-	rehearse(t, 1, func(d *drill) {
+	for workers := range 2 {
+		t.Run(fmt.Sprint(workers, " workers"), func(t *testing.T) { forkTheCouncil(t, workers) })
+	}
+}
+
+func forkTheCouncil(t *testing.T, workers int) {
+	rehearse(t, workers, func(d *drill) {
 		s := d.story
 		swap := func(change func(dir string) error) {
 			s.kill(authorities...)
@@ -290,17 +295,14 @@ func TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger(t *testing.T) {
 
 		s.must(s.Local.Partition(authorities...))
 		swap(func(dir string) error { return errors.Join(os.Rename(dir, dir+".true"), os.Rename(dir+".old", dir)) })
-		for i := 0; i == 0 || s.height(authorities...) < end+10; i++ {
+		for i := 0; workers == 0 && s.height(authorities...) < end+10; i++ {
 			d.save(fmt.Sprint("forked-", i), 1)
 		}
 		for _, id := range authorities {
-			s.await("its worker to refuse the fork", func() bool {
-				said, _ := os.ReadFile(s.processes(id)[1].LogPath())
-				return bytes.Contains(said, []byte("history is not that of its council process"))
-			})
+			s.await("any worker to refuse the fork", func() bool { return s.logged(id, "history is not that of its council process") >= workers })
 		}
 		s.Local.Heal()
-		s.awaitStopped(authorities, true)
+		s.awaitStopped(authorities, workers == 0)
 		swap(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".true", dir)) })
 		s.awaitReady(authorities...)
 		s.awaitState(d.save("afterwards", 5), client.Settled)

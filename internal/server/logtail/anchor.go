@@ -56,7 +56,7 @@ type anchoring struct {
 
 var errOtherHistory = errors.New("the council process lacks a block that this worker was given")
 
-// Astray reports whether the council process is at work on another history than this worker's.
+// Astray reports whether the council process lacks this worker's history. It may only have yet to catch up, and must then do so without this worker.
 func (t *Tail) Astray() bool { return t.astray.Load() }
 
 // checkRun fails unless a run of the council process has the anchor, or has pruned it.
@@ -75,7 +75,7 @@ func (t *Tail) checkRun(ctx context.Context, run uint64) error {
 		case reply.origin.run != run:
 			return errOtherHistory
 		case reply.origin.first != own.hash && (len(reply.blocks) > 0 || own.height >= reply.status.Base):
-			t.astray.Store(len(reply.blocks) > 0 || reply.ready)
+			t.astray.Store(true)
 			return fmt.Errorf("%w, at height %d", errOtherHistory, own.height)
 		}
 	}
@@ -102,7 +102,7 @@ func (t *Tail) keepAnchor(ctx context.Context, folder *replica.DataFolder, log *
 		own := t.anchor
 		t.mu.Unlock()
 		if t.Astray() && !told {
-			log.Error("this worker's history is not that of its council process, so it serves no shard: give each its true folder, or the worker an empty one", "height", own.height)
+			log.Warn("this worker's history is not that of its council process, so it serves no shard: if that lasts, give each its true folder, or the worker an empty one", "height", own.height)
 		}
 		// An older anchor is as true, so a failure stops nothing.
 		if own != saved && folder.Save(anchorFile, append(wire.AppendUint(nil, own.height), own.hash[:]...)) == nil {
