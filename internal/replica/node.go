@@ -157,6 +157,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	n.Orderer = &Orderer{logger: self.Log}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
+	self.Go(func(ctx context.Context) error { return n.Followers.watchArchivedFiles(ctx, n.Fetcher.coldStorage) })
 	n.Attester = newAttester(self, n.Orderer, n.Evidence, role)
 	n.Registrar = newRegistrar(self, n.Attester, n.Evidence, n.Proposers)
 	n.Health = newHealth(self, n.Followers, n.Registrar, role)

@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
@@ -115,4 +116,29 @@ func TestALedgerIsRecoveredFromAnExportOfVersionOne(t *testing.T) {
 	s.Enact(s.consented(plan))
 	s.HandOver()
 	story.Want(t, "Bob's cash", position(s.World, s.recoveredLedger(plan), "bob").Available, 150)
+}
+
+func TestWhatIsSentAgainAfterARecoveryCountsOnce(t *testing.T) {
+	s := newScene(t)
+	s.export(cash)
+	lost := []protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 60), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 30)}
+	for _, o := range lost {
+		s.Place(o)
+	}
+	s.Trade("cyd", "bob", "GILT", 1, 80)
+	s.Settle()
+	l := s.recoverCash()
+	for _, o := range lost {
+		l.order(cast.FromMembers(&o))
+	}
+	for _, name := range []string{"ada", "bob", "cyd"} {
+		story.Want(t, name+"'s cash", position(s.World, l.Ledger, name), position(s.World, s.Ledgers[cash], name))
+	}
+	s.export(protocol.Groups[:]...)
+	a, err := audit.New(s.Net, s.dir)
+	must(t, err)
+	report, err := a.Run(t.Context())
+	must(t, err)
+	story.Want(t, "the audit's finding", report.Finding, nil)
+	story.Want(t, "the supply", report.Figures.Cash, 160)
 }

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/test/knownbug"
+)
+
+func wantLossSeen(t *testing.T, lose func(path string) error) {
+	p := newUnmovedPast(t, "")
+	cold := p.fetcher.coldStorage
+	must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+	defer func() { must(0, cold.folder.Load().store.Close()) }()
+	must(0, p.scrubArchivedDaysNow(t))
+	var last census
+	for range 2 {
+		if must(0, p.followers.takeCensus(cold, &last)); p.MissingDays() != 0 {
+			t.Fatal("a whole day is missing")
+		}
+	}
+	for _, path := range must(filepath.Glob(filepath.Join(cold.dir, "segments", "*.seg"))) {
+		must(0, lose(path))
+	}
+	if must(0, p.followers.takeCensus(cold, &last)); p.MissingDays() == 0 {
+		t.Error("the node says that it has a day that is lost")
+	}
+}
+
+func TestAnArchivedFileThatIsRemovedIsMissedAtOnce(t *testing.T) { wantLossSeen(t, os.Remove) }
+
+func TestRotInAnArchivedFileIsSeenBeforeADiskIsGivenUp(t *testing.T) {
+	knownbug.Expect(t, "archive-loss-unseen", `has a day that is lost`, func(t *testing.T) {
+		wantLossSeen(t, func(path string) error { return os.WriteFile(path, make([]byte, must(os.Stat(path)).Size()), 0o600) })
+	})
+}
