@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // distantEnquiry is how long an enquiry takes over a round trip of 1.1 s, of which it needs three.
@@ -131,5 +132,20 @@ func TestADistantNodeThatIsRetiredIsDismissed(t *testing.T) {
 		if time.Sleep(time.Minute); !dismissed.Load() {
 			t.Error("two peers need no more of its votes, and it has not heard them")
 		}
+	})
+}
+
+func TestAHandoverWaitsForTheLastNewcomer(t *testing.T) {
+	knownbug.Expect(t, "handover-outruns-newcomer", `has never answered`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := cast.New()
+			c.Succeed(protocol.TitleNet.Node(0))
+			r := distantRegistrar(c, 0, config.Keys{}, nil)
+			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+				if _, waits := r.unsteady(t.Context(), protocol.TitleNet); !waits {
+					t.Fatal("the next handover is released, though the newcomer has never answered")
+				}
+			}
+		})
 	})
 }

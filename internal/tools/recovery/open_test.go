@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
+)
+
+func TestACouncilIsRecoveredFromAnOldExport(t *testing.T) {
+	knownbug.Expect(t, "recovery-dead-end", `Export a disk that had come further`, func(t *testing.T) {
+		s := newScene(t)
+		s.Trade("ada", "bob", "GILT", 1, 10)
+		s.export(protocol.Council)
+		s.Trade("ada", "bob", "GILT", 1, 10)
+		s.Settle()
+		s.export(bonds, cash)
+		must(t, s.rehearse())
+	})
+}
+
+func TestASurvivorWithOtherBatchesIsNotBelieved(t *testing.T) {
+	knownbug.Expect(t, "recovery-drops-acknowledged-rows", `passes for the whole`, func(t *testing.T) {
+		s, liar := newScene(t), newScene(t)
+		s.Trade("ada", "bob", "GILT", 1, 10)
+		liar.Trade("ada", "bob", "GILT", 1, 20)
+		s.CheckBalances()
+		liar.CheckBalances()
+		liar.dir = s.dir
+		liar.export(protocol.Council)
+		s.dismiss()
+		plan, err := s.draft(protocol.Council, protocol.Mark{Kind: protocol.BlockMark, Height: s.Height(protocol.Council), Hash: protocol.Hash{1}})
+		if err == nil && !plan.Recovery().HasGap() {
+			t.Fatal("a history without an acknowledged trade passes for the whole")
+		}
+	})
+}
+
+func TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer(t *testing.T) {
+	knownbug.Expect(t, "recovery-motion-does-nothing", `the recovery takes effect: got false`, func(t *testing.T) {
+		s := newScene(t)
+		recovery := s.planCash()
+		s.Run()
+		s.Enact(recovery)
+		story.Want(t, "the recovery takes effect", s.Council.Recovering(cash), true)
+	})
+}
+
+func TestAReplayedCycleKeepsItsTime(t *testing.T) {
+	knownbug.Expect(t, "replayed-cycles-dated-anew", `its time of finality: got`, func(t *testing.T) {
+		s := drawAndTrade(t, protocol.Version)
+		readClocks := func(l *ledger.Ledger, ms int64, order func(...[]byte)) {
+			for i := range cash.Quorum() {
+				first, heights := l.Unread(cash.Node(i))
+				r := machine.Readings{Replica: cash.Node(i), First: first}
+				for range heights {
+					r.UnixMS = append(r.UnixMS, ms)
+				}
+				order(r.Entry(s.Attest(r.Claim(), i)).Encode())
+			}
+		}
+		readClocks(s.Ledgers[cash], 1000, func(entries ...[]byte) { s.Block(cash, entries...) })
+		story.Want(t, "its first time", ledger.Finality(s.Records[s.Ledgers[cash]], 1), 1000)
+		l := s.recoverCash()
+		readClocks(l.Ledger, 9000, l.order)
+		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), 1000)
+	})
+}
