@@ -10,7 +10,7 @@ A cycle's statement ends with the block that commits it, and a recovered ledger 
 
 ## Fix
 
-From version 3 on, a ledger takes no further instruction in a block that has committed a cycle. That holds outside a recovery too, so the lost replicas and the new ones close each cycle at the same instruction.
+From version 3 on, a ledger takes no further instruction in a block that has committed a cycle. That holds outside a recovery too, so the lost replicas and the new ones close each cycle at the same instruction. [The times](replayed-cycles-dated-anew.md) still change.
 
 ## Cost
 

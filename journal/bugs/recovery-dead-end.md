@@ -1,0 +1,19 @@
+# recovery-dead-end: a council with no up-to-date disk cannot be recovered
+
+**This bug is open.**
+
+## How it showed
+
+The review of 0856bba found it by reading. The plan is refused, and a new genesis is needed.
+
+## Cause
+
+The ledgers have acted on trades that the history lacks, and the council has no outcome for those.
+
+## Fix
+
+In part: the dead end now shows [before the dismissal is signed](council-lost-during-a-draft.md), and [the new genesis has the right balances](new-genesis-wrong-balances.md). Carrying open business over was not tried.
+
+## Tests
+
+`TestACouncilIsRecoveredFromAnOldExport` is expected to fail.

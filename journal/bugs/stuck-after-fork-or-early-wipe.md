@@ -1,0 +1,19 @@
+# stuck-after-fork-or-early-wipe: a node that has seen a fork can stay stopped
+
+**This bug is open.**
+
+## How it showed
+
+The review of 0856bba found it by reading. It has not been reproduced.
+
+## Cause
+
+It waits for blocks of its own history, which may be pruned. And a quorum that is wiped before the first block has spent its founding marks.
+
+## Fix
+
+Not tried.
+
+## Tests
+
+None has been written.
