@@ -10,7 +10,7 @@ A worker followed its council process's log by height alone.
 
 ## Fix
 
-Each reply names the council process's run and its blocks' hashes. A worker keeps the highest block's hash, and takes nothing from a new run that lacks it. It falls silent meanwhile, and says why. It saves that hash once a second, and cannot compare one that has been pruned.
+Each reply names the council process's run and its blocks' hashes. A worker keeps the highest block's hash, and takes nothing from a new run that lacks it. It offers no shard meanwhile, and says why. It saves that hash once a second, and cannot compare one that has been pruned.
 
 ## Cost
 

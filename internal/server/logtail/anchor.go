@@ -97,13 +97,15 @@ func (t *Tail) recallAnchor(folder *replica.DataFolder) error {
 
 func (t *Tail) keepAnchor(ctx context.Context, folder *replica.DataFolder, log *slog.Logger) error {
 	var saved anchor
-	for told := false; idle.Beat(ctx, time.Second) == nil; told = t.Astray() {
+	for told := false; idle.Beat(ctx, time.Second) == nil; {
 		t.mu.Lock()
 		own := t.anchor
 		t.mu.Unlock()
-		if t.Astray() && !told {
+		astray := t.Astray()
+		if astray && !told {
 			log.Warn("this worker's history is not that of its council process, so it serves no shard: if that lasts, give each its true folder, or the worker an empty one", "height", own.height)
 		}
+		told = astray
 		// An older anchor is as true, so a failure stops nothing.
 		if own != saved && folder.Save(anchorFile, append(wire.AppendUint(nil, own.height), own.hash[:]...)) == nil {
 			saved = own

@@ -73,7 +73,7 @@ func (w *worker) report(ctx context.Context) error {
 	n, c := w.node, w.node.Config
 	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
 	for ctx.Err() == nil {
-		if w.hung() || w.Astray() {
+		if w.hung() {
 			idle.For(ctx, replica.RetryInterval)
 			continue
 		}
@@ -82,6 +82,9 @@ func (w *worker) report(ctx context.Context) error {
 		}
 		asked := time.Now()
 		report.Shards = w.shards.Progress()
+		if w.Astray() {
+			report.Shards = nil // It still reports, or the next run of its council process could not answer it.
+		}
 		report.Evidence = n.Evidence.List()
 		report.Backlog = placement.Backlog(n.Monitor.Intake.Backlog())
 		report.Ordered = w.shards.DrainOrdered()
