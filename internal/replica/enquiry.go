@@ -82,12 +82,12 @@ func (e *enquirer) lately(id protocol.NodeID) uint32 {
 }
 
 func (e *enquirer) enquire(ctx context.Context, id protocol.NodeID) notice {
-	c, read, standsAlone := e.config, e.read, e.standsAlone
+	c, standsAlone := e.config, e.standsAlone
 	if standsAlone == nil {
 		standsAlone = c.Network.StandsAlone
 	}
 	address := cmp.Or(c.Dials(id), c.Network.Located(id).PeerAddress) // It may ask a node to which it never links.
-	signed, _ := read(ctx, address)                                   // Nothing does not parse.
+	signed, _ := e.read(ctx, address)                                 // Nothing does not parse.
 	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
 		return notice{
 			deciding: r.Uint32(),
