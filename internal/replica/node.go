@@ -119,6 +119,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	n.Links.Handle(TopicLog, links.hear(log.Log))
 	n.Links.Serve(TopicLog, links.serve(log.Log))
 	n.Links.Serve(TopicReadiness, n.serveReadiness)
+	n.Go(n.reopenAfterLapses)
 	return n, n.guardHeads(log)
 }
 

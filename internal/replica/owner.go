@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,6 +69,7 @@ type DataFolder struct {
 	config    *config.Node
 	log       *slog.Logger
 	format    atomic.Int64
+	closure   atomic.Pointer[closure]
 	raising   chan struct{} // holds one token while the format is being written
 }
 
@@ -101,6 +103,11 @@ func (f *DataFolder) open() error {
 	if err != nil {
 		return err
 	}
+	closed, err := Load(f, closureFile, readClosure) // If it is damaged, the folder stays closed.
+	if err != nil {
+		return err
+	}
+	f.closure.Store(&closed)
 	format := marked
 	switch {
 	case label != nil:
@@ -163,14 +170,22 @@ func (f *DataFolder) Version() int { return int(f.format.Load()) - firstFormat +
 
 // Raise closes the folder, durably, to every release that does not know a protocol version.
 func (f *DataFolder) Raise(version int) error {
-	if version > protocol.Version {
-		return fmt.Errorf("this node is to run protocol version %d, and this program knows only up to %d: %w", version, protocol.Version, protocol.ErrUnknownVersion)
-	}
-	if version <= f.Version() {
+	if c := f.closure.Load(); version <= cmp.Or(c.from, f.Version()) && c == f.closure.Load() {
 		return nil
 	}
 	f.raising <- struct{}{}
 	defer func() { <-f.raising }()
+	if err := f.keep(closure{}); err != nil {
+		return err
+	}
+	return f.raise(version)
+}
+
+// raise needs f.raising.
+func (f *DataFolder) raise(version int) error {
+	if version > protocol.Version {
+		return fmt.Errorf("this node is to run protocol version %d, and this program knows only up to %d: %w", version, protocol.Version, protocol.ErrUnknownVersion)
+	}
 	if version <= f.Version() {
 		return nil
 	}

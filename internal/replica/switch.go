@@ -47,7 +47,7 @@ func (n *Node) SignReadiness(p protocol.Petition) (share protocol.SignatureShare
 	if err := net.Carries(p); err != nil {
 		return share, err
 	}
-	if err := n.Folder.Raise(change.Version); err != nil {
+	if err := n.Folder.CloseFor(change.Version, p.Motion.Lapses); err != nil {
 		n.Fatal(err)
 		return share, err
 	}

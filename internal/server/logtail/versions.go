@@ -34,6 +34,7 @@ var errFirstRelease = errors.New("a worker runs an earlier release than its auth
 type folder interface {
 	Version() int
 	Raise(version int) error
+	Follow(version int) error
 }
 
 // Readers is what a council process knows of the releases that its workers run.
@@ -143,7 +144,7 @@ func (t *Tail) take(data []byte, err error) (tailReply, error) {
 	if err := r.Done(); err != nil {
 		return tailReply{}, err
 	}
-	if err := t.folder.Raise(version); err != nil {
+	if err := t.folder.Follow(version); err != nil {
 		t.fatal(err)
 		return tailReply{}, err
 	}

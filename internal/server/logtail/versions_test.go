@@ -28,6 +28,8 @@ func (f *folderAt) Raise(version int) error {
 	return nil
 }
 
+func (f *folderAt) Follow(version int) error { return f.Raise(version) }
+
 // A source is a council process. One with no readers runs the first release.
 type source struct {
 	transport.Network
