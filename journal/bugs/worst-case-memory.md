@@ -15,6 +15,9 @@ The fullest book takes 8.5 GB, [its draft](../76-drafts.md#the-attempt-to-break-
 
 None yet for the rest. The book's carried columns could be packed. Until then, `status` shows each total filling, and a motion can lower it.
 
+By arithmetic, packing the book is not enough. What waits, the checkpoint, reservations, sides and caches come to 8.5 GB without it or its draft. So the names and marks of what waits must go to disk as well.
+The sum also leaves out the table of balances, which has up to 29 MB in the brief's market, and as much for each of eight drafts.
+
 ## Tests
 
 `TestTheDefaultRulesKeepTheCouncilWithinEightGigabytes` is expected to fail. It checks `council.WorstMemory`, and measures nothing.

@@ -9,10 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/test/knownbug"
 )
 
 func handoverEntry(epoch uint32) []byte { return fmt.Appendf(nil, "!handover %d", epoch) }
@@ -339,4 +342,22 @@ func TestALaterCopyOfAHandoverProvesNothing(t *testing.T) {
 			t.Errorf("block %d, to one who lacks the period: %v", height, err)
 		}
 	}
+}
+
+func TestANewcomerStandsInForAnOldHolderThatIsGone(t *testing.T) {
+	knownbug.Expect(t, "handover-stops-group", `has not passed the handover`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := withHeirs(t, 4, 0)
+			c.announced.Add(1)
+			for _, n := range []*node{c.nodes[1], c.nodes[2], c.nodes[4]} {
+				n.open()
+				n.log.Load().StartVoting()
+				c.check(n.log.Load().Submit(handoverEntry(1), true))
+			}
+			time.Sleep(time.Minute)
+			if _, deciding := c.nodes[1].log.Load().Epochs(); deciding == 0 {
+				t.Error("the log has not passed the handover")
+			}
+		})
+	})
 }

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
@@ -269,4 +271,22 @@ func TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows(t *testing.T) {
 			t.Errorf("after the budget had come back and been spent again, Ada could send %d retries of %d", got, portion)
 		}
 	}
+}
+
+func TestAMemberCanRetryAFullCallBesideALeague(t *testing.T) {
+	knownbug.Expect(t, "others-spend-allowances", `Ada can retry only`, func(t *testing.T) {
+		net := &protocol.Network{Genesis: protocol.Genesis{Shards: 1, Members: make([]protocol.MemberInfo, 600)}}
+		var p portions
+		left := intake.NoOpBudget(net)
+		for p.usable(net, maxAllowance, left) > 0 {
+			left-- // The league spends all that is common.
+		}
+		var rows int64
+		for p.draw(net, "ada", left-rows) {
+			rows++
+		}
+		if rows < api.MaxRows {
+			t.Errorf("Ada can retry only %d rows", rows)
+		}
+	})
 }
