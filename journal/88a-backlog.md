@@ -25,3 +25,6 @@ These are single replays of the shape `cash10`, with 80 cycles of 500 ms and 10,
 | 3 | after three slow cycles, to half the pace | 2.7 s, 10.5 s | 23 s, 39 s | 11,500 |
 
 That first rule did clear the backlog, but it was too eager. It braked a network that would have caught up by itself, and half the pace wasted much of the capacity. So the brake now also waits until finality is 15 s late, and leaves three quarters.
+
+A review then found two faults by reading, and a test showed each. Light callers, who do not wait, were charged to the rate, so one of them could keep all bulk callers out. And the brake let go only once finality was
+under one cycle, which a distant network with short cycles never reaches. Light callers are now outside the brake, so it does nothing against an overload that consists of calls of 16 rows or fewer, one at a time from each member.

@@ -200,6 +200,7 @@ type Health struct {
 func newHealth(self *Self, followers *Followers, registrar *Registrar, role Role) *Health {
 	h := &Health{Self: self, followers: followers, registrar: registrar, role: role}
 	self.Go(h.measureLag)
+	self.Go(h.tellProgress)
 	self.Links.Handle(TopicProgress, self.FromPeers(func(peer int, msg []byte) { h.lag.hear(peer, msg, time.Now()) }))
 	registrar.OnPeerReplaced(func(peer int) { h.lag.forget(peer, h.Group, time.Now()) })
 	return h
@@ -215,17 +216,26 @@ func (h *Health) standing() standing {
 	return own
 }
 
-// measureLag tells the peers how far this node is, and notes how far they and its own log are. It tells the log as well.
+// measureLag notes how far the peers and this node's own log are, and tells the log how far the node is.
 func (h *Health) measureLag(ctx context.Context) error {
-	var telling idle.Routine
-	var pulse idle.Pulse
 	for ctx.Err() == nil {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
 		h.reviewAttention(own, time.Now())
 		h.followers.orderer.log.Applied(own.applied)
 		h.reviewRest(own)
-		if h.mirror == nil && telling.Due(h.Resting()) {
+		idle.Beat(ctx, RetryInterval) // A beat that stretched would be taken for a lapse of attention.
+	}
+	return nil
+}
+
+// tellProgress tells the peers how far this node is.
+func (h *Health) tellProgress(ctx context.Context) error {
+	var telling idle.Routine
+	var pulse idle.Pulse
+	for h.mirror == nil && ctx.Err() == nil {
+		if telling.Due(h.Resting()) {
+			own := h.standing()
 			for _, peer := range h.Peers(h.Group) {
 				h.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
 			}

@@ -20,6 +20,8 @@ All such tasks on a host wake together, so their lateness measures their own cos
 | ten times the lateness | 3.1 and 6.3 s |
 | always that of rest, which is no fix | 3.4 s |
 
+The loop in which a node notices its own pauses was stretched too at first. A review pointed out that a busy node would then time no cycle, so it keeps the plain beat, and sends nothing.
+
 ## Cost
 
 A node whose timers are usually over 10 ms late notices a paused peer after 0.8 to 4 s, and not 0.4. A closed connection is noticed at once, as before. A healthy node still redials a starved peer.

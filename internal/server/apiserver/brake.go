@@ -72,7 +72,7 @@ func (b *brake) settled(cycle uint64) {
 		b.slow = 0
 	}
 	switch {
-	case schedule.Due(now) <= cycle:
+	case schedule.Due(now) <= cycle || now.Sub(schedule.Cutoff(cycle)) < tolerance/2:
 		b.release()
 	case b.released != nil || b.slow >= slowCycles && now.Sub(schedule.Cutoff(cycle)) > tolerance:
 		b.apply(rows, max(took, time.Millisecond))
@@ -117,8 +117,9 @@ func (b *brake) limit() float64 {
 }
 
 // pay counts a call's rows that were ordered. If they are to be held, it returns a function that waits so long.
-func (b *brake) pay(rows int) (hold func()) {
-	if b == nil || rows == 0 {
+// Calls that went ahead are left out of the rate and its price alike. They do not wait, so they could keep the window closed for good.
+func (b *brake) pay(c *queuedCall, rows int) (hold func()) {
+	if b == nil || rows == 0 || c.wentAhead {
 		return nil
 	}
 	b.mu.Lock()

@@ -127,3 +127,47 @@ func TestABacklogClearsThoughEvenEmptyCyclesAreTooSlow(t *testing.T) {
 		})
 	})
 }
+
+// braked returns a room whose brake has just come on at its least rate, for a long time.
+func braked() (*Submissions, evenCycles) {
+	cycles, q := evenCycles{origin: time.Now()}, submissionsOf(NewScheduler(nil))
+	q.brake = &brake{schedule: func() schedule { return cycles }, now: time.Now, rows: map[uint64]int{}}
+	q.brake.apply(0, time.Hour)
+	return q, cycles
+}
+
+func TestLightCallersCannotUseUpWhatTheBrakeLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, _ := braked()
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		flood := func(member string, rows int) (saved int) {
+			for idle.For(ctx, 10*time.Millisecond) == nil {
+				v := new(visit)
+				request := &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}
+				if turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
+					turn.Ordered = rows
+					turn.Leave()
+					saved += rows
+				}
+				v.responseSent()
+			}
+			return saved
+		}
+		go flood("light", lightRows)
+		if saved := flood("bulk", 1000); saved < 60*leastRate/2 {
+			t.Errorf("a bulk caller has had %d rows in a minute", saved)
+		}
+		time.Sleep(2 * maxHold)
+	})
+}
+
+func TestTheBrakeLetsGoThoughFinalityTakesALittleOverACycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, cycles := braked()
+		time.Sleep(time.Until(cycles.Cutoff(2)) + time.Second)
+		if q.brake.settled(1); q.brake.limit() != 0 {
+			t.Error("it is still on")
+		}
+	})
+}

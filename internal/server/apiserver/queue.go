@@ -84,7 +84,7 @@ func (q *Queue) admit(ctx context.Context, v *visit, caller string, rows int, or
 
 // finish ends a call, and holds its rows for as long as the brake says. It needs q.mu.
 func (q *Queue) finish(c *queuedCall, ordered int) {
-	if hold := q.brake.pay(ordered); hold != nil {
+	if hold := q.brake.pay(c, ordered); hold != nil {
 		q.fair.held += ordered
 		go func() {
 			hold()
