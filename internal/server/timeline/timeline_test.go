@@ -96,6 +96,8 @@ func TestARestartForgetsNoLedgerThatOwesAReceipt(t *testing.T) {
 		for when, r := range restarted {
 			if _, final, since := r.Now(); final != wantFinal || since.Cycle != wantSince.Cycle || len(r.Locks()) != len(steady.Locks()) {
 				t.Errorf("after step %d and a restart at step %d, cycle %d is final and locks stand since %v; want %d and %v", step, when, final, since, wantFinal, wantSince)
+			} else if !since.Witnessed.IsZero() && (when == step || !since.Witnessed.Equal(wantSince.Witnessed)) {
+				t.Errorf("after step %d and a restart at step %d, a lock has a beginning that nobody saw: %v", step, when, since)
 			}
 		}
 	}
