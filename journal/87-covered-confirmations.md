@@ -21,4 +21,4 @@ The answer leaves when a quorum of one group has saved, or every keeper in reach
 ## Limits
 
 Reads do not wait, but for that of a ledger transaction's result. So one can show a write up to a second before it is covered.
-What is confirmed while no keeper answers is not covered. Members' own confirmations could close that gap, but an acknowledgement names no ancestor, so it cannot be told from a rehearsal's. That was not built.
+What is confirmed while no keeper answers is not covered, nor is it [until a quorum of them has answered](bugs/few-keepers-no-cover.md) since the node's start. Members' own confirmations could close that gap, but an acknowledgement names no ancestor, so it cannot be told from a rehearsal's. That was not built.

@@ -74,6 +74,3 @@ func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }
 
 // Countersigns reports whether a node acts on the council's handover only once a ledger has countersigned it.
 func (n *Network) Countersigns() bool { return n.ProtocolVersion() >= CountersigningVersion }
-
-// RepaysAdvances reports whether what an issuer deposits in a ledger's recovery is repaid from the next deposits and transfers to that account.
-func (n *Network) RepaysAdvances() bool { return n.ProtocolVersion() >= 3 }

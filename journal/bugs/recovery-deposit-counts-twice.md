@@ -1,4 +1,6 @@
-# recovery-deposit-counts-twice: a lost deposit that was sent again counted beside the issuer's advance
+# recovery-deposit-counts-twice: a lost deposit that is sent again counts beside the issuer's advance
+
+**This bug is open.**
 
 ## How it showed
 
@@ -6,12 +8,13 @@ The review of 0856bba found it by reading. A recovered ledger lacks a deposit, s
 
 ## Cause
 
-The ledger kept no account of its advances, and left it to the issuer to burn them.
+The ledger keeps no account of its advances, and leaves it to the issuer to burn them.
 
 ## Fix
 
-From version 3 on an advance is a debt. Each deposit or transfer to that account repays it in the same step, shown as `recovery-repaid`. Nothing tells a lost transaction from a new one, so a new one repays too. That gives the balances of a history in which whatever was not sent again never happened. An advance for an instruction from before the switch is still the issuer's to burn.
+Tried at 6a5e9e5b, and undone. Each later deposit or transfer to the account repaid its advance in the same step. But nothing tells a lost transaction from a new one. In the attempt to break it, an issuer that minted only the missing difference, and a member that made a new payment, both saw their money vanish. So would an issuer that burnt its advance as before.
+A cure needs the lost transactions' digests from outside the group, or the issuer's signed list of them.
 
 ## Tests
 
-`TestWhatIsSentAgainAfterARecoveryCountsOnce`.
+`TestWhatIsSentAgainAfterARecoveryCountsOnce` is expected to fail.

@@ -48,7 +48,6 @@ type Ledger struct {
 	replay         replay
 	dismissal      dismissal
 	countersigning countersigning
-	advances       map[protocol.Account]int64 // what each has yet to repay
 	journal        journal
 	times          timetable
 	timedCycle     atomic.Uint64 // see Timed
@@ -73,7 +72,7 @@ type reservation struct {
 
 // New returns a ledger as it is at genesis.
 func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
-	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, issuerQuota: protocol.IssuerQuota, books: newBooks(net), advances: map[protocol.Account]int64{}, reservations: map[protocol.Hash]reservation{}}
+	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, issuerQuota: protocol.IssuerQuota, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
 }
 
 // Reads implements machine.StateMachine. A handover is for the log, which counts the epochs.
@@ -151,7 +150,6 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 	var report protocol.Report
 	var asked question
 	aborted := false
-	l.replay.lends = l.net.RepaysAdvances()
 	for _, step := range steps {
 		var result protocol.Result
 		switch step := step.(type) {

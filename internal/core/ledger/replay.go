@@ -20,8 +20,6 @@ type replay struct {
 	enacted uint32
 	// rehearsing has the deposits noted as they are needed, where they would be held against those that the issuer has signed for.
 	rehearsing bool
-	// lends says that the deposits for the present instruction are to be repaid. It goes by the version in which that began.
-	lends bool
 }
 
 // Replayed returns the last instruction that the ledger has taken again, or will. The receipts that count for those are the lost nodes'.
@@ -91,9 +89,6 @@ func (l *Ledger) fund(a protocol.Account, lack int64) {
 		p.Funding = p.Funding[1:]
 	}
 	assert(lack <= math.MaxInt64-l.supply[a.Asset()], "no supply overflows")
-	if p.lends {
-		l.advances[a] += lack
-	}
 	l.move(a, lack)
 	l.supply[a.Asset()] += lack
 	l.note(a.Member(), Entry{Cause: Deposit, ID: fmt.Sprint("recovery-", deposit.Instruction), Changes: []Amount{{Asset: a.Asset(), Amount: lack}}})
@@ -154,7 +149,7 @@ func (l *Ledger) appendRecovery(b []byte) []byte {
 		return b
 	}
 	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.Append(b), l.replay.through), l.replay.enacted))
-	return l.appendAdvances(l.appendCountersigning(b))
+	return l.appendCountersigning(b)
 }
 
 func (l *Ledger) readRecovery(r *wire.Reader) {
@@ -165,5 +160,4 @@ func (l *Ledger) readRecovery(r *wire.Reader) {
 		l.dismissal = readDismissal(r)
 	}
 	l.readCountersigning(r)
-	l.readAdvances(r)
 }

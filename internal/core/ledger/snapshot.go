@@ -142,7 +142,6 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	l.waiting = n.waiting
 	l.replay = n.replay
 	l.dismissal = n.dismissal
-	l.advances = n.advances
 	l.countersigning = n.countersigning
 	l.reservations = n.reservations
 	l.journal.resume(l.settled)

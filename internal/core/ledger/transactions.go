@@ -158,9 +158,6 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 		}
 	}
 	l.noteTransaction(o)
-	if o.Kind != protocol.Burn {
-		l.repay(postings)
-	}
 	return protocol.OK
 }
 

@@ -46,3 +46,17 @@ func TestAForkIsFoundThoughTheHeadsBlockIsPruned(t *testing.T) {
 		})
 	})
 }
+
+func TestTheFewKeepersInReachCoverAConfirmation(t *testing.T) {
+	knownbug.Expect(t, "few-keepers-no-cover", `after the restore, .* whether it signs is true`, func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.kill(seats(council)[:3]...)
+			w.restart(seats(reserve)...)
+			w.pass(2 * answerPatience)
+			w.confirm(reserve, 11)
+			w.start(past{height: 10}, seats(reserve)...)
+			w.pass(time.Minute)
+			w.want("after the restore", Lack{Height: 11}, seats(reserve)...)
+		})
+	})
+}

@@ -53,9 +53,6 @@ type ledgerAudit struct {
 	// funding has the deposits that a recovery has yet to make, and funded those that recoveries have made.
 	funding []protocol.Funding
 	funded  []Deposit
-	// owed is what each account has yet to repay of those, and lends says whether the next will have to be repaid.
-	owed  map[protocol.Account]int64
-	lends bool
 	// noted has the balances that the report is to list.
 	noted []Balance
 
@@ -78,7 +75,6 @@ func newLedger(r *replayedLog) *ledgerAudit {
 	return &ledgerAudit{
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
-		owed: map[protocol.Account]int64{}, lends: r.audit.genesis.RepaysAdvances(),
 		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: map[protocol.Hash]protocol.Verdict{},
 	}
 }
@@ -186,11 +182,6 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 		} else {
 			l.supply[account.Asset()] += amount
 		}
-		if repaid := min(amount, l.owed[account]); repaid > 0 {
-			l.owed[account] -= repaid
-			l.move(account, -repaid)
-			l.supply[account.Asset()] -= repaid
-		}
 	}
 }
 
@@ -232,9 +223,6 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 			_, l.offered[digest] = l.locks[digest]
 			l.proposed = max(l.proposed, step.Proposal.Cycle)
 		case protocol.Amendment:
-			if change, switches := step.Motion.SetsVersion(); switches {
-				l.lends = change.Version >= 3
-			}
 			if markOf(step).EnactedBy <= l.proposed {
 				return fmt.Errorf("it is given amendment %d only after a proposal for cycle %d, by whose cut that had been enacted", step.ConfigVersion, l.proposed)
 			}

@@ -114,9 +114,6 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	l.said = append(l.said, resultsOf(receipt.Items))
 	for ; len(l.funding) > 0 && l.funding[0].Instruction == receipt.Claim.Number; l.funding = l.funding[1:] {
 		f := l.funding[0]
-		if l.lends {
-			l.owed[f.Account] += f.Amount
-		}
 		l.move(f.Account, f.Amount)
 		l.supply[f.Account.Asset()] += f.Amount
 		l.funded = append(l.funded, DescribeFunding(l.Network(), f))

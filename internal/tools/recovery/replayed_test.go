@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // A successor is ReserveLedger after its recovery.
@@ -119,6 +120,10 @@ func TestALedgerIsRecoveredFromAnExportOfVersionOne(t *testing.T) {
 }
 
 func TestWhatIsSentAgainAfterARecoveryCountsOnce(t *testing.T) {
+	knownbug.Expect(t, "recovery-deposit-counts-twice", `cyd's cash: got`, sendAgainAfterARecovery)
+}
+
+func sendAgainAfterARecovery(t *testing.T) {
 	s := newScene(t)
 	s.export(cash)
 	lost := []protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 60), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 30)}
