@@ -238,7 +238,7 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 	if err != nil {
 		return err
 	}
-	r := results[0]
+	r, repeat := results[0], c.order != nil && c.order.recalled
 	c.provisional = r.Fate() == client.FateProvisional
 	err = c.print(struct {
 		ID      string          `json:"id"`
@@ -248,9 +248,14 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 		Advice  string          `json:"advice,omitzero"`
 		// Provisional says that the refusal can end, and that this very request may then be carried out.
 		Provisional bool `json:"provisional,omitzero"`
-	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice(), Provisional: c.provisional}, func(w io.Writer) {
+		// Repeat says that this is the result of an earlier, unanswered run, and no new order.
+		Repeat bool `json:"repeat,omitzero"`
+	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice(), Provisional: c.provisional, Repeat: repeat}, func(w io.Writer) {
 		if r.Applied() {
 			fmt.Fprintf(w, "%s (id %s)\n", done, id)
+		}
+		if r.Applied() && repeat {
+			fmt.Fprintf(w, "That is the order of %s, and no second one.\n", c.order.Since.Format(time.RFC3339))
 		}
 	})
 	if err == nil && !r.Applied() {

@@ -98,7 +98,7 @@ func marked(row *tradefile.Row) bool { return row.Cancel || row.Side.Withdraw }
 func (c *caller) faultOf(f *tradefile.File, row *tradefile.Row, p purpose, marksSome bool) error {
 	own := row.PartyOf(c.member)
 	// In a signed file that marks no row, a false only says that the signatures are on the trades.
-	spared := !marked(row) && (marksSome || row.Denies(tradefile.Cancel) && !row.Signed())
+	spared := !marked(row) && (marksSome || (f.Has(tradefile.Cancel) || row.Denies(tradefile.Cancel)) && !row.Signed())
 	switch side := row.Side; {
 	case p.cancel == noCancellations && row.Cancel:
 		return f.Errorf(row, tradefile.Cancel, "this is a cancellation: %s", p.instead)

@@ -25,6 +25,9 @@ func (c *caller) repeatBy(how, afterwards string) error {
 func (c *caller) assume(flag string, value any) error {
 	if c.order != nil {
 		c.order.MadeUp[flag] = fmt.Sprint(value)
+		if c.order.unseen != nil {
+			c.warn("it could not be checked whether another user's run of this command is unanswered: %v", c.order.unseen)
+		}
 	}
 	given := fmt.Sprintf("--%s %v", flag, value)
 	return c.repeatBy("add "+given, cmp.Or(c.repeat, "repeat the command with")+" "+given)

@@ -91,7 +91,7 @@ func withdrawCommand() *cobra.Command {
 		Long: `Withdraw ends your sides in FILE or standard input, or the one that the flags name. A side that is
 withdrawn can never be matched. To correct a side, send another with a new reference once it is
 withdrawn. One that has been matched is refused as ALREADY_MATCHED. A row must have the terms of the
-side that it names. If the file marks rows in the column cancel, the others are left alone.
+side that it names. If the file has the column cancel, only the rows that it marks are ended.
 
 A side's trade date and trade id are part of its name. A name under which none has arrived is
 "barred": none can be matched under it later, but a side with another name stays live. In a file

@@ -53,6 +53,8 @@ type order struct {
 	note     string
 	lock     io.Closer
 	recalled bool
+	// unseen says why some notes could not be looked at.
+	unseen error
 }
 
 // placesOfNotes names a folder beside the genesis, which may be read-only, and one in the user's own state.
@@ -108,7 +110,9 @@ func (c *caller) recall(subject any) error {
 func (o *order) claimNote() error {
 	for _, place := range o.places {
 		notes, err := os.ReadDir(place)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+		if errors.Is(err, fs.ErrPermission) {
+			o.unseen = err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			return err
 		}
 		for _, note := range notes {
@@ -198,12 +202,31 @@ func (o *order) saveIn(place string) error {
 	if err := disk.WriteFile(filepath.Join(draft, noteFile), text); err != nil {
 		return err
 	}
+	if err := shareWithGroup(place, draft); err != nil {
+		return err
+	}
 	named := filepath.Join(place, fmt.Sprint(o.line, o.Since.UnixNano(), "-", rand.Text()))
 	if err := os.Rename(draft, named); err != nil {
 		return err
 	}
 	o.note = named
 	return disk.SyncDir(place)
+}
+
+// shareWithGroup lets a group take over a note if it may write the folder in which the notes' place is, as at a desk with several logins.
+func shareWithGroup(place, note string) error {
+	const groupWrites = 0o020
+	around, err := os.Stat(filepath.Dir(place))
+	if err != nil || around.Mode()&groupWrites == 0 || around.Mode()&fs.ModeSticky != 0 {
+		return err
+	}
+	group := int(around.Sys().(*syscall.Stat_t).Gid)
+	share := func(path string, mode fs.FileMode) error {
+		_ = os.Chown(path, -1, group) // The folder's owner need not be in its group.
+		return os.Chmod(path, mode)
+	}
+	_ = share(place, 0o770) // It may be another login's, who has then shared it.
+	return errors.Join(share(note, 0o770), share(filepath.Join(note, noteFile), 0o640))
 }
 
 // end lets go of the order's note, and removes it if the order is over.

@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
@@ -64,6 +65,35 @@ func TestARepeatByIDEndsAnOrderWhoseFirstRunStillWaits(t *testing.T) {
 	if _ = next.conclude(unanswered); nextID == id {
 		t.Error("the order has had its result, and the same line is still taken for it")
 	}
+}
+
+func TestANoteIsOpenToTheGroupThatSharesItsFolder(t *testing.T) {
+	for mode, shared := range map[os.FileMode]bool{0o770: true, 0o755: false} {
+		dir := t.TempDir()
+		if err := os.Chmod(dir, mode); err != nil {
+			t.Fatal(err)
+		}
+		c, _, unanswered := sendUnanswered(dir)
+		for _, path := range []string{filepath.Dir(c.order.note), c.order.note, filepath.Join(c.order.note, noteFile)} {
+			if info, err := os.Stat(path); err != nil || (info.Mode()&0o040 != 0) != shared {
+				t.Errorf("in a folder of mode %o, %s is %v: %v", mode, path, info, err)
+			}
+		}
+		_ = c.conclude(unanswered)
+	}
+}
+
+func TestAnOrderThatWasRepeatedOnAnotherComputerIsOver(t *testing.T) {
+	knownbug.Expect(t, "old-note-swallows-payment", `is taken for it`, func(t *testing.T) {
+		dir := t.TempDir()
+		first, id, unanswered := sendUnanswered(dir)
+		_ = first.conclude(unanswered)
+		elsewhere, _, _ := sendUnanswered(t.TempDir(), "--id", id)
+		_ = elsewhere.conclude(elsewhere.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
+		if _, next, _ := sendUnanswered(dir); next == id {
+			t.Error("the order has had its result, and the next payment is taken for it")
+		}
+	})
 }
 
 func TestNothingIsSentBeforeItsIDIsOnDisk(t *testing.T) {

@@ -119,14 +119,14 @@ func isTitle(cells []string, known func(string) bool) bool {
 		return known(Fold(strings.TrimLeft(label, "#")))
 	}
 	return len(filled) <= 2 && strings.Trim(filled[0], "0123456789.") != "" && !slices.ContainsFunc(filled, namesColumn) &&
-		!givesValue(strings.Join(filled, " "), known)
+		!GivesValue(strings.Join(filled, " "), known)
 }
 
 // wordsInName is the most words that a column's name has.
 const wordsInName = 3
 
-// givesValue reports whether a text has a column's name with a value after it. A name of one word may be only prose, as in "Cash trades".
-func givesValue(text string, known func(string) bool) bool {
+// GivesValue reports whether a text has a column's name with a value after it. A name of one word may be only prose, as in "Cash trades".
+func GivesValue(text string, known func(string) bool) bool {
 	words := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 	for next := range words {
 		for first := max(0, next-wordsInName); first < next; first++ {

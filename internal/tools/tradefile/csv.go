@@ -18,10 +18,7 @@ import (
 )
 
 func (f *File) parseCSV(text []byte) error {
-	table, err := textfile.NewTable(bytes.NewReader(text), func(name string) bool {
-		_, known := columnNamed[name]
-		return known
-	})
+	table, err := textfile.NewTable(bytes.NewReader(text), isColumn)
 	if err != nil {
 		return fmt.Errorf("%s, %w", f.Name, err)
 	} else if table.Header == nil {
@@ -54,6 +51,11 @@ func (f *File) parseCSV(text []byte) error {
 		if row.Fault == nil {
 			f.parseCells(&row, r.cells)
 		}
+		if row.Fault == nil {
+			row.Fault = f.checkThousands(&row, r.cells, table.Header)
+		} else if err := f.checkHeading(r); err != nil {
+			return err
+		}
 		if row.Fault != nil && isHeader(r.cells) {
 			return fmt.Errorf("%s, line %d: this is a second header, under which the columns may mean other things: give each table as a file of its own", f.Name, r.line)
 		}
@@ -76,29 +78,64 @@ type record struct {
 	cells []string
 }
 
+func isColumn(folded string) bool {
+	_, known := columnNamed[folded]
+	return known
+}
+
+// checkThousands refuses a short amount that is followed by what looks like its thousands. A spreadsheet that has saved
+// such a row has made 0 of 000, and has given the header one more separator.
+func (f *File) checkThousands(row *Row, cells, header []string) error {
+	for _, c := range [...]Column{Quantity, Cash} {
+		field := f.fields[c]
+		if field >= len(cells) || len(textfile.Trim(cells[field-1])) > len("990") || row.Signed() {
+			continue
+		}
+		if next := cells[field]; next == "000" || next == "0" && header[len(header)-1] == "" {
+			return f.Errorf(row, c, "%.80q and the %q after it may be one amount with a separator in it: write it in one cell, or leave the next one empty", cells[field-1], next)
+		}
+	}
+	return nil
+}
+
+// checkHeading fails for a row that is no trade, but gives a term to the rows below it.
+func (f *File) checkHeading(r record) error {
+	filled := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return textfile.Trim(cell) == "" })
+	heading := strings.Join(filled, " ")
+	if len(filled) <= 2 && (textfile.GivesValue(heading, isColumn) || f.checkTitles([]string{heading}) != nil) {
+		return fmt.Errorf("%s, line %d: %.80q seems to be about other rows: move it into a column, or delete it", f.Name, r.line, heading)
+	}
+	return nil
+}
+
 // isHeader reports whether a row has more names of columns than ids and notes could account for.
 func isHeader(cells []string) bool {
 	count := 0
 	for _, cell := range cells {
-		if _, known := columnNamed[textfile.Fold(cell)]; known {
+		if isColumn(textfile.Fold(cell)) {
 			count++
 		}
 	}
 	return count > 3
 }
 
-// termInTitle finds a settlement period, or what may be the code of a currency.
-var termInTitle = regexp.MustCompile(`\b(T ?\+ ?[0-9]+|[A-Z]{3})\b`)
+var (
+	// termInTitle finds a time of settlement, or a unit for the amounts.
+	termInTitle = regexp.MustCompile(`(?i)\b(T ?\+ ?[0-9]+|(settle|settles|settling|settlement|due)( on)?\W+[0-9]+|dollars|pounds|francs|yen|thousands|millions)\b`)
+	codeInTitle = regexp.MustCompile(`\b[A-Z]{3}\b`)
+)
 
 // checkTitles refuses a title that gives all rows a term without naming its column.
 func (f *File) checkTitles(titles []string) error {
 	for _, title := range titles {
-		for _, word := range termInTitle.FindAllString(title, -1) {
-			_, notMoney := iso4217.ParseISO(word)
-			foreign := notMoney == nil && word != f.options.Currency && word != "ALL" && word != "TOP"
-			if foreign || strings.Contains(word, "+") {
-				return fmt.Errorf("%s: %.80q is above the header, and its %q cannot be honoured there: move it into the table, or delete it", f.Name, title, word)
+		term := termInTitle.FindString(title)
+		for _, code := range codeInTitle.FindAllString(title, -1) {
+			if _, notMoney := iso4217.ParseISO(code); notMoney == nil && code != f.options.Currency && code != "ALL" && code != "TOP" {
+				term = code
 			}
+		}
+		if term != "" {
+			return fmt.Errorf("%s: %.80q is above the header, and its %q cannot be honoured there: move it into the table, or delete it", f.Name, title, term)
 		}
 	}
 	return nil

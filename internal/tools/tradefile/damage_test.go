@@ -142,6 +142,14 @@ func TestAThousandsSeparatorInEveryRowIsRefused(t *testing.T) {
 	}
 }
 
+func TestAThousandsSeparatorIsRefusedInARowOfTheRightWidth(t *testing.T) {
+	for columns, cells := range map[string]string{"settlement_date,": "0,", "shape,": "000,", "shape": "000"} {
+		if row, err := first(withColumn(columns, cells), Options{}); err == nil {
+			t.Errorf("1,%s under cash,%s is read as %d", cells, columns, row.Cash)
+		}
+	}
+}
+
 func TestAMistakeHidesNoRepeat(t *testing.T) {
 	const (
 		cashFirst = "cash,trade_date,trade_id,buyer,seller,isin,quantity\n"
@@ -173,10 +181,14 @@ func TestATitleThatGivesATermIsRefused(t *testing.T) {
 	for title, refused := range map[string]bool{
 		"Currency USD": true, "currency usd": true, "Value date T+2": true, "Trades for value date tomorrow": true, "All amounts in USD": true,
 		"Settling T+2": true, "Venue XAMS": true, "Cancel yes": true,
+		"Amounts in US dollars": true, "Settlement: 2027-01-28": true, "Settle t+2": true, "Amounts in EUR thousands": true,
 		"Cash trades": false, "ALL CASH TRADES": false, "EUR bonds of 4 January 2027": false, "Venue report": false,
 	} {
 		if _, err := first(title+"\n"+header+"20270104,T,a,b,X,1,1\n", Options{}); (err != nil) != refused {
 			t.Errorf("under %q: %v", title, err)
+		}
+		if _, err := first(header+"20270104,A,a,b,X,1,1\n"+title+",,,,,,\n20270104,B,a,b,X,1,1\n", Options{}); (err != nil) != refused {
+			t.Errorf("with %q between its rows: %v", title, err)
 		}
 	}
 }

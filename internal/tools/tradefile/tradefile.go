@@ -103,6 +103,9 @@ func (r *Row) takeWhole(p protocol.PartOf) {
 	}
 }
 
+// Has reports whether a CSV file has a column that is read.
+func (f *File) Has(c Column) bool { return f.fields[c] > 0 }
+
 // Errorf returns an error that names the file, the row's line and, in CSV, the column.
 func (f *File) Errorf(row *Row, c Column, format string, args ...any) error {
 	where := f.Name
