@@ -33,6 +33,10 @@ type register struct {
 	// releases has the releases of reservations that have been enacted.
 	releases []protocol.ReleaseReservations
 	matching sideRegister
+
+	lastCommit lastCommit
+	// queue has the venues' trades that may wait for room, oldest first.
+	queue []*saved
 }
 
 // A saved is one obligation: a trade, or a part of a shaped one.
@@ -248,11 +252,16 @@ func (c *checker) conclude() {
 		if o.final.State == 0 {
 			o.endedAt = c.height
 		}
+		waits := status.Queued() && o.queuedFor > 0 && o.final.State == 0
+		if fresh && o.final.State == 0 {
+			waits = c.concludeWait(o, number, status)
+		}
+		o.endedBefore = o.FromVenue() && o.final.State == 0 && c.mandateEnded(o)
 		explained := status.ShortfallAmount.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && (status.Cycle == number || o.Dated() && !status.Final())
 		switch {
 		case !found:
 			c.fail(exactlyOnce, "%v is lost", o.Identity)
-		case o.final.State != 0 && status == o.final:
+		case waits, o.final.State != 0 && status == o.final:
 		case o.final.State == 0 && fresh && o.first <= number && struck != protocol.OK:
 			if status != (outcome.Status{State: outcome.Rejected, Cycle: number, Reason: struck}) {
 				c.fail(exactlyOnce, "%v must be rejected in cycle %d with %s, but is %+v", o.Identity, number, struck, status)
@@ -293,6 +302,7 @@ func (c *checker) conclude() {
 	}
 	if fresh {
 		c.committed = number
+		c.noteCommit()
 		c.checkCommit(c.cycles[number-1], c.council.Cycle(number))
 	}
 }
@@ -332,7 +342,7 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 		if run > 3*(1+model.halts) && c.rogue == nil {
 			c.fail(threeAttempts, "cycle %d took %d attempts with no deadline between", c.committed, run)
 		}
-		if a.Cause == council.CauseDeadline {
+		if a.Cause == council.CauseDeadline || a.Cause == council.CauseMandate && slices.ContainsFunc(c.queue, c.mandateEnded) {
 			run = 0
 		}
 	}

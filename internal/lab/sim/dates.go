@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -48,7 +49,7 @@ func (c *checker) early(o *saved, cycle uint64) bool { return c.dayOf(cycle) < o
 // lastTry reports whether a cycle that leaves an obligation out must reject it. In a run, fail_days is 0.
 func (c *checker) lastTry(o *saved, cycle uint64) bool {
 	if !o.Dated() {
-		return cycle >= o.first+c.lawOf(cycle).carry+c.lateCycles(o.first, cycle)
+		return cycle >= o.first+o.queuedFor+c.lawOf(cycle).carry+c.lateCycles(o.first+o.queuedFor, cycle)
 	}
 	last := o.LastDay
 	if last == 0 {
@@ -59,5 +60,9 @@ func (c *checker) lastTry(o *saved, cycle uint64) bool {
 
 // outlasts reports whether an open obligation has had all the tries that a run can give it, which ends just after midnight.
 func (c *checker) outlasts(o *saved) bool {
-	return o.Dated() && o.first <= c.committed && o.cancelled == 0 && c.dayOf(c.committed) >= tomorrow
+	blocks := func(other *saved) bool {
+		return other.Dated() && other.Venue == o.Venue && !other.over && other.final.State == 0 && (other.PartyOf(o.Buyer) != 0 || other.PartyOf(o.Seller) != 0)
+	}
+	// A trade may be queued behind dated ones for days.
+	return (o.Dated() || o.over && o.queuedFor > 0 && slices.ContainsFunc(c.saved, blocks)) && o.first <= c.committed && o.cancelled == 0 && c.dayOf(c.committed) >= tomorrow
 }

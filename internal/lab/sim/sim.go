@@ -68,6 +68,8 @@ type Simulator struct {
 	Shaping bool
 	// Venues, in a governed run, has two venues send trades under mandates that change.
 	Venues bool
+	// Version, unless zero, is that of the protocol.
+	Version int
 	// Dating begins the run just before midnight, and gives some trades dates and a time for acceptance.
 	Dating bool
 	// Matching has members send some trades as two sides, withdraw sides, and ask alone to cancel.
@@ -201,7 +203,9 @@ func (s *Simulator) network(i int) *cast.Cast {
 			}
 			if s.Venues {
 				cast.WithVenues(g)
-				g.Version = 2 // The checker's model of the mandates is that version's.
+			}
+			if s.Version != 0 {
+				g.Version = s.Version
 			}
 			if s.Governed {
 				g.Members = g.Members[:firms-1]

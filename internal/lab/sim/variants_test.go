@@ -43,8 +43,12 @@ func TestSeedsWithVenuesAndPeeledBooks(t *testing.T) {
 func TestSeedsWithVenues(t *testing.T) {
 	runSeeds(t, Simulator{Governed: true, Venues: true}, []string{
 		"obligation over_mandate", "obligation venue_suspended", "answer NO_MANDATE", "answer VENUE_SUSPENDED", "bundle by a replaced key",
-		"old mandate replayed", "mandate ended by a new key", "counted beside a cycle that had yet to settle", "rebuilt from a peer",
+		"old mandate replayed", "mandate ended by a new key", "counted beside a cycle that had yet to settle", "rebuilt from a peer", "obligation queued",
 	})
+}
+
+func TestSeedsWithVenuesInVersionTwo(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Venues: true, Version: 2}, []string{"obligation over_mandate", "counted beside a cycle that had yet to settle"})
 }
 
 // These must happen in a run with dates.

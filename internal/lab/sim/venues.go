@@ -147,6 +147,7 @@ func (c *checker) takeMandate(e machine.Entry) bool {
 	default:
 		c.mandates[key] = givenMandate{Mandate: m, key: signer}
 		c.lowerWaiting(m)
+		c.noteRevocation(m)
 	}
 	return true
 }
@@ -186,6 +187,7 @@ type venuePlace struct {
 	// lowest has the lowest limits of the buyer and of the seller, until the block that committed the cycle before the obligation's.
 	lowest       [2]protocol.Limits
 	judged, over bool
+	wait
 }
 
 // lowerWaiting notes a new mandate in the obligations that wait for earlier cycles.
@@ -208,6 +210,10 @@ func (c *checker) judgeLimits(cycle uint64) {
 	turn := func(o *saved) uint64 { return (uint64(c.Net.Shard(&o.Identity)) + shards - o.height%shards) % shards }
 	due := slices.DeleteFunc(slices.Clone(c.saved), func(o *saved) bool { return o.first != cycle || !o.FromVenue() || o.judged })
 	slices.SortStableFunc(due, func(a, b *saved) int { return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b))) })
+	if c.Net.MeasuresOutages() {
+		c.judgeWaits(due)
+		return
+	}
 	for _, o := range due {
 		o.judged = true
 		buyerWas, sellerWas := c.passes(o, o.height, [2]protocol.Limits{o.buyers, o.sellers})
@@ -223,7 +229,7 @@ func (c *checker) judgeLimits(cycle uint64) {
 func (c *checker) passes(o *saved, height uint64, limits [2]protocol.Limits) (buyer, seller bool) {
 	var bought, sold, face big.Int
 	for _, other := range c.saved {
-		if !other.judged || other.over || other.Venue != o.Venue || other.final.State != 0 && other.endedAt < height {
+		if !other.judged || other.over || other.borrowed || other.Venue != o.Venue || other.final.State != 0 && other.endedAt < height {
 			continue
 		}
 		if other.final.State != 0 {
