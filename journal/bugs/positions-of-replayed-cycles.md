@@ -10,7 +10,7 @@ Several commits shared one block, so no version ended with that cycle.
 
 ## Fix
 
-That of [statements-change-after-recovery](statements-change-after-recovery.md). Cycles that were replayed under version 2 stay as they are.
+That of [statements-change-after-recovery](statements-change-after-recovery.md). A replayed commit also begins its block, so the cycle before still shows that lock. Cycles that were replayed under version 2 stay as they are.
 
 ## Tests
 

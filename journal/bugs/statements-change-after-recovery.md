@@ -14,7 +14,7 @@ From version 3 on, a ledger takes no further instruction in a block that has com
 
 ## Cost
 
-An instruction that shares a block with a commit waits for the next. A lock never does, since it follows the commit's receipt. A replay takes a block for each cycle.
+An instruction that shares a block with a commit waits for the next. A lock never does, since it follows the commit's receipt. A replay takes two blocks for each cycle.
 
 ## Tests
 

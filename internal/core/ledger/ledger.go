@@ -113,7 +113,9 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 			transactions.Apply(e)
 		} else if l.settled > settledBefore && l.net.EndsBlocksAtCommits() {
 			e.Postpone()
-		} else if steps, ok := l.read(e); ok {
+		} else if steps, ok := l.read(e); ok && len(receipts) > 0 && l.replaysACommit(steps) {
+			e.Postpone()
+		} else if ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))
 			assert(l.taken == e.Claim.Number, "instructions are taken in the order of their numbers")

@@ -40,6 +40,14 @@ func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 	}
 }
 
+// replaysACommit reports whether an instruction must begin a block. A cycle's positions are those of the block before the next commit, with its lock.
+func (l *Ledger) replaysACommit(steps []protocol.Step) bool {
+	return l.replaying() && l.net.EndsBlocksAtCommits() && slices.ContainsFunc(steps, func(step protocol.Step) bool {
+		c, ok := step.(protocol.Certificate)
+		return ok && c.Verdict == protocol.Commit && c.Digest == l.Pending()
+	})
+}
+
 // grants reports whether to lock a proposal's legs, given whether the accounts can bear them.
 func (l *Ledger) grants(affordable bool, legsOf func(protocol.Member) []protocol.Leg) bool {
 	if !l.replaying() {

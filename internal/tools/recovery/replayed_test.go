@@ -37,7 +37,7 @@ func (s scene) recoverCash() successor {
 		loaded, err := machine.Load(s.Net, cash, epoch, entries, l, s.Blob)
 		must(s.t, err)
 		l.Apply(height, loaded.Entries)
-		must(s.t, l.Restore(l.Snapshot()))
+		l.File()
 		effective, blobs := loaded.Effective()
 		s.AuditLogs[name].Record(height, epoch, effective, blobs)
 	}
@@ -81,7 +81,9 @@ func TestReplayedCyclesCloseAsTheyDid(t *testing.T) {
 	l, ada := s.recoverCash(), s.Account("ada", "CASH").Member()
 	for cycle := uint64(1); cycle <= 3; cycle++ {
 		story.Want(t, fmt.Sprint("Ada's closing of cycle ", cycle), ledger.Balances(l.records, ada, cycle), ledger.Balances(s.Records[s.Ledgers[cash]], ada, cycle))
-		story.Want(t, fmt.Sprint("cycle ", cycle, " has a version of its own"), l.LastVersionOf(cycle) > l.LastVersionOf(cycle-1), true)
+		got, _, _ := l.Positions(ada, l.LastVersionOf(cycle))
+		want, _, _ := s.Ledgers[cash].Positions(ada, s.Ledgers[cash].LastVersionOf(cycle))
+		story.Want(t, fmt.Sprint("her positions in cycle ", cycle), got, want)
 	}
 }
 
