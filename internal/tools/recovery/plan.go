@@ -111,7 +111,7 @@ func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 		return nil, err
 	}
 	if len(answered) > 0 { // Those receipts are signed history too, even if no head is kept for them.
-		r.Signed = r.Signed.Join(protocol.Extent{Height: r.Kept.Height + 1, AuditRecords: r.Kept.AuditRecords + 1})
+		r.Signed = r.Signed.Join(protocol.Extent{AuditRecords: r.Kept.AuditRecords + 1})
 	}
 	entry := machine.ReplayEntry(replay)
 	r.Earlier = remains.Council.Network().RecoveriesEnacted(r.Group)
