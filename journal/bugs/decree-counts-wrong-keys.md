@@ -15,3 +15,4 @@ A replica leaves out those that do not hold, and names their signers if too few 
 ## Tests
 
 `TestDrillTheCouncilIsRecoveredFromADiskThatLacksACertificate`.
+The first script passes once it signs with `--without-recovery`.

@@ -19,3 +19,4 @@ A look at the log for each reply, and a small file written each second while the
 ## Tests
 
 `TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger`.
+The first script waited for the fork to run and be called "other history". A copy that also takes a fork which never starts, or is called "lost history", passes.

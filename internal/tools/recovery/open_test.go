@@ -69,3 +69,13 @@ func TestAReplayedCycleKeepsItsTime(t *testing.T) {
 		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), 1000)
 	})
 }
+
+func TestAClientThatIsShownARivalHandoverStillLearnsTheRecovery(t *testing.T) {
+	knownbug.Expect(t, "clients-take-rival-handover", `another is known already`, func(t *testing.T) {
+		s := newScene(t)
+		rival := s.replacing(protocol.Council.Node(0))
+		recovery := s.witnessed(s.planCouncil())
+		_ = s.Net.Learn(rival) // It may refuse this.
+		must(t, s.Net.Learn(recovery))
+	})
+}
