@@ -28,3 +28,5 @@ That first rule did clear the backlog, but it was too eager. It braked a network
 
 A review then found two faults by reading, and a test showed each. Light callers, who do not wait, were charged to the rate, so one of them could keep all bulk callers out. And the brake let go only once finality was
 under one cycle, which a distant network with short cycles never reaches. Light callers are now outside the brake, so it does nothing against an overload that consists of calls of 16 rows or fewer, one at a time from each member.
+
+The rule as it now stands has cleared a backlog only in the tests' model of one process. A replay of 200 cycles of 400 ms, on three shared cores of a host with a load of 150, had not ended after 330 s, and had no control.

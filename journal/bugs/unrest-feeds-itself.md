@@ -17,7 +17,7 @@ All such tasks on a host wake together, so their lateness measures their own cos
 | --- | --- |
 | as it was | over 25 s |
 | five times the lateness | 9.3 and 11.6 s |
-| ten times the lateness | 3.1 and 6.3 s |
+| ten times the lateness | 3.1 and 6.3 s, and 7.7 s with the change below, on a busy host |
 | always that of rest, which is no fix | 3.4 s |
 
 The loop in which a node notices its own pauses was stretched too at first. A review pointed out that a busy node would then time no cycle, so it keeps the plain beat, and sends nothing.
