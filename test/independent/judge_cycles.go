@@ -107,8 +107,7 @@ func (j *judge) attempts() bool {
 			tries++
 			most = max(most, tries)
 			if a.Cause == "outage" || a.Cause == "mandate" {
-				j.hold(threeAttempts, "only from version 3 is an attempt aborted for a mandate, or in a disturbed cycle for an outage",
-					j.net.protocolVersion(number) >= 3 && (c.Disturbed || a.Cause == "mandate"), "cycle", number, a.Cause)
+				j.hold(threeAttempts, "only from version 3 is an attempt aborted for an outage or a mandate", j.net.protocolVersion(number) >= 3, "cycle", number, a.Cause)
 				tries = 0
 			}
 			if a.Cause == "deadline" {
