@@ -192,11 +192,15 @@ func TestATimelineOutlastsARestart(t *testing.T) {
 		return timelines
 	}
 	// An authority times nothing just after its start, or after the host has kept it waiting.
-	await(t, "a cycle whose every step the authority has timed", func() bool {
+	var untimed uint64
+	await(t, "five cycles in a row whose every step the authority has timed", func() bool {
 		cycle++
 		told := read()[0]
 		a := told.Attempts[0]
-		return min(told.CutMs, a.ProposedMs, a.DecidedMs, a.Titlenet.AnsweredMs, a.Titlenet.AppliedMs, a.Reserve.AnsweredMs, a.Reserve.AppliedMs) > 0
+		if min(told.CutMs, a.ProposedMs, a.DecidedMs, a.Titlenet.AnsweredMs, a.Titlenet.AppliedMs, a.Reserve.AnsweredMs, a.Reserve.AppliedMs) == 0 {
+			untimed = cycle
+		}
+		return cycle == untimed+5
 	})
 	await(t, "the log to tell of the cycle, which it does once the timeline is saved", func() bool {
 		log, _ := os.ReadFile(c.LogPath(ours))
