@@ -87,8 +87,14 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [79 Kudzu](79-kudzu.md) | CometBFT stays | An engine on Kudzu's rules, with blocks that need no leader | That took a third off finality across distance, but had no handovers and no way to switch to it |
 | [81 The gateway](81-gateway.md) | Record before signing, in one SQLite folder that gateways share; references in sorted runs | The database's own index; no state, or a folder each (reasoned) | Two gateways on a host act as one |
 | [82 Recovery](82-recovery.md) | A handover of all a group's seats, vouched for by the groups that are left | Operators' signatures alone; copying a checkpoint (both reasoned) | A receipt in flight voided the first drill's recovery |
-| [88 One serving layer](88-serving.md) | Calls that cannot be freed count against their connection, while it takes no bytes | A timeout on writes; closing at each eviction (both reasoned) | net/http keeps a call past its handler, and does not say for how long |
 | [83 Instructions and tokens](83-instructions-and-tokens.md) | Refuse whatever no reader takes; a side that carries its hold; a signer that is an SSH agent | Structs from the schema; holding after the match (both reasoned) | A sese.023 in 0.2 ms |
+| [84 Members' commands](84-members-commands.md) | A locked note for each unanswered order; one set of rules for rows | Demanding an id; deriving it from the terms (both reasoned) | The same command acts once |
+| [85 Every answer of the gateway is true](85-gateway-truth.md) | Resolve names when asked; note each row before signing; the network ends what is stopped | Stored keys; always the last word; a lock for each trade (reasoned) | One reference for a trade, and the last word wins |
+| [86 Measuring outages](86-measuring-outages.md) | Pulses, and two claims: the service was away, and the time is made up; room is lent while cycles are behind | A heartbeat in the log; not counting the cycle; leases of room (all reasoned) | Nine scripts of nine behave |
+| [87 Covered confirmations](87-covered-confirmations.md) | The node that answers a write waits until keepers have saved a head | Confirming nothing without one; holding back each share (both reasoned) | Acknowledgements take about twice as long |
+| [87a Countersigned handovers](87a-countersigned-handovers.md) | Either ledger countersigns, beside the handover | Inside it (built); both ledgers (reasoned) | No node takes a rival of a recovery |
+| [88 One serving layer](88-serving.md) | Calls that cannot be freed count against their connection, while it takes no bytes | A timeout on writes; closing at each eviction (both reasoned) | net/http keeps a call past its handler, and does not say for how long |
+| [88a A brake on intake](88a-backlog.md) | Close the fair queue's window, at the pace that commits show | Merging cycles; braking whenever late (both reasoned) | Braking at once, to half, made a sound network worse |
 
 ## Bugs
 
@@ -137,6 +143,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A fourth hunt](runs/fourth-hunt.md) | The same in the newest fixes, and where they meet |
 | [A fifth hunt](runs/fifth-hunt.md) | The whole system, divided among reviewers who had written none of it, with a table of every bug that they found |
 | [A sixth hunt](runs/sixth-hunt.md) | The whole system again, with most care for the fixes of the fifth and for what it did not reach |
+| [A seventh hunt](runs/seventh-hunt.md) | 0856bba, the attempts to break the first fixes of version 3, the changed tests, and what the fixes cost |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |

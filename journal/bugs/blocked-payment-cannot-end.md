@@ -17,3 +17,8 @@ What waits is tried again only after a certificate.
 ## Tests
 
 `TestADepositEndsTheWaitOfAPaymentBehindALock` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That a withdrawal or a reservation is answered while a cycle's lock or cover stands in its way.** It waits for the certificate, in a partition for as long as that lasts,
+  and cannot be taken back. It is then refused if the cycle has used the funds. The member's later rows may overtake it.

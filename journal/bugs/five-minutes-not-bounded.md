@@ -8,3 +8,7 @@ No fix was built. By reading, the count cannot simply be kept. The third attempt
 The five minutes also need [large books](large-books-net-for-minutes.md) to be bounded, so they are not promised.
 
 `TestACycleEndsWithinFiveMinutesThoughALedgerIsSlow` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That netting's budget outlasts a deadline or a halt.** Each starts the count of three attempts again, and the budget with it.

@@ -8,3 +8,7 @@ No fix was built. By reasoning, the newcomer must not vote at the old holder's h
 Retiring the key later would not help, since an old holder that is gone casts no vote either way. [A moved node](moved-node-handover-sticks.md) no longer leads into this state.
 
 `TestANewcomerStandsInForAnOldHolderThatIsGone` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That a log passes a handover without a quorum of the *old* keys.** If the old holder is gone, enough of the other nodes must be up.

@@ -17,3 +17,7 @@ Each pair may have half, and only weights tell a league from the largest firms (
 ## Tests
 
 `TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That a large member keeps its usual room for dated trades and sides, or its room after an outage, beside a league, unless weights are set.**

@@ -17,3 +17,7 @@ Trades carry no time, so those that would have been rejected anyway queue ahead 
 ## Tests
 
 `TestAFloodInAnOutageCostsNoLaterTrade` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That [the wait for room](../../docs/PROTOCOL.md#queues) has no bound.** Nobody can tell which trades would have been over without an outage. So one that is queued behind more than its patience can clear is rejected, as are new ones if a queue has not drained in 16 patiences.

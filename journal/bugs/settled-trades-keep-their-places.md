@@ -17,3 +17,7 @@ A shard hears of no outcome.
 ## Tests
 
 `TestADatedTradeThatHasSettledGivesUpItsPlace` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That a dated trade gives up its place when it settles.** It holds it to the end of its last day.

@@ -7,3 +7,8 @@ The bound that `GetCycle` publishes is a share of the cash that was due, to 0.01
 Withholding the share below some count of trades is no cure, since a member can pad a cycle with trades of its own.
 
 `TestACyclesSharesDoNotTellWhatAMemberHolds` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **That a cycle's figures show nothing.** Members see the value settled and its bound as shares, to 0.01%, and only operators see amounts. In a cycle of very few
+  obligations, a member who knows their cash can estimate a shortfall from those shares.

@@ -58,3 +58,11 @@ No promised case was found to fail, though the fix does nothing for a standby th
 By test, once each and with only five authorities left: standbys that are themselves workers took over after pruning, and council processes started alone after a power cut, and then handed two shards to and from their workers four times, with every acknowledged trade still known.
 In a build that gives every authority with workers a standby, `TestShortRun` kept every promise in its second run (the first met [a fault of the judge](check-host-clock-corrected.md)), and so did the fault tests of many days, of archived cycles, of moving shards, of workers that wake or return, and of a worker's readiness.
 `may-destroy`, the deletion of copies, and the links that a Byzantine peer's routes can ask for were only read, and nothing was found.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **Progress while every process that has an ordered batch is stopped.** Five authorities store a batch before it is ordered, and at least three of them are honest and
+  keep their data. A worker gives its council process a copy of another authority's batch that is still not ordered after 5 s, and a [standby](../../docs/WORKERS.md#which-process-holds-a-shard) fetches each batch that is. So this needs three authorities to lose the very
+  workers that stored one batch, within about 6 s of storing it and before any other process has fetched it. The other two must be Byzantine, or must lose their workers too.
+  Settlement then waits until one of those workers is started, and every authority says that it is behind. The batch cannot be skipped, because the stopped workers may have acknowledged it.
+  If their disks are lost as well, that is beyond the fault budget.

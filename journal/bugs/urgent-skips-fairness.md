@@ -17,3 +17,7 @@ Urgent exchanges revise a finished fit, and offer places only to what they displ
 ## Tests
 
 `TestAnExchangeByAgeFollowsAnUrgentOne` is expected to fail.
+
+## As PROMISES.md listed it, under "Not promised"
+
+- **Every exchange by age after an urgent one.** The obligation that gave way is offered the places of newer debits in that account, and whatever then fits is put back. Others are not looked at again.
