@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The review of 0856bba found it by reading. It has not been reproduced.
+The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
 
 ## Cause
 
@@ -16,4 +16,5 @@ Not tried.
 
 ## Tests
 
-None has been written.
+deploy: `TestANetworkCanBeginWithAnIssuersRecoveryKey`, expected to fail. It shows the cause: a genesis cannot be assembled with a recovery key.
+That only the issuer's own key can consent until one is named is in the ledger's `TestWhoseConsentChangesAnIssuersKeys`.

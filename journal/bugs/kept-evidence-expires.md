@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The review of 0856bba found it by reading. It has not been reproduced.
+The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
 
 ## Cause
 
@@ -16,4 +16,5 @@ Not tried.
 
 ## Tests
 
-None has been written.
+council: `TestKeptEvidenceOutlastsThreeOfItsSigners`, expected to fail. An unrenewed proof verifies after two handovers, and not after the third. Acknowledgements and exports are not tested.
+A fix must not make retired keys count, so one that renews evidence will have to add its renewal to the test.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The review of 0856bba found it by reading. It has not been reproduced.
+The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
 
 ## Cause
 
@@ -16,4 +16,4 @@ Not tried.
 
 ## Tests
 
-None has been written.
+consensus: `TestANodeThatHasSeenAForkCatchesUpAfterPruning`, expected to fail. It passes without the pruning. The early wipe has no test.
