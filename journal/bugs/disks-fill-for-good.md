@@ -4,4 +4,4 @@
 
 The records of trades with distant last days are never archived (intake/lasting.go). A Byzantine authority can also add 20 replayed rows a second to history. A node that cannot write stops.
 
-No fix was tried, and it has no test.
+No fix was tried. `TestAForgottenTradeCanLeaveTheDataFolder` is expected to fail. The replayed rows have no such test.

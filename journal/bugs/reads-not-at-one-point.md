@@ -8,4 +8,4 @@
 
 **Still open.** Not tried.
 
-**Tests.** None.
+**Tests.** `TestAMandatesOpenAmountsAreOfOneMoment` and `TestRowsThatChangeAndChangeBackAreOfTheMarkedBlock` are expected to fail. Lists of sides have no test, nor have nodes of 49ec826, which ignore a point.

@@ -8,4 +8,4 @@
 
 **Still open.** Not tried. To sync it first would put a sync before every finality. To sync it sooner would only narrow the gap.
 
-**Tests.** None.
+**Tests.** `TestAPowerCutDoesNotMoveTheTimeOfFinality` is expected to fail. With a kill in place of the power cut, the time is right.

@@ -8,4 +8,4 @@
 
 **Still open.** Not tried. Shards would have to hear of the certificate, and hold statuses until the outcomes follow.
 
-**Tests.** None.
+**Tests.** `TestATradeIsNotPendingOnceTheLedgersHaveSettledIt` is expected to fail. It reads the council's state machine, so a fix in the shards' service must move it there.
