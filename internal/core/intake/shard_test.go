@@ -71,7 +71,15 @@ func TestTheWindowOfTradeDates(t *testing.T) {
 }
 
 func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
-	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays, g.CarryCycles = 86_400_000, 1, 5 })
+	forgetsADate(t, 2, 0)
+	forgetsADate(t, protocol.Version, 1)
+}
+
+// forgetsADate wants it remembered for so many days after its last trade has ended.
+func forgetsADate(t *testing.T, version, daysMore int) {
+	w := story.New(t, func(g *protocol.Genesis) {
+		g.Version, g.CycleMS, g.TradeDays, g.CarryCycles = version, 86_400_000, 1, 5
+	})
 	// The authorities order the retention cut-off whenever the council says that it may move.
 	moveRetentionCutoff := func() {
 		if ordered, due := w.Council.RetentionCutoff(); due > ordered {
@@ -98,6 +106,11 @@ func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 	w.Settle()
 	story.Want(t, "its state", w.Status(unfunded).State, outcome.Rejected)
 	moveRetentionCutoff()
+	for range daysMore {
+		story.Want(t, "once it has ended", w.Submit(unfunded, unsent), remembered)
+		w.Settle()
+		moveRetentionCutoff()
+	}
 	forgotten := protocol.Answer{Reason: protocol.Forgotten}
 	story.Want(t, "afterwards", w.Submit(unfunded, unsent, w.Obligation(unfunded.Cancellation())), []protocol.Answer{forgotten, forgotten, forgotten})
 
