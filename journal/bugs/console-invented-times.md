@@ -24,4 +24,4 @@ A pause of up to half a second is still in the figures. Cycles that settle in th
 ## Tests
 
 `TestAnAuthoritysOwnAbsenceIsInNoFigure` saw steps dated 4 s after finality before the fix. `TestANodeTrustsItsTimesOnlyWhileItKeepsUp` has the rule.
-`TestATimelineOutlastsARestart` took the first cycle after the start, which is no longer timed. It now takes the first that is, and asserts the same.
+`TestATimelineOutlastsARestart` took the first cycle after the start, which is no longer timed. It now takes the fifth in a row that is, and asserts the same.

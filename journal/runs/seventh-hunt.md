@@ -56,6 +56,8 @@ A second reader went through those of each part, mostly by reading. These are we
 | the council's outlook | A doubt need not be borne out in a cycle that lends room. |
 | ten tests of queues, last tries, wrong clocks and archiving | Their old cases run only under version 2. |
 | `archiveSomeDays` | It [cancels queued trades](../bugs/no-day-archived.md) first. |
+| `TestWhatAStolenVenueKeyCanDo` | It lets a later cycle list any trade again. |
+| `TestATimelineOutlastsARestart` | It wants five timed cycles in a row, but not soon after the start. |
 | the gateway's stub of the network | It does not count withdrawals and void transfers as signatures. |
 
 The gateway's new model test excuses `OVERTAKEN` for any word that was left unanswered after a restore, which could hide the fault that its seeds 6 and 11 found.
@@ -69,3 +71,4 @@ The gateway's new model test excuses `OVERTAKEN` for any word that was left unan
 | 2a6533ba | four long tests of the audit | The audit and the council differed on a cut during a later attempt. |
 | 4bd061b3 | the race detector | [race-detector-dies](../bugs/race-detector-dies.md) |
 | 059c6dac | `TestADateIsForgottenOnlyOnceAllItsTradesAreOver` | As above. |
+| 6f236295 | `TestByzantineNodesWithinTheBudgetChangeNothing/a_coup` | It waited for a block with a forged handover to be ordered, for which no honest node now votes. That case is unchanged under version 2. Under version 3 it wants the block proposed, and judges the same record. |

@@ -47,7 +47,11 @@ func TestByzantineNodesWithinTheBudgetChangeNothing(t *testing.T) {
 		"old messages": {roles: []role{
 			{nodes: budget, attacks: "replay", told: "old-message old-entries old-block-ordered"},
 		}},
+		// No honest node votes for a block that begins with a handover which lacks its countersignature, so that is never ordered.
 		"a coup": {roles: []role{
+			{nodes: budget, attacks: "coup", told: "coup forged-handover false-notice"},
+		}},
+		"a coup in version 2": {version: 2, roles: []role{
 			{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"},
 		}},
 		"noise on every topic": {roles: []role{

@@ -3,6 +3,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -46,6 +47,8 @@ type role struct {
 type plot struct {
 	roles           []role
 	shards, workers int
+	// version, unless it is zero, is the protocol version.
+	version int
 	// venues is the share of the rows that comes through venues.
 	venues float64
 	// program takes the place of every node's, if it is set.
@@ -82,6 +85,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	o.Excused = p.excused
 	o.Venues = p.venues
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
+		g.Version = cmp.Or(p.version, g.Version)
 		// No deadline passes by an honest clock, so any that does is the Byzantine nodes' work.
 		g.DeadlineMS = time.Hour.Milliseconds()
 		if p.program != "" {
