@@ -5,6 +5,3 @@ Open. Listed in the review of 0856bba. No cure has been tried.
 Entries behind a stream's first 32 MB in a block are put off unchecked, so their proposer is not named if they are forged. The engine keeps no evidence of two votes in one round. Neither has any effect within the fault budget.
 
 `TestAForgeryBehindAStreamsLimitIsReported` is expected to fail. The double vote has no test.
-
-[Countersigned handovers](../87a-countersigned-handovers.md) add a third case, with no test. A block that begins with a forged handover now gets no votes, so its proposer is never named for that junk.
-`Registrar.premature` could let through a handover that is forged by a roster that the node knows. That has not been tried.

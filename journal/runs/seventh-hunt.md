@@ -58,6 +58,7 @@ A second reader went through those of each part, mostly by reading. These are we
 | `archiveSomeDays` | It [cancels queued trades](../bugs/no-day-archived.md) first. |
 | `TestWhatAStolenVenueKeyCanDo` | It lets a later cycle list any trade again. |
 | `TestATimelineOutlastsARestart` | It wants five timed cycles in a row, but not soon after the start. |
+| test/byzantine, a coup | It is unchanged under version 2. Under version 3 it wants the block only proposed, so its forged ballots reach no state machine. |
 | the gateway's stub of the network | It does not count withdrawals and void transfers as signatures. |
 
 The gateway's new model test excuses `OVERTAKEN` for any word that was left unanswered after a restore, which could hide the fault that its seeds 6 and 11 found.
@@ -71,4 +72,4 @@ The gateway's new model test excuses `OVERTAKEN` for any word that was left unan
 | 2a6533ba | four long tests of the audit | The audit and the council differed on a cut during a later attempt. |
 | 4bd061b3 | the race detector | [race-detector-dies](../bugs/race-detector-dies.md) |
 | 059c6dac | `TestADateIsForgottenOnlyOnceAllItsTradesAreOver` | As above. |
-| 6f236295 | `TestByzantineNodesWithinTheBudgetChangeNothing/a_coup` | It waited for a block with a forged handover to be ordered, for which no honest node now votes. That case is unchanged under version 2. Under version 3 it wants the block proposed, and judges the same record. |
+| 6f236295 | `TestByzantineNodesWithinTheBudgetChangeNothing/a_coup` | [forged-handover-unreported](../bugs/forged-handover-unreported.md) |

@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
 var (
@@ -63,6 +64,14 @@ func TestByzantineNodesWithinTheBudgetChangeNothing(t *testing.T) {
 			p.play(t, harness.Workload(t, generate.Messy, nil))
 		})
 	}
+}
+
+func TestACoupIsOrderedAsJunkUnderVersionThree(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "forged-handover-unreported", `has not made the attack "coup-ordered"`, func(t *testing.T) {
+		p := plot{roles: []role{{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"}}}
+		p.play(t, harness.Workload(t, generate.Messy, nil))
+	})
 }
 
 func TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator(t *testing.T) {
