@@ -69,6 +69,9 @@ func (n *Network) KeepsDatesAfterOutcomes() bool { return n.ProtocolVersion() >=
 // and a venue's trade waits for room after any outage, never at another's cost, and never past the end of its mandate.
 func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }
 
+// PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
+func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
+
 // CoversConfirmations reports whether a node holds a confirmation back until another group has saved a signed head that covers it. Nothing replicated depends on that.
 func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }
 

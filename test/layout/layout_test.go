@@ -18,7 +18,7 @@ const module = "korvane.example/korvane/"
 
 // pure lists the state machines and all that they are made of. Each may import only those before it.
 var pure = strings.Fields(`
-	internal/base/wire internal/base/parallel internal/base/sorted internal/base/lanes protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
+	internal/base/wire internal/base/parallel internal/base/sorted internal/base/narrow internal/base/lanes protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
 	internal/core/ledger internal/core/netting/search internal/core/netting internal/core/governance internal/core/intake internal/core/lots
 	internal/core/council/outcome internal/core/council/link internal/core/council/reservation internal/core/council`)
 

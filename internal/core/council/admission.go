@@ -97,9 +97,9 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 			a.revocable = append(a.revocable, w.position)
 		}
 	}
-	for i := range a.carried.notes {
-		if n := &a.carried.notes[i]; n.queued {
-			admit(&waiter{terms: a.carried.terms[i], cycle: a.carried.refs[i].Cycle, position: uint32(i), venue: a.carried.venues[i], early: n.due > a.day})
+	for i, e := range a.carried.fromVenues() {
+		if e.queued {
+			admit(&waiter{terms: e.terms, cycle: e.ref.Cycle, position: uint32(i), venue: e.venue, early: e.due > a.day})
 		}
 	}
 	for i := range a.saved {

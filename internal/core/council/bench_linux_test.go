@@ -117,16 +117,14 @@ func (s streamedBook) open() *netting.Tally {
 }
 
 // leftOut returns what netting leaves out of the book, as if an earlier cycle with the same trades had carried it.
-func (s streamedBook) leftOut(held link.Funds) (c carried) {
+func (s streamedBook) leftOut(held link.Funds) carried {
 	rows := s.open()
-	for _, short := range rows.Open(nil).Fit(netting.Request{Funds: netting.Funds(held)}).Excluded {
-		batch := short.Index / batchRows
-		c.refs = append(c.refs, intake.Ref{Shard: uint16(batch % s.shards), Index: uint32(batch/s.shards*batchRows + short.Index%batchRows)})
-		c.terms = append(c.terms, rows.Terms(short.Index))
-		c.venues = append(c.venues, 0)
-		c.notes = append(c.notes, note{})
-	}
-	return c
+	excluded := rows.Open(nil).Fit(netting.Request{Funds: netting.Funds(held)}).Excluded
+	return packCarried(len(excluded), func(i int) entry {
+		position := excluded[i].Index
+		batch := position / batchRows
+		return entry{ref: intake.Ref{Shard: uint16(batch % s.shards), Index: uint32(batch/s.shards*batchRows + position%batchRows)}, terms: rows.Terms(position)}
+	})
 }
 
 // peakGigabytes returns the most memory that the process has had since resetPeak.

@@ -138,8 +138,8 @@ func (c *Council) nextDay() protocol.Date {
 // beginDates counts the dated obligations that are open.
 func (t *Tally) beginDates() {
 	d := &t.dates
-	for position := range t.carried.notes {
-		if t.carried.notes[position].due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
+	for position := range t.carried.len() {
+		if t.carried.note(position).due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
 			d.early = append(d.early, uint32(position))
 		}
 	}
@@ -154,10 +154,10 @@ func (d *dateCounts) begin(c carried, w *waiting) {
 	if !d.limited() {
 		return
 	}
-	for position := range c.notes {
-		if c.notes[position].dated() {
-			*d.open.at(c.venues[position], c.terms[position].Buyer)++
-			*d.open.at(c.venues[position], c.terms[position].Seller)++
+	for _, e := range c.all() {
+		if e.dated() {
+			*d.open.at(e.venue, e.terms.Buyer)++
+			*d.open.at(e.venue, e.terms.Seller)++
 		}
 	}
 	for venue, members := range w.loads {
@@ -258,16 +258,16 @@ func (d *dateTally) timingAt(position int) timingStretch {
 
 // noteAt returns the note of the obligation at a position, as it is if the cycle tries it.
 func (t *Tally) noteAt(position int) note {
-	if position < len(t.carried.notes) {
-		n := t.carried.notes[position]
+	if position < t.carried.len() {
+		n := t.carried.note(position)
 		if n.queued {
 			n.spared = 0
 			if !n.dated() {
-				n.spared = uint32(t.cycle - t.carried.refs[position].Cycle)
+				n.spared = uint32(t.cycle - t.carried.ref(position).Cycle)
 			}
 		}
 		return n
 	}
 	s := t.dates.timingAt(position)
-	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}
+	return note{age: uint32(position - t.carried.len()), due: s.due, last: s.last, mayHold: s.mayHold}
 }

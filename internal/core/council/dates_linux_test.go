@@ -197,18 +197,18 @@ func BenchmarkDates(b *testing.B) {
 		b.Logf("%d wait, and the heap has %d MB", c.waiting.size, liveMegabytes())
 		resetPeak(b)
 		report(b, "one day's fall due", c.settle(held, nil, nil, nil))
-		b.Logf("%d settled, %d failed and %d had no turn, in %.1f GB", c.Cycle(c.settled).Settled, len(c.carried.refs), c.waiting.deferred, peakGigabytes(b))
+		b.Logf("%d settled, %d failed and %d had no turn, in %.1f GB", c.Cycle(c.settled).Settled, c.carried.len(), c.waiting.deferred, peakGigabytes(b))
 		report(b, "an ordinary cycle beside those that failed", c.ordinary(measured, 0)...)
 	})
 	b.Run("failing", func(b *testing.B) {
 		c := newCalendar(b)
-		for len(c.carried.refs) < 370_000 {
+		for c.carried.len() < 370_000 {
 			held := c.fundsFor(10 * cycleRows)
 			c.settle(held, []protocol.Timing{{LastDay: cast.Today + 1}}, c.rows(10*cycleRows), nil)
 		}
 		report(b, "an ordinary cycle", c.ordinary(2*measured, 0)...)
 		changed := slices.DeleteFunc(c.Outcomes(c.settled, 0), func(o outcome.Outcome) bool { return o.Ref.Cycle+measured > c.settled })
-		b.Logf("%d are carried, and the last cycle changed %d of the dated ones", len(c.carried.refs), len(changed))
+		b.Logf("%d are carried, and the last cycle changed %d of the dated ones", c.carried.len(), len(changed))
 	})
 }
 
@@ -223,7 +223,7 @@ func BenchmarkFullestBook(b *testing.B) {
 		resetPeak(b)
 		snapshot := len(c.Snapshot())
 		b.Logf("%s: %d are carried and %d had no turn, in %.2f GB, %v before the cut and %v after; a snapshot has %d MB, in %.2f GB", what,
-			len(c.carried.refs), c.waiting.deferred, peak, costs.tally.Round(time.Millisecond), costs.final().Round(time.Millisecond), snapshot/1e6, peakGigabytes(b))
+			c.carried.len(), c.waiting.deferred, peak, costs.tally.Round(time.Millisecond), costs.final().Round(time.Millisecond), snapshot/1e6, peakGigabytes(b))
 	}
 	for range 10 {
 		c.settle(nil, nextThreeDays[:1], c.rows(2_000_000 / *marketDivisor), nil)

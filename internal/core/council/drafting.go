@@ -78,7 +78,7 @@ func (c *Council) nettingLimits() netting.Limits {
 
 // WorthDrafting reports whether the tally has been given so many obligations that its book will be a large one.
 func (t *Tally) WorthDrafting() bool {
-	given := len(t.carried.refs)
+	given := t.carried.len()
 	for shard := range t.shards {
 		given += int(t.shards[shard].tallied) + t.shards[shard].queued
 	}

@@ -14,42 +14,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// carried is the obligations that every cycle so far has excluded, oldest first.
-type carried struct {
-	refs   []intake.Ref
-	terms  []netting.Obligation
-	venues []protocol.Venue // in whose bundle each came, or zero
-	notes  []note
-	// oldestPlain is the first cycle of the oldest one without dates, or zero.
-	oldestPlain uint64
-	// trails spares a cycle reads of the disk after its cut. It may lack any page, and is not part of a snapshot.
-	trails []outcome.TrailLength
-}
-
-func newCarried(count int) carried {
-	if count == 0 {
-		return carried{}
-	}
-	return carried{refs: make([]intake.Ref, count), terms: make([]netting.Obligation, count), venues: make([]protocol.Venue, count), notes: make([]note, count)}
-}
-
-func (c *carried) at(position int) entry {
-	return entry{ref: c.refs[position], terms: c.terms[position], venue: c.venues[position], note: c.notes[position]}
-}
-
-func (c *carried) set(position int, e *entry) {
-	c.refs[position] = e.ref
-	c.terms[position] = e.terms
-	c.venues[position] = e.venue
-	c.notes[position] = e.note
-}
-
-func (c *carried) findOldestPlain() {
-	if i := slices.IndexFunc(c.notes, func(n note) bool { return !n.dated() }); i >= 0 {
-		c.oldestPlain = c.refs[i].Cycle
-	}
-}
-
 // due is all that a cycle has to try: what was carried, and what the shards saved for it. It does not change.
 type due struct {
 	*Tally
@@ -432,7 +396,7 @@ func (s *strandOutcomes) add(r *ruling) {
 // The next block waits for it, so each strand is paged on a core of its own.
 func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, leaves []outcome.Branch, carry carrying) cycleOutcomes {
 	slots, heldSlots, count := d.kept(shortfalls, carry)
-	c := cycleOutcomes{carried: newCarried(count)}
+	kept := newPacker(count)
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
 		s := strandOutcomes{pages: outcome.Pager{Cycle: d.cycle, Terse: d.takesTurns}, trails: outcome.TrailWriter{History: d.history, Cycle: d.cycle, Known: d.carried.trails}, lots: lots.Writer{Cycle: d.cycle}}
@@ -449,9 +413,9 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 			s.add(r)
 			switch {
 			case r.State == outcome.Carried && r.shortfall == notShort:
-				c.carried.set(int(heldSlots[r.hold]), &e)
+				kept.set(int(heldSlots[r.hold]), &e)
 			case r.State == outcome.Carried:
-				c.carried.set(int(slots[r.shortfall]), &e)
+				kept.set(int(slots[r.shortfall]), &e)
 			case r.State == outcome.Waiting:
 				s.lots.Add(new(e.row()))
 			}
@@ -460,6 +424,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		s.trails.Turn()
 		strands[n] = s
 	})
+	c := cycleOutcomes{carried: kept.packed}
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
 	pagers := make([]outcome.Pager, len(strands))
 	writers := make([]lots.Writer, len(strands))
@@ -476,7 +441,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		open = append(open, s.open...)
 		grown = append(grown, s.trails.Grown...)
 	}
-	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
+	assert(c.summary.Carried == uint64(c.carried.len()), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	c.carried.trails = sorted.Overlay(d.carried.trails, grown, outcome.CompareTrails)
 	var lotRecords []machine.Record

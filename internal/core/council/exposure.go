@@ -85,9 +85,9 @@ func (x *Exposures) begin(c carried, w *waiting) (over []uint32) {
 			x.of(a.venue)[a.member].returning.add(a.exposure)
 		}
 	}
-	for i, venue := range c.venues {
-		if venue != 0 && !c.notes[i].queued {
-			x.shift(venue, &c.terms[i], (*exposure).add)
+	for _, e := range c.fromVenues() {
+		if !e.queued {
+			x.shift(e.venue, &e.terms, (*exposure).add)
 		}
 	}
 	if x.admission.pending {
@@ -217,9 +217,9 @@ func (x *Exposures) released(kept carried, w *waiting) (amounts []releasedAmount
 	x = x.clone()
 	x.releaseBefore(math.MaxUint64)
 	x.shiftWaiting(w, (*exposure).subtract)
-	for i, venue := range kept.venues {
-		if venue != 0 && !kept.notes[i].queued {
-			x.shift(venue, &kept.terms[i], (*exposure).subtract)
+	for _, e := range kept.fromVenues() {
+		if !e.queued {
+			x.shift(e.venue, &e.terms, (*exposure).subtract)
 		}
 	}
 	for venue, accounts := range x.accounts {
@@ -274,8 +274,8 @@ func (v *venueTally) add(cycle uint64, r intake.Run, terms []netting.Obligation,
 
 // venueAt returns the venue in whose bundle the obligation at a position came, or zero.
 func (t *Tally) venueAt(position int) protocol.Venue {
-	if position < len(t.carried.refs) {
-		return t.carried.venues[position]
+	if position < t.carried.len() {
+		return t.carried.venue(position)
 	}
 	return t.venues.stretchAt(position).venue
 }

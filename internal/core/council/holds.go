@@ -31,8 +31,8 @@ func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b
 
 // beginConditions lists the carried obligations that have any conditions.
 func (t *Tally) beginConditions() {
-	for position := range t.carried.notes {
-		if c := t.carried.notes[position].conditions; c != (conditions{}) {
+	for position := range t.carried.len() {
+		if c := t.carried.note(position).conditions; c != (conditions{}) {
 			t.carriedConditions = append(t.carriedConditions, placedConditions{position: uint32(position), conditions: c})
 		}
 	}

@@ -16,9 +16,7 @@ func assert(holds bool, invariant string) {
 // assertAfterBlock checks the state that a finished block leaves.
 func (c *Council) assertAfterBlock() {
 	assert(c.settled <= c.closed, "a cycle is cut before it settles")
-	assert(len(c.carried.refs) == len(c.carried.terms), "every carried obligation has its terms")
-	assert(len(c.carried.refs) == len(c.carried.venues), "every carried obligation has its venue, or none")
-	assert(len(c.carried.refs) == len(c.carried.notes), "every carried obligation has its note")
+	assert(c.carried.facts.Len() == c.carried.deals.Len(), "every carried obligation has its terms")
 	for _, ledger := range protocol.Ledgers {
 		s := &c.ledgers.Streams[ledger]
 		assert(s.Accounted(), "every instruction has one receipt, or awaits it")

@@ -208,8 +208,8 @@ func (s *state) appendLateness(b []byte) []byte {
 	if s.settling != nil {
 		b = wire.AppendBool(b, s.settling.late)
 	}
-	for i := range s.carried.notes {
-		n := &s.carried.notes[i]
+	for i := 0; i < s.carried.len() && !s.net.PacksSnapshots(); i++ {
+		n := s.carried.note(i)
 		b = wire.AppendBool(wire.AppendUint(b, n.spared), n.queued)
 		if n.spared > 0 {
 			b = append(b, byte(n.charged))
@@ -230,13 +230,16 @@ func (s *state) readLateness(r *wire.Reader) {
 	if s.settling != nil {
 		s.settling.late = r.Bool()
 	}
-	for i := range s.carried.notes {
-		n := &s.carried.notes[i]
-		n.spared = r.Uint32()
-		n.queued = r.Bool()
-		if n.spared > 0 {
-			n.charged = protocol.Party(r.UpTo(uint64(protocol.SellerParty)))
-		}
+	if unfinished := s.carried; !s.net.PacksSnapshots() {
+		s.carried = packCarried(unfinished.len(), func(position int) entry {
+			e := unfinished.at(position)
+			e.spared = r.Uint32()
+			e.queued = r.Bool()
+			if e.spared > 0 {
+				e.charged = protocol.Party(r.UpTo(uint64(protocol.SellerParty)))
+			}
+			return e
+		})
 	}
 	s.mandates.outages = readOutages(r)
 }

@@ -31,7 +31,7 @@ type Exchange struct {
 
 // Overview says where settlement stands.
 func (c *Council) Overview() Overview {
-	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Waiting: c.waiting.size, Reservations: c.reservations.Standing(), OpenRequests: c.Reservations().OpenRequests()}
+	o := Overview{Closed: c.closed, Settled: c.settled, Carried: c.carried.len(), Waiting: c.waiting.size, Reservations: c.reservations.Standing(), OpenRequests: c.Reservations().OpenRequests()}
 	o.Deferred = c.waiting.deferred
 	owed, _ := c.Owed()
 	o.AwaitsFunding = len(owed) > 0

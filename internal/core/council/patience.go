@@ -83,8 +83,8 @@ func (d *due) sortWaiters(q queueing) {
 	j := waitJudge{due: d, queueing: q, dated: &Exposures{net: x.net, initial: x.initial, log: q.log, taken: x.initial.Changes()}}
 	j.dated.seek(q.log.takenIn(d.cycle))
 	j.dated.shiftWaiting(&d.dates.waiting, (*exposure).add)
-	for position, venue := range d.carried.venues {
-		switch n := &d.carried.notes[position]; {
+	for position := range d.carried.len() {
+		switch n, venue := d.carried.note(position), d.carried.venue(position); {
 		case n.queued:
 			terms := d.rows.Terms(position)
 			*j.hadQueue.at(venue, terms.Buyer) = true
@@ -157,10 +157,10 @@ func (j *waitJudge) exceeds(venue protocol.Venue, terms *netting.Obligation, bes
 
 // waitedAt returns how many earlier cycles have counted towards the wait of a trade that is new or queued.
 func (t *Tally) waitedAt(position int) uint64 {
-	if position >= len(t.carried.refs) {
+	if position >= t.carried.len() {
 		return 0
 	}
-	return t.cycle - t.carried.refs[position].Cycle - uint64(t.carried.notes[position].spared)
+	return t.cycle - t.carried.ref(position).Cycle - uint64(t.carried.note(position).spared)
 }
 
 // noteWait completes the note of an obligation that the cycle queues.
@@ -192,8 +192,8 @@ func (c *Council) keepPatience() {
 		h.patience = h.outages.before(cycle).patienceAfter(cycle)
 	}
 	kept, queued := &s.cycleOutcomes.carried, make([]int64, len(c.net.Venues))
-	for i, venue := range kept.venues {
-		if venue != 0 && kept.notes[i].queued {
+	for i := range kept.len() {
+		if venue := kept.venue(i); venue != 0 && kept.note(i).queued {
 			queued[venue-1]++
 		}
 	}

@@ -107,16 +107,16 @@ func queuePlaces(rules *protocol.Network) protocol.Division {
 // admit counts the queued obligations that have room as the cycle opens, and returns the positions of the others.
 // That room came only with the last commit, which may be long after, so a mandate that was lowered meanwhile counts.
 func (x *Exposures) admit(c carried) (over []uint32) {
-	for i, venue := range c.venues {
-		if venue == 0 || !c.notes[i].queued {
+	for i, e := range c.fromVenues() {
+		if !e.queued {
 			continue
 		}
 		x.seek(x.log.taken - uint64(len(x.log.changes)))
-		if buyerOver, sellerOver := x.overAfterWaiting(venue, &c.terms[i], true, true); buyerOver || sellerOver {
+		if buyerOver, sellerOver := x.overAfterWaiting(e.venue, &e.terms, true, true); buyerOver || sellerOver {
 			over = append(over, uint32(i))
-			x.mayQueue(venue, &c.terms[i])
+			x.mayQueue(e.venue, &e.terms)
 		} else {
-			x.shift(venue, &c.terms[i], (*exposure).add)
+			x.shift(e.venue, &e.terms, (*exposure).add)
 		}
 	}
 	return over
@@ -167,11 +167,11 @@ func (d *due) sortQueues(q queueing) {
 			j.given[id] = limits
 		}
 	}
-	for position, venue := range d.carried.venues {
-		if !d.carried.notes[position].queued {
+	for position := range d.carried.len() {
+		if !d.carried.note(position).queued {
 			continue
 		}
-		terms := d.rows.Terms(position)
+		terms, venue := d.rows.Terms(position), d.carried.venue(position)
 		*j.hadQueue.at(venue, terms.Buyer) = true
 		*j.hadQueue.at(venue, terms.Seller) = true
 		if j.hopeless(position, venue, &terms) {
@@ -196,7 +196,7 @@ func (j *queueJudge) mayWait(position int, venue protocol.Venue) bool {
 	case j.endsAnyway(position), j.hopeless(position, venue, &terms):
 		return false
 	case n.queued:
-		return j.cycle < j.carried.refs[position].Cycle+o.patience
+		return j.cycle < j.carried.ref(position).Cycle+o.patience
 	case j.hadQueue.get(venue, terms.Buyer) || j.hadQueue.get(venue, terms.Seller):
 		return j.cycle <= o.last+drainTimes*o.patience
 	}
@@ -207,8 +207,8 @@ func (j *queueJudge) mayWait(position int, venue protocol.Venue) bool {
 func (j *queueJudge) hopeless(position int, venue protocol.Venue, terms *netting.Obligation) bool {
 	rules := j.dates.rules
 	savedIn := rules.ConfigVersion
-	if position < len(j.carried.refs) {
-		savedIn = rules.ConfigVersionOf(j.carried.refs[position].Cycle)
+	if position < j.carried.len() {
+		savedIn = rules.ConfigVersionOf(j.carried.ref(position).Cycle)
 	}
 	buyerOver, sellerOver := j.x.passes(terms, func(member protocol.Member) (standing exposure, limits protocol.Limits) {
 		if rules.KeyReplaced(member, savedIn) {

@@ -4,7 +4,6 @@ import (
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -23,7 +22,7 @@ func (c *Council) SnapshotParts() [][]byte {
 	b = wire.AppendUint(wire.AppendUint(b, c.balanceChecked), c.settled)
 	b = wire.AppendUint(append(b, c.previous[:]...), c.retentionCutoff)
 	b = append(b, c.secret[:]...)
-	parts := append([][]byte{wire.AppendUint(b, len(c.carried.refs))}, c.carried.encode()...)
+	parts := append([][]byte{b}, c.carried.encode(c.net)...)
 	names, b := c.waiting.encode(c.net)
 	parts = append(parts, names...)
 	b = c.mandates.append(b)
@@ -37,21 +36,6 @@ func (c *Council) SnapshotParts() [][]byte {
 	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
 }
 
-// encode works in parts, since there may be millions, and a list that grew to hold them all would be copied many times.
-func (c *carried) encode() [][]byte {
-	const partLength = 1 << 14
-	parts := make([][]byte, len(c.refs)/partLength+1)
-	parallel.Stretches(len(c.refs), partLength, func(start, end int) {
-		b := make([]byte, 0, 32*(end-start))
-		for i := start; i < end; i++ {
-			b = intake.AppendTerms(c.terms[i], c.refs[i].Append(b))
-			b = c.notes[i].append(wire.AppendUint(b, c.venues[i]))
-		}
-		parts[start/partLength] = b
-	})
-	return parts
-}
-
 // Restore implements machine.StateMachine.
 func (c *Council) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
@@ -63,14 +47,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.previous = r.Hash()
 	s.retentionCutoff = protocol.Date(r.Uint32())
 	s.secret = r.Hash()
-	s.carried = newCarried(r.Count(8))
-	for i := range s.carried.refs {
-		s.carried.refs[i] = protocol.ReadPosition(r)
-		s.carried.terms[i] = intake.ReadTerms(r)
-		s.carried.venues[i] = readVenue(r)
-		s.carried.notes[i] = readNote(r)
-	}
-	s.carried.findOldestPlain()
+	s.carried = readCarried(r, s.net)
 	s.waiting = readWaiting(r, c.records, s.net)
 	s.mandates = readMandateHistory(r)
 	s.ledgers.Read(r, s.reservations.ReadReleases)

@@ -100,14 +100,14 @@ func (t *Tally) Begin(o Opening) {
 	t.carried = o.carried
 	t.dates.waiting = o.waiting
 	passes := []func(){
-		func() { t.rows = netting.NewTally(t.limits, t.carried.terms) },
+		func() { t.rows = t.carried.tally(t.limits) },
 		func() { t.carriedStrands = t.carried.strands(len(t.shards)) },
 		func() { t.venues.over = t.venues.exposures.begin(t.carried, &t.dates.waiting) },
 		t.beginDates,
 		t.beginConditions,
 	}
 	parallel.Each(len(passes), func(i int) { passes[i]() })
-	t.carried.terms = nil // A large book keeps its own, in less memory.
+	t.carried.dropTerms() // Netting keeps its own.
 }
 
 // Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
@@ -211,16 +211,16 @@ func (t *Tally) take(shard int) {
 
 // firstCycleAt returns the cycle for which the obligation at a position was saved.
 func (t *Tally) firstCycleAt(position int) uint64 {
-	if position < len(t.carried.refs) {
-		return t.carried.refs[position].Cycle
+	if position < t.carried.len() {
+		return t.carried.ref(position).Cycle
 	}
 	return t.cycle
 }
 
 // refAt says where the obligation at a position was saved.
 func (t *Tally) refAt(position int) intake.Ref {
-	if position < len(t.carried.refs) {
-		return t.carried.refs[position]
+	if position < t.carried.len() {
+		return t.carried.ref(position)
 	}
 	r := t.runs[sort.Search(len(t.runs), func(i int) bool { return int(t.runs[i].position) > position })-1]
 	return intake.Ref{Cycle: t.cycle, Shard: r.shard, Index: r.index + uint32(position) - r.position}
@@ -251,18 +251,21 @@ func (t *Tally) strands() []strand {
 // strands divides the carried obligations, in the order of their Refs.
 func (c *carried) strands(shards int) (strands []strand) {
 	byShard := make([][]run, shards)
-	for position, ref := range c.refs {
-		if runs := byShard[ref.Shard]; len(runs) > 0 && c.refs[position-1] == (intake.Ref{Cycle: ref.Cycle, Shard: ref.Shard, Index: ref.Index - 1}) {
+	var before intake.Ref
+	for position := range c.len() {
+		ref := c.ref(position)
+		if ref.Cycle != before.Cycle {
+			strands = appendStrands(strands, before.Cycle, byShard)
+			clear(byShard)
+		}
+		if runs := byShard[ref.Shard]; len(runs) > 0 && before == (intake.Ref{Cycle: ref.Cycle, Shard: ref.Shard, Index: ref.Index - 1}) {
 			runs[len(runs)-1].length++
 		} else {
 			byShard[ref.Shard] = append(runs, run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
 		}
-		if position+1 == len(c.refs) || c.refs[position+1].Cycle != ref.Cycle {
-			strands = appendStrands(strands, ref.Cycle, byShard)
-			clear(byShard)
-		}
+		before = ref
 	}
-	return strands
+	return appendStrands(strands, before.Cycle, byShard)
 }
 
 func appendStrands(strands []strand, cycle uint64, byShard [][]run) []strand {

@@ -93,7 +93,7 @@ type Backlog struct {
 
 // Open finds what the next cycle tries. On a day's first cycle it may read millions of obligations from the council's records.
 func (b *Backlog) Open(records machine.Records) Opening {
-	if len(b.carried.refs)+b.waiting.size == 0 {
+	if b.carried.len()+b.waiting.size == 0 {
 		return Opening{}
 	}
 	o := b.draw(records)
@@ -104,9 +104,9 @@ func (b *Backlog) Open(records machine.Records) Opening {
 // measureTrails returns, in order, the lengths of the trails to which a cycle may add for its carried obligations.
 func (c *carried) measureTrails(records machine.Records, known []outcome.TrailLength, cycle uint64, shards int) (trails []outcome.TrailLength) {
 	last := make([]intake.Ref, shards)
-	for i, ref := range c.refs {
-		if page := ref.Page(); page != last[ref.Shard] && c.notes[i].dated() {
-			last[ref.Shard] = page
+	for i := range c.len() {
+		if page := c.ref(i).Page(); page != last[page.Shard] && new(c.note(i)).dated() {
+			last[page.Shard] = page
 			trails = append(trails, outcome.TrailLength{Page: page})
 		}
 	}
@@ -125,14 +125,14 @@ func (b *Backlog) draw(records machine.Records) Opening {
 	if book.after == nil {
 		return o
 	}
-	o.carried = *book.after
+	o.carried = book.after.packed
 	o.waiting.loads = o.waiting.loads.clone()
 	x := &Exposures{net: b.net}
-	for i, venue := range b.carried.venues {
-		o.waiting.load(x, venue, &b.carried.terms[i])
+	for _, e := range b.carried.all() {
+		o.waiting.load(x, e.venue, &e.terms)
 	}
-	for i, venue := range o.carried.venues {
-		o.waiting.unload(x, venue, &o.carried.terms[i])
+	for _, e := range o.carried.all() {
+		o.waiting.unload(x, e.venue, &e.terms)
 	}
 	return o
 }
@@ -140,15 +140,16 @@ func (b *Backlog) draw(records machine.Records) Opening {
 // A drawing is the [lots.Book] of a cycle.
 type drawing struct {
 	before carried
-	after  *carried
+	after  *packer
 	day    protocol.Date
 }
 
-func (d *drawing) Carried() []intake.Ref { return d.before.refs }
+func (d *drawing) Carried() int                  { return d.before.len() }
+func (d *drawing) RefAt(position int) intake.Ref { return d.before.ref(position) }
 
 // MayWait leaves out the undated obligations, of which every cycle must give an account, and the queued ones, which it must judge.
 func (d *drawing) MayWait(position int) bool {
-	n := &d.before.notes[position]
+	n := d.before.note(position)
 	return n.dated() && n.due <= d.day && !n.queued
 }
 
@@ -157,7 +158,7 @@ func (d *drawing) RowAt(position int) lots.Row {
 	return e.row()
 }
 
-func (d *drawing) Grow(places int)             { d.after = new(newCarried(places)) }
+func (d *drawing) Grow(places int)             { d.after = newPacker(places) }
 func (d *drawing) Keep(place, position int)    { d.after.set(place, new(d.before.at(position))) }
 func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(r))) }
 

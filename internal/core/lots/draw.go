@@ -15,8 +15,10 @@ import (
 // A Book is where a cycle gathers, in order of age, what earlier cycles have left open for it to try.
 // RowAt, Keep and Take are called from several goroutines at once.
 type Book interface {
-	// Carried lists, in order of age, the obligations that the last cycle left in memory.
-	Carried() []intake.Ref
+	// Carried counts the obligations that the last cycle left in memory. They are numbered in order of age.
+	Carried() int
+	// RefAt says where one of those was saved.
+	RefAt(carried int) intake.Ref
 	// MayWait reports whether one of those counts against the room, and so may have to take turns.
 	MayWait(carried int) bool
 	// RowAt returns one of those.
@@ -60,7 +62,7 @@ func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room
 	fallen := d.gather(s)
 	before := s.turns
 	s.turns = turns{}
-	if int64(fallen+len(book.Carried())) > room.Total {
+	if int64(fallen+book.Carried()) > room.Total {
 		d.deferred, s.turns = d.takeTurns(cycle, room, before)
 	}
 	deferred = d.deferred.len()
@@ -95,10 +97,10 @@ func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room
 
 // gather finds the cohorts, and counts the obligations in lots that are due.
 func (d *draw) gather(s Set) (fallen int) {
-	refs, next := d.book.Carried(), 0
+	carried, next := d.book.Carried(), 0
 	add := func(c cohort) {
 		c.from = next
-		next += sort.Search(len(refs)-next, func(i int) bool { return refs[next+i].Cycle > c.cycle })
+		next += sort.Search(carried-next, func(i int) bool { return d.book.RefAt(next+i).Cycle > c.cycle })
 		c.to = next
 		d.cohorts = append(d.cohorts, c)
 	}
@@ -106,8 +108,8 @@ func (d *draw) gather(s Set) (fallen int) {
 		if g.firstDue > d.day {
 			continue
 		}
-		for next < len(refs) && refs[next].Cycle < g.cycle {
-			add(cohort{cycle: refs[next].Cycle})
+		for next < carried && d.book.RefAt(next).Cycle < g.cycle {
+			add(cohort{cycle: d.book.RefAt(next).Cycle})
 		}
 		add(cohort{cycle: g.cycle, group: g, index: i})
 		for _, l := range g.unpack() {
@@ -116,19 +118,22 @@ func (d *draw) gather(s Set) (fallen int) {
 			}
 		}
 	}
-	for next < len(refs) {
-		add(cohort{cycle: refs[next].Cycle})
+	for next < carried {
+		add(cohort{cycle: d.book.RefAt(next).Cycle})
 	}
 	return fallen
 }
 
 // carriedByRef lists a cohort's carried obligations in the order of their Refs.
 func (d *draw) carriedByRef(c *cohort) []int32 {
-	refs, order := d.book.Carried(), make([]int32, c.to-c.from)
+	shards, order := make([]uint16, c.to-c.from), make([]int32, c.to-c.from)
 	for i := range order {
 		order[i] = int32(c.from + i)
+		shards[i] = d.book.RefAt(c.from + i).Shard
 	}
-	slices.SortFunc(order, func(a, b int32) int { return cmp.Or(cmp.Compare(refs[a].Shard, refs[b].Shard), cmp.Compare(a, b)) })
+	slices.SortFunc(order, func(a, b int32) int {
+		return cmp.Or(cmp.Compare(shards[int(a)-c.from], shards[int(b)-c.from]), cmp.Compare(a, b))
+	})
 	return order
 }
 

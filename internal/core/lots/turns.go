@@ -140,12 +140,12 @@ func (s pageSets) removeTurn(size int64, last intake.Ref) (began intake.Ref) {
 func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 	return func(yield func(intake.Ref, claim) bool) {
 		var claims [protocol.PagePositions]claim
-		refs, carried := d.book.Carried(), d.carriedByRef(c)
+		carried := d.carriedByRef(c)
 		lots := c.group.unpack()
 		for len(carried)+len(lots) > 0 {
 			var page intake.Ref
-			if len(lots) == 0 || len(carried) > 0 && refs[carried[0]].Compare(lots[0].page) < 0 {
-				page = refs[carried[0]].Page()
+			if len(lots) == 0 || len(carried) > 0 && d.book.RefAt(int(carried[0])).Compare(lots[0].page) < 0 {
+				page = d.book.RefAt(int(carried[0])).Page()
 			} else {
 				page = lots[0].page
 			}
@@ -154,7 +154,7 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 				present.add(offsetOf(r.Ref))
 				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue, last: r.Last}
 			}
-			for ; len(carried) > 0 && refs[carried[0]].Page() == page; carried = carried[1:] {
+			for ; len(carried) > 0 && d.book.RefAt(int(carried[0])).Page() == page; carried = carried[1:] {
 				if i := int(carried[0]); d.book.MayWait(i) {
 					note(new(d.book.RowAt(i)))
 				}

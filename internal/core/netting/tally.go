@@ -50,9 +50,15 @@ type Tally struct {
 
 // NewTally returns a tally that begins with the obligations that earlier cycles left out, oldest first.
 func NewTally(limits Limits, carried []Obligation) *Tally {
-	t := &Tally{limits: limits, carried: len(carried)}
-	t.Add(carried)
+	t := &Tally{limits: limits}
+	t.AddCarried(carried)
 	return t
+}
+
+// AddCarried is Add for more of those. It comes before any other.
+func (t *Tally) AddCarried(obligations []Obligation) {
+	t.Add(obligations)
+	t.carried = t.length
 }
 
 // Len returns how many obligations there are.
