@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"connectrpc.com/connect/v2"
+
 	"korvane.example/korvane/protocol"
 )
 
@@ -107,3 +109,9 @@ func falsify(what any) error {
 
 // errNotLedger reports a call that only a ledger can take.
 func errNotLedger(g protocol.Group) error { return fmt.Errorf("%s is not a ledger", g) }
+
+// NodesTooOld reports whether a call went unanswered because the nodes' release lacks it.
+func NodesTooOld(err error) bool {
+	unanswered, _ := errors.AsType[*UnansweredError](err)
+	return unanswered != nil && connect.CodeOf(unanswered.Last) == connect.CodeUnimplemented
+}

@@ -18,6 +18,7 @@ const (
 	exitMaybeSaved  = 5
 	exitForgotten   = 6
 	exitWarning     = 7
+	exitSayWhich    = 8
 	exitInterrupted = 130
 )
 
@@ -39,6 +40,8 @@ func exitCodesTopic() *cobra.Command {
        every failure ends so, such as output that cannot be written, or the refusal of a whole call with BAD_PASS.
     6  A trade date is forgotten, which is no refusal. Look the trade up in korvane outcomes.
     7  Cycles are settling, but korvane status has a warning.
+    8  Nothing was sent, since the line may mean an earlier order or a new one. The earlier one may have been
+       carried out. Add the --id or the --trade-date that the command names, to learn its result.
    75  A node has found damage that a restart repairs. Start it again.
    78  A node's seat has gone to other keys. Leave it down.
   130  Interrupted. As with 5, what had been sent may have been saved.`,

@@ -133,6 +133,13 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 			return err
 		}
 		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
+		err = c.settleMeaning(ctx, payment{id: chosen, asset: p.Asset, arrived: func(ctx context.Context) (bool, error) {
+			statuses, err := c.Transactions(ctx, o.Ledger, chosen)
+			return statuses[0].State != client.Unknown, err
+		}})
+		if err != nil {
+			return err
+		}
 		if err := c.SignTransaction(&o); err != nil {
 			return err
 		}

@@ -115,9 +115,20 @@ another computer, give them as --replaces.`
 			return err
 		}
 		identities := identitiesOf(obligationsOf(f.Rows))
+		trades := c.fingerprints(identities)
+		var wanted protocol.Conditions
+		edit(&wanted)
+		if wanted.Hold {
+			c.order.Held = trades
+		}
 		versions, err := c.versionsToReplace(ctx, replaces, f.Rows)
 		if err != nil {
 			return err
+		}
+		if replaces == "" {
+			if err := c.order.tellHolds(trades); err != nil {
+				c.warn("an unanswered hold of these trades will take this for another desk's change: %v", err)
+			}
 		}
 		var refusal, forgotten error
 		out := c.table(nil)
@@ -154,19 +165,50 @@ another computer, give them as --replaces.`
 // versionsToReplace returns the latest version of each trade's conditions that the command may alter.
 // Without --replaces that is any, since a status may lag. It then names the present ones, for a repetition.
 func (c *caller) versionsToReplace(ctx context.Context, given string, rows []tradefile.Row) ([]uint64, error) {
-	if given != "" {
-		c.repeat = cmp.Or(c.repeat, "repeat the command with") + " --replaces " + given
-		return parseVersions(given, len(rows))
+	if given == "" {
+		present, err := c.presentVersions(ctx, rows)
+		if err != nil || len(present) == 0 {
+			return nil, beforeWriting(err)
+		}
+		return slices.Repeat([]uint64{math.MaxUint64}, len(present)), c.assume("replaces", formatVersions(present))
 	}
+	versions, err := parseVersions(given, len(rows))
+	if err != nil {
+		return nil, err
+	}
+	changed, files, err := c.order.changedRows()
+	if err != nil {
+		return nil, err
+	}
+	if files != nil {
+		present, err := c.presentVersions(ctx, rows)
+		if err != nil {
+			return nil, err
+		}
+		for row := range versions {
+			if changed[row] {
+				versions[row] = math.MaxUint64
+			} else {
+				present[row] = versions[row]
+			}
+		}
+		given = formatVersions(present)
+		if err := c.order.renewVersions(given, files); err != nil {
+			return nil, err
+		}
+		c.warn("this computer has changed %d of these trades since, so those are held anew, with --replaces %s", len(changed), given)
+	}
+	c.repeat = cmp.Or(c.repeat, "repeat the command with") + " --replaces " + given
+	return versions, nil
+}
+
+func (c *caller) presentVersions(ctx context.Context, rows []tradefile.Row) ([]uint64, error) {
 	statuses, err := c.trades(ctx, rows, false)
-	if err != nil || len(statuses) == 0 {
-		return nil, beforeWriting(err)
-	}
 	present := make([]uint64, len(statuses))
 	for i, status := range statuses {
 		present[i] = status.Own.Version
 	}
-	return slices.Repeat([]uint64{math.MaxUint64}, len(present)), c.assume("replaces", formatVersions(present))
+	return present, err
 }
 
 // formatVersions lists versions with commas, and writes a run of equal ones as VERSION:LENGTH.

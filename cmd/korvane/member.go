@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -224,7 +223,7 @@ func (id *requestID) choose(c *caller) (string, error) {
 		c.repeat = fmt.Sprintf("repeat the command with --id %q", *id)
 		return string(*id), nil
 	}
-	random := rand.Text()
+	random := makeUpID()
 	return random, c.assume("id", random)
 }
 

@@ -47,6 +47,12 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 
 func (c *caller) request(ctx context.Context, q protocol.Request, id *requestID, done string) (err error) {
 	q.ID, err = id.choose(c)
+	if err == nil && q.Action.Reserves() { // A reservation ends only once, whichever order is meant.
+		err = c.settleMeaning(ctx, payment{id: q.ID, asset: q.Asset, arrived: func(ctx context.Context) (bool, error) {
+			r, err := c.Reservation(ctx, q.Member, q.ID)
+			return r.State != client.Unknown, err
+		}})
+	}
 	if err != nil {
 		return err
 	}

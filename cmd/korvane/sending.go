@@ -58,6 +58,10 @@ func (c *caller) send(ctx context.Context, group protocol.Group, call func(conte
 func (c *caller) conclude(err error) error {
 	err = withExitCode(err)
 	chosen, _ := errors.AsType[exitError](err)
+	if chosen.code == exitSayWhich {
+		_ = c.order.end(false) // That only unlocks the note.
+		return err
+	}
 	told := err == nil || chosen.code == exitNo || chosen.code == exitForgotten
 	c.answered = c.answered || chosen.code == exitForgotten // No repeat could learn more.
 	if c.order != nil && c.order.recalled && !c.overtaken {

@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
 )
 
 // A command that makes up a value notes it on disk before it sends anything, and removes the note once it has printed
@@ -44,6 +46,8 @@ type order struct {
 	// Given and MadeUp have the values of madeUpFlags.
 	Given  map[string]string `json:"given,omitempty"`
 	MadeUp map[string]string `json:"made_up"`
+	// Held has the fingerprints of a hold's trades.
+	Held []uint64 `json:"held,omitempty"`
 
 	// line is a hash of all else that the command says. It begins the names of its notes.
 	line string
@@ -53,6 +57,8 @@ type order struct {
 	note     string
 	lock     io.Closer
 	recalled bool
+	// stale says that no run has tried the order for so long that its user may have learnt the result in another way.
+	stale bool
 	// unseen says why some notes could not be looked at.
 	unseen error
 }
@@ -95,6 +101,9 @@ func (c *caller) recall(subject any) error {
 		return nil
 	}
 	c.sent = true
+	if err := c.settleDate(protocol.DateOf(time.Now())); err != nil {
+		return err
+	}
 	flags := ""
 	for _, name := range slices.Sorted(maps.Keys(o.MadeUp)) {
 		flags += fmt.Sprintf(" --%s %s", name, o.MadeUp[name])
@@ -128,19 +137,24 @@ func (o *order) claimNote() error {
 	return nil
 }
 
-// claim reads before it locks, lest another command pass over its own note while this one only looks at it.
-func (o *order) claim(note string) error {
+func readNote(note string) (*order, error) {
 	path := filepath.Join(note, noteFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
+		return nil, err
+	}
+	o := new(order)
+	if err := json.Unmarshal(text, o); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return o, nil
+}
+
+// claim reads before it locks, lest another command pass over its own note while this one only looks at it.
+func (o *order) claim(note string) error {
+	earlier, err := readNote(note)
+	if err != nil || !o.repeats(earlier) {
 		return err
-	}
-	var earlier order
-	if err := json.Unmarshal(text, &earlier); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if !o.repeats(&earlier) {
-		return nil
 	}
 	lock, err := disk.Lock(note)
 	if errors.Is(err, disk.ErrLocked) && len(o.Given) == len(earlier.Given)+len(earlier.MadeUp) {
@@ -148,9 +162,11 @@ func (o *order) claim(note string) error {
 	} else if err != nil {
 		return err
 	}
-	if _, err := os.Stat(path); err != nil { // It has just had its result.
+	tried, err := os.Stat(note)
+	if err != nil { // It has just had its result.
 		return errors.Join(err, lock.Close())
 	}
+	o.stale = time.Since(tried.ModTime()).Abs() > freshFor
 	o.Since = earlier.Since
 	maps.Copy(o.MadeUp, earlier.MadeUp)
 	o.note = note
@@ -186,7 +202,6 @@ func (o *order) save() error {
 
 // saveIn gives the note its name only once it is whole and locked.
 func (o *order) saveIn(place string) error {
-	text, _ := json.Marshal(o) // Texts and a time cannot fail.
 	if err := disk.MkdirAll(place); err != nil {
 		return err
 	}
@@ -199,7 +214,7 @@ func (o *order) saveIn(place string) error {
 		return errors.Join(err, os.Remove(draft))
 	}
 	o.note = draft
-	if err := disk.WriteFile(filepath.Join(draft, noteFile), text); err != nil {
+	if err := o.write(draft); err != nil {
 		return err
 	}
 	if err := shareWithGroup(place, draft); err != nil {
@@ -211,6 +226,18 @@ func (o *order) saveIn(place string) error {
 	}
 	o.note = named
 	return disk.SyncDir(place)
+}
+
+func (o *order) write(note string) error {
+	noted := *o
+	noted.Given = maps.Clone(o.Given)
+	maps.DeleteFunc(noted.Given, func(name, value string) bool { return o.MadeUp[name] == value }) // A repeat has given it.
+	text, _ := json.Marshal(noted)                                                                 // Texts, numbers and a time cannot fail.
+	path := filepath.Join(note, noteFile)
+	if err := disk.WriteFile(path, text); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644) // The note's folder decides who may read it.
 }
 
 // shareWithGroup lets a group take over a note if it may write the folder in which the notes' place is, as at a desk with several logins.
@@ -226,7 +253,7 @@ func shareWithGroup(place, note string) error {
 		return os.Chmod(path, mode)
 	}
 	_ = share(place, 0o770) // It may be another login's, who has then shared it.
-	return errors.Join(share(note, 0o770), share(filepath.Join(note, noteFile), 0o640))
+	return share(note, 0o770)
 }
 
 // end lets go of the order's note, and removes it if the order is over.
@@ -236,6 +263,8 @@ func (o *order) end(over bool) (err error) {
 	}
 	if over {
 		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
+	} else if !o.stale {
+		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}
 	o.note = ""
 	return errors.Join(err, o.lock.Close())

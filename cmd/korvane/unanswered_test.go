@@ -14,7 +14,6 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
@@ -74,8 +73,8 @@ func TestANoteIsOpenToTheGroupThatSharesItsFolder(t *testing.T) {
 			t.Fatal(err)
 		}
 		c, _, unanswered := sendUnanswered(dir)
-		for _, path := range []string{filepath.Dir(c.order.note), c.order.note, filepath.Join(c.order.note, noteFile)} {
-			if info, err := os.Stat(path); err != nil || (info.Mode()&0o040 != 0) != shared {
+		for path, readable := range map[string]bool{filepath.Dir(c.order.note): shared, c.order.note: shared, filepath.Join(c.order.note, noteFile): true} {
+			if info, err := os.Stat(path); err != nil || (info.Mode()&0o040 != 0) != readable || info.IsDir() && info.Mode()&0o007 != 0 {
 				t.Errorf("in a folder of mode %o, %s is %v: %v", mode, path, info, err)
 			}
 		}
@@ -83,17 +82,15 @@ func TestANoteIsOpenToTheGroupThatSharesItsFolder(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatWasRepeatedOnAnotherComputerIsOver(t *testing.T) {
-	knownbug.Expect(t, "old-note-swallows-payment", `is taken for it`, func(t *testing.T) {
-		dir := t.TempDir()
-		first, id, unanswered := sendUnanswered(dir)
-		_ = first.conclude(unanswered)
-		elsewhere, _, _ := sendUnanswered(t.TempDir(), "--id", id)
-		_ = elsewhere.conclude(elsewhere.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
-		if _, next, _ := sendUnanswered(dir); next == id {
-			t.Error("the order has had its result, and the next payment is taken for it")
-		}
-	})
+func TestAnOldNoteGivesNoOtherTradeDateUnasked(t *testing.T) {
+	c := caller{order: &order{MadeUp: map[string]string{"trade-date": "20270104"}}}
+	if err := c.settleDate(20270105); err != nil {
+		t.Errorf("a repeat just after midnight: %v", err)
+	}
+	c.order.stale = true
+	if sameDay, nextDay := c.settleDate(20270104), c.settleDate(20270105); sameDay != nil || nextDay == nil {
+		t.Errorf("hours later on the same day: %v, and on the next: %v", sameDay, nextDay)
+	}
 }
 
 func TestNothingIsSentBeforeItsIDIsOnDisk(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -64,8 +62,7 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 
 // ledgerTooOld reports whether a ledger has no read by id. Every release that can run version 3 has.
 func (g *Gateway) ledgerTooOld(err error) bool {
-	unanswered, _ := errors.AsType[*client.UnansweredError](err)
-	return unanswered != nil && connect.CodeOf(unanswered.Last) == connect.CodeUnimplemented && g.client.Network().ProtocolVersion() < 3
+	return client.NodesTooOld(err) && g.client.Network().ProtocolVersion() < 3
 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
