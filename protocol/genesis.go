@@ -99,6 +99,10 @@ type Genesis struct {
 	DefaultFaceValue uint64            `json:"default_face_value"`
 	Venues           []VenueInfo       `json:"venues,omitempty"`
 
+	// Seeded says that the network is known by Seeds too. See [Genesis.IsCharter].
+	Seeded bool  `json:"seeded,omitempty"`
+	Seeds  Seeds `json:"seeds,omitempty"`
+
 	// Handovers may bring the file up to date, so that its reader need not learn them
 	// from nodes that have since been replaced. They prove themselves, and no hash covers them.
 	Handovers []Handover `json:"handovers,omitempty"`
@@ -170,8 +174,17 @@ type Network struct {
 	verifiedRows *memo
 }
 
-// ParseGenesis reads a genesis file.
+// ParseGenesis reads a genesis file. A charter gives [ErrCharter].
 func ParseGenesis(data []byte) (*Network, error) {
+	n, err := ParseCharter(data)
+	if err == nil && n.IsCharter() {
+		return nil, fmt.Errorf("genesis: %w", ErrCharter)
+	}
+	return n, err
+}
+
+// ParseCharter reads a genesis file, which need not have its seeds yet.
+func ParseCharter(data []byte) (*Network, error) {
 	var g Genesis
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
@@ -187,7 +200,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 // NewNetwork checks and indexes a genesis.
 func NewNetwork(g Genesis) (*Network, error) {
 	n := &Network{Genesis: g, Since: 1, verified: new(memo), verifiedRows: new(memo)}
-	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys, n.indexVenues, n.indexWeights} {
+	for _, step := range []func() error{g.checkRules, g.checkSeeds, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys, n.indexVenues, n.indexWeights} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
@@ -297,9 +310,9 @@ func (n *Network) indexKeys() (err error) {
 	return err
 }
 
-// hash returns the network's ID. It must cover every field except the addresses and the
+// hashTerms must cover every field except the addresses, the seeds and the
 // handovers, and TestTheIDCoversEveryFieldOfTheGenesis fails if it misses one.
-func (g *Genesis) hash() Hash {
+func (g *Genesis) hashTerms() Hash {
 	b := wire.AppendBytes(wire.AppendBytes(nil, labelNetwork), g.Name)
 	for _, node := range slices.Concat(g.Authorities, g.TitleNet.Replicas, g.Reserve.Replicas) {
 		b = append(append(append(b, node.AttestKey[:]...), node.VoteKey[:]...), node.LinkKey[:]...)

@@ -137,6 +137,8 @@ func TestTheIDCoversEveryFieldOfTheGenesis(t *testing.T) {
 			v.SetLen(v.Len() - 1)
 		case v.Type() == reflect.TypeFor[Key]():
 			v.Set(reflect.ValueOf(Key(keyOf("other").Public())))
+		case path == ".Seeds":
+			return // See TestEverySeedMakesAnotherNetwork.
 		case path == ".Weights":
 			v.Set(reflect.ValueOf(map[string]int64{g.Members[0].Name: 2}))
 		case path == ".FaceValues":

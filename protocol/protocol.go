@@ -34,6 +34,8 @@ var ErrMalformed = wire.ErrMalformed
 // means nothing for another.
 const (
 	labelNetwork       = "korvane/1/network"
+	labelSeeded        = "korvane/1/seeded"
+	labelFounding      = "korvane/1/founding"
 	labelObligation    = "korvane/1/obligation"
 	labelCancel        = "korvane/1/cancellation"
 	labelSide          = "korvane/1/side"

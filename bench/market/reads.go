@@ -44,7 +44,7 @@ func timeReads(args []string) error {
 	if flags.NArg() != 1 {
 		return errors.New("name the genesis file, beside which are the members' keys")
 	}
-	network, err := config.ReadGenesis(flags.Arg(0))
+	network, err := client.LoadNetwork(flags.Arg(0))
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,10 @@ func genesisCommand() *cobra.Command {
 		Long: `Genesis takes the descriptions of the nine operators and of the members, as files or as
 folders of .json files, and the rules that they have agreed. It needs no key. Whoever
 runs it on the same gets the same, in any order. Every operator should, and all should
-then compare the hash, by some other way than the one by which the files came.`,
+then compare the hash, by some other way than the one by which the files came.
+
+The authorities add random seeds to it when they first start. Every signature covers
+those, so nothing can be signed before then, and nothing of a rehearsal counts later.`,
 		Example: "  korvane genesis --name bonds --origin 2027-03-01T00:00:00Z --currency EUR --securities isins.txt published/",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -229,7 +232,7 @@ a copy of the node's keys, so that it can go to another host. You can do that at
 			return exitError{error: errors.New("--hash must be all 64 hexadecimal digits"), code: exitUsage}
 		}
 		j.Worker.PeerAddress, j.Worker.APIAddress, _ = strings.Cut(address, ",")
-		network, err := config.ReadGenesis(genesis)
+		network, err := config.ReadCharter(genesis)
 		if err != nil {
 			return err
 		}
@@ -285,7 +288,7 @@ issuer's key, and each later one the recovery key before it.`,
 		if err != nil {
 			return err
 		}
-		if err := deploy.WritePublic(args[0], d); err != nil {
+		if err := config.WritePublic(args[0], d); err != nil {
 			return err
 		}
 		return tell(cmd.OutOrStdout(), asJSON, d, fmt.Sprintf("You have asked the authorities for this:\n  %s\nGive them %s.\n", change, args[0]))

@@ -95,7 +95,10 @@ func genesisFlag(cmd *cobra.Command, path *string) {
 }
 
 func readGenesis(path string) (*protocol.Network, error) {
-	network, err := config.ReadGenesis(path)
+	network, err := client.LoadNetwork(path)
+	if errors.Is(err, protocol.ErrCharter) {
+		return nil, exitError{error: err, code: exitNoAnswer}
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: give --genesis, or start a network with 'korvane up'", err)
 	}

@@ -96,6 +96,10 @@ export class Network {
       uint(securities.length), Buffer.concat(securities.flatMap(isin => [text(isin), uint(genesis.face_values?.[isin] ?? genesis.default_face_value)])),
       text(genesis.currency.code), byte(genesis.currency.minor_digits),
       ...venues.length ? [uint(venues.length), Buffer.concat(venues.flatMap(v => [text(v.name), hex(v.key), uint(v.limit)]))] : []);
+    if (genesis.seeded) {
+      if (!genesis.seeds) throw new Error('this genesis is from before the founding: get a whole one from korvane roster --save');
+      this.id = H(text('korvane/1/seeded'), this.id, ...genesis.seeds.map(hex));
+    }
     this.shards = genesis.shards;
     this.rosters = [nodes];
     for (const handover of genesis.handovers ?? []) this.learn(hex(handover));

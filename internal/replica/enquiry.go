@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -88,7 +89,7 @@ func (e *enquirer) enquire(ctx context.Context, id protocol.NodeID) notice {
 	}
 	address := cmp.Or(c.Dials(id), c.Network.Located(id).PeerAddress) // It may ask a node to which it never links.
 	signed, _ := e.read(ctx, address)                                 // Nothing does not parse.
-	posted, err := wire.Parse(signed.Body, func(r *wire.Reader) notice {
+	posted, err := wire.Parse(bytes.TrimPrefix(signed.Body, c.Network.Seeds.Append(nil)), func(r *wire.Reader) notice {
 		return notice{
 			deciding: r.Uint32(),
 			news:     protocol.ReadNews(r),

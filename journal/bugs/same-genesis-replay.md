@@ -1,19 +1,23 @@
-# same-genesis-replay: two networks of one genesis take each other's signatures
+# same-genesis-replay: two networks of one genesis took each other's signatures
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+## How it showed
+
+The review of 0856bba listed it. A trade or a deposit of a rehearsal was good on the real network.
 
 ## Cause
 
-Every signature covers the hash of the genesis, and nothing that differs from one founding to the next.
+Every signature covered the hash of the genesis, and nothing that differs from one founding to the next.
 
-## What a cure needs
+## Fix
 
-Anything that is fixed before the nodes' first start can be copied with their folders. So a random value in `keygen`, `genesis` or `join`, or a secret in the mark `data/founding`, only makes the slip less likely.
-Refusing to found after the origin would stop a rehearsal that came first, but not a twin, and would break every late start.
+`korvane genesis` and `korvane init` write a charter. The authorities add random seeds as they first start, and the network's id covers those. [The design](../94-seeds.md) has the options.
+Networks that began before keep their id. `korvane up` and `replay` draw new keys for each network that they start, and need no seeds.
 
-The value must come from the nodes as they found the network, and be agreed by all three groups. Members sign offline, so it must then be in the genesis file that they hold, and a genesis without it must sign nothing.
-That adds a step to founding, and must apply to new networks alone.
+## Cost
 
-## Test
+A first start takes about half a second longer, or 2.5 s with an authority missing. Nothing can be signed before it. A running network does no more work.
 
-`TestARehearsalsDepositIsVoidOnTheRealNetwork` is expected to fail.
+## Tests
+
+`TestARehearsalsTradeIsVoidOnTheRealNetwork` starts two networks on copies of the same folders. `TestEachFoundingMakesAnotherNetwork` also gives the second the first one's seeds.
+They replace `TestARehearsalsDepositIsVoidOnTheRealNetwork`, which gave two state machines one id and so had no founding.

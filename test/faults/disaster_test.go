@@ -288,7 +288,7 @@ func (d *drill) nominateAll(seats nodes) (heirs []*localnet.Successor) {
 		heir, err := d.Local.Nominate(id)
 		d.must(err)
 		description := deploy.Description{Version: 1, Node: id.String(), Nodes: []protocol.NodeInfo{heir.Change.Info}}
-		d.must(deploy.WritePublic(filepath.Join(d.dir, "new", fmt.Sprint(int(id), ".json")), description))
+		d.must(config.WritePublic(filepath.Join(d.dir, "new", fmt.Sprint(int(id), ".json")), description))
 		heirs = append(heirs, heir)
 	}
 	return heirs

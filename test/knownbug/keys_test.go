@@ -11,17 +11,6 @@ import (
 	"korvane.example/korvane/test/knownbug"
 )
 
-func TestARehearsalsDepositIsVoidOnTheRealNetwork(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "same-genesis-replay", `ada has 100 CASH`, func(t *testing.T) {
-		rehearsal, live := story.New(t), story.New(t)
-		deposit := rehearsal.NewTransaction(protocol.Mint, "", "ada", protocol.CashName, 100)
-		story.Want(t, "the rehearsal's answer", rehearsal.Place(deposit), protocol.OK)
-		live.Block(protocol.ReserveLedger, cast.FromMembers(&deposit))
-		live.Holds("ada", protocol.CashName, 0, 0)
-	})
-}
-
 func TestNoAuthTokenIsGoodAtTwoNodes(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "group-token-replayed", `two authorities take`, func(t *testing.T) {

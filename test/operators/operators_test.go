@@ -21,7 +21,6 @@ import (
 	"korvane.example/korvane/internal/lab/generate"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/workload"
-	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
@@ -158,9 +157,13 @@ func (w *world) setUp() {
 			w.nodes[id] = p.start(id)
 		}
 	}
-	network, err := config.ReadGenesis(w.public.path("genesis"))
-	must(w.T, err)
-	w.watcher = client.New(network)
+	w.await("the founding", func(context.Context) bool {
+		network, err := client.LoadNetwork(w.public.path("genesis"))
+		if err == nil {
+			w.watcher = client.New(network)
+		}
+		return err == nil
+	})
 	w.Cleanup(w.watcher.Close)
 	for _, id := range localnet.All() {
 		w.awaitReady(id)

@@ -3748,6 +3748,8 @@ type GetInfoResponse struct {
 	// Such as "authority/3".
 	Node        string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	GenesisHash []byte `protobuf:"bytes,2,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	// The seven seeds of a seeded genesis, one after another. Believe only more authorities than may be Byzantine.
+	Seeds []byte `protobuf:"bytes,120,opt,name=seeds,proto3" json:"seeds,omitempty"`
 	// Whether it signs, is not behind, hears a quorum of its group, and has a log that is past every
 	// handover that it knows of. /readyz says the same.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
@@ -3845,6 +3847,13 @@ func (x *GetInfoResponse) GetNode() string {
 func (x *GetInfoResponse) GetGenesisHash() []byte {
 	if x != nil {
 		return x.GenesisHash
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetSeeds() []byte {
+	if x != nil {
+		return x.Seeds
 	}
 	return nil
 }
@@ -4595,10 +4604,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xcc\a\n" +
+	"\x0eGetInfoRequest\"\xe2\a\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
+	"\x05seeds\x18x \x01(\fR\x05seeds\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +

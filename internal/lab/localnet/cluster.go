@@ -132,7 +132,7 @@ func Create(dir string, g protocol.Genesis, options Options) (*Cluster, error) {
 // its addresses if they are free. It refuses a folder that Create did not make.
 func Open(dir string, options Options) (*Cluster, error) {
 	return open(dir, options, func(c *Cluster) (protocol.Genesis, error) {
-		network, err := config.ReadGenesis(c.GenesisPath())
+		network, err := config.ReadCharter(c.GenesisPath())
 		if err != nil {
 			return protocol.Genesis{}, err
 		}

@@ -25,7 +25,6 @@ import (
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/workload"
-	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
@@ -201,7 +200,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 
 	genesisPath := o.Cluster
 	if o.Cluster != "" {
-		r.Network, err = config.ReadGenesis(o.Cluster)
+		r.Network, err = client.LoadNetwork(o.Cluster)
 		if err != nil {
 			return nil, err
 		}

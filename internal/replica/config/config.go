@@ -54,7 +54,8 @@ type Node struct {
 	// Host is the real machine, unless a simulation has set another.
 	Host host.Host
 
-	overridden map[protocol.NodeID]bool // under [peers]
+	overridden  map[protocol.NodeID]bool // under [peers]
+	genesisPath string
 }
 
 // A File is node.toml as it is written. node.toml.tmpl explains each setting.
@@ -139,19 +140,6 @@ func load(path string, withKeys bool) (*Node, error) {
 	return n, nil
 }
 
-// ReadGenesis reads and checks a genesis file.
-func ReadGenesis(path string) (*protocol.Network, error) {
-	text, err := vfs.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	network, err := protocol.ParseGenesis(textfile.Decode(text))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return network, nil
-}
-
 func (f File) load(dir string, withKeys bool) (*Node, error) {
 	if err := f.check(); err != nil {
 		return nil, err
@@ -176,8 +164,7 @@ func (f File) load(dir string, withKeys bool) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`clock_offset: write a duration such as "-1.5s", not %q`, f.ClockOffset)
 	}
-	n.Network, err = ReadGenesis(resolve(f.Genesis))
-	if err != nil {
+	if err := n.loadGenesis(resolve(f.Genesis)); err != nil {
 		return nil, err
 	}
 	if withKeys {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,12 +11,13 @@ import (
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
+	"korvane.example/korvane/protocol"
 )
 
 // An empty data folder does not say whether the network is new, or has been forgotten. So whoever sets a network up
 // leaves a mark in each node's data folder, which one start uses up.
 const (
-	// foundingFile is that mark. It is empty.
+	// foundingFile is that mark. It is empty, until an authority of a seeded network puts its seed there. A recovery's names the network.
 	foundingFile = "founding"
 	// foundedFile is beside node.toml, and names the genesis for which the mark is spent. It keeps a mark from counting
 	// twice if a backup brings it back, or if a volume that hid it is not mounted.
@@ -28,11 +31,13 @@ const (
 func AuthoriseFounding(folder string) error { return MarkFounding(filepath.Join(folder, usualDataDir)) }
 
 // MarkFounding leaves the mark in a data folder itself.
-func MarkFounding(dataDir string) error {
+func MarkFounding(dataDir string) error { return writeMark(dataDir, nil) }
+
+func writeMark(dataDir string, text []byte) error {
 	if err := disk.MkdirAll(dataDir); err != nil {
 		return err
 	}
-	return disk.WriteFile(filepath.Join(dataDir, foundingFile), nil)
+	return disk.WriteFile(filepath.Join(dataDir, foundingFile), text)
 }
 
 // FoundAgain is MarkFounding for a recovered group's new log. The node's own folder may be that of the lost node, which had founded the old one.
@@ -42,11 +47,38 @@ func (n *Node) FoundAgain() error {
 			return err
 		}
 	}
-	return MarkFounding(n.DataDir)
+	return writeMark(n.DataDir, n.foundedText())
 }
 
 // MayFound reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
+// Seeds count only for the authorities that drew them, or a copy of the genesis could found the same network twice.
 func (n *Node) MayFound(log *slog.Logger) (bool, error) {
+	marked, err := n.marked(log)
+	if !marked || err != nil || len(n.Network.Seeds) == 0 || n.ID.Group().IsLedger() {
+		return marked, err
+	}
+	text, err := vfs.ReadFile(filepath.Join(n.DataDir, foundingFile))
+	return bytes.Equal(text, n.Network.Seeds[n.ID.Index()][:]) || bytes.Equal(text, n.foundedText()), err
+}
+
+// DrawSeed returns an authority's seed, which is the same until its mark is spent. One that has no mark gets zeros.
+// The caller must hold the lock on the data folder.
+func (n *Node) DrawSeed(log *slog.Logger) (seed protocol.Key, _ error) {
+	if marked, err := n.marked(log); !marked || err != nil {
+		return seed, err
+	}
+	text, err := vfs.ReadFile(filepath.Join(n.DataDir, foundingFile))
+	if err != nil {
+		return seed, err
+	}
+	if len(text) == len(seed) {
+		return protocol.Key(text), nil
+	}
+	rand.Read(seed[:])
+	return seed, writeMark(n.DataDir, seed[:])
+}
+
+func (n *Node) marked(log *slog.Logger) (bool, error) {
 	if spent, err := n.hasFounded(); spent || err != nil {
 		return false, err
 	}

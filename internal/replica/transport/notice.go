@@ -52,6 +52,7 @@ func (s seal) signed(c challenge, hash [32]byte) []byte {
 
 // Post implements [Network].
 func (m *Transport) Post(notice []byte) {
+	notice = slices.Concat(m.config.Preface, notice)
 	m.notice.Store(&posted{body: notice, hash: sha256.Sum256(notice)})
 }
 

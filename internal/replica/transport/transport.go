@@ -141,6 +141,8 @@ type Config struct {
 	Host   host.Host
 	// Genesis is a hash that both ends of a link must agree on.
 	Genesis [32]byte
+	// Preface begins every notice that is posted.
+	Preface []byte
 	Log     *slog.Logger // Nil logs nothing.
 }
 

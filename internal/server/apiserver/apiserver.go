@@ -149,7 +149,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	height, applied, proposer := n.Followers.Progress()
 	readiness, backlog := n.Health.Readiness(), n.Monitor.Intake.Backlog()
 	info := &pb.GetInfoResponse{
-		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Signing: n.Ready(),
+		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Seeds: n.Net().Seeds.Append(nil), Signing: n.Ready(),
 		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.Registrar.LogEpoch(), MissingArchiveDays: n.Followers.MissingDays(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}

@@ -20,6 +20,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/server/authority"
+	"korvane.example/korvane/internal/server/founding"
 	"korvane.example/korvane/internal/server/ledgernode"
 	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/worker"
@@ -117,7 +118,11 @@ func Farewell(log *slog.Logger, err error) int {
 // many. It makes the links, and then lets adjust, unless that is nil, change the options.
 func Serve(ctx context.Context, options replica.Options, adjust func(*replica.Options)) error {
 	c, log := options.Config, options.Log
-	if err := replica.AwaitSeat(ctx, c, log); ctx.Err() != nil {
+	err := founding.Await(ctx, c, log)
+	if err == nil {
+		err = replica.AwaitSeat(ctx, c, log)
+	}
+	if ctx.Err() != nil {
 		return nil // It was told to stop.
 	} else if err != nil {
 		return err

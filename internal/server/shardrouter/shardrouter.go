@@ -69,9 +69,13 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
 	links, err := transport.New(transport.Config{
 		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Host: c.Host, Genesis: c.Network.ID, Log: log,
+		Preface: c.Network.Seeds.Append(nil),
 	})
 	if err != nil {
 		return nil, err
+	}
+	if c.Network.Seeded {
+		links.Post(nil) // Others may need the seeds before this node has anything else to say.
 	}
 	c.Host.AtExit(links.Stop)
 	s := &Router{Network: links, config: c}

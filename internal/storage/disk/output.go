@@ -190,3 +190,11 @@ func moveFiles(from, to string) error {
 	}
 	return nil
 }
+
+// WriteForAll is WriteOutput for a file that anybody may read.
+func WriteForAll(path string, data []byte) error {
+	if err := WriteOutput(path, data); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}

@@ -278,17 +278,5 @@ func (d *Description) Generate(dir string) error {
 		}
 		d.Nodes[i] = keys.Info(d.Nodes[i].PeerAddress, d.Nodes[i].APIAddress)
 	}
-	return WritePublic(public, d)
-}
-
-// WritePublic saves a description or a genesis, for anyone to read.
-func WritePublic(path string, value any) error {
-	text, err := json.MarshalIndent(value, "", "  ")
-	if err == nil {
-		err = disk.WriteOutput(path, append(text, '\n'))
-	}
-	if err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
+	return config.WritePublic(public, d)
 }

@@ -14,9 +14,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Assemble adds the parties to a genesis that has only its rules and securities.
+// Assemble makes a charter, by adding the parties to a genesis that has only its rules and securities.
 // The result does not depend on the order of the parties or of the securities.
 func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, error) {
+	g.Seeded = true
 	g.Securities = slices.Sorted(slices.Values(g.Securities))
 	operators := map[string]*Description{}
 	for _, d := range parties {
@@ -107,8 +108,9 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if network.ID != j.Hash {
-		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.ID)
+	network, err = j.agreed(network)
+	if err != nil {
+		return nil, err
 	}
 	if err := d.listedIn(network); err != nil && !j.Newcomer {
 		return nil, fmt.Errorf("%w: tell the others, and start nothing", err)
@@ -132,6 +134,25 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 		configs = append(configs, path)
 	}
 	return configs, nil
+}
+
+// agreed returns as much of a genesis as the hash vouches for. A charter's does not cover any seeds, which may be a rehearsal's.
+// So those count only if the party's own copy has them, and are otherwise left for the nodes to learn. A newcomer
+// founds nothing, and may find no council to ask, so it keeps them.
+func (j Joining) agreed(network *protocol.Network) (*protocol.Network, error) {
+	if network.ID != j.Hash && network.CharterID() != j.Hash {
+		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.ID)
+	}
+	own, err := config.ReadGenesis(filepath.Join(j.Dir, GenesisFile))
+	switch founded := err == nil; {
+	case founded && network.IsCharter() && own.CharterID() == network.ID:
+		return own, nil
+	case network.ID == j.Hash, j.Newcomer, founded && own.ID == network.ID:
+		return network, nil
+	case network.Epoch() > 0:
+		return nil, errors.New("that is the hash from before the founding: give the one that korvane roster prints")
+	}
+	return network.WithSeeds(nil)
 }
 
 // authoriseFounding marks the nodes of the first roster that have their keys here, at the party's first join and at no other.
@@ -161,14 +182,19 @@ func (j Joining) authoriseFounding(network *protocol.Network, nodes []protocol.N
 
 // keepCopy writes the genesis in a party's folder, unless that has a copy which is of another network or cannot be read.
 func keepCopy(network *protocol.Network, path string) error {
-	before, err := config.ReadGenesis(path)
+	before, err := config.ReadCharter(path)
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return fmt.Errorf("%w: it may have had handovers, so restore it, or remove it and join with a genesis that is up to date", err)
-	case err == nil && before.ID != network.ID:
+	case err == nil && !leadsTo(before, network):
 		return fmt.Errorf("%s is of another network, which this folder has joined already", path)
 	}
 	return SaveGenesis(network, path)
+}
+
+// leadsTo reports whether a file is of the network, or is its charter.
+func leadsTo(file, network *protocol.Network) bool {
+	return file.ID == network.ID || file.ID == network.Original().CharterID()
 }
 
 // SaveGenesis writes a network's genesis with its handovers. It keeps any later ones that the file has, or retired keys would count again.
@@ -191,8 +217,8 @@ func SaveForEveryRelease(network *protocol.Network, path string) (withMoves stri
 
 func saveGenesis(network *protocol.Network, path string, withMoves bool) (leftOut bool, _ error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-		before, err := config.ReadGenesis(path)
-		if err != nil || before.ID != network.ID {
+		before, err := config.ReadCharter(path)
+		if err != nil || !leadsTo(before, network) {
 			return false, fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
 		}
 		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
@@ -210,7 +236,7 @@ func saveGenesis(network *protocol.Network, path string, withMoves bool) (leftOu
 	if leftOut {
 		genesis.Moves = nil
 	}
-	return leftOut, WritePublic(path, genesis)
+	return leftOut, config.WritePublic(path, genesis)
 }
 
 // addWorker makes a worker's folder, with a copy of its authority's keys.

@@ -23,7 +23,7 @@ func TestJoiningAgainForgetsNoHandover(t *testing.T) {
 	saved.Handovers = []protocol.Handover{c.Succeed(protocol.Council.Node(6))}
 	description := Description{Version: descriptionFormat, Member: first.Members[0].Name, Key: first.Members[0].Key}
 	path := filepath.Join(dir, GenesisFile)
-	if err := errors.Join(WritePublic(path, saved), WritePublic(filepath.Join(dir, DescriptionFile), description)); err != nil {
+	if err := errors.Join(config.WritePublic(path, saved), config.WritePublic(filepath.Join(dir, DescriptionFile), description)); err != nil {
 		t.Fatal(err)
 	}
 
@@ -45,7 +45,7 @@ func joined(t *testing.T, seat int) (j Joining, text []byte) {
 	j = Joining{Dir: t.TempDir(), Hash: c.Net.ID}
 	c.Succeed(protocol.Council.Node(seat))
 	description := Description{Version: descriptionFormat, Member: c.Net.Members[0].Name, Key: c.Net.Members[0].Key}
-	errDescription := WritePublic(filepath.Join(j.Dir, DescriptionFile), description)
+	errDescription := config.WritePublic(filepath.Join(j.Dir, DescriptionFile), description)
 	_, errJoin := Join(c.Net, j)
 	text, errRead := os.ReadFile(filepath.Join(j.Dir, GenesisFile))
 	if err := errors.Join(errDescription, errJoin, errRead); err != nil {
