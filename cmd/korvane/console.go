@@ -79,6 +79,7 @@ that reaches the nodes' APIs. Off loopback it needs a TLS certificate.`,
 		},
 	}
 	f.define(cmd)
+	awaitFounding(cmd, &f.genesis)
 	flags := cmd.Flags()
 	flags.StringVar(&users, "users", defaultUsers, "`file` of names and hashed passwords")
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:7080", "`host:port` to serve on")

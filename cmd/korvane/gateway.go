@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/internal/tools/gateway"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -102,6 +103,7 @@ host may share a folder, and then act as one. docs/GATEWAY.md has the rest.`,
 	folder.flag(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7090", "`host:port` to serve on")
 	certificate.define(cmd)
+	awaitFounding(cmd, &c.genesis)
 	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand())
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		pair, err := certificate.read()
@@ -200,7 +202,7 @@ currency's decimal places, or as unlimited.`,
 	cmd.Flags().StringVar(&face, "face", "", "the daily `amount` of face value")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("cash"), cmd.MarkFlagRequired("face")))
 	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, _ []string) error {
-		network, err := readGenesis(genesis)
+		network, err := readBy(config.ReadCharter, genesis)
 		if err != nil {
 			return err
 		}

@@ -89,22 +89,6 @@ func (c *caller) limit(ctx context.Context) (context.Context, context.CancelFunc
 	return context.WithTimeout(ctx, c.timeout)
 }
 
-func genesisFlag(cmd *cobra.Command, path *string) {
-	cmd.Flags().SortFlags = false
-	cmd.Flags().StringVar(path, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
-}
-
-func readGenesis(path string) (*protocol.Network, error) {
-	network, err := client.LoadNetwork(path)
-	if errors.Is(err, protocol.ErrCharter) {
-		return nil, exitError{error: err, code: exitNoAnswer}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: give --genesis, or start a network with 'korvane up'", err)
-	}
-	return network, err
-}
-
 // refresh learns of the network's amendments.
 func (c *caller) refresh(ctx context.Context) error {
 	ctx, cancel := c.limit(ctx)
