@@ -25,6 +25,23 @@ func TestASellerCannotFindATolerancesEdgeByTrial(t *testing.T) {
 	})
 }
 
+// The seller asks a little more in each trade, and only one of its sides ever fails to match. So no limit on trials would stop it.
+func TestASellerCannotFindATolerancesEdgeByTrading(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "tolerance-leaks", `has found the tolerance`, func(t *testing.T) {
+		const agreed, tolerance = 1_000_000, 23
+		w := story.New(t)
+		for more := range uint64(tolerance + 2) {
+			trade := w.NewTrade("ada", "bob", "GILT", 1, agreed)
+			w.Submit(w.Side(trade, protocol.BuyerParty, trade.TradeID, tolerance))
+			trade.Cash += more
+			if w.Submit(w.Side(trade, protocol.SellerParty, trade.TradeID, 0))[0].Reason != protocol.OK && more == tolerance+1 {
+				t.Errorf("the seller has found the tolerance of %d", more-1)
+			}
+		}
+	})
+}
+
 // Bob is not told what Ada lacks, but he is party to all the cycle's trades.
 func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 	t.Parallel()
