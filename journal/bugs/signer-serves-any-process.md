@@ -1,9 +1,17 @@
 # signer-serves-any-process: any process of the signer's user can have the token sign
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+**This is no bug that a signer can cure.** The review of 0856bba listed it, since such a process needs none of the gateway's approvals.
 
-The socket admits only the signer's own user, so the gateway and everything else that signs must run as that user, and the signer cannot tell them apart.
+## Evidence
 
-The cure is to run the signer as its own user, and have it admit named users by their sockets' credentials.
+The socket admits only the signer's user, which is also the gateway's. The suggested cure was to run the signer as another user, and to authenticate the gateway. But a process of the gateway's user
+has the same credentials on a socket, and can read any secret that the gateway can. It need not even go round the gateway, since it can write the gateway's folder:
 
-`TestACallerThatKnowsOnlyTheSocketGetsNoSignature` is expected to fail.
+    korvane gateway caller thief --may read,instruct
+    korvane gateway sums --cash unlimited --face unlimited
+
+So that user is the boundary under either design. No other user can reach the socket or the folder.
+
+## Tests
+
+`TestOnlyTheSignersOwnUserCanReachItsSocket` guards that boundary. It replaces `TestACallerThatKnowsOnlyTheSocketGetsNoSignature`, which wanted a secret that the same user could have read.
