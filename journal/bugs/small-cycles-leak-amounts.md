@@ -1,14 +1,24 @@
-# small-cycles-leak-amounts: a small cycle's shares tell what a member holds
+# small-cycles-leak-amounts: a small cycle's bound told what a member holds
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+## How it showed
 
-The bound that `GetCycle` publishes is a share of the cash that was due, to 0.01%. A member who knows all of a small cycle's trades can work out a short counterparty's cash from it. The metrics port, once set, has cycles' cash sums and no login.
+The review of 0856bba listed it. A member that knew all of a small cycle's trades could work out a short counterparty's cash from the published bound.
 
-Withholding the share below some count of trades is no cure, since a member can pad a cycle with trades of its own.
+## Cause
 
-`TestACyclesSharesDoNotTellWhatAMemberHolds` is expected to fail.
+The bound is what members' funds allow. With one short member, that is its balance. `GetCycle` gave it to 0.01%, and the metrics port exactly.
 
-## As PROMISES.md listed it, under "Not promised"
+## Fix
 
-- **That a cycle's figures show nothing.** Members see the value settled and its bound as shares, to 0.01%, and only operators see amounts. In a cycle of very few
-  obligations, a member who knows their cash can estimate a shortfall from those shares.
+In a cycle that settles under 1,000 legs, both give all that was due as the bound. Operators still see the real one, with their watch key. Trades would be no measure, since two members can add any number for nothing.
+To add 1,000 legs they must own and deliver 500 different securities, and they then learn something only if one member alone is short.
+
+The other two figures depend on no balance beyond which trades settled, and name nobody.
+
+## Cost
+
+In a small market, members no longer see how near netting came to the best choice.
+
+## Test
+
+`TestACyclesSharesDoNotTellWhatAMemberHolds`.

@@ -41,22 +41,3 @@ func TestASellerCannotFindATolerancesEdgeByTrading(t *testing.T) {
 		}
 	})
 }
-
-// Bob is not told what Ada lacks, but he is party to all the cycle's trades.
-func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "small-cycles-leak-amounts", `the published bound`, func(t *testing.T) {
-		published := func(held uint64) (bound uint32) {
-			w := story.New(t)
-			w.Deposit("ada", protocol.CashName, held)
-			w.Deposit("bob", "GILT", 70)
-			for i := range uint64(70) {
-				w.Trade("ada", "bob", "GILT", 1, 5000-i)
-			}
-			w.Settle()
-			_, bound = w.Council.Cycle(1).Netting.Value.BasisPoints()
-			return bound
-		}
-		story.Want(t, "the published bound", published(6789), published(5678))
-	})
-}

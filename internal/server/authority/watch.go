@@ -129,7 +129,7 @@ func (w *watch) run(ctx context.Context) error {
 		outcomes.WithLabelValues("rejected").Add(float64(story.Rejected))
 		value.WithLabelValues("due").Add(float64(story.Netting.Value.Due))
 		value.WithLabelValues("settled").Add(float64(story.Netting.Value.Settled))
-		value.WithLabelValues("bound").Add(float64(story.Netting.Value.Bound))
+		value.WithLabelValues("bound").Add(float64(story.PublicValue().Bound))
 		steps.Add(float64(story.Netting.Steps))
 		if story.Netting.FellBack {
 			n.Log.Warn("netting worked around a bug of its own", "cycle", cycle)
