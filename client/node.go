@@ -281,8 +281,10 @@ type Info struct {
 	Opened time.Time
 	// Hears says, by NodeID, which others it has heard from in the last moment.
 	Hears [protocol.Nodes]bool
-	// JunkProposers says, by NodeID, which nodes of its group it has seen propose junk since it started.
+	// JunkProposers says, by NodeID, which nodes of its group it has seen propose junk.
 	JunkProposers [protocol.Nodes]bool
+	// Withholders says which of its peers are linked to it, and have long sent it no signature.
+	Withholders [protocol.Nodes]bool
 	// SlowNodes says, by NodeID, which of its peers have long been passed over as slow.
 	SlowNodes [protocol.Nodes]bool
 	// An authority has so many workers, of which those listed are silent. No process of its answers for an unserved shard.
@@ -334,7 +336,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
 		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
-		Hears: namedNodes(m.Hears), JunkProposers: namedNodes(m.JunkProposers), SlowNodes: namedNodes(m.SlowNodes),
+		Hears: namedNodes(m.Hears), JunkProposers: namedNodes(m.JunkProposers), SlowNodes: namedNodes(m.SlowNodes), Withholders: namedNodes(m.Withholders),
 	}
 	copy(info.GenesisHash[:], m.GenesisHash)
 	return info, nil

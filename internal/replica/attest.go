@@ -65,6 +65,7 @@ type Attester struct {
 	records  map[protocol.Slot]machine.Records // where each of our own streams is published
 
 	recalls [protocol.Nodes]recalls
+	shares  shareWatch
 
 	mu      sync.Mutex
 	tally   quorum.Tally
@@ -187,6 +188,7 @@ func (at *Attester) AnnounceClosing(b machine.Bulletin) {
 func (at *Attester) Announce(b machine.Bulletin) {
 	at.trace("announced", b.Claim.Slot)
 	at.send(b, slices.Concat(at.Peers(addressee(b.Claim.Slot)), at.Peers(at.Group), []protocol.NodeID{at.ID}))
+	at.shares.announced(b.Claim.Slot, at.linkedPeer)
 }
 
 func (at *Attester) send(b machine.Bulletin, to []protocol.NodeID) {
@@ -246,9 +248,10 @@ func (at *Attester) onShare(from int, msg []byte) {
 	needed := at.tally.Needs(s, sender.Index())
 	e.Epoch = at.tally.Epoch()
 	at.mu.Unlock()
-	if needed && at.Net().VerifyShares(e.Attestation) != nil {
+	if needed && !at.goodShare(e.Attestation) {
 		return
 	}
+	at.shares.heard(sender, e.Attestation)
 	if inbox != nil {
 		inbox.receive(e, needed)
 	} else if needed {

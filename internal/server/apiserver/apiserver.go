@@ -187,6 +187,9 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	for _, id := range n.Proposers.OfJunk() {
 		info.JunkProposers = append(info.JunkProposers, id.String())
 	}
+	for _, id := range n.Attester.Withholders() {
+		info.Withholders = append(info.Withholders, id.String())
+	}
 	info.SlowNodes = slowNodes(n)
 	for _, id := range n.Health.Hears() {
 		info.Hears = append(info.Hears, id.String())

@@ -56,6 +56,9 @@ func TestJudge(t *testing.T) {
 			s.at = s.at.Add(2 * time.Minute)
 			s.edit(0, 1, func(i *client.Info) { i.Due = s.at.Add(time.Hour) })
 		}, Late, 2, "Cycle 11 waits to be cut"},
+		"three authorities get no signature from one that says it signs": {func(s *observations) {
+			s.edit(0, 2, func(i *client.Info) { i.Withholders[6] = true })
+		}, Settling, 2, "authority/6 says that it signs, but 3 nodes"},
 		"a cycle may take a moment":   {func(s *observations) { s.at = s.at.Add(time.Minute + time.Second) }, Settling, 2, ""},
 		"no quorum, before a cut-off": {func(s *observations) { s.kill(0, 1, 2) }, Stalled, -1, "Council needs 1 more of: authority/0 (no answer), authority/1"},
 		"four and three": {func(s *observations) {
