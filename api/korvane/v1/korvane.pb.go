@@ -2129,6 +2129,7 @@ type Netting struct {
 	// The amounts are for operators, since they could show what one member traded or lacked.
 	ValueSettledBp uint32 `protobuf:"varint,5,opt,name=value_settled_bp,json=valueSettledBp,proto3" json:"value_settled_bp,omitempty"`
 	// On the same scale and rounded up: no choice of whole obligations that members' funds cover settles more.
+	// It is 10,000 in a cycle of under 1,000 legs, where it could tell what a member holds.
 	ValueBoundBp uint32 `protobuf:"varint,6,opt,name=value_bound_bp,json=valueBoundBp,proto3" json:"value_bound_bp,omitempty"`
 	// Whether netting worked around a bug of its own. Every outcome and reason is true, but less may have settled than could have.
 	FellBack      bool `protobuf:"varint,7,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`
@@ -3778,10 +3779,12 @@ type GetInfoResponse struct {
 	// When the open cycle was due to open (authorities only, and 0 for the first cycle). If that is
 	// in the future, cycles have been cut too early.
 	OpenedMs int64 `protobuf:"varint,42,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
-	// The nodes of its group that it has seen propose junk since it started. Believe only more nodes than may be Byzantine.
+	// The nodes of its group that it has seen propose junk. Believe only more nodes than may be Byzantine.
 	JunkProposers []string `protobuf:"bytes,50,rep,name=junk_proposers,json=junkProposers,proto3" json:"junk_proposers,omitempty"`
 	// Its peers that have long been passed over as slow. Believe only more nodes than may be Byzantine.
 	SlowNodes []string `protobuf:"bytes,51,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	// Its peers that are linked to it, and have signed nothing for three cycles and 20 s. Believe as many.
+	Withholders []string `protobuf:"bytes,52,rep,name=withholders,proto3" json:"withholders,omitempty"`
 	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
 	Signing bool `protobuf:"varint,60,opt,name=signing,proto3" json:"signing,omitempty"`
 	// Whether it signs, and is two cycles behind its peers, or long behind them or its own log in applying blocks.
@@ -3973,6 +3976,13 @@ func (x *GetInfoResponse) GetJunkProposers() []string {
 func (x *GetInfoResponse) GetSlowNodes() []string {
 	if x != nil {
 		return x.SlowNodes
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetWithholders() []string {
+	if x != nil {
+		return x.Withholders
 	}
 	return nil
 }
@@ -4604,7 +4614,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xe2\a\n" +
+	"\x0eGetInfoRequest\"\x84\b\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4626,7 +4636,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\topened_ms\x18* \x01(\x03R\bopenedMs\x12%\n" +
 	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x183 \x03(\tR\tslowNodes\x12\x18\n" +
+	"slow_nodes\x183 \x03(\tR\tslowNodes\x12 \n" +
+	"\vwithholders\x184 \x03(\tR\vwithholders\x12\x18\n" +
 	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
