@@ -10,6 +10,13 @@ import (
 // blame lists the obligations that are left out, each with the shortfall that explain finds, and adds up their cash.
 // Explain is also given the number of the seller's securities account.
 func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg) (shortfalls []Shortfall, lost Sum) {
+	shortfalls, lost = f.listShortfalls(func(_ uint32, o *Obligation, seller uint32) protocol.Leg { return explain(o, seller) })
+	f.steps += int64(len(shortfalls))
+	return shortfalls, lost
+}
+
+// listShortfalls is blame, and counts no steps. No two calls of explain that run at once share a word of a bitmap of positions.
+func (f *fitting) listShortfalls(explain func(position uint32, o *Obligation, seller uint32) protocol.Leg) (shortfalls []Shortfall, lost Sum) {
 	ranks := f.out.ranks(f.struck)
 	shortfalls = make([]Shortfall, ranks[len(ranks)-1])
 	values := make([]Sum, f.out.stripes())
@@ -21,7 +28,7 @@ func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg)
 		for positions := range slices.Chunk(f.out.inStripe(make([]uint32, 0, len(part)), stripe, f.struck), overlap) {
 			f.readSellers(positions, &terms, &sellers)
 			for i, position := range positions {
-				short := explain(&terms[i], sellers[i])
+				short := explain(position, &terms[i], sellers[i])
 				part[i] = Shortfall{Index: int(position), Account: short.Account, ShortfallAmount: short.Amount}
 				value = value.Plus(terms[i].Cash)
 			}
@@ -32,7 +39,6 @@ func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg)
 	for _, value := range values {
 		lost = lost.Add(value)
 	}
-	f.steps += int64(len(shortfalls))
 	return shortfalls, lost
 }
 

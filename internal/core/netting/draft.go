@@ -50,7 +50,7 @@ func (s *accountSet) addAll(e *entry) {
 	}
 }
 
-// Draft fits, by obligation, all that a large tally has so far but those at some sorted positions. The fit's exclusions are good until the next.
+// Draft fits, by obligation, all that a large tally has so far but those at some sorted positions.
 // It keeps the funds, which must not change. More may be added afterwards.
 // The next draft, and a fit with [Request.FromDraft], begin from this one,
 // unless a party to those is beyond the given count of members. There are no legs if no draft could be made.
@@ -95,6 +95,9 @@ func (b largeBook) fitFromDraft(request Request) Fit {
 		if afresh {
 			return Fit{}
 		}
+		// The exclusions need the memory of what only a further repair would use.
+		d.waitingRoom = &waitingRoom{fitting: d.fitting}
+		d.failures = failures{}
 		return d.describe()
 	})
 	*d = draft{} // Only its numbering is still in use.
@@ -130,7 +133,7 @@ func newDraft(b largeBook, request Request) *draft {
 
 // grow makes room for the obligations and accounts that are new.
 func (d *draft) grow() {
-	for _, set := range []*bitmap{&d.out, &d.aside, &d.wasStruck, &d.listed} {
+	for _, set := range []*bitmap{&d.out, &d.aside, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
 		*set = set.grown(d.length)
 	}
 	for _, set := range []*bitmap{&d.touched.has, &d.moved, &d.wanting, &d.shortAtFirst} {
@@ -154,7 +157,7 @@ func roomy[T any](list []T) []T {
 
 // makeRoom allocates, while there is time, what the next repair will need.
 func (d *draft) makeRoom() {
-	for _, set := range []*bitmap{&d.out, &d.aside, &d.struck, &d.wasStruck, &d.listed} {
+	for _, set := range []*bitmap{&d.out, &d.aside, &d.struck, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
 		*set = roomy(*set)
 	}
 	d.standings = roomy(d.standings)
@@ -163,7 +166,6 @@ func (d *draft) makeRoom() {
 	d.watches = roomy(d.watches)
 	d.moves.reserve()
 	d.wanted.reserve()
-	d.spareReasons.reserve(len(d.reasons.blamed))
 }
 
 // repair brings the draft up to date with its book. If it reports false, so much has changed that the book must be fitted afresh.

@@ -136,6 +136,7 @@ func (b Book) Fit(request Request) (fit Fit) {
 	case request.FromDraft && request.Rule == ByObligation:
 		fit = b.large.fitFromDraft(request)
 	default:
+		b.large.repaired = nil // No later attempt asks for it.
 		fit = b.large.fit(request)
 	}
 	if request.Rule != ByObligation {

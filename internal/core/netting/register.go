@@ -79,6 +79,14 @@ func (x *examiner) extend(r *register) {
 	if x.side == payment || len(fresh) == 0 {
 		return
 	}
+	// Millions may come at once, each of a class of its own, and a map of them all would be larger than the register.
+	for some := range slices.Chunk(fresh, max(1<<12, len(fresh)/16)) {
+		x.classify(r, some)
+	}
+}
+
+// classify takes the next deliveries that have been registered.
+func (x *examiner) classify(r *register, fresh []uint32) {
 	var o Obligation
 	var added []uint32
 	indexes := map[class]uint32{}
@@ -143,7 +151,7 @@ func (x *examiner) gatherRegistered(q *queue) {
 
 // sift makes the outlook of each class, from the debits at an index and after. It reports false if that would take too long.
 func (x *examiner) sift(r *register, first int) bool {
-	x.outlooks = x.outlooks[:0]
+	x.outlooks = slices.Grow(x.outlooks[:0], len(r.classes))
 	for range r.classes {
 		x.outlooks = append(x.outlooks, outlook{oldestWaiting: never, yieldsAfter: never})
 	}

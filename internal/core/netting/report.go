@@ -11,41 +11,17 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A report is what a draft last said of itself. Most of that is still true after a repair, and is only copied.
+// A report is what a draft last said of itself. Most of that is still true after a repair.
 type report struct {
-	reasons, spareReasons reasons
+	// blamed has, by side, the obligations that were out because that side's account could not cover them.
+	blamed [2]bitmap
 	// moved has the accounts whose levels may have changed since.
 	moved  bitmap
 	moves  list[protocol.Leg]
 	wanted list[protocol.Account]
 }
 
-// reasons say why each obligation is out.
-type reasons struct {
-	shortfalls []Shortfall
-	blamed     []uint32 // the number of each one's account
-	cash       []int64
-	ranks      []int // where each stripe's begin
-}
-
-// reserve makes sure of room for a little over so many, in memory that the host has handed over already.
-func (r *reasons) reserve(count int) {
-	if cap(r.blamed) < count+count/32 {
-		r.resize(count + count/8)
-		clear(r.shortfalls)
-		clear(r.blamed)
-		clear(r.cash)
-	}
-}
-
-func (r *reasons) resize(count int) {
-	if cap(r.blamed) < count {
-		*r = reasons{shortfalls: make([]Shortfall, count), blamed: make([]uint32, count), cash: make([]int64, count)}
-	}
-	*r = reasons{shortfalls: r.shortfalls[:count], blamed: r.blamed[:count], cash: r.cash[:count]}
-}
-
-// describe returns the draft as a fit. Its exclusions are good only until the next repair.
+// describe returns the draft as a fit.
 func (d *draft) describe() Fit {
 	if d.gaveUp {
 		return Fit{Unsearched: true, Panic: d.panics}
@@ -65,51 +41,29 @@ func (d *draft) describe() Fit {
 	return fit
 }
 
-// blameAgain is blame, but reads only the obligations that are newly out, or whose accounts have moved.
+// blameAgain is blame, but an obligation stays blamed on the same account for as long as that has not moved.
 func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
-	old, now := d.reasons, d.spareReasons
-	ranks := d.out.ranks(d.struck)
-	now.resize(ranks[len(ranks)-1])
-	now.ranks = ranks
-	values := make([]Sum, d.out.stripes())
-	parallel.GuardedEach(len(values), func(stripe int) {
-		known, value := len(old.blamed), Sum{}
-		if stripe < len(old.ranks) {
-			known = old.ranks[stripe]
+	for _, blamed := range d.blamed {
+		for w := range blamed {
+			blamed[w] &= d.out[w] &^ d.struck[w]
 		}
-		// The positions are listed where the numbers will be written.
-		first := ranks[stripe]
-		var o Obligation
-		for i, position := range d.out.inStripe(now.blamed[first:first], stripe, d.struck) {
-			for known < len(old.blamed) && old.shortfalls[known].Index < int(position) {
-				known++
-			}
-			at := first + i
-			if known < len(old.blamed) && old.shortfalls[known].Index == int(position) && old.shortfalls[known].ShortfallAmount > 0 && !d.moved.has(old.blamed[known]) {
-				now.shortfalls[at] = old.shortfalls[known]
-				now.blamed[at] = old.blamed[known]
-				now.cash[at] = old.cash[known]
-			} else {
-				d.unpack(d.at(position), &o)
-				now.blamed[at] = d.assets[o.Security].number(o.Seller)
-				short := d.lackingAccount(&o, now.blamed[at])
-				if short.Account.Asset() == protocol.Cash {
-					now.blamed[at] = uint32(o.Buyer)
-				}
-				now.shortfalls[at] = Shortfall{Index: int(position), Account: short.Account, ShortfallAmount: short.Amount}
-				now.cash[at] = o.Cash
-				d.touched.has.addShared(now.blamed[at])
-			}
-			value = value.Plus(now.cash[at])
-		}
-		values[stripe] = value
-	})
-	for _, value := range values {
-		lost = lost.Add(value)
 	}
-	d.reasons = now
-	d.spareReasons = old
-	return now.shortfalls, lost
+	return d.listShortfalls(func(position uint32, o *Obligation, seller uint32) protocol.Leg {
+		numbers := [2]uint32{payment: uint32(o.Buyer), delivery: seller}
+		for side, number := range numbers {
+			if d.blamed[side].has(position) && !d.moved.has(number) {
+				return protocol.Leg{Account: debited(o, side), Amount: amountOf(o, side) - d.standings[number].level.Capped()}
+			}
+			d.blamed[side].remove(position)
+		}
+		short := d.lackingAccount(o, seller)
+		side := sideOf(short.Account)
+		if short.Amount > 0 {
+			d.blamed[side].add(position)
+		}
+		d.touched.has.addShared(numbers[side])
+		return short
+	})
 }
 
 // listMoved corrects the lists of accounts for those that have moved, or have just been blamed.
@@ -156,7 +110,7 @@ type correction struct {
 // A list is sorted by account. Its items are given away, so it is replaced and never changed.
 type list[T any] struct{ items, spare []T }
 
-// reserve is as for reasons.
+// reserve makes room for a little more than the items, in memory that the host has handed over already.
 func (l *list[T]) reserve() {
 	l.spare = make([]T, len(l.items)+len(l.items)/16)
 	clear(l.spare)

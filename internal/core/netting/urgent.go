@@ -3,6 +3,7 @@ package netting
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -99,11 +100,20 @@ func (r *rival) grade() int {
 	return 2 * int(r.urgentBy)
 }
 
-// A candidate is an obligation that waits for an account, with the amount that it needs of it.
-type candidate struct {
-	amount   int64
+// A candidate is an obligation that waits for an account, with the amount that it needs of it, capped.
+type candidate struct{ amount, position uint32 }
+
+// A seat is a debit that may have to give way. A book may have two for each obligation, so it says only enough for a glance.
+type seat struct {
 	position uint32
+	grade    uint8
+	// counterpart is the glimpse of its other debited account.
+	counterpart uint16
 }
+
+func (s seat) urgentBy() protocol.Party { return protocol.Party(s.grade / 2) }
+
+func glimpse(account protocol.Account) uint16 { return uint16(mix(uint64(account)) >> 48) }
 
 // A revision changes a finished fit. It keeps only what differs from that.
 type revision struct {
@@ -120,7 +130,7 @@ type revision struct {
 	// waitsAt says, by side, which obligations have been put under that side's account.
 	waitsAt [2]bitmap
 	// places has an account's debits in the order in which they give way. chains is used only for a small book.
-	places map[protocol.Account][]rival
+	places map[protocol.Account][]seat
 	chains map[protocol.Account][]uint32
 
 	allowances map[protocol.Member]int64
@@ -168,7 +178,7 @@ func newRevision(b Book, fit Fit, funds Funds, claimants []uint32) *revision {
 		Book: b, fit: fit, funds: funds, steps: int64(len(fit.Excluded)), claimants: claimants,
 		out: newBitmap(length), isClaimant: newBitmap(length), waitsAt: [2]bitmap{newBitmap(length), newBitmap(length)},
 		displaced: [2]bitmap{newBitmap(length), newBitmap(length)},
-		levels:    map[protocol.Account]Sum{}, waiters: map[protocol.Account][]candidate{}, places: map[protocol.Account][]rival{},
+		levels:    map[protocol.Account]Sum{}, waiters: map[protocol.Account][]candidate{}, places: map[protocol.Account][]seat{},
 		allowances: map[protocol.Member]int64{}, spent: map[protocol.Member]bool{},
 	}
 	for _, short := range fit.Excluded {
@@ -215,11 +225,15 @@ func (r *revision) rivalAt(position uint32) rival {
 	return rival{Obligation: r.tally.Terms(int(position)), position: position, urgentBy: r.urgentBy(position), carried: int(position) < r.tally.carried}
 }
 
+func (r *revision) amountAt(position uint32, side int) int64 {
+	return amountOf(new(r.tally.Terms(int(position))), side)
+}
+
 func (r *revision) wait(position uint32, account protocol.Account) {
 	if at := r.waitsAt[sideOf(account)]; !at.has(position) {
 		at.add(position)
 		o := r.tally.Terms(int(position))
-		r.waiters[account] = append(r.waiters[account], candidate{amount: amountOf(&o, sideOf(account)), position: position})
+		r.waiters[account] = append(r.waiters[account], candidate{amount: uint32(min(amountOf(&o, sideOf(account)), math.MaxUint32)), position: position})
 	}
 }
 
@@ -272,18 +286,29 @@ func (r *revision) spend(member protocol.Member) bool {
 }
 
 // placesIn lists an account's debits by grade, then by amount, and then newest first.
-func (r *revision) placesIn(account protocol.Account) []rival {
+func (r *revision) placesIn(account protocol.Account) []seat {
 	places, listed := r.places[account]
 	if listed {
 		return places
 	}
-	side := sideOf(account)
-	for _, position := range r.debitsOf(account) {
-		places = append(places, r.rivalAt(position))
+	type sizedSeat struct {
+		seat
+		amount int64
 	}
-	slices.SortFunc(places, func(a, b rival) int {
-		return cmp.Or(cmp.Compare(a.grade(), b.grade()), cmp.Compare(amountOf(&a.Obligation, side), amountOf(&b.Obligation, side)), cmp.Compare(b.position, a.position))
+	side, debits := sideOf(account), r.debitsOf(account)
+	sized := make([]sizedSeat, len(debits))
+	for i, position := range debits {
+		o := r.rivalAt(position)
+		sized[i].seat = seat{position: position, grade: uint8(o.grade()), counterpart: glimpse(debited(&o.Obligation, 1-side))}
+		sized[i].amount = amountOf(&o.Obligation, side)
+	}
+	slices.SortFunc(sized, func(a, b sizedSeat) int {
+		return cmp.Or(cmp.Compare(a.grade, b.grade), cmp.Compare(a.amount, b.amount), cmp.Compare(b.position, a.position))
 	})
+	places = make([]seat, len(sized))
+	for i := range sized {
+		places[i] = sized[i].seat
+	}
 	r.places[account] = places
 	r.steps += listingSteps * int64(len(places))
 	r.allowances[account.Member()] += urgentShare * int64(len(places))
@@ -353,23 +378,30 @@ func (r *revision) claim(claimant *rival, side int) bool {
 	places, least := r.placesIn(account), r.lack(&claimant.Obligation, side)
 	// If its other account cannot cover it, only a debit of that account too can make room. Most claims end at this glance.
 	counterpart, needsCounterpart := debited(&claimant.Obligation, 1-side), r.lack(&claimant.Obligation, 1-side) > 0
-	for i := 0; len(places) > 0 && places[0].urgentBy <= claimant.urgentBy; i++ {
-		other := &places[0]
-		tooSmall := amountOf(&other.Obligation, side) < least
-		hopeful := !r.out.has(other.position) && (!needsCounterpart || debited(&other.Obligation, 1-side) == counterpart)
+	wanted, largeEnough := glimpse(counterpart), -1 // The rest of that grade need not be measured.
+	for i := 0; len(places) > 0 && places[0].urgentBy() <= claimant.urgentBy; i++ {
+		s := places[0]
+		tooSmall := int(s.grade) != largeEnough && r.amountAt(s.position, side) < least
+		hopeful := !r.out.has(s.position) && (!needsCounterpart || s.counterpart == wanted)
+		var other rival
+		if hopeful {
+			other = rival{Obligation: r.tally.Terms(int(s.position)), position: s.position, urgentBy: s.urgentBy(), carried: int(s.position) < r.tally.carried}
+			hopeful = !needsCounterpart || debited(&other.Obligation, 1-side) == counterpart
+		}
 		if (tooSmall || hopeful || i%glancesPerStep == 0) && !r.spend(account.Member()) {
 			return false
 		}
 		if tooSmall {
 			places = places[sort.Search(len(places), func(i int) bool {
-				return places[i].grade() > other.grade() || amountOf(&places[i].Obligation, side) >= least
+				return places[i].grade > s.grade || r.amountAt(places[i].position, side) >= least
 			}):]
 			continue
 		}
-		if hopeful && goesAhead(claimant, other, side) && r.canSwap(&claimant.Obligation, &other.Obligation) {
+		if hopeful && goesAhead(claimant, &other, side) && r.canSwap(&claimant.Obligation, &other.Obligation) {
 			r.displaced[side].add(other.position)
-			return r.swap(claimant, other, account.Member())
+			return r.swap(claimant, &other, account.Member())
 		}
+		largeEnough = int(s.grade)
 		places = places[1:]
 	}
 	return false
@@ -416,7 +448,7 @@ func (r *revision) refill(risen []protocol.Account, member protocol.Member) bool
 		account := risen[0]
 		other, level := 1-sideOf(account), r.level(account).Capped()
 		for i, c := range r.waiters[account] {
-			covered := c.amount <= level && r.out.has(c.position)
+			covered := int64(c.amount) <= level && r.out.has(c.position) && r.amountAt(c.position, 1-other) <= level
 			if (covered || i%glancesPerStep == 0) && !r.spend(member) {
 				return false
 			}
@@ -447,13 +479,11 @@ func (r *revision) finish() Fit {
 		return fit
 	}
 	fit.Legs = r.legs()
-	fit.Excluded = nil
-	before, none := r.fit.Excluded, newBitmap(r.tally.length)
-	var positions []uint32
-	var blamed []protocol.Account
-	for stripe := range r.out.stripes() {
-		positions = r.out.inStripe(positions, stripe, none)
-	}
+	r.places = nil // The new exclusions need their memory.
+	r.waiters = nil
+	before, positions := r.fit.Excluded, r.out.list()
+	fit.Excluded = slices.Grow([]Shortfall(nil), len(positions))
+	blamed := map[protocol.Account]bool{}
 	for _, position := range positions {
 		for ; len(before) > 0 && before[0].Index < int(position); before = before[1:] {
 			fit.Lost = fit.Lost.Plus(-r.tally.Terms(before[0].Index).Cash)
@@ -469,7 +499,7 @@ func (r *revision) finish() Fit {
 		if _, mayHaveMoved := r.levels[short.Account]; mayHaveMoved || short.ShortfallAmount == 0 {
 			short = r.blame(short)
 			if short.ShortfallAmount > 0 {
-				blamed = append(blamed, short.Account)
+				blamed[short.Account] = true
 			}
 		}
 		fit.Excluded = append(fit.Excluded, short)
@@ -477,7 +507,7 @@ func (r *revision) finish() Fit {
 	for _, short := range before {
 		fit.Lost = fit.Lost.Plus(-r.tally.Terms(short.Index).Cash)
 	}
-	fit.Wanting = sortedSet(append(blamed, fit.Wanting...))
+	fit.Wanting = sortedSet(append(slices.Collect(maps.Keys(blamed)), fit.Wanting...))
 	return fit
 }
 
