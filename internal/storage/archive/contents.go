@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -139,14 +140,39 @@ func (s Shelf) read(fetch Fetch) (Day, error) {
 // Extend stores sealed records as volumes of this day, and returns the contents with them.
 // Days before from are archived. Neither date ever goes back.
 func (c Contents) Extend(sealed *Sealed, today, from uint32, put func(...[]byte) ([]Hash, error)) (Contents, error) {
-	lasting, serial := sealed.Volumes()
-	blobs := slices.Concat(lasting, serial)
+	// Blobs are put together, since each call syncs the disk. But one cycle may seal a gigabyte, which must not be in memory twice.
+	const together = 4
+	var blobs [][]byte
+	var hashes []Hash
+	store := func() error {
+		more, err := put(blobs...)
+		hashes = append(hashes, more...)
+		blobs = nil
+		return err
+	}
+	var lasting int
+	var serial []Volume
+	lastingVolumes, serialVolumes := sealed.Volumes()
+	for kind, volumes := range [...]iter.Seq[[]byte]{lastingVolumes, serialVolumes} {
+		for volume := range volumes {
+			if len(blobs) == together {
+				if err := store(); err != nil {
+					return Contents{}, err
+				}
+			}
+			blobs = append(blobs, volume)
+			if kind == 0 {
+				lasting++
+			} else {
+				serial = append(serial, Volume{ranges: sealed.series.rangesOf(volume)})
+			}
+		}
+	}
 	turned := today > c.Today.Date && len(c.Today.Lasting)+len(c.Today.Serial) > 0
 	if turned {
 		blobs = append(blobs, c.Today.append(nil))
 	}
-	hashes, err := put(blobs...)
-	if err != nil {
+	if err := store(); err != nil {
 		return Contents{}, err
 	}
 	if turned {
@@ -157,11 +183,11 @@ func (c Contents) Extend(sealed *Sealed, today, from uint32, put func(...[]byte)
 	}
 	c.Today.Date = max(c.Today.Date, today)
 	c.From = min(max(c.From, from), c.Today.Date)
-	c.Today.Lasting = slices.Concat(c.Today.Lasting, hashes[:len(lasting)])
-	c.Today.Serial = slices.Clip(c.Today.Serial)
-	for i, volume := range serial {
-		c.Today.Serial = append(c.Today.Serial, Volume{Hash: hashes[len(lasting)+i], ranges: sealed.series.rangesOf(volume)})
+	c.Today.Lasting = slices.Concat(c.Today.Lasting, hashes[:lasting])
+	for i := range serial {
+		serial[i].Hash = hashes[lasting+i]
 	}
+	c.Today.Serial = append(slices.Clip(c.Today.Serial), serial...)
 	return c, nil
 }
 

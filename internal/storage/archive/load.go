@@ -147,7 +147,7 @@ func (a *Archive) Load(c Contents, fetch, recall Fetch) (archivedAt time.Time, _
 // without Series that is thrown away afterwards, and is never loaded.
 func (a *Archive) Spill(s *Sealed) error {
 	volumes, _ := s.Volumes()
-	for _, volume := range volumes {
+	for volume := range volumes {
 		_, records, _ := split(volume)
 		if err := a.lasting.Add(a.lasting.Count(), a.lasting.Count()+1, records); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 
@@ -32,8 +33,8 @@ type Sealed struct {
 
 // Volumes encodes the lasting records, and apart from them the kept hashes and the
 // serial records. The bytes depend only on what was put and kept, not on the order.
-// It may run beside any other call.
-func (s *Sealed) Volumes() (lasting, serial [][]byte) {
+// It may run beside any other call. Each sequence serves once, and makes its volumes as they are asked for.
+func (s *Sealed) Volumes() (lasting, serial iter.Seq[[]byte]) {
 	kept := slices.Clone(s.table.kept)
 	slices.SortFunc(kept, compareHashes)
 	var few []index.Tag
@@ -51,7 +52,9 @@ func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 			}
 		}
 	}
-	return s.table.bind(nil, few), s.table.bind(slices.Compact(kept), many)
+	lasting = func(yield func([]byte) bool) { s.table.bind(nil, few, yield) }
+	serial = func(yield func([]byte) bool) { s.table.bind(slices.Compact(kept), many, yield) }
+	return lasting, serial
 }
 
 // cut returns the record at a place, which is a chunk's number and an offset, and the size that it has before it is packed.
@@ -72,12 +75,11 @@ func (t *table) fetch(entries []index.Tag) {
 
 // bind encodes hashes and then records, in order, starting another volume whenever one
 // would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
-func (t *table) bind(kept []Hash, entries []index.Tag) [][]byte {
+func (t *table) bind(kept []Hash, entries []index.Tag, yield func(volume []byte) (more bool)) {
 	index.Sort(entries, make([]index.Tag, len(entries)), func(place uint64) []byte {
 		key, _, _ := t.cut(place)
 		return key
 	})
-	var volumes [][]byte
 	for len(kept)+len(entries) > 0 {
 		hashes := min(len(kept), (volumeSize-headerSize)/hashSize)
 		volume := make([]byte, 0, min(headerSize+t.size, volumeSize))
@@ -98,9 +100,10 @@ func (t *table) bind(kept []Hash, entries []index.Tag) [][]byte {
 			size += more
 			volume = packer.Append(volume, key, value)
 		}
-		volumes = append(volumes, volume)
+		if !yield(volume) {
+			return
+		}
 	}
-	return volumes
 }
 
 func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }

@@ -19,7 +19,7 @@ func volumesOf(records *table) [][]byte {
 		all[i] = 1
 	}
 	_, serial := (&Sealed{records, &all}).Volumes()
-	return serial
+	return slices.Collect(serial)
 }
 
 func TestVolumeBytesAreFixed(t *testing.T) {
