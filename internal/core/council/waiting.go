@@ -231,12 +231,16 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 	w.lots = w.lots.Modify(d.history, sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
 
 	rules := d.dates.rules
-	var written []lots.Record
-	w.lots, written = w.lots.Commit(d.history, d.cycle, added, func(written uint64) bool {
+	stale := func(written uint64) bool {
 		return rules.Elapsed(d.cycle)-rules.Elapsed(written) > int64(rules.TradeDays)*dayMS
-	})
+	}
+	var written, catalogues []lots.Record
+	w.lots, written = w.lots.Commit(d.history, d.cycle, added, stale)
+	if rules.PacksSnapshots() {
+		w.lots, catalogues = w.lots.Catalogue(d.history, d.cycle, stale)
+	}
 	w.size = w.lots.Len()
-	for _, r := range written {
+	for _, r := range append(written, catalogues...) {
 		records = append(records, machine.Record(r))
 	}
 	return w, records
@@ -245,7 +249,7 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 // encode returns some parts that it shares with w, and then the rest.
 func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 	if net.TakesTurns() {
-		shared = w.lots.Parts()
+		shared = w.lots.Parts(net.PacksSnapshots())
 		b = wire.AppendUint(b, w.deferred)
 	} else {
 		b = w.lots.AppendFirstVersion(b)
@@ -263,7 +267,7 @@ func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 // readWaiting undoes encode.
 func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network) (w waiting) {
 	if net.TakesTurns() {
-		w.lots = lots.Read(r)
+		w.lots = lots.Read(r, records, net.PacksSnapshots())
 		w.deferred = int(r.UpTo(math.MaxInt))
 	} else {
 		w.lots = lots.ReadFirstVersion(r, records)

@@ -83,8 +83,8 @@ func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room
 	parallel.Each(len(d.cohorts), func(i int) {
 		c := &d.cohorts[i]
 		d.keep(c)
-		if c.group != nil {
-			s.groups[c.index] = newGroup(d.take(c))
+		if c.group != nil && c.ages.size > 0 {
+			s.groups[c.index] = c.group.edited(records, func(lots []lot) []lot { return d.take(c, lots) })
 		}
 	})
 	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool { return g == nil })
@@ -112,7 +112,7 @@ func (d *draw) gather(s Set) (fallen int) {
 			add(cohort{cycle: d.book.RefAt(next).Cycle})
 		}
 		add(cohort{cycle: g.cycle, group: g, index: i})
-		for _, l := range g.unpack() {
+		for _, l := range g.unpack(d.records) {
 			if l.due <= d.day {
 				fallen += int(l.count)
 			}
@@ -144,7 +144,7 @@ func (d *draw) measure(c *cohort) {
 			c.ages.add(r.Age)
 		}
 	}
-	for _, l := range c.group.unpack() {
+	for _, l := range c.group.unpack(d.records) {
 		if l.due > d.day {
 			continue
 		}
@@ -167,14 +167,13 @@ func (d *draw) keep(c *cohort) {
 			d.book.Keep(c.first+c.ages.rank(r.Age), int(carried))
 		}
 	}
+	for i, l := range c.deferred.lots {
+		c.deferred.lots[i].data = slices.Clone(l.data) // It has room to spare, and stays for the whole cycle.
+	}
 }
 
 // take moves what the cycle tries from a cohort's lots to the book, and returns the lots without it.
-func (d *draw) take(c *cohort) []lot {
-	lots := c.group.unpack()
-	if c.ages.size == 0 {
-		return lots
-	}
+func (d *draw) take(c *cohort, lots []lot) []lot {
 	parallel.Stretches(len(lots), lotsPerCore, func(start, end int) {
 		for i := start; i < end; i++ {
 			l := &lots[i]

@@ -24,8 +24,8 @@ const (
 const moreMarks = 1 << 15
 
 // packNames takes the lots of one cycle's obligations, in order of their pages.
-func packNames(lots []lot) []byte {
-	b, before := make([]byte, 0, 8*len(lots)), firstName(lots[0].page.Cycle)
+func packNames(cycle uint64, lots []lot) []byte {
+	b, before := make([]byte, 0, 8*len(lots)), firstName(cycle)
 	for i := range lots {
 		b = lots[i].appendAfter(b, &before)
 		before = lots[i]
@@ -34,7 +34,7 @@ func packNames(lots []lot) []byte {
 }
 
 // unpackNames undoes packNames, and reads all that is left.
-func unpackNames(r *wire.Reader, cycle uint64, lots []lot) []lot {
+func unpackNames(r *wire.Reader, cycle uint64) (lots []lot) {
 	for l := firstName(cycle); r.Len() > 0 && !r.Failed(); lots = append(lots, l) {
 		l.readAfter(r)
 	}
@@ -73,7 +73,6 @@ func (l *lot) appendAfter(b []byte, before *lot) []byte {
 func (l *lot) readAfter(r *wire.Reader) {
 	head := r.UpTo((protocol.PagePositions+1)<<nameFlagBits - 1)
 	l.count = uint16(head >> nameFlagBits)
-	r.Require(l.count > 0)
 	if head&otherPage != 0 {
 		l.page.Shard = uint16(r.Uint32())
 		l.page.Index += uint32(r.Int() * protocol.PagePositions)

@@ -10,6 +10,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+func readPlain(r *wire.Reader) Set { return Read(r, nil, false) }
+
 // The council's WorstMemory allows two bytes for each date of a page, and two for a mark.
 func TestNamesAreShortAndAreReadBack(t *testing.T) {
 	const cycle, pages, dates = 1 << 30, 400, protocol.MaxDays + 1
@@ -33,14 +35,14 @@ func TestNamesAreShortAndAreReadBack(t *testing.T) {
 				lots = append(lots, l)
 			}
 		}
-		encoded := slices.Concat(Set{groups: []*group{newGroup(lots)}}.Parts()...)
+		encoded := slices.Concat(Set{groups: []*group{newGroup(lots)}}.Parts(false)...)
 		if most := 2*pages*dates + 2*marked; len(encoded) > most {
 			t.Errorf("with %d%% of the dates skipped, the names take %d bytes, and not %d", skipped, len(encoded), most)
 		}
-		if read, err := wire.Parse(encoded, Read); err != nil || !reflect.DeepEqual(read.groups[0].unpack(), lots) {
+		if read, err := wire.Parse(encoded, readPlain); err != nil || !reflect.DeepEqual(read.groups[0].unpack(nil), lots) {
 			t.Errorf("with %d%% of the dates skipped, the names are not read back: %v", skipped, err)
 		}
-		if _, err := wire.Parse(encoded[:len(encoded)-1], Read); err == nil {
+		if _, err := wire.Parse(encoded[:len(encoded)-1], readPlain); err == nil {
 			t.Error("names that are cut short are read")
 		}
 	}

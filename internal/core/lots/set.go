@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
-	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
@@ -16,50 +15,6 @@ import (
 type Set struct {
 	groups []*group // by cycle
 	turns  turns
-}
-
-// A group is the lots of the obligations that were saved for one cycle. It never changes.
-type group struct {
-	cycle uint64
-	// The lots are in order of page. They are in unwritten if any awaits its commit. Otherwise they are packed as in a snapshot.
-	unwritten  []lot
-	packed     []byte
-	lots, size int
-	// These let a cycle pass over the group without a look at its lots.
-	firstDue     protocol.Date
-	firstWritten uint64
-	lastPages    []intake.Ref // of each stretch
-}
-
-// newGroup takes lots that are in order of their pages. It returns nil if they are all empty.
-func newGroup(lots []lot) *group {
-	lots = slices.DeleteFunc(lots, func(l lot) bool { return l.count == 0 })
-	if len(lots) == 0 {
-		return nil
-	}
-	g := &group{cycle: lots[0].page.Cycle, lots: len(lots), firstDue: lots[0].due, firstWritten: lots[0].written}
-	for i, l := range lots {
-		g.size += int(l.count)
-		g.firstDue = min(g.firstDue, l.due)
-		g.firstWritten = min(g.firstWritten, l.written)
-		if i+1 == len(lots) || lots[i+1].page.Shard != l.page.Shard || lots[i+1].page.Index/intake.StretchRows != l.page.Index/intake.StretchRows {
-			g.lastPages = append(g.lastPages, l.page)
-		}
-	}
-	if slices.ContainsFunc(lots, func(l lot) bool { return l.data != nil }) {
-		g.unwritten = lots
-		return g
-	}
-	g.packed = packNames(lots)
-	return g
-}
-
-// unpack returns a copy of the group's lots.
-func (g *group) unpack() []lot {
-	if g == nil {
-		return nil
-	}
-	return unpackNames(wire.NewReader(g.packed), g.cycle, append(make([]lot, 0, g.lots), g.unwritten...))
 }
 
 // Len returns how many obligations the lots have.
@@ -79,7 +34,7 @@ func (s Set) LastPages() (pages []intake.Ref) {
 }
 
 // change returns a set in which some groups are made anew, side by side. edit is given a copy of the lots of each.
-func (s Set) change(wanted func(*group) bool, edit func(index int, lots []lot) []lot) Set {
+func (s Set) change(records machine.Records, wanted func(*group) bool, edit func(index int, lots []lot) []lot) Set {
 	var indexes []int
 	for i, g := range s.groups {
 		if wanted(g) {
@@ -92,13 +47,13 @@ func (s Set) change(wanted func(*group) bool, edit func(index int, lots []lot) [
 	groups := slices.Clone(s.groups)
 	parallel.Each(len(indexes), func(n int) {
 		i := indexes[n]
-		groups[i] = newGroup(edit(i, groups[i].unpack()))
+		groups[i] = groups[i].edited(records, func(lots []lot) []lot { return edit(i, lots) })
 	})
 	s.groups = slices.DeleteFunc(groups, func(g *group) bool { return g == nil })
 	return s
 }
 
-// with returns a set that has some more lots.
+// with returns a set that has some more lots, which await their commit.
 func (s Set) with(added []lot) Set {
 	slices.SortStableFunc(added, compareLots)
 	groups, rest := make([]*group, 0, len(s.groups)+1), s.groups
@@ -110,11 +65,11 @@ func (s Set) with(added []lot) Set {
 		groups = append(groups, rest[:at]...)
 		rest = rest[at:]
 		if found {
-			own = append(rest[0].unpack(), own...)
-			slices.SortStableFunc(own, func(a, b lot) int { return a.page.Compare(b.page) })
+			groups = append(groups, rest[0].with(own))
 			rest = rest[1:]
+		} else {
+			groups = append(groups, newGroup(own))
 		}
-		groups = append(groups, newGroup(own))
 	}
 	s.groups = append(groups, rest...)
 	return s
@@ -137,7 +92,7 @@ func onPage[T any](list []T, refOf func(T) intake.Ref, page intake.Ref) []T {
 // Modify gives new conditions to obligations. The modifications are sorted, and one that names nothing in a lot has no effect.
 func (s Set) Modify(records machine.Records, modifications []intake.Modification) Set {
 	refOf := func(m intake.Modification) intake.Ref { return m.Ref }
-	return s.change(func(g *group) bool { return len(ofCycle(modifications, refOf, g.cycle)) > 0 }, func(_ int, lots []lot) []lot {
+	return s.change(records, func(g *group) bool { return len(ofCycle(modifications, refOf, g.cycle)) > 0 }, func(_ int, lots []lot) []lot {
 		for i := range lots {
 			l := &lots[i]
 			own := onPage(modifications, refOf, l.page)
@@ -172,7 +127,7 @@ func (s Set) Commit(records machine.Records, cycle uint64, writers []Writer, sta
 	}
 	s = s.with(added)
 	written := make([][]Record, len(s.groups))
-	s = s.change(func(g *group) bool { return g.unwritten != nil || stale(g.firstWritten) }, func(index int, lots []lot) []lot {
+	s = s.change(records, func(g *group) bool { return g.unwritten != nil || stale(g.firstWritten) }, func(index int, lots []lot) []lot {
 		for i := range lots {
 			if l := &lots[i]; l.data == nil && stale(l.written) {
 				*l = l.rewritten(l.read(records), cycle)

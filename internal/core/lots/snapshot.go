@@ -9,10 +9,14 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Parts encodes a set that a commit has left. It only names the lots, and shares the names with the set.
-func (s Set) Parts() [][]byte {
+// Parts encodes a set that a commit has left. It only names the lots, and shares the names with the set. Version 2 has no catalogues.
+func (s Set) Parts(withCatalogues bool) [][]byte {
 	head := wire.AppendList(s.turns.append(nil), s.groups, func(g *group, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(b, g.cycle), len(g.packed))
+		b = wire.AppendUint(wire.AppendUint(b, g.cycle), len(g.packed))
+		if withCatalogues {
+			b = wire.AppendUint(b, g.catalogue.written)
+		}
+		return b
 	})
 	parts := append(make([][]byte, 0, 1+len(s.groups)), head)
 	for _, g := range s.groups {
@@ -21,28 +25,42 @@ func (s Set) Parts() [][]byte {
 	return parts
 }
 
-// Read undoes Parts. It reads no record.
-func Read(r *wire.Reader) Set {
+// Read undoes Parts. It reads no records but the catalogues.
+func Read(r *wire.Reader, records machine.Records, withCatalogues bool) Set {
 	s := Set{turns: readTurns(r)}
-	type head struct{ cycle, size uint64 }
-	heads := wire.List(r, 2, func(r *wire.Reader) head {
-		return head{
-			cycle: r.Uint(),
-			size:  r.UpTo(uint64(r.Len())),
+	type head struct{ cycle, size, catalogued uint64 }
+	heads := wire.List(r, 2, func(r *wire.Reader) (h head) {
+		h.cycle = r.Uint()
+		h.size = r.UpTo(uint64(r.Len()))
+		if withCatalogues {
+			h.catalogued = r.Uint()
 		}
+		return h
 	})
 	for _, h := range heads {
+		read := func(packed []byte) []lot {
+			names := wire.NewReader(packed)
+			lots := unpackNames(names, h.cycle)
+			r.Require(!names.Failed())
+			return lots
+		}
+		c, listed := catalogue{written: h.catalogued}, []lot(nil)
+		if c.written != 0 {
+			record, found := records.Get(c.key(h.cycle))
+			r.Require(found)
+			c.size = len(record)
+			listed = read(record)
+		}
 		packed := r.Take(int(h.size))
-		names := wire.NewReader(packed)
-		lots := unpackNames(names, h.cycle, nil)
-		r.Require(!names.Failed() && len(lots) > 0 && (len(s.groups) == 0 || s.groups[len(s.groups)-1].cycle < h.cycle))
+		lots := amended(listed, read(packed))
+		r.Require(len(lots) > 0 && (len(s.groups) == 0 || s.groups[len(s.groups)-1].cycle < h.cycle))
 		for i := 1; i < len(lots); i++ {
 			r.Require(compareLots(lots[i-1], lots[i]) < 0)
 		}
 		if r.Failed() {
 			return Set{}
 		}
-		g := newGroup(lots)
+		g := c.groupOf(listed, lots)
 		r.Require(slices.Equal(g.packed, packed))
 		s.groups = append(s.groups, g)
 	}
@@ -61,11 +79,11 @@ func readTurns(r *wire.Reader) (t turns) {
 	return t
 }
 
-// AppendFirstVersion is Parts for protocol version 1, which lists the conditions apart, and has no other marks.
+// AppendFirstVersion is Parts for protocol version 1, which lists the conditions apart, and has no other marks, and no catalogues.
 func (s Set) AppendFirstVersion(b []byte) []byte {
 	b = s.appendCount(b)
 	for _, g := range s.groups {
-		for _, l := range g.unpack() {
+		for _, l := range g.unpack(nil) {
 			b = l.appendName(b)
 		}
 	}
@@ -75,7 +93,7 @@ func (s Set) AppendFirstVersion(b []byte) []byte {
 // conditions lists those of version 1, in order.
 func (s Set) conditions() (modified []intake.Modification) {
 	for _, g := range s.groups {
-		for _, l := range g.unpack() {
+		for _, l := range g.unpack(nil) {
 			for _, placed := range l.marks {
 				offset, conditions := splitMark(placed)
 				m := intake.Modification{Ref: l.page, SettlementDate: l.due}
@@ -95,7 +113,7 @@ func ReadFirstVersion(r *wire.Reader, records machine.Records) Set {
 	modified := intake.ReadModifications(r)
 	refOf := func(m intake.Modification) intake.Ref { return m.Ref }
 	for _, g := range s.groups {
-		for _, l := range g.unpack() {
+		for _, l := range g.unpack(nil) {
 			if len(onPage(modified, refOf, l.page)) > 0 {
 				_, found := records.Get(l.key())
 				r.Require(found)
@@ -113,7 +131,7 @@ func ReadFirstVersion(r *wire.Reader, records machine.Records) Set {
 func (s Set) appendCount(b []byte) []byte {
 	count := 0
 	for _, g := range s.groups {
-		count += g.lots
+		count += len(g.unpack(nil))
 	}
 	return wire.AppendUint(b, count)
 }

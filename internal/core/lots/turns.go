@@ -141,7 +141,7 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 	return func(yield func(intake.Ref, claim) bool) {
 		var claims [protocol.PagePositions]claim
 		carried := d.carriedByRef(c)
-		lots := c.group.unpack()
+		lots := c.group.unpack(d.records)
 		for len(carried)+len(lots) > 0 {
 			var page intake.Ref
 			if len(lots) == 0 || len(carried) > 0 && d.book.RefAt(int(carried[0])).Compare(lots[0].page) < 0 {

@@ -61,7 +61,7 @@ func (s Set) Withdraw(records machine.Records, w Withdrawal) (Set, []Endings) {
 	itself := func(ref intake.Ref) intake.Ref { return ref }
 	endings := make([][]Endings, len(s.groups))
 	var telling sync.Mutex
-	rest := s.change(func(g *group) bool { return g.firstDue < w.DueBefore || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
+	rest := s.change(records, func(g *group) bool { return g.firstDue < w.DueBefore || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
 		var list []ending
 		var rows []Row
 		for i := range lots {

@@ -1,0 +1,89 @@
+package lots
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A group is the lots of the obligations that were saved for one cycle. It never changes.
+type group struct {
+	cycle     uint64
+	catalogue catalogue
+	// packed is as in a snapshot: it says how the lots that have records differ from the catalogue. unwritten has those that await their commit.
+	packed    []byte
+	unwritten []lot
+	size      int
+	// These let a cycle pass over the group without a look at its lots.
+	firstDue     protocol.Date
+	firstWritten uint64
+	lastPages    []intake.Ref // of each stretch, once all the lots have records
+}
+
+// newGroup takes lots that are in order of their pages. It returns nil if they are all empty.
+func newGroup(lots []lot) *group { return catalogue{}.groupOf(nil, lots) }
+
+// groupOf is newGroup for a group with this catalogue, which lists some lots.
+func (c catalogue) groupOf(listed, lots []lot) *group {
+	lots = slices.DeleteFunc(lots, func(l lot) bool { return l.count == 0 })
+	if len(lots) == 0 {
+		return nil
+	}
+	g := &group{cycle: lots[0].page.Cycle, catalogue: c, firstDue: lots[0].due, firstWritten: lots[0].written}
+	written := make([]lot, 0, len(lots))
+	for i, l := range lots {
+		g.count(&l)
+		if i+1 == len(lots) || lots[i+1].page.Shard != l.page.Shard || lots[i+1].page.Index/intake.StretchRows != l.page.Index/intake.StretchRows {
+			g.lastPages = append(g.lastPages, l.page)
+		}
+		if l.data == nil {
+			written = append(written, l)
+		} else {
+			g.unwritten = append(g.unwritten, l)
+		}
+	}
+	g.packed = packNames(g.cycle, differences(listed, written))
+	return g
+}
+
+func (g *group) count(l *lot) {
+	g.size += int(l.count)
+	g.firstDue = min(g.firstDue, l.due)
+	g.firstWritten = min(g.firstWritten, l.written)
+}
+
+// with returns a group that has some more lots, which await their commit.
+func (g group) with(added []lot) *group {
+	g.unwritten = slices.Concat(g.unwritten, added)
+	for i := range added {
+		g.count(&added[i])
+	}
+	return &g
+}
+
+// unpack returns a copy of the group's lots, in order of their pages.
+func (g *group) unpack(records machine.Records) []lot {
+	if g == nil {
+		return nil
+	}
+	return g.given(g.catalogue.read(records, g.cycle))
+}
+
+// given is unpack for one who has read the catalogue.
+func (g *group) given(listed []lot) []lot {
+	lots := amended(listed, unpackNames(wire.NewReader(g.packed), g.cycle))
+	if len(g.unwritten) > 0 {
+		lots = append(lots, g.unwritten...)
+		slices.SortStableFunc(lots, func(a, b lot) int { return a.page.Compare(b.page) })
+	}
+	return lots
+}
+
+// edited returns the group of the lots that a function makes of a copy of these. That is nil if none is left.
+func (g *group) edited(records machine.Records, edit func([]lot) []lot) *group {
+	listed := g.catalogue.read(records, g.cycle)
+	return g.catalogue.groupOf(listed, edit(g.given(listed)))
+}
