@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/narrow"
-	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
@@ -202,18 +201,10 @@ func (c *carried) encode(net *protocol.Network) [][]byte {
 	if net.PacksSnapshots() {
 		return slices.Concat(count, c.facts.Blocks(), c.deals.Blocks())
 	}
-	// A list that grew to hold millions would be copied many times.
-	const partLength = 1 << 14
-	parts := make([][]byte, c.len()/partLength+1)
-	parallel.Stretches(c.len(), partLength, func(start, end int) {
-		b := make([]byte, 0, 32*(end-start))
-		for position := start; position < end; position++ {
-			e := c.at(position)
-			b = e.note.append(wire.AppendUint(intake.AppendTerms(e.terms, e.ref.Append(b)), e.venue))
-		}
-		parts[start/partLength] = b
-	})
-	return append(count, parts...)
+	return append(count, encodeInParts(c.len(), func(b []byte, position int) []byte {
+		e := c.at(position)
+		return e.note.append(wire.AppendUint(intake.AppendTerms(e.terms, e.ref.Append(b)), e.venue))
+	})...)
 }
 
 // readCarried undoes encode.

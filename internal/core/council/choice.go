@@ -39,28 +39,19 @@ func (c *Council) Choice() []byte {
 // AppendChoice appends all of a fit on which the council acts, except its legs and the value that it loses, which follow from the rest.
 func AppendChoice(b []byte, fit *netting.Fit) []byte {
 	// The ledgers' receipts wait while it is recorded, so it is encoded in parts, side by side.
-	const partLength, usualSize = 1 << 14, 12
-	parts := make([][]byte, 3+len(fit.Excluded)/partLength)
-	parts[0] = wire.AppendUint(b, len(fit.Excluded))
-	parallel.Stretches(len(fit.Excluded), partLength, func(start, end int) {
-		part, next := make([]byte, 0, usualSize*(end-start)), 0
-		if start > 0 {
-			next = fit.Excluded[start-1].Index + 1
+	parts := append([][]byte{wire.AppendUint(b, len(fit.Excluded))}, encodeInParts(len(fit.Excluded), func(b []byte, index int) []byte {
+		short, next := &fit.Excluded[index], 0
+		if index > 0 {
+			next = fit.Excluded[index-1].Index + 1
 		}
-		for _, short := range fit.Excluded[start:end] {
-			part = wire.AppendUint(part, short.Index-next)
-			next = short.Index + 1
-			part = wire.AppendUint(wire.AppendUint(part, short.Account.Member()), short.Account.Asset())
-			part = wire.AppendInt(part, short.ShortfallAmount)
-		}
-		parts[1+start/partLength] = part
-	})
+		b = wire.AppendUint(wire.AppendUint(b, short.Index-next), short.Account.Member())
+		return wire.AppendInt(wire.AppendUint(b, short.Account.Asset()), short.ShortfallAmount)
+	})...)
 	b = protocol.AppendAccounts(nil, fit.Wanting)
 	b = wire.AppendList(b, fit.Spenders, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 	b = fit.LeastLost.Append(wire.AppendInt(b, fit.Steps))
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, fit.Reordered), fit.Unsearched), fit.Mended)
-	parts[len(parts)-1] = b
-	return parallel.Concat(parts)
+	return parallel.Concat(append(parts, b))
 }
 
 // ReadChoice undoes AppendChoice.

@@ -110,6 +110,7 @@ func (c *Council) advance() {
 	}
 	if allAsked := c.Reservations().AskAgainAheadOfLock(); allAsked {
 		c.proposing = true
+		s.fit.Excluded = nil // The next attempt's need their memory.
 	}
 }
 
@@ -346,8 +347,9 @@ func (c *Council) commit() {
 	c.mandates.commit(c.settled, end.released, c.net)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
-	for _, r := range end.records {
+	for i, r := range end.records {
 		c.records.Put(r.Key, r.Value)
+		end.records[i] = machine.Record{} // They may be a gigabyte, and Put has copied this one.
 	}
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
 	if s.late {

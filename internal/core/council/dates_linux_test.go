@@ -4,14 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/outcome"
-	"korvane.example/korvane/internal/core/council/reservation"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
@@ -21,7 +19,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-var marketDivisor = flag.Int("divisor", 1, "by `what` to divide the sizes of BenchmarkDates and BenchmarkFullestBook")
+var marketDivisor = flag.Int("divisor", 1, "by `what` to divide the sizes of BenchmarkDates")
 
 // A calendar plays whole cycles of one shard through a council, without ledgers.
 type calendar struct {
@@ -30,8 +28,6 @@ type calendar struct {
 	market  books.Stream
 	fund    func(books.Stream) netting.Funds
 	batches int
-	// afterOutage is how many more obligations than usual one cycle may then have.
-	afterOutage int
 }
 
 // cycleCosts are the council's times for one cycle. Only the last three lie between the cut-off and finality.
@@ -53,7 +49,7 @@ type spilledRecords struct {
 func (r *spilledRecords) Get(key []byte) ([]byte, bool) { return r.disk.Get(key) }
 func (r *spilledRecords) Put(key, value []byte)         { r.disk.Put(key, value) }
 
-func newSpilledRecords(b *testing.B) *spilledRecords {
+func newSpilledRecords(b testing.TB) *spilledRecords {
 	disk, err := archive.Open(b.TempDir(), func(err error) { panic(err) })
 	if err != nil {
 		b.Fatal(err)
@@ -82,7 +78,6 @@ func newCalendar(b *testing.B) *calendar {
 			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: cast.Key(name)})
 		}
 		cast.DefaultLimits(g)
-		c.afterOutage = int(g.CatchUpTotal())
 		g.BookTotal = g.BookLimit() / int64(*marketDivisor)
 	}).Net
 	c.Council = New(net, c.history)
@@ -210,39 +205,4 @@ func BenchmarkDates(b *testing.B) {
 		changed := slices.DeleteFunc(c.Outcomes(c.settled, 0), func(o outcome.Outcome) bool { return o.Ref.Cycle+measured > c.settled })
 		b.Logf("%d are carried, and the last cycle changed %d of the dated ones", c.carried.len(), len(changed))
 	})
-}
-
-// BenchmarkFullestBook is the council's memory when every total of the default rules is used up, and nobody has funds. More dated obligations
-// are due than a book holds, members and venues fill each cycle, and one has the intake of an outage too. Give it -benchtime 1x and -v.
-func BenchmarkFullestBook(b *testing.B) {
-	c := newCalendar(b)
-	cycle := func(what string, timings []protocol.Timing, dated, plain int) {
-		resetPeak(b)
-		costs := c.settle(nil, timings, c.rows(dated / *marketDivisor), c.rows(plain / *marketDivisor))
-		peak := peakGigabytes(b)
-		resetPeak(b)
-		snapshot := len(c.Snapshot())
-		b.Logf("%s: %d are carried and %d had no turn, in %.2f GB, %v before the cut and %v after; a snapshot has %d MB, in %.2f GB", what,
-			c.carried.len(), c.waiting.deferred, peak, costs.tally.Round(time.Millisecond), costs.final().Round(time.Millisecond), snapshot/1e6, peakGigabytes(b))
-	}
-	for range 10 {
-		c.settle(nil, nextThreeDays[:1], c.rows(2_000_000 / *marketDivisor), nil)
-	}
-	for c.settled < cyclesPerDay-uint64(c.net.CarryCycles) {
-		c.settle(nil, nil, nil, nil)
-	}
-	for i := range calendarMembers * protocol.MaxReservations / *marketDivisor {
-		maker := protocol.Member(i % calendarMembers)
-		id := fmt.Sprintf("%064d", i)
-		c.reservations.Hold(protocol.Leaf([]byte(id)), &reservation.Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
-	}
-	b.Logf("with every reservation made, and %d waiting, the heap has %d MB", c.waiting.size, liveMegabytes())
-	// A node that nears the memory of its host lets as little garbage gather.
-	defer debug.SetGCPercent(debug.SetGCPercent(10))
-	whole := 2 * int(c.net.ObligationTotal)
-	for range c.net.CarryCycles {
-		c.settle(nil, nil, nil, c.rows(whole / *marketDivisor))
-	}
-	cycle("they fall due", nil, 0, whole+c.afterOutage)
-	cycle("the next turn", nil, 0, whole)
 }

@@ -99,9 +99,9 @@ func (t *Tally) DraftDue() func() Draft {
 	}
 	// The cycle's own cancellations and modifications come only with the cut, and so are left for the last repair.
 	var held []uint32
-	for _, c := range t.carriedConditions {
+	for position, c := range t.carriedConditions {
 		if c.heldBy != 0 {
-			held = append(held, c.position)
+			held = append(held, uint32(position))
 		}
 	}
 	t.drafting.busy = true

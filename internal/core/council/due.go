@@ -28,7 +28,7 @@ type due struct {
 	passedOver []uint32
 	// untried is held and queued together.
 	untried []uint32
-	// conditions has each obligation that has any or has just lost them, in order.
+	// conditions has those that the cycle's modifications leave, in order.
 	conditions []placedConditions
 	// modifiedEarly has the cycle's modifications of obligations that may be waiting, in each shard's order.
 	modifiedEarly []intake.Modification

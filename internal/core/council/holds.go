@@ -33,7 +33,7 @@ func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b
 func (t *Tally) beginConditions() {
 	for position := range t.carried.len() {
 		if c := t.carried.note(position).conditions; c != (conditions{}) {
-			t.carriedConditions = append(t.carriedConditions, placedConditions{position: uint32(position), conditions: c})
+			t.carriedConditions = append(append(t.carriedConditions, make([]conditions, position-len(t.carriedConditions))...), c)
 		}
 	}
 }
@@ -52,8 +52,8 @@ func (d *due) heedModifications() (urgent []netting.Urgency) {
 		}
 	}
 	byPosition := func(a, b placedConditions) int { return cmp.Compare(a.position, b.position) }
-	d.conditions = sorted.Overlay(d.carriedConditions, sorted.LastOfEach(changed, byPosition), byPosition)
-	for _, c := range d.conditions {
+	d.conditions = sorted.LastOfEach(changed, byPosition)
+	for c := range d.allConditions {
 		switch _, struck := slices.BinarySearch(d.struck, c.position); {
 		case struck:
 		case c.heldBy != 0:
@@ -66,6 +66,23 @@ func (d *due) heedModifications() (urgent []netting.Urgency) {
 		d.struck = union(d.held, d.struck)
 	}
 	return urgent
+}
+
+// allConditions yields, in order, the conditions that this cycle heeds. It leaves out only obligations that have none.
+func (d *due) allConditions(yield func(placedConditions) bool) {
+	changed := d.conditions
+	for position := 0; position < len(d.carriedConditions) || len(changed) > 0; position++ {
+		var c placedConditions
+		if position < len(d.carriedConditions) && (len(changed) == 0 || int(changed[0].position) > position) {
+			c = placedConditions{position: uint32(position), conditions: d.carriedConditions[position]}
+		} else {
+			c = changed[0]
+			changed = changed[1:]
+		}
+		if !yield(c) {
+			return
+		}
+	}
 }
 
 // noteAt returns the note of the obligation at a position, with the conditions that this cycle heeds.

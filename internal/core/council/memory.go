@@ -2,15 +2,16 @@ package council
 
 import "korvane.example/korvane/protocol"
 
-// What one of each thing takes at the worst, in bytes of live memory. docs/SIZING.md explains them.
+// What one of each thing takes at the worst, in bytes of live memory. docs/SIZING.md explains them, and the tests measure them.
 const (
-	bookRowBytes     = 290
-	draftRowBytes    = 150
-	reservationBytes = 370
+	bookRowBytes     = 180
+	reservationBytes = 180
 	lotNameBytes     = 2
 	markBytes        = 2
-	// A snapshot has a row of the book, and a reservation, in so many.
-	savedRowBytes, savedReservationBytes = 32, 110
+	// A snapshot has a reservation in so many, and before version 3 a row of the book.
+	savedReservationBytes, savedRowBytes = 110, 50
+	// From version 3, one part in so many of the names and marks is in memory.
+	uncataloguedDivisor = 16
 )
 
 // fullestBook returns the most obligations that one cycle can have to try.
@@ -32,7 +33,8 @@ func fullestBook(rules *protocol.Network) int64 {
 func senderKinds(rules *protocol.Network) int64 { return int64(1 + min(1, len(rules.Venues))) }
 
 // WorstMemory estimates the most live bytes that some rules let members and venues make a council hold.
-// That includes a checkpoint, which shares the lots' names, and a cycle that changes every group of those.
+// That includes drafts, a checkpoint, which shares the lots' names, and a cycle that changes every group of those.
+// It leaves out a cycle that gives outcomes on millions of pages (journal/bugs/worst-case-memory.md).
 func WorstMemory(rules *protocol.Network) int64 {
 	const dates = protocol.MaxDays + 1
 	waiting := rules.DatedTotal * senderKinds(rules)
@@ -41,10 +43,10 @@ func WorstMemory(rules *protocol.Network) int64 {
 	lots := int64(min(float64(waiting), pagesInDay*dates*dates/2))
 	reservations := int64(len(rules.Members)) * protocol.MaxReservations
 	book, names := fullestBook(rules), lots*lotNameBytes+waiting*markBytes
-	snapshot := book*savedRowBytes + reservations*savedReservationBytes
-	rowBytes := int64(bookRowBytes)
-	if rules.DraftsBooks() {
-		rowBytes += draftRowBytes
+	rowBytes := int64(bookRowBytes + savedRowBytes)
+	if rules.PacksSnapshots() {
+		rowBytes = bookRowBytes
+		names /= uncataloguedDivisor
 	}
-	return book*rowBytes + reservations*reservationBytes + 2*names + snapshot
+	return book*rowBytes + reservations*(reservationBytes+savedReservationBytes) + 2*names
 }

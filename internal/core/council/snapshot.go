@@ -1,6 +1,8 @@
 package council
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
@@ -28,12 +30,28 @@ func (c *Council) SnapshotParts() [][]byte {
 	b = c.mandates.append(b)
 	b = c.ledgers.Append(b, c.reservations.AppendReleases)
 	b = c.staged.append(c.roster.append(b), c.net)
-	b = c.Reservations().Append(b)
-	b = wire.AppendBool(b, c.settling != nil)
+	parts = slices.Concat(parts, [][]byte{b}, c.Reservations().Parts())
+	b = wire.AppendBool(nil, c.settling != nil)
 	if c.settling != nil {
-		b = c.settlementToSave().append(b)
+		var most [][]byte
+		most, b = c.settlementToSave().encode(b)
+		parts = append(parts, most...)
 	}
 	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
+}
+
+// encodeInParts encodes so many items, side by side. There may be millions, and a list that grew to hold them all would be copied many times.
+func encodeInParts(count int, appendItem func(b []byte, index int) []byte) [][]byte {
+	const partLength, usualSize = 1 << 14, 32
+	parts := make([][]byte, count/partLength+1)
+	parallel.Stretches(count, partLength, func(start, end int) {
+		b := make([]byte, 0, usualSize*(end-start))
+		for index := start; index < end; index++ {
+			b = appendItem(b, index)
+		}
+		parts[start/partLength] = slices.Clone(b)
+	})
+	return parts
 }
 
 // Restore implements machine.StateMachine.
@@ -70,20 +88,22 @@ func (c *Council) Restore(snapshot []byte) error {
 	return nil
 }
 
-func (s *settlement) append(b []byte) []byte {
+// encode continues an encoding. It returns some parts, and then the rest.
+func (s *settlement) encode(b []byte) (parts [][]byte, rest []byte) {
 	b = wire.AppendList(b, s.attempts, Attempt.append)
 	b = wire.AppendUint(wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore), s.configVersion)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, s.fit.Legs), s.limited.listed)
-	b = wire.AppendList(b, s.fit.Excluded, func(short netting.Shortfall, b []byte) []byte {
+	parts = append([][]byte{wire.AppendUint(b, len(s.fit.Excluded))}, encodeInParts(len(s.fit.Excluded), func(b []byte, index int) []byte {
+		short := &s.fit.Excluded[index]
 		return protocol.AppendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.ShortfallAmount})
-	})
-	b = wire.AppendList(b, s.shortMembers, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
+	})...)
+	b = wire.AppendList(nil, s.shortMembers, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 	for _, ledger := range protocol.Ledgers {
 		reply := s.replies[ledger]
 		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
 		b = protocol.AppendLegs(wire.AppendBool(b, reply.complete), reply.missing)
 	}
-	return s.netting.append(b)
+	return parts, s.netting.append(b)
 }
 
 func readSettlement(r *wire.Reader) *settlement {

@@ -26,8 +26,8 @@ type Tally struct {
 	limits  netting.Limits
 	history machine.Records
 	backlog Backlog
-	// takesTurns is the rule of that name, for the cycle.
-	takesTurns bool
+	// These are the rules of those names, for the cycle.
+	takesTurns, packsSnapshots bool
 	// carried is the backlog's, and once the tally has begun, all that the cycle tries of the backlog.
 	carried carried
 	shards  []inflow
@@ -37,8 +37,8 @@ type Tally struct {
 	runs []run
 	// carriedStrands is made with rows.
 	carriedStrands []strand
-	// carriedConditions has the carried obligations that a party holds or has marked, in order.
-	carriedConditions []placedConditions
+	// carriedConditions is by position. It ends with the last carried obligation that a party holds or has marked.
+	carriedConditions []conditions
 	venues            venueTally
 	dates             dateTally
 	drafting          drafting
@@ -75,7 +75,7 @@ func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
 		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
-		history: c.records, takesTurns: c.rules.TakesTurns(), drafting: drafting{rules: c.rules},
+		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.PacksSnapshots(), drafting: drafting{rules: c.rules},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}
 }

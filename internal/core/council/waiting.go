@@ -236,7 +236,7 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 	}
 	var written, catalogues []lots.Record
 	w.lots, written = w.lots.Commit(d.history, d.cycle, added, stale)
-	if rules.PacksSnapshots() {
+	if d.packsSnapshots {
 		w.lots, catalogues = w.lots.Catalogue(d.history, d.cycle, stale)
 	}
 	w.size = w.lots.Len()

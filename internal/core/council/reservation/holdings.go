@@ -3,6 +3,7 @@ package reservation
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -12,92 +13,111 @@ import (
 
 // A Holding is a reservation that a ledger has locked, and has not yet reported as drawn or released.
 type Holding struct {
-	ID          string
-	Action      protocol.Action // margin or guarantee
-	Account     protocol.Account
-	Beneficiary protocol.Member
-	Amount      uint64
+	ID      string
+	Account protocol.Account
+	Amount  uint64
 	// Since is the cycle that was open when it was locked.
-	Since uint64
+	Since       uint64
+	Beneficiary protocol.Member
+	Action      protocol.Action // margin or guarantee
 	// Ending says that it has its certificate.
 	Ending bool
+	digest protocol.Hash
 }
 
-// holdings are the reservations that stand. A Holding is replaced, and never changed.
+// holdings are the reservations that stand, of which there may be millions. A Holding is replaced, and never changed.
 type holdings struct {
-	all map[protocol.Hash]*Holding // by digest
-	// byParty has the digests that concern each member, by the member who made them.
-	byParty map[protocol.Member]map[protocol.Member]digests
+	// byDigest has them by the first two bytes of their digests, and then in the order of those.
+	byDigest map[uint16][]*Holding
+	count    int
+	// byParty has those that concern each member, by the member who made them, in the order of their ids.
+	byParty map[protocol.Member]map[protocol.Member][]*Holding
 	cash    uint64 // their sum, which only a corrupt ledger can make wrap around
 }
 
-type digests map[protocol.Hash]struct{}
+func (hs *holdings) place(digest protocol.Hash) (prefix uint16, at int, found bool) {
+	prefix = binary.BigEndian.Uint16(digest[:])
+	at, found = slices.BinarySearchFunc(hs.byDigest[prefix], digest, func(h *Holding, digest protocol.Hash) int { return bytes.Compare(h.digest[:], digest[:]) })
+	return prefix, at, found
+}
 
-func (hs *holdings) add(digest protocol.Hash, h *Holding) {
-	if hs.all == nil {
-		hs.all = map[protocol.Hash]*Holding{}
-		hs.byParty = map[protocol.Member]map[protocol.Member]digests{}
+// find returns nil if no such reservation stands.
+func (hs *holdings) find(digest protocol.Hash) *Holding {
+	if prefix, at, found := hs.place(digest); found {
+		return hs.byDigest[prefix][at]
 	}
-	hs.all[digest] = h
+	return nil
+}
+
+// add replaces any that has the same digest.
+func (hs *holdings) add(digest protocol.Hash, h *Holding) {
+	if hs.byDigest == nil {
+		hs.byDigest = map[uint16][]*Holding{}
+		hs.byParty = map[protocol.Member]map[protocol.Member][]*Holding{}
+	}
+	hs.remove(digest)
+	h.digest = digest
+	prefix, at, _ := hs.place(digest)
+	hs.byDigest[prefix] = slices.Insert(hs.byDigest[prefix], at, h)
+	hs.count++
 	if h.Account.Asset() == protocol.Cash {
 		hs.cash += h.Amount
 	}
 	maker := h.Account.Member()
-	for _, party := range []protocol.Member{maker, h.Beneficiary} {
+	for _, party := range h.parties() {
 		if hs.byParty[party] == nil {
-			hs.byParty[party] = map[protocol.Member]digests{}
+			hs.byParty[party] = map[protocol.Member][]*Holding{}
 		}
-		if hs.byParty[party][maker] == nil {
-			hs.byParty[party][maker] = digests{}
-		}
-		hs.byParty[party][maker][digest] = struct{}{}
+		list := hs.byParty[party][maker]
+		at, _ := slices.BinarySearchFunc(list, h.ID, func(other *Holding, id string) int { return cmp.Compare(other.ID, id) })
+		hs.byParty[party][maker] = slices.Insert(list, at, h)
 	}
 }
 
+func (h *Holding) parties() []protocol.Member {
+	return slices.Compact([]protocol.Member{h.Account.Member(), h.Beneficiary})
+}
+
 func (hs *holdings) remove(digest protocol.Hash) {
-	h := hs.all[digest]
-	if h == nil {
+	prefix, at, found := hs.place(digest)
+	if !found {
 		return
 	}
+	h := hs.byDigest[prefix][at]
 	if h.Account.Asset() == protocol.Cash {
 		hs.cash -= h.Amount
 	}
-	delete(hs.all, digest)
+	hs.byDigest[prefix] = slices.Delete(hs.byDigest[prefix], at, at+1)
+	hs.count--
 	maker := h.Account.Member()
-	for _, party := range []protocol.Member{maker, h.Beneficiary} {
-		delete(hs.byParty[party][maker], digest)
-		if len(hs.byParty[party][maker]) == 0 {
+	for _, party := range h.parties() {
+		list := slices.DeleteFunc(hs.byParty[party][maker], func(other *Holding) bool { return other == h })
+		if len(list) < cap(list)/2 {
+			list = slices.Clone(list)
+		}
+		hs.byParty[party][maker] = list
+		if len(list) == 0 {
 			delete(hs.byParty[party], maker)
 		}
 	}
 }
 
-// between returns the digests of a maker's reservations that concern a party, in the order of their ids.
-func (hs *holdings) between(party, maker protocol.Member) []protocol.Hash {
-	type named struct {
-		id     string
-		digest protocol.Hash
+// encode works in parts, since a list that grew to hold them all would be copied many times.
+func (hs *holdings) encode() (parts [][]byte) {
+	const partSize = 1 << 18
+	b := wire.AppendUint(nil, hs.count)
+	for _, prefix := range slices.Sorted(maps.Keys(hs.byDigest)) {
+		for _, h := range hs.byDigest[prefix] {
+			b = wire.AppendUint(append(wire.AppendBytes(append(b, h.digest[:]...), h.ID), byte(h.Action)), h.Account)
+			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Beneficiary), h.Amount), h.Since)
+			b = wire.AppendBool(b, h.Ending)
+		}
+		if len(b) > partSize {
+			parts = append(parts, slices.Clone(b))
+			b = b[:0]
+		}
 	}
-	var list []named
-	for digest := range hs.byParty[party][maker] {
-		list = append(list, named{id: hs.all[digest].ID, digest: digest})
-	}
-	slices.SortFunc(list, func(a, b named) int { return cmp.Compare(a.id, b.id) })
-	sorted := make([]protocol.Hash, len(list))
-	for i, n := range list {
-		sorted[i] = n.digest
-	}
-	return sorted
-}
-
-func (hs *holdings) append(b []byte) []byte {
-	sorted := slices.SortedFunc(maps.Keys(hs.all), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return wire.AppendList(b, sorted, func(digest protocol.Hash, b []byte) []byte {
-		h := hs.all[digest]
-		b = wire.AppendUint(append(wire.AppendBytes(append(b, digest[:]...), h.ID), byte(h.Action)), h.Account)
-		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Beneficiary), h.Amount), h.Since)
-		return wire.AppendBool(b, h.Ending)
-	})
+	return append(parts, b)
 }
 
 func readHoldings(r *wire.Reader) (hs holdings) {
@@ -135,12 +155,12 @@ func (d Desk) hold(o *openRequest) {
 // Holdings returns up to so many of the reservations that are held, in no order, and all
 // the cash that is reserved. The caller must not modify them.
 func (d Desk) Holdings(limit int) (some []*Holding, cash uint64) {
-	some = make([]*Holding, 0, min(limit, len(d.held.all)))
-	for _, h := range d.held.all {
+	some = make([]*Holding, 0, min(limit, d.held.count))
+	for _, list := range d.held.byDigest {
 		if len(some) == limit {
 			break
 		}
-		some = append(some, h)
+		some = append(some, list[:min(len(list), limit-len(some))]...)
 	}
 	return some, d.held.cash
 }
@@ -161,8 +181,7 @@ func (d Desk) HoldingsOf(q HoldingsQuery) (page []*Holding, more bool) {
 		if maker < q.FirstMaker || maker > q.LastMaker {
 			continue
 		}
-		for _, digest := range d.held.between(q.Party, maker) {
-			h := d.held.all[digest]
+		for _, h := range d.held.byParty[q.Party][maker] {
 			if maker == q.FirstMaker && h.ID <= q.AfterID {
 				continue
 			}

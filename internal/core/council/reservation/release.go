@@ -1,6 +1,8 @@
 package reservation
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/protocol"
@@ -22,11 +24,11 @@ type queuedRelease struct {
 // Release carries out a motion. A reservation that already has its verdict keeps it.
 func (d Desk) Release(change protocol.ReleaseReservations) {
 	member, _ := d.net().Member(change.Member)
-	for _, digest := range d.held.between(member, member) {
-		if h := d.held.all[digest]; !h.Ending && change.Covers(change.Member, d.net().MemberName(h.Beneficiary), h.ID) {
+	for _, h := range slices.Clone(d.held.byParty[member][member]) {
+		if !h.Ending && change.Covers(change.Member, d.net().MemberName(h.Beneficiary), h.ID) {
 			s := d.line(h.Account.Asset().Ledger())
 			instruction := s.Next() + uint64((s.released+len(s.releases))/maxReleases)
-			s.releases = append(s.releases, queuedRelease{digest: digest, credit: d.end(digest, protocol.Abort, instruction)})
+			s.releases = append(s.releases, queuedRelease{digest: h.digest, credit: d.end(h.digest, protocol.Abort, instruction)})
 			s.takeReleases()
 		}
 	}

@@ -148,18 +148,18 @@ func (d Desk) barsRequest(q *protocol.Request) protocol.Reason {
 
 // certify issues the one certificate of a reservation that is held.
 func (d Desk) certify(digest protocol.Hash, verdict protocol.Verdict) {
-	s := d.line(d.held.all[digest].Account.Asset().Ledger())
+	s := d.line(d.held.find(digest).Account.Asset().Ledger())
 	s.addCertificate(digest, verdict, d.end(digest, verdict, s.Next()))
 }
 
 // end decides a reservation's verdict, which an instruction with this number will carry. It returns the credit that this will bring.
 func (d Desk) end(digest protocol.Hash, verdict protocol.Verdict, instruction uint64) protocol.Leg {
-	h := *d.held.all[digest]
+	h := *d.held.find(digest)
 	if h.Ending {
 		panic("a reservation is about to get a second certificate")
 	}
 	h.Ending = true
-	d.held.all[digest] = &h
+	d.held.add(digest, &h)
 	key := requestKey{signer: d.net().MemberName(h.Account.Member()), id: h.ID}
 	d.records.Put(key.record(keyEnding), link.InstructionSlot(h.Account.Asset().Ledger(), instruction).Append([]byte{byte(verdict)}))
 	receiver := h.Account
@@ -210,7 +210,7 @@ func (d Desk) await(o *openRequest) {
 
 // Hear takes a ledger's result for a reservation, and answers the open request, if any, that it speaks of.
 func (d Desk) Hear(ledger protocol.Group, result protocol.Result) {
-	if h := d.held.all[result.Digest]; h != nil && h.Ending && h.Account.Asset().Ledger() == ledger {
+	if h := d.held.find(result.Digest); h != nil && h.Ending && h.Account.Asset().Ledger() == ledger {
 		d.held.remove(result.Digest)
 	}
 	o := d.awaiting[result.Digest]
@@ -326,7 +326,7 @@ func (d Desk) Reservation(member, id string) Reservation {
 	switch {
 	case !ended:
 		r.Stage = Held
-	case d.held.all[d.net().ReservationDigest(&a.request)] != nil:
+	case d.held.find(d.net().ReservationDigest(&a.request)) != nil:
 		r.Stage = Ending
 	case r.Verdict == protocol.Commit:
 		r.Stage = Drawn

@@ -54,7 +54,7 @@ func NewBook() *Book {
 func (b *Book) RenewQuotas() { b.usage = nil }
 
 // Standing returns how many reservations are held.
-func (b *Book) Standing() int { return len(b.held.all) }
+func (b *Book) Standing() int { return b.held.count }
 
 // A Desk is a book, with the parts of the council that it works with.
 type Desk struct {

@@ -10,20 +10,20 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Append appends the book as it is between two blocks, without its queued releases.
-func (d Desk) Append(b []byte) []byte {
+// Parts encodes the book as it is between two blocks, without its queued releases.
+func (d Desk) Parts() [][]byte {
 	open := slices.SortedFunc(maps.Values(d.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
-	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte {
+	b := wire.AppendList(nil, open, func(o *openRequest, b []byte) []byte {
 		b = wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
 		return wire.AppendUint(wire.AppendUint(b, o.configVersion), o.behind)
 	})
 	for _, ledger := range protocol.Ledgers {
 		b = d.line(ledger).appendQueue(b)
 	}
-	return d.usage.Append(d.held.append(b))
+	return slices.Concat([][]byte{b}, d.held.encode(), [][]byte{d.usage.Append(nil)})
 }
 
-// Read undoes Append.
+// Read undoes Parts.
 func (d Desk) Read(r *wire.Reader) {
 	var last protocol.Hash
 	for range r.Count(100) {

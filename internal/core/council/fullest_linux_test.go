@@ -1,0 +1,301 @@
+//go:build long
+
+package council
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/core/council/link"
+	"korvane.example/korvane/internal/core/council/reservation"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/books"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/hostilebook"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
+)
+
+var fullestDivisor = flag.Int("fullest-divisor", 64, "by `what` to divide the default totals and their host; with 1 a case needs 8 GB and takes minutes")
+
+// A trading says what a league trades, and what it holds.
+type trading struct {
+	name string
+	// rows returns one cycle's obligations.
+	rows   func(cycle uint64, count, securities int) []netting.Obligation
+	funds  func(count, securities int) link.Funds
+	urgent bool
+}
+
+// widest has every account, and amounts that take all their bits.
+func widest(cycle uint64, count, securities int) []netting.Obligation {
+	dice, terms := rand.New(rand.NewPCG(1, cycle)), make([]netting.Obligation, count)
+	for i := range terms {
+		buyer := dice.IntN(calendarMembers)
+		terms[i] = netting.Obligation{
+			Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(calendarMembers-1)) % calendarMembers),
+			Security: protocol.Asset(1 + dice.IntN(securities)), Quantity: max(1, dice.Int64()), Cash: max(1, dice.Int64()),
+		}
+	}
+	return terms
+}
+
+func unevenMarket(cycle uint64, count, securities int) (terms []netting.Obligation) {
+	market := books.Uneven(count, calendarMembers, securities)
+	for batch := int(cycle << 20); len(terms) < count; batch++ {
+		terms = append(terms, market.Batch(batch)...)
+	}
+	return terms[:count]
+}
+
+// widestPair has two members trade such amounts to and fro, so that exchanges are looked for among all of them.
+func widestPair(cycle uint64, count, _ int) []netting.Obligation {
+	terms := widest(cycle, count, 1)
+	for i := range terms {
+		terms[i].Buyer %= 2
+		terms[i].Seller = 1 - terms[i].Buyer
+	}
+	return terms
+}
+
+func nothing(int, int) link.Funds { return nil }
+
+// greediest are the tradings that need the most memory.
+var greediest = []trading{
+	{name: "widest", rows: widest, funds: nothing, urgent: true},
+	{name: "widest-pair", rows: widestPair, funds: nothing},
+}
+
+func allTradings() []trading {
+	scarce := func(count, securities int) link.Funds {
+		return link.Funds(books.Funding{OfCashNeed: 50, OfSecuritiesNeed: 90}.Funds(books.Uneven(count, calendarMembers, securities)))
+	}
+	all := append([]trading{
+		{name: "unfunded", rows: unevenMarket, funds: nothing},
+		{name: "scarce", rows: unevenMarket, funds: scarce},
+		{name: "scarce-urgent", rows: unevenMarket, funds: scarce, urgent: true},
+	}, greediest...)
+	for _, p := range hostilebook.All[:5] {
+		pair := hostilebook.Strangers(0, 1)
+		all = append(all, trading{
+			name: p.Name,
+			rows: func(_ uint64, count, _ int) (terms []netting.Obligation) {
+				for _, row := range p.Rows(pair, count) {
+					terms = append(terms, netting.Obligation(row))
+				}
+				return terms
+			},
+			funds: func(int, int) link.Funds {
+				return link.FundsOf(slices.SortedFunc(slices.Values(p.Holdings(pair)), func(a, b protocol.Leg) int { return int(a.Account) - int(b.Account) }))
+			},
+		})
+	}
+	return all
+}
+
+// A fullCouncil has a part of the default rules, and its records on disk.
+type fullCouncil struct {
+	*Council
+	trading
+	t       testing.TB
+	history *spilledRecords
+	audit   *auditlog.Log
+	// checkpoint is the last one, which a node may be saving until the next cut.
+	checkpoint [][]byte
+	// before is what was live without the council, and most is the most that has been since, besides that.
+	before, most int64
+}
+
+func newFullCouncil(t testing.TB, trades trading) *fullCouncil {
+	divisor := int64(*fullestDivisor)
+	net := cast.New(cast.WithSize(calendarMembers, 3000 / *fullestDivisor), cast.WithVenues, defaultRules, func(g *protocol.Genesis) {
+		g.Origin = cast.Today.Midnight().UnixMilli() - 1
+		g.BookTotal = g.BookLimit() / divisor
+		g.ObligationTotal /= divisor
+		g.DatedTotal /= divisor
+	}).Net
+	c := &fullCouncil{trading: trades, t: t, history: newSpilledRecords(t), before: mostLive(func() {})}
+	c.Council = New(net, c.history)
+	c.audit = auditlog.New("council", c.history)
+	limits := netting.DefaultLimits()
+	c.SetNettingLimits(netting.Limits{Small: limits.Small / *fullestDivisor, Crowded: limits.Crowded / *fullestDivisor, Contested: limits.Contested / *fullestDivisor, Waits: limits.Waits / divisor})
+	return c
+}
+
+// step notes the most that is live while some work runs.
+func (c *fullCouncil) step(name string, weighed bool, work func()) {
+	if !weighed {
+		work()
+		return
+	}
+	cycle, began := c.settled+1, time.Now()
+	need := mostLive(work) - c.before
+	c.most = max(c.most, need)
+	c.t.Logf("cycle %d, %s: %d MB, %v", cycle, name, need/1e6, time.Since(began).Round(time.Millisecond))
+}
+
+// settle plays a cycle that saves so many obligations. A weighed one has two drafts and two attempts.
+func (c *fullCouncil) settle(timing protocol.Timing, count int, held link.Funds, weighed bool) {
+	cycle := c.settled + 1
+	c.ledgers = link.Ledgers{PageSize: protocol.PageAccounts, Streams: c.ledgers.Streams, Funds: held}
+	c.balanceChecked = cycle
+	var chunks []intake.Chunk
+	if count > 0 {
+		for some := range slices.Chunk(c.rows(cycle, count, len(c.net.Securities)), count/3+1) {
+			chunks = append(chunks, intake.Chunk{Terms: slices.Clone(some), Runs: []intake.Run{{Height: 10*cycle + uint64(len(chunks)), Timing: timing, Count: len(some)}}})
+		}
+	}
+	if weighed {
+		c.drafts.marks = []mark{{height: 10 * cycle, funds: held}, {height: 10*cycle + 1, funds: held}}
+	}
+	tally := c.NewTally()
+	tally.Heed(Marks{list: c.drafts.marks})
+	c.step("tally", weighed, func() {
+		for _, chunk := range chunks {
+			tally.Add(0, chunk)
+		}
+		chunks = nil
+	})
+	c.step("drafts", weighed, func() {
+		for fit := tally.DraftDue(); fit != nil; fit = tally.DraftDue() {
+			tally.PassMark(fit())
+		}
+	})
+	c.checkpoint = nil
+	last := intake.Chunk{Last: true}
+	for i := 0; c.urgent && i < count && (!weighed || i < int(c.net.ChangeTotal())); i++ {
+		last.Modified = append(last.Modified, intake.Modification{Ref: intake.Ref{Cycle: cycle, Index: uint32(i)}, SettlementDate: timing.SettlementDate, UrgentBy: protocol.BothParties})
+	}
+	attempt := func() {
+		job := c.Job()
+		job.Run(tally)
+		c.Resume(job)
+		c.audit.Record(cycle, 0, make([]machine.Entry, 1), nil, c.Choice()...)
+		c.chosen = nil
+		for _, ledger := range protocol.Ledgers {
+			c.ledgers.Streams[ledger] = link.Stream{Issued: c.Issued(ledger), Received: c.Issued(ledger)}
+		}
+	}
+	c.step("attempt", weighed, func() {
+		c.Apply(10*cycle+9, []machine.Entry{{Attestation: protocol.Attestation{Claim: c.governance.ClockVote(protocol.Cut, cycle)}}})
+		tally.Add(0, last)
+		attempt()
+	})
+	if weighed {
+		c.history.spill()
+		c.step("retry", weighed, func() {
+			c.retry(CauseDeposit)
+			c.advance()
+			attempt()
+		})
+	}
+	c.history.spill()
+	c.step("commit", weighed, func() {
+		c.decideOutcomes()
+		c.commit()
+	})
+	runtime.KeepAlive(tally)
+	c.step("checkpoint", weighed, func() {
+		c.checkpoint = c.SnapshotParts()
+		c.history.spill()
+	})
+}
+
+// fill has more dated obligations due than a book holds, every other total used up, and every reservation made. It weighs two cycles:
+// the first of the day, in which every dated obligation changes, and the next, in which they take turns.
+func (c *fullCouncil) fill() {
+	room, book := int(c.net.BookLimit()), int(fullestBook(c.net))
+	held := c.funds(book, len(c.net.Securities))
+	for range 20 {
+		c.settle(protocol.Timing{SettlementDate: cast.Today + 1}, room/10, nil, false)
+	}
+	if names, _ := c.waiting.encode(c.net); len(slices.Concat(names...)) > c.waiting.size*markBytes/uncataloguedDivisor {
+		c.t.Errorf("%d obligations wait, and their names and marks take %d bytes of memory", c.waiting.size, len(slices.Concat(names...)))
+	}
+	if err := c.Restore(c.Snapshot()); err != nil {
+		c.t.Fatal(err)
+	}
+	for c.settled < cyclesPerDay-uint64(c.net.CarryCycles) {
+		c.settle(protocol.Timing{}, 0, nil, false)
+	}
+	undated := (book - room) / (c.net.CarryCycles + 1)
+	for range c.net.CarryCycles {
+		c.settle(protocol.Timing{}, undated, nil, false)
+	}
+	for i := range calendarMembers * protocol.MaxReservations / *fullestDivisor {
+		maker := protocol.Member(i % calendarMembers)
+		id := fmt.Sprintf("%064d", i)
+		c.reservations.Hold(protocol.Leaf([]byte(id)), &reservation.Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
+	}
+	for range 2 {
+		c.settle(protocol.Timing{}, undated, held, true)
+		end := c.Cycle(c.settled)
+		c.t.Logf("%d settled, %d are carried and %d rejected", end.Settled, end.Carried, end.Rejected)
+		if tried := int(end.Settled + end.Carried + end.Rejected); tried < book*99/100 {
+			c.t.Errorf("the cycle had %d obligations, and the rules allow %d", tried, book)
+		}
+	}
+}
+
+// judge allows a little for the buffers that do not shrink with the totals.
+func (c *fullCouncil) judge() {
+	const fixedPart = 6e6
+	if allowed := WorstMemory(defaultNetwork())/int64(*fullestDivisor) + fixedPart; c.most > allowed {
+		c.t.Errorf("the council has needed %d MB, and its part of the host is %d", c.most/1e6, allowed/1e6)
+	}
+}
+
+// A part of the default totals must fit that part of the host.
+func TestTheFullestBookOfTheDefaultRulesFitsItsHost(t *testing.T) {
+	for _, trades := range greediest {
+		t.Run(trades.name, func(t *testing.T) {
+			c := newFullCouncil(t, trades)
+			c.fill()
+			c.judge()
+		})
+	}
+}
+
+// BenchmarkFullestBook is that test for more tradings, and gives the memory and the time of each step. Give it -benchtime 1x and -v.
+func BenchmarkFullestBook(b *testing.B) {
+	for _, trades := range allTradings() {
+		b.Run(trades.name, func(b *testing.B) {
+			c := newFullCouncil(b, trades)
+			c.fill()
+			c.judge()
+		})
+	}
+}
+
+// For weeks, a league fills every cycle with undated obligations, and puts one for the same later day on each page.
+func TestABookThatIsScatteredOverItsPagesFitsTheHost(t *testing.T) {
+	knownbug.Expect(t, "worst-case-memory", `the council has needed`, func(t *testing.T) {
+		c := newFullCouncil(t, trading{})
+		scattered := lots.Writer{Cycle: 1}
+		for page := range uint32(c.net.BookLimit()) {
+			row := lots.Row{Ref: intake.Ref{Cycle: 1, Index: page * protocol.PagePositions}, Age: page, Terms: penniesBetween(1, 1)[0], Due: cast.Today, Last: cast.Today + 1}
+			scattered.Add(&row)
+			c.waiting.load(nil, 0, &row.Terms)
+		}
+		c.settle(protocol.Timing{}, 0, nil, false)
+		var records []lots.Record
+		c.waiting.lots, records = c.waiting.lots.Commit(c.history, 1, []lots.Writer{scattered}, func(uint64) bool { return false })
+		c.waiting.size = c.waiting.lots.Len()
+		for _, r := range records {
+			c.history.Put(r.Key, r.Value)
+		}
+		c.history.spill()
+		c.rows = widest
+		c.settle(protocol.Timing{}, int(fullestBook(c.net)-c.net.BookLimit()), nil, true)
+		c.judge()
+	})
+}
