@@ -146,7 +146,7 @@ func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) 
 			continue
 		}
 		go h.giveUpIfSilent(call, download, cancel)
-		got := get(transport.WithProgress(call, download.Progress), peer, i)
+		got := get(metered(call, download), peer, i)
 		cancel()
 		switch had := h.finish(i, download, got); {
 		case got && misses >= maxMisses:

@@ -111,7 +111,7 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 			unasked = unasked[1:]
 			open = append(open, download)
 			go func() {
-				reply, _ := f.Links.Call(transport.WithProgress(calls, download.Progress), download.Peer, topic, request)
+				reply, _ := f.Links.Call(metered(calls, download), download.Peer, topic, request)
 				answers <- answer{download: download, reply: reply}
 			}()
 		case time.Now().After(askAgainAt) && (slices.ContainsFunc(open, dripping) || pace.IncludeHonest(open)):
@@ -141,6 +141,11 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 	}
 	exhausted(0)
 	idle.For(ctx, RetryInterval/4)
+}
+
+// metered returns a context under which a call tells a download of all that arrives.
+func metered(ctx context.Context, d *pace.Download) context.Context {
+	return transport.WithTraffic(transport.WithProgress(ctx, d.Progress), d.Traffic)
 }
 
 func paceGroup(g protocol.Group) pace.Group { return pace.Group{ID: int(g), Faults: g.Faults()} }

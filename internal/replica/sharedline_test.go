@@ -13,17 +13,19 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A sharedLine is six honest peers whose connections share one line evenly. Each has a send buffer, whose chunks
-// cross whether or not their call is still open. As in the transport, a call that has had no chunk for 20 s fails.
+// cross whether or not their call is still open. As in the transport, a call that has had no chunk for 20 s fails, unless its watcher says otherwise.
 type sharedLine struct {
 	transport.Network
 	perChunk time.Duration
 	// buffers has, for each chunk that waits at a peer, where to tell of its arrival.
 	buffers [6]chan chan<- struct{}
 	busy    atomic.Int64
+	// carried counts the bytes that have come, and from counts them by peer.
+	carried atomic.Int64
+	from    [6]atomic.Int64
 }
 
 const chunksOfAReply = replyBytes / transport.ChunkSize
@@ -33,21 +35,23 @@ func newSharedLine(ctx context.Context, perChunk time.Duration) *sharedLine {
 	l := &sharedLine{perChunk: perChunk}
 	for peer := range l.buffers {
 		l.buffers[peer] = make(chan chan<- struct{}, buffered)
-		go l.carry(ctx, l.buffers[peer])
+		go l.carry(ctx, peer)
 	}
 	return l
 }
 
-func (l *sharedLine) carry(ctx context.Context, buffer <-chan chan<- struct{}) {
+func (l *sharedLine) carry(ctx context.Context, peer int) {
 	const steps = 8
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case arrived := <-buffer:
+		case arrived := <-l.buffers[peer]:
 			l.busy.Add(1)
 			for range steps {
 				_ = idle.For(ctx, l.perChunk*time.Duration(l.busy.Load())/steps)
+				l.carried.Add(transport.ChunkSize / steps)
+				l.from[peer].Add(transport.ChunkSize / steps)
 			}
 			l.busy.Add(-1)
 			arrived <- struct{}{}
@@ -70,13 +74,24 @@ func (l *sharedLine) Call(ctx context.Context, peer int, _ transport.Topic, _ []
 			}
 		}
 	}()
-	for range chunksOfAReply {
+	tick := time.NewTicker(l.perChunk / 4)
+	defer tick.Stop()
+	heard, carried, from := time.Now(), l.carried.Load(), l.from[peer].Load()
+	for missing := chunksOfAReply; missing > 0; {
 		select {
 		case <-arrived:
 			transport.Progress(ctx)
+			heard = time.Now()
+			missing--
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(20 * time.Second):
+		case <-tick.C:
+			all, own := l.carried.Load()-carried, l.from[peer].Load()-from
+			carried, from = carried+all, from+own
+			if transport.Traffic(ctx)(int(all), int(own)) {
+				heard = time.Now()
+			}
+		case <-time.After(time.Until(heard.Add(20 * time.Second))):
 			return nil, transport.ErrStalled
 		}
 	}
@@ -119,14 +134,19 @@ func TestHistoryComesThoughSendBuffersTakeAlmostAsLongAsACallWaits(t *testing.T)
 	fetchHistoryOver(t, 3*time.Second)
 }
 
-// The line carries under 0.05 Mbit/s. The peers are asked in a random order, which may be lucky.
+// The line carries 0.044 Mbit/s, and then half as much.
 func TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits(t *testing.T) {
-	knownbug.Sometimes(t, "sync-thinnest-line", `history had not come`, func(t *testing.T) { fetchHistoryOver(t, 6*time.Second) })
+	fetchHistoryOver(t, 6*time.Second)
+	fetchHistoryOver(t, 12*time.Second)
 }
 
 // The line carries 0.26 Mbit/s, so no first chunk comes within the timeouts of what a cycle waits for.
 func TestBatchesComeThoughEveryReplyIsLongSilent(t *testing.T) {
-	fetchOver(t, time.Second, "the batches", func(ctx context.Context, f *Fetcher, missing []protocol.Hash) bool {
+	fetchBatchesOver(t, time.Second)
+}
+
+func fetchBatchesOver(t *testing.T, perChunk time.Duration) {
+	fetchOver(t, perChunk, "the batches", func(ctx context.Context, f *Fetcher, missing []protocol.Hash) bool {
 		for len(missing) > 0 && ctx.Err() == nil {
 			if lacking, _ := f.fetchBlobs(ctx, discardBlobs, missing[:1], RetryInterval); len(lacking) == 0 {
 				missing = missing[1:]
@@ -138,7 +158,17 @@ func TestBatchesComeThoughEveryReplyIsLongSilent(t *testing.T) {
 
 // The line carries 0.22 Mbit/s.
 func TestChunksComeThoughEveryReplyIsLongSilent(t *testing.T) {
-	fetchOver(t, 1200*time.Millisecond, "the chunks", func(ctx context.Context, f *Fetcher, hashes []protocol.Hash) bool {
+	fetchChunksOver(t, 1200*time.Millisecond)
+}
+
+// The line carries 0.044 Mbit/s.
+func TestWhatACycleWaitsForComesThoughSendBuffersTakeLongerThanACallWaits(t *testing.T) {
+	fetchBatchesOver(t, 6*time.Second)
+	fetchChunksOver(t, 6*time.Second)
+}
+
+func fetchChunksOver(t *testing.T, perChunk time.Duration) {
+	fetchOver(t, perChunk, "the chunks", func(ctx context.Context, f *Fetcher, hashes []protocol.Hash) bool {
 		return f.pull(ctx, f.Peers(f.Group), len(hashes), chunkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
 			_, err := f.Links.Call(ctx, int(peer), TopicChunk, nil)
 			return err == nil

@@ -23,8 +23,9 @@ type bufferedLine struct {
 	// chunks is the length of each reply.
 	chunks int
 
-	mu   sync.Mutex
-	free time.Time
+	mu     sync.Mutex
+	free   time.Time
+	queued int // all the chunks so far
 }
 
 func (*bufferedLine) Alive(int) bool { return true }
@@ -36,12 +37,29 @@ func (l *bufferedLine) needs(chunks int) time.Duration {
 
 // carry queues chunks, and returns when they will have crossed. It needs l.mu.
 func (l *bufferedLine) carry(chunks int) time.Time {
+	l.queued += chunks
 	l.free = time.Now().Add(max(0, time.Until(l.free)) + l.needs(chunks))
 	return l.free
 }
 
+// carried returns how many bytes have crossed.
+func (l *bufferedLine) carried() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queued*transport.ChunkSize - int(max(0, time.Until(l.free))*transport.ChunkSize/l.needs(1))
+}
+
+func (l *bufferedLine) tellOfTraffic(call context.Context) {
+	for before := l.carried(); idle.For(call, 100*time.Millisecond) == nil; before = l.carried() {
+		transport.Traffic(call)(l.carried()-before, 0)
+	}
+}
+
 func (l *bufferedLine) Call(ctx context.Context, _ int, _ transport.Topic, _ []byte) ([]byte, error) {
 	const roundTrip, buffered = 150 * time.Millisecond, 12
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go l.tellOfTraffic(ctx)
 	if err := idle.For(ctx, roundTrip); err != nil {
 		return nil, err
 	}

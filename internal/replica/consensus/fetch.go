@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/replica/pace"
+	"korvane.example/korvane/internal/replica/transport"
 )
 
 const (
@@ -203,7 +204,7 @@ func (d *driver) call(peer int, kind byte, from uint64) *fetch {
 	d.calls.Go(func() {
 		defer cancel()
 		a := answer{fetch: f}
-		reply, err := d.cfg.Net.Call(ctx, peer, encodeRequest(kind, from), f.Progress)
+		reply, err := d.cfg.Net.Call(transport.WithTraffic(ctx, f.Traffic), peer, encodeRequest(kind, from), f.Progress)
 		if err == nil {
 			a.blocks, err = d.chain.decodeFetched(reply)
 		}

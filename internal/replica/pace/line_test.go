@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestOnlyAnHonestPeerCanShowALineToBeThin(t *testing.T) {
@@ -198,17 +196,40 @@ func TestAThinLineExcusesALiarOnlyForTheChunksThatItSends(t *testing.T) {
 	}
 }
 
-// The cancelled reply has left nothing on the line, but the meter cannot see that.
+// A reply is waited for only while the cancelled one is really in its way.
 func TestALiarCannotHideBehindACancelledReply(t *testing.T) {
-	knownbug.Expect(t, "peers-liar-behind-cancelled-reply", `the liar held the fetch for 16\.`, func(t *testing.T) {
+	const perChunk, tick = aReplyTook / thinChunks, timeoutOfABatch
+	for _, left := range []time.Duration{0, 20 * perChunk} {
 		synctest.Test(t, func(t *testing.T) {
 			council := Group{Faults: 2}
 			m := thinLine(council)
 			overtake(m, council)
-			if held := heldByALiar(m, council, time.Hour); held > leniency*aReplyTook/thinChunks+longestHold {
-				t.Errorf("the liar held the fetch for %v", held)
+			began, d := time.Now(), m.Begin(0, council)
+			for !m.AllSlow(timeoutOfABatch, d) {
+				time.Sleep(tick)
+				carried := 400 // heartbeats
+				if time.Since(began) <= left {
+					carried = int(chunkBytes * tick / perChunk)
+				}
+				d.Traffic(carried, 0)
+			}
+			if held := time.Since(began); held < left || held > left+leniency*perChunk+longestHold {
+				t.Errorf("the liar held the fetch for %v, behind %v of a cancelled reply", held, left)
 			}
 		})
+	}
+}
+
+func TestLiarsAloneCannotKeepTheirCallsOpenByTrickling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		for peer, want := range []bool{false, false, true} {
+			d := m.Begin(peer, Group{Faults: 2})
+			time.Sleep(trickleAfter)
+			if d.Traffic(chunkBytes, trickleBytes-1) || d.Traffic(1, 1) != want {
+				t.Errorf("when %d peers trickle, it should be %v that their replies are waited for", peer+1, want)
+			}
+		}
 	})
 }
 

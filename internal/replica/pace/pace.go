@@ -53,6 +53,7 @@ type Meter struct {
 	latency    map[int]sample              // To the first chunk.
 	perChunk   map[int]sample
 	crossings  map[int]crossing
+	trickles   map[int]trickle
 	demoted    map[int]time.Time // Until when each peer is asked last.
 }
 
@@ -71,6 +72,7 @@ type Download struct {
 	longestWait        time.Duration // For any one chunk.
 	chunks             int
 	before, fullBefore int // The meter's chunks and full chunks when it began.
+	traffic
 }
 
 // Begin notes that a peer has just been asked.
@@ -81,10 +83,11 @@ func (m *Meter) Begin(peer int, of Group) *Download {
 		m.latency = map[int]sample{}
 		m.perChunk = map[int]sample{}
 		m.crossings = map[int]crossing{}
+		m.trickles = map[int]trickle{}
 		m.demoted = map[int]time.Time{}
 	}
 	now := time.Now()
-	return &Download{Peer: peer, meter: m, group: of, began: now, last: now, before: m.chunks, fullBefore: m.fullChunks}
+	return &Download{Peer: peer, meter: m, group: of, began: now, last: now, traffic: traffic{asOf: now}, before: m.chunks, fullBefore: m.fullChunks}
 }
 
 // Progress notes that a chunk has arrived.
@@ -98,6 +101,7 @@ func (d *Download) Progress() {
 		d.first = d.last
 	}
 	d.chunks++
+	d.fromPeer = 0
 	d.meter.chunks++
 	d.meter.arrivals[d.meter.chunks%len(d.meter.arrivals)] = d.last
 	d.meter.flowed = d.last
@@ -165,7 +169,8 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 		if d.chunks > 0 {
 			silence += perChunk
 		}
-		if time.Since(d.last) < silence+thin.behind && time.Since(d.began) < earned+thin.behind {
+		behind := min(thin.behind, time.Since(d.began)-d.vacant)
+		if time.Since(d.last) < silence+behind && time.Since(d.began) < earned+behind {
 			return false
 		}
 	}

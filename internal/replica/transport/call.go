@@ -63,6 +63,7 @@ const (
 
 type (
 	progressKey struct{}
+	trafficKey  struct{}
 	maxReplyKey struct{}
 )
 
@@ -78,6 +79,21 @@ func Progress(ctx context.Context) {
 	}
 }
 
+// A TrafficWatcher is told, about ten times a second, how many more bytes have come: from all other nodes, and in the replies of the one that
+// was called. Those of cancelled calls count too. It reports whether the reply is to count as arriving, though no chunk of it has. It must not block.
+type TrafficWatcher = func(all, fromPeer int) (arriving bool)
+
+// WithTraffic returns a context under which a call has such a watcher.
+func WithTraffic(ctx context.Context, watch TrafficWatcher) context.Context {
+	return context.WithValue(ctx, trafficKey{}, watch)
+}
+
+// Traffic returns what [WithTraffic] was given, or nil. It is for implementations of [Network].
+func Traffic(ctx context.Context) TrafficWatcher {
+	watch, _ := ctx.Value(trafficKey{}).(TrafficWatcher)
+	return watch
+}
+
 // WithMaxReply returns a context under which a call fails with [ErrTooLarge] as soon as the peer
 // announces a reply of more than so many bytes.
 func WithMaxReply(ctx context.Context, bytes int) context.Context {
@@ -89,6 +105,9 @@ type call struct {
 	fail     context.CancelCauseFunc
 	silence  int  // Ticks since the last chunk.
 	underWay bool // Whether a chunk has come.
+	// watch may be nil. It has been told of the bytes up to these counts.
+	watch         TrafficWatcher
+	all, fromPeer int64
 }
 
 // Call implements [Network].
@@ -108,7 +127,7 @@ func (m *Transport) Call(ctx context.Context, to int, topic Topic, request []byt
 	}
 	open, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	c := &call{fail: fail}
+	c := &call{fail: fail, watch: Traffic(ctx), all: m.received.Load(), fromPeer: p.replied.Load()}
 	out := p.begin(c)
 	if out == nil {
 		return nil, ErrDown
@@ -193,6 +212,13 @@ func (p *peer) roundTrip(bulk *outbound) int32 {
 	return bulk.distance
 }
 
+// count notes bytes that have come from the peer.
+func (p *peer) count(bytes int) {
+	if !p.own() {
+		p.transport.received.Add(int64(bytes))
+	}
+}
+
 // tickCalls ends the calls that will get no reply. Another node's reply that is under way outlasts a silence, for as long as
 // its connection does. It would have to begin again, and on a thin link might then never end. It needs p.mu.
 func (p *peer) tickCalls() {
@@ -200,6 +226,12 @@ func (p *peer) tickCalls() {
 	mayResume := p.connected.Load() && !p.own()
 	for _, c := range p.calls {
 		c.silence++
+		all, fromPeer := p.transport.received.Load(), p.replied.Load()
+		if c.watch != nil && c.watch(int(all-c.all), int(fromPeer-c.fromPeer)) {
+			c.silence = 0
+		}
+		c.all = all
+		c.fromPeer = fromPeer
 		if !callable && (!c.underWay || !mayResume) {
 			c.fail(ErrDown)
 		} else if c.silence >= stallTicks {

@@ -109,6 +109,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 	if in.peer == nil {
 		return nil
 	}
+	in.socket.heard = in.peer.count
 	socket.r = bufio.NewReaderSize(raw, max(socketBuffer/int(max(in.peer.room.links.Load(), 1)), recordSize))
 	if _, err := in.secure.Write(m.config.Genesis[:]); err != nil {
 		return nil

@@ -72,7 +72,11 @@ func newOutbound(d *dialer, socket *corked, secure *overhead.TLS) *outbound {
 	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
 	context.AfterFunc(o.ctx, o.end)
 	if o.lane == Bulk {
-		socket.heard = o.heard
+		socket.heard = func(bytes int) {
+			o.peer.count(bytes)
+			o.peer.replied.Add(int64(bytes))
+			o.heard()
+		}
 		o.streams = o.newStreams()
 	} else {
 		_ = o.push(frame{kind: kindHeartbeat}, 1)

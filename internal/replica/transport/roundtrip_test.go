@@ -242,6 +242,25 @@ func TestOnlyAReplyThatIsUnderWayOutlastsASilence(t *testing.T) {
 	}
 }
 
+func TestACallIsToldOfEveryByteAndWaitsWhileItsWatcherSaysSo(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	go far.Write(make([]byte, 2*stallTicks))
+	l, socket := newTickedLink(t), &corked{Conn: near}
+	newOutbound(&l.out[Bulk], socket, nil)
+	open, fail := context.WithCancelCause(t.Context())
+	l.begin(&call{fail: fail, watch: func(all, fromPeer int) bool { return all == 1 && fromPeer == 1 }})
+	for open.Err() == nil {
+		if l.pass(); l.now <= 2*stallTicks {
+			socket.Read(make([]byte, 1))
+		}
+		l.tickCalls()
+	}
+	if l.now != 3*stallTicks || context.Cause(open) != ErrStalled {
+		t.Errorf("the call ended after %d ticks: %v", l.now, context.Cause(open))
+	}
+}
+
 // A thin link may take longer than callTicks for a first chunk, and the peer's heartbeats wait behind it.
 func TestCallsGoOnWhileOnlyBulkArrives(t *testing.T) {
 	l := newTickedLink(t)

@@ -165,6 +165,8 @@ type Transport struct {
 	watcher      Watcher // It may be nil.
 	watchedSince time.Time
 
+	received atomic.Int64 // The bytes that have come from other nodes, but for echoes.
+
 	quotas  quotas
 	budgets [256]*budgets // By node. They outlast its connections, and need linking.
 	rooms   [256]*room    // The same.
@@ -203,6 +205,8 @@ type peer struct {
 	connected atomic.Bool          // Whether it has an urgent connection to us.
 	delivery  [lanes]chan struct{} // Holds a token while a lane's handler runs, whatever the connection.
 	calling   chan struct{}        // Holds a token for each call of ours.
+
+	replied atomic.Int64 // The bytes that have come on our bulk connections to it.
 
 	// delivering counts a message from before its link is looked at. So once it is zero after the link has ended, no handler runs again.
 	delivering atomic.Int32

@@ -97,13 +97,13 @@ type corked struct {
 	holding bool
 	held    []byte
 	// heard, unless nil, is told whenever bytes arrive. TLS would tell only of whole records, which a thin line takes seconds to carry.
-	heard func()
+	heard func(bytes int)
 }
 
 func (c *corked) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n > 0 && c.heard != nil {
-		c.heard()
+		c.heard(n)
 	}
 	return n, err
 }
