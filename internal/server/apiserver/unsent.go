@@ -14,6 +14,8 @@ const (
 	assuredBytes = 256 << 10
 	// mostUnsentBytes bounds them all, however many members there are.
 	mostUnsentBytes = 512 << 20
+	// A member may pause for as long as it likes within an equal part of pausedBytes. The rest is for long responses that are being read.
+	pausedBytes = mostUnsentBytes / 4 * 3
 	// A response has stalled if its member has not taken a piece of it for stalledAfter.
 	pieceBytes, stalledAfter = 64 << 10, time.Second
 )
@@ -21,7 +23,7 @@ const (
 // unsent bounds the memory of responses that their members have yet to read.
 //
 // When there are many, a member that has its part already loses those that are made for it next. Only a large league can fill
-// the memory even so. Among members with more than assuredBytes, the response that has stalled for longest
+// the memory even so. Among members with more than their part of pausedBytes, the response that has stalled for longest
 // then goes, or if all are being read, one of the member that has the most.
 type unsent struct {
 	mu        sync.Mutex
@@ -46,7 +48,7 @@ func newUnsent() *unsent {
 func (u *unsent) take(r *unsentResponse) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.bytes+r.bytes > allUnsentBytes && u.byMember[r.member] >= assuredBytes {
+	if u.bytes+r.bytes > allUnsentBytes && u.byMember[r.member] >= u.partOf(allUnsentBytes) {
 		return false
 	}
 	r.moved = time.Now()
@@ -64,13 +66,16 @@ func (u *unsent) take(r *unsentResponse) bool {
 	return true
 }
 
+// partOf divides so many bytes equally among the members that have anything unread. No part is less than assuredBytes.
+func (u *unsent) partOf(bytes int) int { return max(assuredBytes, bytes/max(1, len(u.byMember))) }
+
 // loser returns the response that goes when the newest has overfilled the memory.
 func (u *unsent) loser(newest *unsentResponse) *unsentResponse {
 	stalest := newest
 	greediest := newest
-	most := u.byMember[newest.member]
+	most, part := u.byMember[newest.member], u.partOf(pausedBytes)
 	for r := range u.responses {
-		if r.moved.Before(stalest.moved) && u.byMember[r.member] > assuredBytes {
+		if r.moved.Before(stalest.moved) && u.byMember[r.member] > part {
 			stalest = r
 		}
 		if has := u.byMember[r.member]; has > most {
@@ -88,7 +93,10 @@ func (u *unsent) remove(r *unsentResponse) {
 	if _, kept := u.responses[r]; kept {
 		delete(u.responses, r)
 		u.bytes -= r.bytes
-		u.byMember[r.member] -= r.bytes // There are only so many members.
+		u.byMember[r.member] -= r.bytes
+		if u.byMember[r.member] == 0 {
+			delete(u.byMember, r.member)
+		}
 	}
 }
 

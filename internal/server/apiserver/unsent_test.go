@@ -18,7 +18,6 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A slowReader takes nothing of its response until a channel is closed.
@@ -187,5 +186,18 @@ func pauseBesideALeague(t *testing.T, adaBytes, leagueBytes int) {
 }
 
 func TestALongResponseOutlastsItsReadersPause(t *testing.T) {
-	knownbug.Expect(t, "league-drops-responses", `lost her response`, func(t *testing.T) { pauseBesideALeague(t, 1<<20, 2<<20) })
+	pauseBesideALeague(t, 1<<20, 2<<20)
+	pauseBesideALeague(t, pausedBytes/600, mostUnsentBytes/599)
+}
+
+func TestASmallLeagueCostsNoMemberItsSecondResponse(t *testing.T) {
+	u := newUnsent()
+	for i := range 1000 {
+		u.take(&unsentResponse{member: fmt.Sprint(i % 8), bytes: 1 << 20})
+	}
+	for i := range 4 {
+		if !u.take(&unsentResponse{member: "ada", bytes: 1 << 20}) {
+			t.Fatalf("Ada has lost response %d", i+1)
+		}
+	}
 }
