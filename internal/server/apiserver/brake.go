@@ -13,6 +13,8 @@ const (
 	tolerance = 15 * time.Second
 	// brakedPart is the part of settlement's pace that intake then has. The rest clears the backlog.
 	brakedPart = 0.75
+	// lightPart is how much of that rate again the light callers have together, for going ahead. Their further rows wait like any others.
+	lightPart = 1.0 / 6
 	// leastRate is the rows a second that each process always lets in.
 	leastRate = 500
 	// maxHold is the longest that a call's rows are held.
@@ -29,7 +31,7 @@ type schedule interface {
 // A brake slows intake while cycles take longer to settle than they last, until settlement has caught up.
 //
 // It delays no answer. It keeps the window closed until the rows that have come are paid for at
-// its rate, and so the fair queue shares that rate as it does any other. Light callers still go ahead. It lets go if commits stop coming, since
+// its rate, and so the fair queue shares that rate as it does any other. Light callers still go ahead, each once its last rows are paid for. It lets go if commits stop coming, since
 // that is an outage, which fewer rows would not shorten.
 type brake struct {
 	schedule func() schedule
@@ -41,11 +43,12 @@ type brake struct {
 	settledAt time.Time
 	slow      int // cycles in a row
 	// released is nil unless it is on. It is closed at lapses, if not before.
-	released  chan struct{}
-	lapses    *time.Timer
-	slowest   time.Duration // of the cycles since it last was off
-	rate      float64
-	paidUntil time.Time
+	released chan struct{}
+	lapses   *time.Timer
+	slowest  time.Duration // of the cycles since it last was off
+	rate     float64
+	// These are for the calls that have waited their turn, and for those that went ahead.
+	paidUntil, aheadPaidUntil time.Time
 }
 
 // settled takes the last cycle that is settled.
@@ -104,6 +107,7 @@ func (b *brake) release() {
 	b.slow = 0
 	b.slowest = 0
 	b.paidUntil = time.Time{}
+	b.aheadPaidUntil = time.Time{}
 }
 
 // limit returns the rows a second that it lets in, or 0 if it is off.
@@ -117,9 +121,9 @@ func (b *brake) limit() float64 {
 }
 
 // pay counts a call's rows that were ordered. If they are to be held, it returns a function that waits so long.
-// Calls that went ahead are left out of the rate and its price alike. They do not wait, so they could keep the window closed for good.
+// Calls that went ahead have a rate of their own. They do not wait for the window, so they could keep it closed for good.
 func (b *brake) pay(c *queuedCall, rows int) (hold func()) {
-	if b == nil || rows == 0 || c.wentAhead {
+	if b == nil || rows == 0 {
 		return nil
 	}
 	b.mu.Lock()
@@ -129,8 +133,13 @@ func (b *brake) pay(c *queuedCall, rows int) (hold func()) {
 	if b.released == nil {
 		return nil
 	}
-	wait := min(max(b.paidUntil.Sub(now), 0)+time.Duration(float64(rows)/b.rate*float64(time.Second)), maxHold)
-	b.paidUntil = now.Add(wait)
+	paidUntil, rate := &b.paidUntil, b.rate
+	if c.wentAhead {
+		paidUntil = &b.aheadPaidUntil
+		rate *= lightPart
+	}
+	wait := min(max(paidUntil.Sub(now), 0)+time.Duration(float64(rows)/rate*float64(time.Second)), maxHold)
+	*paidUntil = now.Add(wait)
 	released := b.released
 	return func() {
 		select {

@@ -24,7 +24,7 @@ func (c evenCycles) Cutoff(cycle uint64) time.Time {
 	return c.origin.Add(time.Duration(cycle) * brakedCycle)
 }
 
-// An overload has four members send 5,000 rows a second each, and a fifth send ten, to a process whose cycles take a time for each row.
+// An overload has some members send 20,000 rows a second together, and another send ten, to a process whose cycles take a time for each row.
 type overload struct {
 	evenCycles
 	rows                  [1000]atomic.Int64 // by cycle
@@ -34,6 +34,10 @@ type overload struct {
 
 // overloadFor runs that for so many cycles. Stall says how much longer a cycle takes.
 func overloadFor(t *testing.T, cycles uint64, perRow time.Duration, stall func(cycle uint64) time.Duration) *overload {
+	return overloadInCallsOf(t, 500, cycles, perRow, stall)
+}
+
+func overloadInCallsOf(t *testing.T, callRows int, cycles uint64, perRow time.Duration, stall func(cycle uint64) time.Duration) *overload {
 	o, s := &overload{evenCycles: evenCycles{origin: time.Now()}}, NewScheduler(nil)
 	q := submissionsOf(s)
 	q.brake = &brake{schedule: func() schedule { return o }, now: time.Now, rows: map[uint64]int{}}
@@ -53,10 +57,10 @@ func overloadFor(t *testing.T, cycles uint64, perRow time.Duration, stall func(c
 		return turn.Queued, true
 	}
 	var all sync.WaitGroup
-	for i := range 4 {
+	for i := range 2000 / callRows {
 		all.Go(func() {
 			for idle.For(ctx, 90*time.Millisecond) == nil {
-				submit(fmt.Sprint("heavy", i), 500)
+				submit(fmt.Sprint("heavy", i), callRows)
 			}
 		})
 	}
@@ -95,6 +99,16 @@ func TestIntakeSlowsUntilSettlementHasCaughtUp(t *testing.T) {
 		}
 		if waits := o.lightWaits.Load(); waits > 0 {
 			t.Errorf("%d of a light member's %d calls have waited", waits, o.lightRows.Load())
+		}
+	})
+}
+
+func TestIntakeSlowsThoughEveryCallerIsALightOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cycles = 40
+		o := overloadInCallsOf(t, lightRows, cycles, 100*time.Microsecond, func(uint64) time.Duration { return 0 })
+		if behind := cycles - o.settled.Load(); behind > 8 {
+			t.Errorf("settlement is %d cycles behind", behind)
 		}
 	})
 }

@@ -64,6 +64,8 @@ type flow struct {
 	inProgress int
 	// unsent counts the rows of its responses that are made and not yet sent.
 	unsent int
+	// held counts the rows that it has had go ahead, which a [brake] has yet to let go.
+	held int
 	// refusedAt is when it last had a call of which most rows never reached the log.
 	refusedAt time.Time
 	// gaveUpAt is zero unless its last call in the line waited in vain. Calls that go ahead leave it its place.
@@ -156,7 +158,7 @@ func (q *fairQueue) last() (last *flow) {
 
 func (q *fairQueue) isLight(f *flow, rows int) bool {
 	each, _ := q.light(int(q.window))
-	return f.inProgress+f.waiting+f.unsent+rows <= each
+	return f.inProgress+f.waiting+f.unsent+f.held+rows <= each
 }
 
 func (q *fairQueue) mayGoAhead(f *flow, rows int) bool {

@@ -85,13 +85,17 @@ func (q *Queue) admit(ctx context.Context, v *visit, caller string, rows int, or
 // finish ends a call, and holds its rows for as long as the brake says. It needs q.mu.
 func (q *Queue) finish(c *queuedCall, ordered int) {
 	if hold := q.brake.pay(c, ordered); hold != nil {
-		q.fair.held += ordered
+		held := &q.fair.held
+		if c.wentAhead {
+			held = &c.flow.held
+		}
+		*held += ordered
 		go func() {
 			hold()
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			q.fair.held -= ordered
-			q.fair.serve(time.Now())
+			*held -= ordered
+			q.fair.refill(c, time.Now())
 		}()
 	}
 	q.fair.finish(c, ordered, time.Now())
