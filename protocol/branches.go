@@ -69,6 +69,9 @@ func (n *Network) KeepsDatesAfterOutcomes() bool { return n.ProtocolVersion() >=
 // and a venue's trade waits for room after any outage, never at another's cost, and never past the end of its mandate.
 func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }
 
+// KeepsEachCallerAWholeRetry reports whether an authority's budget of rows that save nothing has a whole call's for each member and venue.
+func (n *Network) KeepsEachCallerAWholeRetry() bool { return n.ProtocolVersion() >= 3 }
+
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 

@@ -10,9 +10,11 @@ import (
 // shard keeps a budget of no-op rows for each origin, and nobody vouches for an origin that has spent it. The budget
 // follows from the log, so an honest origin sees what its peers see, and stops well before they would stop it.
 const (
-	// noOpRowsAtOnce is what one origin may have ordered in a burst. The shards divide it, but each has minNoOpRowsAtOnce.
-	noOpRowsAtOnce    = 1 << 21
-	minNoOpRowsAtOnce = 1 << 18
+	// noOpRowsAtOnce is what one origin may have ordered in a burst. The shards divide it, into mostParts at most.
+	noOpRowsAtOnce = 1 << 21
+	mostParts      = 8
+	// wholeRetry is the rows of the longest call. From version 3 the budget is large enough to keep so many for each caller.
+	wholeRetry = 4096
 	// noOpRowsPerSecond is how fast the shards, together, give a budget back. Each row that is saved
 	// through any origin also gives every origin one, because every row may need a retry.
 	noOpRowsPerSecond = 20
@@ -72,5 +74,24 @@ func (s *Shard) NoOpRowsLeft(origin int) int64 {
 
 // NoOpBudget returns how many rows that save nothing an origin may have ordered in one shard, in a burst.
 func NoOpBudget(net *protocol.Network) int64 {
-	return max(noOpRowsAtOnce/int64(net.Shards), minNoOpRowsAtOnce)
+	burst := shardsPart(net, noOpRowsAtOnce)
+	return burst - burst/4 + NoOpPortions(net)
+}
+
+// NoOpPortions returns how many of those an honest origin divides equally among its callers, so that none can spend another's.
+func NoOpPortions(net *protocol.Network) int64 {
+	portions := shardsPart(net, noOpRowsAtOnce) / 4
+	if net.KeepsEachCallerAWholeRetry() {
+		return max(portions, Callers(net)*shardsPart(net, wholeRetry))
+	}
+	return portions
+}
+
+func shardsPart(net *protocol.Network, rows int64) int64 {
+	return rows / int64(min(net.Shards, mostParts))
+}
+
+// Callers returns how many may submit rows. The operators may too.
+func Callers(net *protocol.Network) int64 {
+	return int64(len(net.Members) + len(net.Venues) + protocol.Authorities)
 }

@@ -79,24 +79,16 @@ func usableAllowance(allowance int, originLeft int64) int {
 	return allowance
 }
 
-// portions keeps a quarter of this origin's budget of no-op rows in one shard from the callers' allowances, and divides it equally.
+// portions keeps a part of this origin's budget of no-op rows in one shard from the callers' allowances, and divides it equally.
 // A league can spend all the rest, but not another caller's portion. The portions are renewed when the rest has come back.
 type portions struct {
 	mu    sync.Mutex
 	drawn map[string]int64
 }
 
-// setAside returns how much of the budget the portions take together.
-func setAside(net *protocol.Network) int64 { return intake.NoOpBudget(net) / 4 }
-
-// callers returns how many may submit rows. The operators may too.
-func callers(net *protocol.Network) int64 {
-	return int64(len(net.Members) + len(net.Venues) + protocol.Authorities)
-}
-
 // usable is usableAllowance for what the portions leave of the budget.
 func (p *portions) usable(net *protocol.Network, allowance int, originLeft int64) int {
-	common := originLeft - setAside(net)
+	common := originLeft - intake.NoOpPortions(net)
 	if common >= noOpRowsReserve {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -110,7 +102,7 @@ func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// A restart forgets what was drawn, so the budget itself is looked at as well.
-	if p.drawn[caller] >= setAside(net)/callers(net) || originLeft < noOpRowsReserve/2 {
+	if p.drawn[caller] >= intake.NoOpPortions(net)/intake.Callers(net) || originLeft < noOpRowsReserve/2 {
 		return false
 	}
 	if p.drawn == nil {
@@ -189,7 +181,7 @@ func (l *lastPlaces) take(net *protocol.Network, caller string, originLeft int64
 	if originLeft >= lastNoOpRows {
 		clear(l.lost)
 	}
-	if l.underWay[caller]+l.lost[caller] >= max(1, (lastNoOpRows-1)/callers(net)) {
+	if l.underWay[caller]+l.lost[caller] >= max(1, (lastNoOpRows-1)/intake.Callers(net)) {
 		return false
 	}
 	l.underWay[caller]++

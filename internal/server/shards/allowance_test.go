@@ -11,7 +11,6 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
@@ -274,19 +273,17 @@ func TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows(t *testing.T) {
 }
 
 func TestAMemberCanRetryAFullCallBesideALeague(t *testing.T) {
-	knownbug.Expect(t, "others-spend-allowances", `Ada can retry only`, func(t *testing.T) {
-		net := &protocol.Network{Genesis: protocol.Genesis{Shards: 1, Members: make([]protocol.MemberInfo, 600)}}
-		var p portions
-		left := intake.NoOpBudget(net)
-		for p.usable(net, maxAllowance, left) > 0 {
-			left-- // The league spends all that is common.
-		}
-		var rows int64
-		for p.draw(net, "ada", left-rows) {
-			rows++
-		}
-		if rows < api.MaxRows {
-			t.Errorf("Ada can retry only %d rows", rows)
-		}
-	})
+	net := &protocol.Network{Genesis: protocol.Genesis{Version: protocol.Version, Shards: 1, Members: make([]protocol.MemberInfo, 600)}}
+	var p portions
+	left := intake.NoOpBudget(net)
+	for p.usable(net, maxAllowance, left) > 0 {
+		left-- // The league spends all that is common.
+	}
+	var rows int64
+	for p.draw(net, "ada", left-rows) {
+		rows++
+	}
+	if rows < api.MaxRows {
+		t.Errorf("Ada can retry only %d rows", rows)
+	}
 }

@@ -12,10 +12,13 @@ import (
 // authority can do that to every row that it is asked to store, so such a row must not count as its sender's retry.
 //
 // Each obligation excuses one row at an authority. That is what its saving gave back to the authority's own budget of no-op rows.
-// So does each side that was kept unmatched.
+// So does each side that was kept unmatched, and each cancellation and modification.
 type races struct {
 	// The positions of sides have the number of their batch in place of a cycle, and their row as the index.
 	obligations, sides losses
+	// Cancellations and modifications have no positions. So they are numbered in place of a cycle, up to changed, and any excuses any other.
+	changes losses
+	changed uint64
 }
 
 // losses is what other authorities' batches have saved of one kind, while ours were on their way.
@@ -36,6 +39,7 @@ func (p positions) contains(ref intake.Ref) bool {
 func (r *races) begin(batch protocol.Hash) {
 	r.obligations.begin(batch)
 	r.sides.begin(batch)
+	r.changes.begin(batch)
 }
 
 func (r *losses) begin(batch protocol.Hash) {
@@ -50,6 +54,7 @@ func (r *losses) begin(batch protocol.Hash) {
 func (r *races) end(batch protocol.Hash) {
 	r.obligations.end(batch)
 	r.sides.end(batch)
+	r.changes.end(batch)
 }
 
 func (r *losses) end(batch protocol.Hash) {
@@ -79,6 +84,16 @@ func (r *races) lose(a intake.Answered) {
 	if slices.ContainsFunc(a.Answers, func(answer protocol.Answer) bool { return answer.Reason == protocol.Unmatched }) {
 		r.sides.add(positions{first: intake.Ref{Cycle: a.Claim.Number}, end: intake.Ref{Cycle: a.Claim.Number + 1}})
 	}
+	changes := -int(a.End.Index - a.First.Index)
+	for i, saved := range a.Saved {
+		if saved && a.Answers[i].Reason == protocol.OK {
+			changes++
+		}
+	}
+	if changes > 0 {
+		r.changes.add(positions{first: intake.Ref{Cycle: r.changed}, end: intake.Ref{Cycle: r.changed + uint64(changes)}})
+		r.changed += uint64(changes)
+	}
 }
 
 func (r *losses) add(p positions) {
@@ -103,7 +118,11 @@ func (r *losses) excuse(batch protocol.Hash, ref intake.Ref) bool {
 // overtaken says which rows of an answered batch of ours were overtaken. It loads the batch only if some may have been.
 func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(protocol.Hash) ([]byte, error)) (rows []int) {
 	saved, kept := r.obligations.savedElsewhere[a.Batch], r.sides.savedElsewhere[a.Batch]
-	if len(saved)+len(kept) == 0 || !slices.Contains(a.Saved, false) {
+	var changes positions
+	if all := r.changes.savedElsewhere[a.Batch]; len(all) > 0 {
+		changes = all[0] // Their numbers have no gaps.
+	}
+	if len(saved)+len(kept) == 0 && changes.first == changes.end || !slices.Contains(a.Saved, false) {
 		return nil
 	}
 	data, err := load(a.Batch)
@@ -124,6 +143,10 @@ func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(prot
 		case answer.Reason == protocol.Unmatched && len(kept) > 0:
 			number := shard.FindSide(new(o.SideID())).Number
 			excused = r.sides.excuse(a.Batch, intake.Ref{Cycle: number / intake.MaxBatch, Index: uint32(number % intake.MaxBatch)})
+		}
+		isChange := !a.Saved[i] && a.Answers[i].Reason == protocol.OK && (o.Cancel || o.Side.Modify)
+		for ; isChange && !excused && changes.first != changes.end; changes.first.Cycle++ {
+			excused = r.changes.excuse(a.Batch, changes.first)
 		}
 		if excused {
 			rows = append(rows, i)

@@ -72,3 +72,23 @@ func TestACopyOfASideThatIsOrderedFirstMakesNoRetry(t *testing.T) {
 	})
 	story.Want(t, "the rows that are excused", overtaken, []int{1})
 }
+
+func TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	trade := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	cancellation := w.Obligation(trade.Cancellation())
+	w.Submit(trade)
+
+	var r races
+	ours, rows := protocol.Hash{1}, []protocol.Obligation{trade, cancellation, cancellation}
+	r.begin(ours)
+	w.Submit(cancellation, w.NewTrade("ada", "bob", "GILT", 1, 1))
+	r.lose(w.Answered[len(w.Answered)-1])
+	w.Submit(rows...)
+	a := w.Answered[len(w.Answered)-1]
+	a.Batch = ours
+	overtaken := r.overtaken(w.Shards[0], a, func(protocol.Hash) ([]byte, error) {
+		return (&intake.Batch{Rows: intake.SignedRows(w.Net, rows...)}).Encode(), nil
+	})
+	story.Want(t, "the rows that are excused", overtaken, []int{1})
+}
