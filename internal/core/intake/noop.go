@@ -15,6 +15,8 @@ const (
 	mostParts      = 8
 	// wholeRetry is the rows of the longest call. From version 3 the budget is large enough to keep so many for each caller.
 	wholeRetry = 4096
+	// mostWholeRetries keeps a Byzantine origin's whole burst to about a minute of a shard's time. More callers divide so many.
+	mostWholeRetries = 700
 	// noOpRowsPerSecond is how fast the shards, together, give a budget back. Each row that is saved
 	// through any origin also gives every origin one, because every row may need a retry.
 	noOpRowsPerSecond = 20
@@ -82,7 +84,7 @@ func NoOpBudget(net *protocol.Network) int64 {
 func NoOpPortions(net *protocol.Network) int64 {
 	portions := shardsPart(net, noOpRowsAtOnce) / 4
 	if net.KeepsEachCallerAWholeRetry() {
-		return max(portions, Callers(net)*shardsPart(net, wholeRetry))
+		return max(portions, min(Callers(net), mostWholeRetries)*shardsPart(net, wholeRetry))
 	}
 	return portions
 }
