@@ -95,14 +95,15 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 
 	// Each venue reads the exceptions among its own trades, and no others.
 	for venue, want := range map[string]int{stolen: 3, rival: 0} {
-		listed := map[string]uint64{} // A late cycle queues one, and the next lists it again.
+		listed := map[string]client.Outcome{} // A late cycle queues one, and the next lists it again.
 		for page, err := range c.as(venue).Feed(t.Context(), client.Selection{Last: c.net.Due(time.Now()), ExceptionsOnly: true}) {
 			check(t, err)
 			for _, o := range page.Outcomes {
-				if o.Cycle <= listed[o.Venue+o.TradeID] {
+				before, again := listed[o.Venue+o.TradeID]
+				if again && (o.Cycle <= before.Cycle || before.Final() || before.Reason != protocol.OverMandate) {
 					t.Errorf("%s is shown %s again in cycle %d", venue, o.TradeID, o.Cycle)
 				}
-				listed[o.Venue+o.TradeID] = o.Cycle
+				listed[o.Venue+o.TradeID] = o
 			}
 		}
 		if len(listed) != want {
