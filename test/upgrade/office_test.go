@@ -35,11 +35,15 @@ type office struct {
 
 // openOffice starts a network at version 2, in which Ada has cash and Bob has bonds.
 func openOffice(t *testing.T, program string) (*office, *localnet.Cluster) {
+	return openOfficeOn(t, program, localnet.Options{})
+}
+
+func openOfficeOn(t *testing.T, program string, nodes localnet.Options) (*office, *localnet.Cluster) {
 	g := protocol.DefaultGenesis("office")
 	g.Version, g.CycleMS, g.CarryCycles = 2, 2000, 1000
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{bond}
 	g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 1000}, {Name: "XPAR", Limit: 1000}}
-	local := harness.Cluster(t, g, localnet.Options{})
+	local := harness.Cluster(t, g, nodes)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*hung)
 	t.Cleanup(cancel)
 	must(t, local.Start(ctx, time.Now()))
