@@ -1,6 +1,6 @@
 # judge-blind-to-version-2: the independent check does not judge every promise
 
-Open. Listed in the review of 0856bba. This also stands for judge-accepts-more and tries-trust-the-council.
+Open. Listed in the review of 0856bba. This also stands for judge-accepts-more.
 
 The judge has learned how long a queue may last, and that a revocation before the cut-off ends it. A second reader found it laxer than the documents:
 
