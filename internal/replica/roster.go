@@ -176,6 +176,7 @@ func (r *Registrar) standsAlone(h protocol.Handover) bool {
 
 // premature reports whether an entry is a handover that may never be countersigned. No honest node
 // proposes such an entry or votes for it, so whatever a log has ordered needs no further proof.
+// A forgery is none. It is ordered to no effect like any other junk, and its proposer is reported.
 func (r *Registrar) premature(entry []byte) bool {
 	h, ok := machine.ParseHandover(entry)
 	if !ok {
@@ -184,7 +185,11 @@ func (r *Registrar) premature(entry []byte) bool {
 	if next, known := r.Net().RosterOf(h.Attestation.Epoch + 1); known && next.HandoverRoot() == h.Attestation.Claim.Root {
 		return false
 	}
-	return !r.standsAlone(h)
+	if r.standsAlone(h) {
+		return false
+	}
+	err := r.Net().CheckHandover(h)
+	return err == nil || errors.Is(err, protocol.ErrUnknownEpoch)
 }
 
 // Learn verifies a handover, and has the node act on it.

@@ -313,6 +313,11 @@ func TestNoNodeActsOnAHandoverUntilALedgerHasCountersignedIt(t *testing.T) {
 	if n.Net().Epoch() != 0 || len(n.Registrar.Offers) != 1 || n.vet(entry) || !n.Registrar.premature(entry) {
 		t.Fatal("the council's word alone is taken for more than an offer")
 	}
+	forged := h
+	forged.Attestation.Shares = h.Attestation.Shares[:2]
+	if n.Registrar.premature(machine.HandoverEntry(forged).Encode()) {
+		t.Error("a forgery gets no vote, so its proposer is never reported")
+	}
 	n.Registrar.hear(c.Countersigned(h, protocol.ReserveLedger).Append(nil))
 	if n.Net().Epoch() != 1 || !n.vet(entry) {
 		t.Fatal("a countersigned handover is not taken")

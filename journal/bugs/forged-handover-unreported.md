@@ -1,15 +1,19 @@
-# forged-handover-unreported: the proposer of a forged handover is no longer named
+# forged-handover-unreported: the proposer of a forged handover was no longer named
 
-Open. The cure of [recovery-rival-handover](recovery-rival-handover.md) caused it, and stays, since that bug was worse. Found by `TestByzantineNodesWithinTheBudgetChangeNothing/a_coup`.
+The cure of [recovery-rival-handover](recovery-rival-handover.md) caused it. Found by `TestByzantineNodesWithinTheBudgetChangeNothing/a_coup`.
 
-## How it shows
+## How it showed
 
-Under version 3 no honest node votes for a block that begins with a forged handover. Nothing is lost, but junk is reported only once it is ordered, so promise 22 is broken.
+Under version 3 no honest node voted for a block that began with a forged handover. Nothing was lost, but junk is reported only once it is ordered, so promise 22 was broken.
 
 ## Cause
 
-`Registrar.premature` checks no signatures. It need hold back only a handover that is genuine, or whose epoch the node does not know. That cure has not been tried.
+`Registrar.premature` checked no signatures.
 
-## Test
+## Fix
 
-`TestACoupIsOrderedAsJunkUnderVersionThree` is the old case, and is expected to fail.
+It holds back only a handover that is genuine, or whose epoch the node does not know. A forgery is ordered to no effect, as in version 2. That costs one more check of a handover in such a block.
+
+## Tests
+
+The coup has its strict case again. `TestACoupIsOrderedAsJunkUnderVersionThree` also wants the report, and `TestNoNodeActsOnAHandoverUntilALedgerHasCountersignedIt` tries a forgery.

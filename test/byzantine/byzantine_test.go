@@ -13,7 +13,6 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 )
 
 var (
@@ -48,9 +47,8 @@ func TestByzantineNodesWithinTheBudgetChangeNothing(t *testing.T) {
 		"old messages": {roles: []role{
 			{nodes: budget, attacks: "replay", told: "old-message old-entries old-block-ordered"},
 		}},
-		// No honest node votes for a block that begins with a handover which lacks its countersignature, so that is never ordered.
 		"a coup": {roles: []role{
-			{nodes: budget, attacks: "coup", told: "coup forged-handover false-notice"},
+			{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"},
 		}},
 		"a coup in version 2": {version: 2, roles: []role{
 			{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"},
@@ -68,10 +66,11 @@ func TestByzantineNodesWithinTheBudgetChangeNothing(t *testing.T) {
 
 func TestACoupIsOrderedAsJunkUnderVersionThree(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "forged-handover-unreported", `has not made the attack "coup-ordered"`, func(t *testing.T) {
-		p := plot{roles: []role{{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"}}}
-		p.play(t, harness.Workload(t, generate.Messy, nil))
-	})
+	p := plot{roles: []role{{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"}}}
+	run := p.play(t, harness.Workload(t, generate.Messy, nil))
+	if honest := protocol.Council.Node(protocol.Authorities - 1); !junkReports.MatchString(logOf(run.Dir, honest)) {
+		t.Errorf("%s has reported nobody", honest)
+	}
 }
 
 func TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator(t *testing.T) {
