@@ -57,6 +57,7 @@ type Node struct {
 	history    *history // nil if it has a mirror
 	forwarders *forwarders
 	hearPulse  func(protocol.NodeID, Pulse) // nil unless it is an authority
+	shardWatch shardWatch
 }
 
 // Open opens the data folder of a node that has a log of its own. Add followers and inboxes, then call Run.

@@ -27,3 +27,22 @@ func TestPulsesTellOfALogThatStandsStill(t *testing.T) {
 		}
 	}
 }
+
+// Each letter is half a second in which some process serves the second shard, or none does.
+func TestPulsesNameAShardThatNobodyServes(t *testing.T) {
+	for word, want := range map[string]string{"sssnsnsss": "--+++++++", "sssnnssss": "--++--+++", "sssnnnnnss": "--++----++"} {
+		now := time.Now()
+		w := shardWatch{shards: make([]stallWatch, 2)}
+		var got strings.Builder
+		for _, step := range word {
+			for range PulsePeriod / RetryInterval {
+				now = now.Add(RetryInterval)
+				w.hear(now, map[rune]ShardSet{'s': {0b11}, 'n': {0b01}}[step])
+			}
+			got.WriteString(map[bool]string{true: "-", false: "+"}[new(w.pulse(now)).Has(1)])
+		}
+		if got.String() != want || w.pulse(now) != (ShardSet{}) {
+			t.Errorf("%s has the pulses %s, and not %s", word, &got, want)
+		}
+	}
+}

@@ -20,6 +20,7 @@ const (
 	TopicProgress   transport.Topic = 41 // how far the sender's state machines have come, every RetryInterval
 	TopicHeads      transport.Topic = 70 // see package heads; as a call: an epoch, for the signed heads that the caller's group has deposited
 	TopicPulse      transport.Topic = 90 // to the authorities: a Pulse
+	TopicServing    transport.Topic = 97 // from a worker to its council process: the ShardSet that it serves
 
 	// From an authority, about a switch of the protocol version.
 

@@ -9,8 +9,8 @@ import (
 )
 
 // From version 3, a venue's trade that is within its mandates at its place in the log is open, and nothing takes that from it. Any other
-// is not open. Room comes back only with a commit, so those that wait are judged there, oldest first: at the commit before their
-// cycle's, beside all that is open by then, and by the limits then in force.
+// is not open. Room comes back only with a commit, so those that wait are judged there: at the commit before their
+// cycle's, beside all that is open by then, and by the limits then in force. Those on their last day go first, and then the oldest.
 //
 // If their own cycle had been cut by then, later cycles may have open trades too, which its tally cannot see. The room is then only
 // lent: a trade that gets it and does not settle in that cycle is queued.
@@ -22,8 +22,8 @@ type waiter struct {
 	cycle, mandates uint64
 	position        uint32
 	venue           protocol.Venue
-	// early says that its settlement date has not come.
-	early bool
+	// early says that its settlement date has not come, and pressing that its last day has.
+	early, pressing bool
 	// These say which parties were over when it was saved, if that was for this cycle.
 	buyerWas, sellerWas bool
 }
@@ -34,16 +34,21 @@ type admission struct {
 	inForce, pending bool
 	// commit is the last one's place in the log.
 	commit release
+	rules  *protocol.Network
 	day    protocol.Date
+	// patience is what that commit left.
+	patience patience
 	// The waiters are the queued obligations among the carried, and then those that were saved up to that commit.
 	carried carried
 	saved   []waiter
 	// revocable has the sorted positions of the waiters that got room, and that the end of a mandate still stops: the queued, and those to which it is lent.
 	revocable []uint32
+	// standby has those that are judged at the cut, and yielding those that may have to be judged again there (standby.go).
+	standby, yielding []uint32
 }
 
 func (c *Council) newAdmission() admission {
-	a := admission{inForce: c.rules.MeasuresOutages(), day: c.Day()}
+	a := admission{inForce: c.rules.MeasuresOutages(), rules: c.rules, day: c.Day(), patience: c.mandates.patience}
 	if releases := c.mandates.releases; a.inForce && len(releases) > 0 {
 		a.pending = true
 		a.commit = releases[len(releases)-1]
@@ -54,13 +59,18 @@ func (c *Council) newAdmission() admission {
 // lends reports whether the cycle's waiters get their room only for that cycle.
 func (x *Exposures) lends() bool { return x.admission.commit.cycle > x.cycle }
 
+// presses reports whether a new trade is on its last day.
+func (a *admission) presses(t protocol.Timing) bool {
+	return t.Dated() && a.rules.LastDayOf(t, a.day) <= a.day
+}
+
 // mayWait takes an obligation that is over at its place, if the last commit came after that.
 func (x *Exposures) mayWait(r *intake.Run, o *netting.Obligation, position int, buyerOver, sellerOver bool) bool {
 	a := &x.admission
 	if a.pending {
 		a.saved = append(a.saved, waiter{
 			terms: *o, cycle: x.cycle, mandates: r.Mandates, position: uint32(position), venue: r.Venue,
-			early: r.Timing.SettlementDate > a.day, buyerWas: buyerOver, sellerWas: sellerOver,
+			early: r.Timing.SettlementDate > a.day, pressing: a.presses(r.Timing), buyerWas: buyerOver, sellerWas: sellerOver,
 		})
 	}
 	return a.pending
@@ -96,15 +106,30 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 		if w.cycle < x.cycle || x.lends() {
 			a.revocable = append(a.revocable, w.position)
 		}
-	}
-	for i, e := range a.carried.fromVenues() {
-		if e.queued {
-			admit(&waiter{terms: e.terms, cycle: e.ref.Cycle, position: uint32(i), venue: e.venue, early: e.due > a.day})
+		if w.cycle < x.cycle && !x.lends() && !w.pressing {
+			x.mayYield(w)
 		}
 	}
-	for i := range a.saved {
-		admit(&a.saved[i])
+	for _, pressing := range [...]bool{true, false} {
+		for i, e := range a.carried.fromVenues() {
+			switch {
+			case !e.queued || e.presses(a.day) != pressing:
+			case a.patience.spent(a.rules, x.cycle, e.waitedBefore(x.cycle)):
+				a.standby = append(a.standby, uint32(i))
+			default:
+				admit(&waiter{terms: e.terms, cycle: e.ref.Cycle, position: uint32(i), venue: e.venue, early: e.due > a.day, pressing: pressing})
+			}
+		}
+		for i := range a.saved {
+			if a.saved[i].pressing == pressing {
+				admit(&a.saved[i])
+			}
+		}
 	}
+	over = append(over, a.standby...)
+	slices.Sort(over)
+	slices.Sort(a.standby)
+	slices.Sort(a.revocable)
 	a.pending = false
 	a.carried = carried{}
 	a.saved = nil
@@ -163,7 +188,7 @@ func (c *Council) mayHaveEndedMandates() bool {
 
 // stoppedBy reports whether the cycle gives room to a trade whose mandate has ended while it waited.
 func (d *due) stoppedBy(ended endedMandates) bool {
-	return slices.ContainsFunc(d.venues.exposures.admission.revocable, func(position uint32) bool {
+	return slices.ContainsFunc(d.room.revocable, func(position uint32) bool {
 		_, dropped := slices.BinarySearch(d.dropped, position)
 		return !dropped && ended.stops(new(d.waiterAt(int(position))))
 	})
@@ -171,7 +196,6 @@ func (d *due) stoppedBy(ended endedMandates) bool {
 
 // borrows reports whether the obligation at a position has its room only for this cycle.
 func (d *due) borrows(position int) bool {
-	x := &d.venues.exposures
-	_, found := slices.BinarySearch(x.admission.revocable, uint32(position))
-	return found && x.lends()
+	_, found := slices.BinarySearch(d.room.revocable, uint32(position))
+	return found && d.room.lends()
 }

@@ -29,7 +29,7 @@ type carried struct {
 const (
 	refColumns   = 3
 	venueColumn  = refColumns
-	noteColumns  = 14
+	noteColumns  = 15
 	factColumns  = venueColumn + 1 + noteColumns
 	termsColumns = 5
 )
@@ -38,7 +38,7 @@ const (
 func appendFacts(numbers []uint64, e *entry) []uint64 {
 	n := e.note
 	if !n.dated() {
-		n = note{age: n.age, mayHold: n.mayHold, conditions: n.conditions, queued: n.queued, charged: n.charged, spared: n.spared}
+		n = note{age: n.age, mayHold: n.mayHold, conditions: n.conditions, queued: n.queued, wasQueued: n.wasQueued, charged: n.charged, spared: n.spared}
 	}
 	if n.spared == 0 {
 		n.charged = 0
@@ -46,7 +46,7 @@ func appendFacts(numbers []uint64, e *entry) []uint64 {
 	return append(numbers, e.ref.Cycle, uint64(e.ref.Shard), uint64(e.ref.Index), uint64(e.venue),
 		uint64(n.age), uint64(n.due), uint64(n.last), oneIf(n.mayHold), uint64(n.heldBy), uint64(n.urgentBy),
 		uint64(n.told), uint64(n.toldHeldBy), oneIf(n.anyShort), uint64(n.short.Member()), uint64(n.short.Asset()),
-		oneIf(n.queued), uint64(n.charged), uint64(n.spared))
+		oneIf(n.queued), uint64(n.charged), uint64(n.spared), oneIf(n.wasQueued))
 }
 
 func oneIf(set bool) uint64 {
@@ -78,7 +78,7 @@ func (c *carried) note(position int) note {
 		age: uint32(n[0]), due: protocol.Date(n[1]), last: protocol.Date(n[2]), mayHold: n[3] != 0,
 		conditions: conditions{heldBy: protocol.Party(n[4]), urgentBy: protocol.Party(n[5])},
 		told:       outcome.State(n[6]), toldHeldBy: protocol.Party(n[7]), anyShort: n[8] != 0, short: protocol.AccountOf(protocol.Member(n[9]), protocol.Asset(n[10])),
-		queued: n[11] != 0, charged: protocol.Party(n[12]), spared: uint32(n[13]),
+		queued: n[11] != 0, charged: protocol.Party(n[12]), spared: uint32(n[13]), wasQueued: n[14] != 0,
 	}
 }
 

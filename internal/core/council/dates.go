@@ -29,8 +29,8 @@ type note struct {
 	told       outcome.State
 	toldHeldBy protocol.Party
 	anyShort   bool
-	// queued says that it waits for room under a mandate (patience.go).
-	queued bool
+	// queued says that it waits for room under a mandate (patience.go). From version 3, wasQueued says that it has.
+	queued, wasQueued bool
 	// spared is how many cycles have not counted among its tries. Once a late one has not, it holds a place of the charged party (late.go).
 	// While it is queued none has, and spared is how many have not counted towards its wait.
 	charged protocol.Party
@@ -39,6 +39,9 @@ type note struct {
 }
 
 func (n *note) dated() bool { return n.last != 0 }
+
+// presses reports whether its last day has come.
+func (n *note) presses(day protocol.Date) bool { return n.dated() && n.last <= day }
 
 func (n *note) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, n.age), n.mayHold), n.last)
@@ -261,6 +264,7 @@ func (t *Tally) noteAt(position int) note {
 	if position < t.carried.len() {
 		n := t.carried.note(position)
 		if n.queued {
+			n.wasQueued = t.venues.exposures.admission.inForce
 			n.spared = 0
 			if !n.dated() {
 				n.spared = uint32(t.cycle - t.carried.ref(position).Cycle)

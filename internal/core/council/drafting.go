@@ -106,19 +106,19 @@ func (t *Tally) DraftDue() func() Draft {
 	}
 	t.drafting.busy = true
 	d := t.drafting
-	struck, request := union(held, t.untried()), requestUnder(d.rules, d.marks.list[d.passed].funds)
+	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, d.marks.list[d.passed].funds)
 	return func() Draft {
 		fit := t.rows.Draft(struck, request, len(d.rules.Members))
 		return Draft{Legs: fit.Legs, Wanting: fit.Wanting}
 	}
 }
 
-// untried returns the sorted positions of the obligations that are known to be struck as soon as they are tallied.
-func (t *Tally) untried() []uint32 {
+// untried returns the sorted positions of the obligations that their dates keep out, together with those that are over a mandate.
+func (t *Tally) untried(over []uint32) []uint32 {
 	if len(t.dates.early)+len(t.dates.overLimit) == 0 {
-		return t.venues.over
+		return over
 	}
-	return union(union(t.venues.over, t.dates.overLimit), t.dates.early)
+	return union(union(over, t.dates.overLimit), t.dates.early)
 }
 
 // PassMark takes the draft that was due, and lets the tally go on.

@@ -18,14 +18,15 @@ import (
 type due struct {
 	*Tally
 	strands []strand
+	room    roomAtCut
 	// These are the sorted positions of the obligations that are not tried, and of those among them that were cancelled.
 	struck, cancelled []uint32
 	// held has the sorted positions of those that are struck only because a party holds them.
 	held []uint32
 	// queued has those that wait for room under a mandate, and dropped those that waited for a mandate which has since ended or shrunk.
 	queued, dropped []uint32
-	// passedOver has those towards whose waits for room the cycle counts.
-	passedOver []uint32
+	// countsForWaits says that the cycle uses up some of their patience, and hasCredit that an outage is recent.
+	countsForWaits, hasCredit bool
 	// untried is held and queued together.
 	untried []uint32
 	// conditions has those that the cycle's modifications leave, in order.
@@ -73,7 +74,7 @@ func (c *Council) unfinished() uint64 {
 }
 
 func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
-	d := &due{Tally: t, strands: t.strands(), bars: bars, nextDay: nextDay}
+	d := &due{Tally: t, strands: t.strands(), room: t.roomAtCut(q.log), countsForWaits: !q.disturbed, hasCredit: q.patience.credit > 0, bars: bars, nextDay: nextDay}
 	leaves := make([]protocol.Hash, len(t.shards))
 	var notDue []intake.Ref
 	for shard, in := range t.shards {
@@ -95,7 +96,7 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
 	} else {
 		d.sortQueues(q)
 	}
-	d.struck = union(union(d.dropped, d.cancelled), t.untried())
+	d.struck = union(union(d.dropped, d.cancelled), t.untried(d.room.over))
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
@@ -153,7 +154,7 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 	if d.bars.members == nil && len(d.dates.early)+len(d.dates.overLimit) == 0 {
 		return protocol.OverMandate // Nothing else strikes, and there may be millions to look up.
 	}
-	if _, over := slices.BinarySearch(d.venues.over, position); over {
+	if _, over := slices.BinarySearch(d.room.over, position); over {
 		return protocol.OverMandate
 	}
 	if _, dropped := slices.BinarySearch(d.dropped, position); dropped {
@@ -447,6 +448,6 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	var lotRecords []machine.Record
 	c.waiting, lotRecords = d.stillWaiting(writers)
 	c.records = slices.Concat(c.records, lotRecords, outcome.OpenRecords(d.cycle, append(open, c.waiting.lots.LastPages()...)), outcome.PageRecords(d.cycle, pagers), outcome.TreeRecords(d.cycle, d.intake[0], leaves))
-	c.released = d.venues.exposures.released(c.carried, &c.waiting)
+	c.released = d.room.released(c.carried, &c.waiting)
 	return c
 }

@@ -50,10 +50,13 @@ type mandateAccount struct {
 	returning, doubtful exposure
 	// queue is what the oldest cycle has no room for. If that is queued, it goes ahead of later cycles' own trades.
 	queue exposure
+	// yielding is the part that gives way to a trade on its last day, and pressed says that it has had to.
+	yielding exposure
+	pressed  bool
 }
 
 // Exposures counts the members' open obligations from each venue against their mandates, in order of age.
-// It keeps up to 152 bytes for each member and venue, and nothing for an obligation that is within its mandates.
+// It keeps up to 192 bytes for each member and venue, and nothing for an obligation that is within its mandates.
 type Exposures struct {
 	net     *protocol.Network
 	cycle   uint64              // the oldest without a commit
@@ -177,6 +180,10 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 		sellerOver := !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face)
 		switch {
 		case x.admission.inForce:
+			if (buyerOver || sellerOver) && cycle == x.cycle && x.admission.presses(r.Timing) && x.press(r.Venue, o, buyerOver, sellerOver) {
+				buyerOver = false
+				sellerOver = false
+			}
 			if (buyerOver || sellerOver) && x.mayWait(&r, o, first+i, buyerOver, sellerOver) {
 				continue
 			}
@@ -237,7 +244,10 @@ func (x *Exposures) Open(venue protocol.Venue, member protocol.Member) (cash, fa
 	if int(member) >= len(x.accounts[venue]) {
 		return 0, 0
 	}
-	a := &x.accounts[venue][member]
+	a := x.accounts[venue][member]
+	if a.pressed {
+		a.subtract(a.yielding)
+	}
 	return a.cash.saturated(), a.face.saturated()
 }
 

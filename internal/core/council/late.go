@@ -76,8 +76,8 @@ type sparing struct {
 func (c *Council) carrying() carrying {
 	s := c.settling
 	carry := carrying{cycles: uint64(c.rules.CarryCycles)}
-	if s.late {
-		carry.spared = c.due().spare(s.fit.Excluded, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
+	if awaiting := c.due().awaitingQueues(s.fit.Excluded); s.late || len(awaiting) > 0 {
+		carry.spared = c.due().spare(s.fit.Excluded, awaiting, s.late, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
 	}
 	return carry
 }
@@ -141,8 +141,9 @@ func (d *due) eachUndatedFailure(shortfalls []netting.Shortfall, visit func(posi
 	}
 }
 
-// spare chooses what a late cycle spares: all that have a place already, and the others oldest first while there is room.
-func (d *due) spare(shortfalls []netting.Shortfall, room protocol.Division) (spared []sparing) {
+// spare chooses what a cycle spares, of those at some sorted positions, and then of all others if it is late. It takes
+// all that have a place already, and the others oldest first while there is room. So lateness only ever adds to what is spared.
+func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, late bool, room protocol.Division) (spared []sparing) {
 	var signed, bundled places
 	placesOf := func(position int) *places {
 		if d.venueAt(position) != 0 {
@@ -155,26 +156,43 @@ func (d *due) spare(shortfalls []netting.Shortfall, room protocol.Division) (spa
 			placesOf(position).take(partyTo(terms, n.charged))
 		}
 	})
-	d.eachUndatedFailure(shortfalls, func(position int, n *note, terms netting.Obligation, charged protocol.Party) {
-		if n.charged != 0 {
-			if n.spared < math.MaxUint32 {
-				spared = append(spared, sparing{position: uint32(position), charged: n.charged})
+	pass := func(wanted bool) {
+		d.eachUndatedFailure(shortfalls, func(position int, n *note, terms netting.Obligation, atFault protocol.Party) {
+			if _, listed := slices.BinarySearch(first, uint32(position)); listed != wanted || n.spared == math.MaxUint32 {
+				return
 			}
-			return
-		}
-		p := placesOf(position)
-		if charged == protocol.BothParties {
-			charged = protocol.BuyerParty
-			if p.byMember[terms.Seller] < p.byMember[terms.Buyer] {
-				charged = protocol.SellerParty
+			if charged := placesOf(position).find(n, terms, atFault, room); charged != 0 {
+				spared = append(spared, sparing{position: uint32(position), charged: charged})
 			}
-		}
-		if member := partyTo(terms, charged); room.Room(p.all, p.byMember[member]) > 0 {
-			p.take(member)
-			spared = append(spared, sparing{position: uint32(position), charged: charged})
-		}
-	})
+		})
+	}
+	if len(first) > 0 {
+		pass(true)
+	}
+	if late {
+		pass(false)
+	}
+	slices.SortFunc(spared, func(a, b sparing) int { return cmp.Compare(a.position, b.position) })
 	return spared
+}
+
+// find returns the party that is charged for an obligation's place, or zero if there is none for it.
+func (p *places) find(n *note, terms netting.Obligation, charged protocol.Party, room protocol.Division) protocol.Party {
+	if n.charged != 0 {
+		return n.charged
+	}
+	if charged == protocol.BothParties {
+		charged = protocol.BuyerParty
+		if p.byMember[terms.Seller] < p.byMember[terms.Buyer] {
+			charged = protocol.SellerParty
+		}
+	}
+	member := partyTo(terms, charged)
+	if room.Room(p.all, p.byMember[member]) <= 0 {
+		return 0
+	}
+	p.take(member)
+	return charged
 }
 
 // heedLateness is called when both ledgers have locked. A first attempt may have been made while a ledger was already away, so if

@@ -72,36 +72,20 @@ func TestADepositEndsTheWaitOfAPaymentBehindALock(t *testing.T) {
 	})
 }
 
-// Without the outage, the venue would have sent one trade in each of the day's last two cycles, and Ada would have released hers in time.
-func TestAnOutageAtTheEndOfALastDayCostsNoTrade(t *testing.T) {
-	knownbug.Expect(t, "outage-at-last-cut", `trades that settled`, func(t *testing.T) {
+// Without the outage, Bob would have delivered in the first cycle, and the second trade would have had the room in the day's last.
+func TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay(t *testing.T) {
+	knownbug.Expect(t, "last-day-without-room", `the second trade`, func(t *testing.T) {
 		w := roomForOne(t, fourADay)
-		held := w.DatedTrade(protocol.Timing{LastDay: tomorrow, MayHold: true}, "ada", "bob", "GILT", 1, 10)
-		w.Modify(held, buyer, hold)
 		for w.Net.Day(w.Council.Closed()+3) <= tomorrow {
 			w.Settle()
 		}
+		w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)
 		w.Away(w.Council.Closed() + 2)
+		w.Cut()
+		second := sendQueue(w, 1, until(tomorrow))[0]
 		w.Settle()
-		trades := append(sendQueue(w, 2, until(tomorrow)), held)
-		w.Away(w.Council.Closed() + 2)
-		w.Settle()
-		w.Modify(held, buyer, protocol.Conditions{})
-		w.MakeUp()
-		w.Settle()
-		story.Want(t, "trades that settled", countIn(w, trades, outcome.Settled), 3)
-	})
-}
-
-// Without the outage, the flood would have been rejected in one cycle, and the last trade would have settled in the next.
-func TestAFloodInAnOutageCostsNoLaterTrade(t *testing.T) {
-	knownbug.Expect(t, "queued-behind-a-flood", `the last trade`, func(t *testing.T) {
-		w := roomForOne(t, carry(0))
-		w.Away(1)
-		last := sendQueue(w, 9, protocol.Timing{})[8]
-		for range 10 {
-			w.Settle()
-		}
-		story.Want(t, "the last trade", w.Status(last).State, outcome.Settled)
+		w.Deposit("bob", "BUND", 1)
+		makeUpAll(w)
+		story.Want(t, "the second trade", w.Status(second).State, outcome.Settled)
 	})
 }

@@ -143,7 +143,7 @@ func (c *Council) heedOutage() Cause {
 	s, d := c.settling, c.due()
 	s.owed = c.debt()
 	switch {
-	case s.owed != debt{}, c.disturbed() && !s.disturbed && d.rejectsForMandates():
+	case s.owed != debt{}, c.disturbed() && !s.disturbed && (d.rejectsForMandates() || !d.hasCredit && d.hasWaiters()):
 		return CauseOutage
 	case c.mayHaveEndedMandates() && d.stoppedBy(c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)):
 		return CauseMandate

@@ -16,6 +16,13 @@ func wantOwed(t *testing.T, w *story.World, want ...council.Span) {
 	story.Want(t, "the time owed", owed, want)
 }
 
+func makeUpAll(w *story.World) {
+	for owed, _ := w.Council.Owed(); len(owed) > 0; owed, _ = w.Council.Owed() {
+		w.MakeUp()
+		w.Run()
+	}
+}
+
 func TestALastTryWaitsForTheTimeThatAnOutageTook(t *testing.T) {
 	for away := uint64(1); away <= 3; away++ {
 		w := story.New(t, carry(2))

@@ -81,7 +81,7 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 		}
 		over = over[:0]
 		if r.venue != 0 {
-			over = x.judge(cycle, intake.Run{Height: r.height, Venue: r.venue, Mandates: r.mandates}, r.terms, 0, over)
+			over = x.judge(cycle, intake.Run{Height: r.height, Venue: r.venue, Mandates: r.mandates, Timing: r.timing}, r.terms, 0, over)
 		}
 		if r.dated && o.dates.limited() {
 			o.judgeDated(cycle, r, over)

@@ -55,8 +55,10 @@ type outlookRun struct {
 	venue    protocol.Venue
 	// dated says that they count against the limits of dated obligations.
 	dated bool
-	count int
-	terms []netting.Obligation
+	// timing has the dates of such a run from a venue.
+	timing protocol.Timing
+	count  int
+	terms  []netting.Obligation
 }
 
 // nextRun takes runs off the front of a chunk, until it finds one that counts against a limit.
@@ -67,7 +69,7 @@ func nextRun(p *intake.Chunk) (_ outlookRun, found bool) {
 		p.Runs = p.Runs[1:]
 		p.Terms = p.Terms[r.Count:]
 		if r.Venue != 0 || r.Timing.Dated() {
-			return outlookRun{height: r.Height, mandates: r.Mandates, venue: r.Venue, dated: r.Timing.Dated() && !r.Cancelled, count: r.Count, terms: terms}, true
+			return outlookRun{height: r.Height, mandates: r.Mandates, venue: r.Venue, dated: r.Timing.Dated() && !r.Cancelled, timing: r.Timing, count: r.Count, terms: terms}, true
 		}
 	}
 	return outlookRun{}, false
@@ -83,6 +85,9 @@ func (r outlookRun) append(b []byte, last outlookRun) []byte {
 	} else {
 		b = wire.AppendUint(b, head|runIsLater)
 		b = wire.AppendUint(wire.AppendUint(b, r.height-last.height), r.mandates-last.mandates)
+	}
+	if r.dated && r.venue != 0 {
+		b = wire.AppendUint(wire.AppendUint(b, r.timing.SettlementDate), r.timing.LastDay)
 	}
 	b = wire.AppendUint(b, r.count)
 	for _, o := range r.terms {
@@ -129,6 +134,11 @@ func (c *pieceCursor) readHead() {
 	if head&runIsLater != 0 {
 		c.height += c.packed.Uint()
 		c.mandates += c.packed.Uint()
+	}
+	c.timing = protocol.Timing{}
+	if c.dated && c.venue != 0 {
+		c.timing.SettlementDate = protocol.Date(c.packed.Uint32())
+		c.timing.LastDay = protocol.Date(c.packed.Uint32())
 	}
 	c.count = int(c.packed.Uint())
 }

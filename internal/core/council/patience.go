@@ -14,8 +14,8 @@ import (
 // been over a mandate without it. So from version 3, for a while after a disturbed cycle, all that are over are queued: carried untried,
 // and not open. The council queues any number. The shards bound that before they acknowledge a trade, by the counts that it gives them.
 
-// longestBlockedMS is for how long dated trades that fill a mandate stop the count of another's wait. It bounds how far that holds back retention.
-const longestBlockedMS = 7 * dayMS
+// longestWaitMS is for how long a trade without dates may stand by. It outlasts any settlement date, and bounds how far a queue holds back retention.
+const longestWaitMS = (protocol.MaxDays + 2) * dayMS
 
 // A patience is what disturbed cycles have left for the venues' trades.
 type patience struct {
@@ -23,12 +23,20 @@ type patience struct {
 	last uint64
 	// credit is for how many cycles any trade may be queued. Each disturbed cycle adds two, and each other takes one.
 	credit uint64
-	// cycles is for how many that count a trade may stay queued. It is the highest credit since there was neither any, nor a queue.
+	// cycles is for how many that count a queued trade goes ahead of new ones. It is the highest credit since there was neither any, nor a queue.
 	cycles uint64
 }
 
 // leastPatience lets two short trades use up their tries, one after the other.
 func leastPatience(rules *protocol.Network) uint64 { return 2 * uint64(rules.CarryCycles+1) }
+
+// spent reports whether a queued trade stands by in a cycle, if so many have counted towards its wait.
+func (p patience) spent(rules *protocol.Network, cycle, waited uint64) bool {
+	return waited >= max(p.cycles, leastPatience(rules)) || !p.lingers(cycle)
+}
+
+// lingers reports whether a queue may still grow.
+func (p patience) lingers(cycle uint64) bool { return cycle <= p.last+drainTimes*p.cycles }
 
 // patience returns that of the oldest cycle without a commit.
 func (c *Council) patience(disturbed bool) patience {
@@ -68,10 +76,10 @@ func readPatience(r *wire.Reader) patience {
 type waitJudge struct {
 	*due
 	queueing
-	// dated has the dated obligations that were open as the cycle opened, beside the limits at its cut.
-	dated *Exposures
-	// hadQueue marks the parties to what was queued as it opened.
-	hadQueue byVenue[bool]
+	// limits has those at the cut, and counts nothing.
+	limits *Exposures
+	// behind marks the members whose room an outage still takes, as the cycle opens: by a queue, or by an open trade that came from one.
+	behind byVenue[bool]
 }
 
 // sortWaiters finds which obligations the cycle queues, and which it rejects though they had found room.
@@ -80,97 +88,102 @@ func (d *due) sortWaiters(q queueing) {
 		return
 	}
 	x := &d.venues.exposures
-	j := waitJudge{due: d, queueing: q, dated: &Exposures{net: x.net, initial: x.initial, log: q.log, taken: x.initial.Changes()}}
-	j.dated.seek(q.log.takenIn(d.cycle))
-	j.dated.shiftWaiting(&d.dates.waiting, (*exposure).add)
+	j := waitJudge{due: d, queueing: q, limits: &Exposures{net: x.net, initial: x.initial, log: q.log, taken: x.initial.Changes()}}
+	j.limits.seek(q.log.takenIn(d.cycle))
 	for position := range d.carried.len() {
-		switch n, venue := d.carried.note(position), d.carried.venue(position); {
-		case n.queued:
-			terms := d.rows.Terms(position)
-			*j.hadQueue.at(venue, terms.Buyer) = true
-			*j.hadQueue.at(venue, terms.Seller) = true
-		case venue != 0 && n.dated():
-			j.dated.shift(venue, new(d.rows.Terms(position)), (*exposure).add)
+		if n := d.carried.note(position); n.queued && q.patience.lingers(d.cycle) || !n.queued && n.wasQueued {
+			w := d.waiterAt(position)
+			*j.behind.at(w.venue, w.terms.Buyer) = true
+			*j.behind.at(w.venue, w.terms.Seller) = true
 		}
 	}
-	for _, position := range x.admission.revocable {
-		if w := d.waiterAt(int(position)); j.hopeless(&w) || x.lends() && j.outOfPatience(&w) {
+	for _, position := range d.room.revocable {
+		if w := d.waiterAt(int(position)); j.hopeless(&w) || x.lends() && j.tooOld(&w) {
 			d.dropped = append(d.dropped, position)
 		}
 	}
-	for _, position := range d.venues.over {
+	for _, position := range d.room.over {
 		if j.mayQueue(new(d.waiterAt(int(position)))) {
 			d.queued = append(d.queued, position)
 		}
 	}
-	for _, position := range union(d.queued, x.admission.revocable) {
-		if j.counts(new(d.waiterAt(int(position)))) {
-			d.passedOver = append(d.passedOver, position)
-		}
-	}
 }
 
-func (t *Tally) hasWaiters() bool {
-	return len(t.venues.over)+len(t.venues.exposures.admission.revocable) > 0
-}
+func (d *due) hasWaiters() bool { return len(d.room.over)+len(d.room.revocable) > 0 }
 
 // rejectsForMandates reports whether the cycle rejects anything that is over a mandate, or was.
 func (d *due) rejectsForMandates() bool {
-	return len(d.venues.over) > len(d.queued) || len(d.dropped) > 0
+	return len(d.room.over) > len(d.queued) || len(d.dropped) > 0
 }
 
 // mayQueue rules on a trade that has no room.
 func (j *waitJudge) mayQueue(w *waiter) bool {
-	behindQueue := j.hadQueue.get(w.venue, w.terms.Buyer) || j.hadQueue.get(w.venue, w.terms.Seller)
-	if p := j.patience; w.cycle == j.cycle && p.credit == 0 && (!behindQueue || j.cycle > p.last+drainTimes*p.cycles) {
+	behind := func(member protocol.Member) bool {
+		return j.behind.get(w.venue, member) || j.dates.waiting.loads.get(w.venue, member).dequeued > 0
+	}
+	if w.cycle == j.cycle && j.patience.credit == 0 && !behind(w.terms.Buyer) && !behind(w.terms.Seller) {
 		return false
 	}
-	return !j.endsAnyway(int(w.position)) && !j.hopeless(w) && !j.outOfPatience(w)
+	return !j.endsAnyway(int(w.position)) && !j.hopeless(w) && !j.tooOld(w)
 }
 
 // hopeless reports whether a mandate has ended, or is too small for a trade alone. An outage may have held up the member's higher limit too.
 func (j *waitJudge) hopeless(w *waiter) bool {
-	return j.ended.stops(w) || !j.disturbed && j.exceeds(w.venue, &w.terms, false)
+	return j.ended.stops(w) || !j.disturbed && j.limits.exceeds(w.venue, &w.terms)
 }
 
-// counts reports whether the cycle counts towards a trade's wait.
-func (j *waitJudge) counts(w *waiter) bool {
-	rules := j.dates.rules
-	return !j.disturbed && (!j.exceeds(w.venue, &w.terms, true) || rules.Elapsed(j.cycle)-rules.Elapsed(w.cycle) >= longestBlockedMS)
+// tooOld reports whether a trade without dates has stood by for as long as it may.
+func (j *waitJudge) tooOld(w *waiter) bool {
+	rules, n := j.dates.rules, j.Tally.noteAt(int(w.position))
+	_, standsBy := slices.BinarySearch(j.room.admission.standby, w.position)
+	return standsBy && !j.disturbed && !n.dated() && rules.Elapsed(j.cycle)-rules.Elapsed(w.cycle) >= longestWaitMS
 }
 
-func (j *waitJudge) outOfPatience(w *waiter) bool {
-	return j.waitedAt(int(w.position)) >= max(j.patience.cycles, leastPatience(j.dates.rules)) && j.counts(w)
-}
-
-// exceeds reports whether a trade is over a limit at the cut, alone or beside the dated obligations.
-func (j *waitJudge) exceeds(venue protocol.Venue, terms *netting.Obligation, besideDated bool) bool {
-	buyerOver, sellerOver := j.dated.passes(terms, func(member protocol.Member) (exposure, protocol.Limits) {
-		account := &j.dated.of(venue)[member]
-		if !besideDated {
-			return exposure{}, account.limits
-		}
-		return account.exposure, account.limits
-	})
-	return buyerOver || sellerOver
-}
-
-// waitedAt returns how many earlier cycles have counted towards the wait of a trade that is new or queued.
-func (t *Tally) waitedAt(position int) uint64 {
-	if position >= t.carried.len() {
-		return 0
-	}
-	return t.cycle - t.carried.ref(position).Cycle - uint64(t.carried.note(position).spared)
-}
+// waitedBefore returns how many cycles before one have counted towards the wait of a queued trade.
+func (e *entry) waitedBefore(cycle uint64) uint64 { return cycle - e.ref.Cycle - uint64(e.spared) }
 
 // noteWait completes the note of an obligation that the cycle queues.
 func (d *due) noteWait(r *ruling) {
-	waited := d.waitedAt(r.position)
-	if _, counts := slices.BinarySearch(d.passedOver, uint32(r.position)); counts {
+	var waited uint64
+	if r.position < d.carried.len() {
+		waited = (&entry{ref: r.Ref, note: d.carried.note(r.position)}).waitedBefore(d.cycle)
+	}
+	if d.countsForWaits {
 		waited++
 	}
 	r.note.spared = uint32(d.cycle + 1 - r.Ref.Cycle - waited)
 	r.note.charged = 0
+}
+
+// awaitingQueues returns the sorted positions of the shortfalls that a queue may have caused, while there is credit. Those are in an account
+// that a queued trade would pay or deliver to, or another such shortfall's obligation would. The cycle spares them, as a late one does.
+func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32) {
+	if !d.hasCredit || !d.hasWaiters() {
+		return nil
+	}
+	staysQueued := func(position int) bool { return d.borrows(position) && !d.endsAnyway(position) }
+	short, awaited := map[protocol.Account][]uint32{}, slices.Clone(d.queued)
+	for _, s := range shortfalls {
+		if staysQueued(s.Index) {
+			awaited = append(awaited, uint32(s.Index))
+		} else if s.ShortfallAmount > 0 {
+			short[s.Account] = append(short[s.Account], uint32(s.Index))
+		}
+	}
+	for _, position := range d.held {
+		if staysQueued(int(position)) {
+			awaited = append(awaited, position)
+		}
+	}
+	queued := len(awaited)
+	for next := 0; next < len(awaited) && len(short) > 0; next++ {
+		o := d.rows.Terms(int(awaited[next]))
+		for _, credited := range [...]protocol.Account{protocol.AccountOf(o.Seller, protocol.Cash), protocol.AccountOf(o.Buyer, o.Security)} {
+			awaited = append(awaited, short[credited]...)
+			delete(short, credited)
+		}
+	}
+	return slices.Sorted(slices.Values(awaited[queued:]))
 }
 
 // queueCounts is what the council has to tell the shards of the queues.

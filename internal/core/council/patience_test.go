@@ -1,7 +1,6 @@
 package council_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -149,7 +148,7 @@ func TestPatienceCountsEveryCycleOfAnOutage(t *testing.T) {
 	for range 72 {
 		w.Settle()
 	}
-	settleAndWant(t, w, trades, strings.Repeat("s", 73)+"o")
+	settleAndWant(t, w, append(trades[71:], sendQueue(w, 1, protocol.Timing{})...), "sqqs", "ssqs", "ssss")
 	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "so")
 }
 
@@ -160,18 +159,6 @@ func TestATradeThatIsTooLargeAloneWaitsOnlyForAWholeCycle(t *testing.T) {
 	settleAndWant(t, w, trades, "qq")
 	w.Give(w.NextMandate("ada", xams, 20, 0))
 	settleAndWant(t, w, trades, "qo", "so")
-}
-
-func TestAWaitIsNotCountedWhileDatedTradesFillTheMandate(t *testing.T) {
-	for days, want := range map[int]string{3: "ss", 9: "wo"} {
-		w := roomForOne(t, fourADay, carry(0), func(g *protocol.Genesis) { g.TradeDays = 1 })
-		w.Away(1)
-		trades := slices.Concat(sendQueue(w, 1, protocol.Timing{SettlementDate: w.Today().AddDays(days)}), sendQueue(w, 1, protocol.Timing{}))
-		for range 4*7 + 4 {
-			w.Settle()
-		}
-		settleAndWant(t, w, trades, want)
-	}
 }
 
 func TestAQueueOfVersionTwoDrainsAfterTheSwitch(t *testing.T) {

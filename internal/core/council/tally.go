@@ -42,6 +42,7 @@ type Tally struct {
 	venues            venueTally
 	dates             dateTally
 	drafting          drafting
+	stakes            Stakes
 }
 
 // An inflow is what a tally has of one shard's contribution.
@@ -105,6 +106,7 @@ func (t *Tally) Begin(o Opening) {
 		func() { t.venues.over = t.venues.exposures.begin(t.carried, &t.dates.waiting) },
 		t.beginDates,
 		t.beginConditions,
+		t.beginStakes,
 	}
 	parallel.Each(len(passes), func(i int) { passes[i]() })
 	t.carried.dropTerms() // Netting keeps its own.
@@ -197,6 +199,7 @@ func (t *Tally) take(shard int) {
 	t.venues.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len())
 	overBefore, _ := slices.BinarySearch(t.venues.over, uint32(t.rows.Len()))
 	t.dates.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
+	t.stakes.add(t.dates.timingAt(t.rows.Len()).last, p.Runs[0].Venue != 0)
 	t.rows.Add(p.Terms[:count])
 	t.rows.StrikeEarly(t.venues.over)
 	in.tallied += uint32(count)

@@ -30,7 +30,8 @@ type waiting struct {
 
 // A load is what one member has waiting. The exposure is kept only for a venue.
 type load struct {
-	count int64
+	// dequeued counts those that were queued.
+	count, dequeued int64
 	exposure
 }
 
@@ -44,7 +45,7 @@ type entry struct {
 
 func (e *entry) row() lots.Row {
 	return lots.Row{
-		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy,
+		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy, WasQueued: e.wasQueued,
 		Told: lots.Told{Failed: e.told == outcome.Carried, HeldBy: e.toldHeldBy, AnyShort: e.anyShort, Short: e.short},
 	}
 }
@@ -52,7 +53,7 @@ func (e *entry) row() lots.Row {
 func entryOf(r *lots.Row) entry {
 	n := note{
 		age: r.Age, due: r.Due, last: r.Last, mayHold: r.MayHold, conditions: conditions{heldBy: r.HeldBy, urgentBy: r.UrgentBy},
-		told: outcome.Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short,
+		told: outcome.Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short, wasQueued: r.WasQueued,
 	}
 	if r.Told.Failed {
 		n.told = outcome.Carried
@@ -60,17 +61,18 @@ func entryOf(r *lots.Row) entry {
 	return entry{ref: r.Ref, terms: r.Terms, venue: r.Venue, note: n}
 }
 
-func (w *waiting) load(x *Exposures, venue protocol.Venue, o *netting.Obligation) {
-	w.shift(x, venue, o, 1, (*exposure).add)
-}
+func (w *waiting) load(x *Exposures, r *lots.Row) { w.shift(x, r, 1, (*exposure).add) }
 
-func (w *waiting) unload(x *Exposures, venue protocol.Venue, o *netting.Obligation) {
-	w.shift(x, venue, o, -1, (*exposure).subtract)
-}
+func (w *waiting) unload(x *Exposures, r *lots.Row) { w.shift(x, r, -1, (*exposure).subtract) }
 
-func (w *waiting) shift(x *Exposures, venue protocol.Venue, o *netting.Obligation, count int64, by func(*exposure, exposure)) {
+func (w *waiting) shift(x *Exposures, r *lots.Row, count int64, by func(*exposure, exposure)) {
+	venue, o := r.Venue, &r.Terms
 	w.loads.at(venue, o.Buyer).count += count
 	w.loads.at(venue, o.Seller).count += count
+	if r.WasQueued {
+		w.loads[venue][o.Buyer].dequeued += count
+		w.loads[venue][o.Seller].dequeued += count
+	}
 	if venue != 0 {
 		cash := total{low: uint64(o.Cash)}
 		by(&w.loads[venue][o.Buyer].exposure, exposure{cash: cash})
@@ -129,10 +131,10 @@ func (b *Backlog) draw(records machine.Records) Opening {
 	o.waiting.loads = o.waiting.loads.clone()
 	x := &Exposures{net: b.net}
 	for _, e := range b.carried.all() {
-		o.waiting.load(x, e.venue, &e.terms)
+		o.waiting.load(x, new(e.row()))
 	}
 	for _, e := range o.carried.all() {
-		o.waiting.unload(x, e.venue, &e.terms)
+		o.waiting.unload(x, new(e.row()))
 	}
 	return o
 }
@@ -195,7 +197,7 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	}
 	w.Ended = func(rows []lots.Row) {
 		for i := range rows {
-			d.waiting.unload(x, rows[i].Venue, &rows[i].Terms)
+			d.waiting.unload(x, &rows[i])
 		}
 		d.withdrawn += len(rows)
 	}
@@ -225,7 +227,7 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 	x := &Exposures{net: d.backlog.net}
 	for i := range added {
 		for r := range added[i].Rows() {
-			w.load(x, r.Venue, &r.Terms)
+			w.load(x, r)
 		}
 	}
 	w.lots = w.lots.Modify(d.history, sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
@@ -259,6 +261,9 @@ func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 			if l.count > 0 {
 				b = l.face.append(l.cash.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(l.count)), venue), member)))
 			}
+			if l.count > 0 && net.MeasuresOutages() {
+				b = wire.AppendUint(b, uint64(l.dequeued))
+			}
 		}
 	}
 	return shared, append(b, 0)
@@ -284,6 +289,9 @@ func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network)
 		l.count = int64(count)
 		l.cash = readTotal(r)
 		l.face = readTotal(r)
+		if net.MeasuresOutages() {
+			l.dequeued = int64(r.UpTo(uint64(count)))
+		}
 	}
 	return w
 }

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -17,6 +18,8 @@ type catchUp struct {
 	venues []int64
 	// heaviest is the largest weight of any member, while there are rows.
 	heaviest int64
+	// upTo is the last cycle that has handed on its room before its cut.
+	upTo uint64
 }
 
 func (c *catchUp) cyclesOf(venue protocol.Venue) int64 {
@@ -87,6 +90,29 @@ func (s *Shard) handOn(missed uint64) {
 	c.weigh(s.net)
 }
 
+// takeAway has the cycles up to one of an outage hand on their room at once, since their cut may wait for what they missed.
+func (s *Shard) takeAway(e machine.Entry) {
+	c := &s.catchUp
+	had := max(c.upTo, s.Open())
+	if e.Claim.Number <= had+1 || !s.net.MeasuresOutages() || !s.governance.Current(e.Claim) {
+		e.Ignore()
+		return
+	}
+	c.upTo = e.Claim.Number - 1
+	gained := int64(min(c.upTo-had, maxMissed))
+	if had == s.Open() {
+		gained++ // The cut takes one back.
+	}
+	c.cycles = min(c.cycles+gained, maxMissed)
+	venues := make([]int64, len(s.net.Venues))
+	for i := range venues {
+		venues[i] = min(c.cyclesOf(protocol.Venue(i+1))+gained, maxMissed)
+	}
+	c.venues = venues
+	c.rows = min(c.rows+gained*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+	c.weigh(s.net)
+}
+
 // A room is all that a shard counts against the limits from one cycle to the next.
 type room struct {
 	catchUp catchUp
@@ -102,7 +128,7 @@ func (s *Shard) appendRoom(b []byte) []byte {
 	b = wire.AppendList(wire.AppendInt(wire.AppendInt(b, s.catchUp.cycles), s.catchUp.rows), s.catchUp.venues, appendCount)
 	b = s.places.append(b)
 	if s.net.MeasuresOutages() {
-		b = s.queues.append(b)
+		b = wire.AppendUint(s.queues.append(b), s.catchUp.upTo)
 	}
 	return b
 }
@@ -117,6 +143,7 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 	}
 	if net.MeasuresOutages() {
 		counts.queues = readQueueRoom(r)
+		counts.catchUp.upTo = r.Uint()
 	}
 	return counts
 }

@@ -103,3 +103,15 @@ func TestAQueueClearsUnderAMandateThatIsMostlyUsedInEachCycle(t *testing.T) {
 	queued, _ := afterAnOutage(t, 0, 8)
 	story.Want(t, "still queued", queued, 0)
 }
+
+func TestMissedCyclesHandOnTheirRoomOnceThoughTheirCutWaits(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.ObligationLimit, g.Shards = 2, 1 })
+	saved := func() int { return countOf(w.Submit(between(w, "ada", "bob", 20)...), protocol.OK) }
+	w.Away(4)
+	w.Away(7)
+	restart(t, w)
+	w.Away(7)
+	story.Want(t, "saved for the seven cycles", saved(), 14)
+	miss(w, 5)
+	story.Want(t, "saved after their cut", saved(), 2)
+}

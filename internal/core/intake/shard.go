@@ -107,7 +107,7 @@ func NewShard(net *protocol.Network, index int, records machine.Records) *Shard 
 
 // Reads implements machine.StateMachine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.Queued || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.Queued || slot.Kind == protocol.Away || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
 // Wants implements machine.StateMachine. A batch is answered once, and the blob of one that has lapsed may be gone.
@@ -130,6 +130,10 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 		}
 		if e.Claim.Kind == protocol.Queued {
 			s.takeQueueCount(e)
+			continue
+		}
+		if e.Claim.Kind == protocol.Away {
+			s.takeAway(e)
 			continue
 		}
 		if governance.Reads(e.Claim.Slot) {
@@ -176,7 +180,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 	if s.closed >= cycle {
 		return
 	}
-	s.handOn(cycle - s.Open())
+	s.handOn(cycle - min(cycle, max(s.Open(), s.catchUp.upTo)))
 	for s.closed < cycle {
 		s.cut()
 	}

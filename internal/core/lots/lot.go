@@ -37,6 +37,8 @@ type Row struct {
 	Venue            protocol.Venue
 	MayHold          bool
 	HeldBy, UrgentBy protocol.Party
+	// WasQueued says that it has waited for room under a mandate.
+	WasQueued bool
 }
 
 // Told is what an obligation's last exception said. It is zero if that said that it waits for its date.
@@ -62,6 +64,8 @@ const (
 	flagFailed
 	flagAnyShort
 	flagBits = iota
+	// The two bits of Told.HeldBy come between.
+	flagWasQueued = 1 << (flagBits + 2)
 )
 
 func (l *lot) key() []byte {
@@ -82,6 +86,9 @@ func (l *lot) add(r *Row) {
 	}
 	if r.Told.AnyShort {
 		flags |= flagAnyShort
+	}
+	if r.WasQueued {
+		flags |= flagWasQueued
 	}
 	b := wire.AppendUint(wire.AppendUint(l.data, offsetOf(r.Ref)), r.Age)
 	b = append(wire.AppendUint(wire.AppendUint(b, r.Venue), r.Last-l.due), flags)
@@ -120,7 +127,8 @@ func (l *lot) rows(data []byte) iter.Seq[*Row] {
 			row.Last = l.due + protocol.Date(r.Uint32())
 			flags := r.Byte()
 			row.MayHold = flags&flagMayHold != 0
-			row.Told = Told{Failed: flags&flagFailed != 0, AnyShort: flags&flagAnyShort != 0, HeldBy: protocol.Party(flags >> flagBits)}
+			row.Told = Told{Failed: flags&flagFailed != 0, AnyShort: flags&flagAnyShort != 0, HeldBy: protocol.Party(flags>>flagBits) & protocol.BothParties}
+			row.WasQueued = flags&flagWasQueued != 0
 			if row.Told.Failed {
 				row.Told.Short = protocol.Account(r.Uint())
 			}

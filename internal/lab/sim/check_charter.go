@@ -226,6 +226,7 @@ func (c *checker) cut(s protocol.Claim) {
 		return
 	}
 	several := s.Number > c.closed+1
+	c.noteCut(s.Number)
 	c.closed = s.Number
 	decided := map[string]bool{}
 	for _, d := range c.open {

@@ -34,7 +34,9 @@ type register struct {
 	releases []protocol.ReleaseReservations
 	matching sideRegister
 
-	lastCommit lastCommit
+	lastCommit    lastCommit
+	patience      patience
+	mandatesAtCut map[uint64]map[[2]string]givenMandate
 	// queue has the venues' trades that may wait for room, oldest first.
 	queue []*saved
 }
@@ -241,6 +243,7 @@ func (c *checker) conclude() {
 	}
 	if fresh {
 		c.judgeLateness(number)
+		c.notePatience(number)
 	}
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)

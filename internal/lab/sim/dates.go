@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,13 +50,13 @@ func (c *checker) early(o *saved, cycle uint64) bool { return c.dayOf(cycle) < o
 // lastTry reports whether a cycle that leaves an obligation out must reject it. In a run, fail_days is 0.
 func (c *checker) lastTry(o *saved, cycle uint64) bool {
 	if !o.Dated() {
-		return cycle >= o.first+o.queuedFor+c.lawOf(cycle).carry+c.lateCycles(o.first+o.queuedFor, cycle)
+		return cycle >= o.first+o.queuedFor+o.awaited+c.lawOf(cycle).carry+c.lateCycles(o.first+o.queuedFor, cycle)
 	}
-	last := o.LastDay
-	if last == 0 {
-		last = max(o.SettlementDate, c.dayOf(o.first))
-	}
-	return last < dayAt(c.lawOf(cycle).cutoff(cycle)+c.lawOf(cycle+1).cycleMS)
+	return c.lastDay(o) < dayAt(c.lawOf(cycle).cutoff(cycle)+c.lawOf(cycle+1).cycleMS)
+}
+
+func (c *checker) lastDay(o *saved) protocol.Date {
+	return cmp.Or(o.LastDay, max(o.SettlementDate, c.dayOf(o.first)))
 }
 
 // outlasts reports whether an open obligation has had all the tries that a run can give it, which ends just after midnight.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/protocol"
 )
 
@@ -20,10 +21,15 @@ type lastCommit struct {
 	lends, judged bool
 }
 
+// A patience is the model of what late cycles have left for the queues.
+type patience struct{ last, credit, cycles uint64 }
+
 // A wait is what the model keeps of one trade's wait.
 type wait struct {
-	// queuedFor counts the cycles that have queued it.
-	queuedFor uint64
+	// queuedFor counts the cycles that have queued it, and waited those among them that were not late.
+	queuedFor, waited uint64
+	// awaited counts the timely cycles that have spared it, since a queue kept it short.
+	awaited uint64
 	// revoked says that a party has revoked its mandate since it was saved, and stopped that a mandate had ended by the last commit.
 	revoked, stopped bool
 	// revocable says that the cycle which is being settled has given it room after a wait.
@@ -43,8 +49,22 @@ func (c *checker) mandateEnded(o *saved) bool {
 	return o.revoked || then.key(o.Buyer) != c.law().key(o.Buyer) || then.key(o.Seller) != c.law().key(o.Seller)
 }
 
+// noteCut is called as the cycles up to one are about to close.
+func (c *checker) noteCut(last uint64) {
+	if c.mandatesAtCut == nil {
+		c.mandatesAtCut = map[uint64]map[[2]string]givenMandate{}
+	}
+	mandates := maps.Clone(c.mandates)
+	for cycle := c.closed + 1; cycle <= last; cycle++ {
+		c.mandatesAtCut[cycle] = mandates
+	}
+}
+
 // noteCommit is called at the end of each block that has one.
 func (c *checker) noteCommit() {
+	if c.patience.credit == 0 && !slices.ContainsFunc(c.queue, func(o *saved) bool { return o.over && o.final.State == 0 }) {
+		c.patience = patience{}
+	}
 	c.lastCommit = lastCommit{height: c.height, mandates: maps.Clone(c.mandates), lends: c.closed > c.committed}
 	for _, o := range c.saved {
 		o.stopped = o.FromVenue() && c.mandateEnded(o)
@@ -70,17 +90,112 @@ func (c *checker) judgeWaits(due []*saved) {
 		judge(due[0], due[0].height, [2]protocol.Limits{due[0].buyers, due[0].sellers})
 		c.queue = append(c.queue, due[0])
 	}
-	for _, o := range c.queue {
-		if o.over {
-			judge(o, math.MaxUint64, [2]protocol.Limits{at.mandates[[2]string{o.Buyer, o.Venue}].Limits, at.mandates[[2]string{o.Seller, o.Venue}].Limits})
-			o.over = o.over || o.stopped || at.lends && c.early(o, c.committed+1)
+	cycle := c.committed + 1
+	var standby, yielding []*saved
+	for _, o := range c.lastDaysFirst(c.queue) {
+		switch p := c.patience; {
+		case !o.over:
+		case o.queuedFor > 0 && (o.waited >= max(p.cycles, 2*c.lawOf(cycle).carry+2) || cycle > p.last+16*p.cycles):
+			standby = append(standby, o)
+		default:
+			judge(o, math.MaxUint64, limitsIn(at.mandates, o))
+			o.over = o.over || o.stopped || at.lends && c.early(o, cycle)
 			o.revocable = !o.over && (at.lends || o.queuedFor > 0)
+			if o.revocable && !c.onLastDay(o, cycle) {
+				yielding = append(yielding, o)
+			}
 		}
 	}
+	pressed := map[[2]string]bool{}
 	for _, o := range due {
-		judge(o, o.height, [2]protocol.Limits{o.buyers, o.sellers})
+		limits := [2]protocol.Limits{o.buyers, o.sellers}
+		o.judged = true
+		buyer, seller := c.passes(o, o.height, limits)
+		setOver(yielding, c.onLastDay(o, cycle))
+		judge(o, o.height, limits)
+		setOver(yielding, false)
+		for party, was := range map[string]bool{o.Buyer: buyer, o.Seller: seller} {
+			if was && !o.over {
+				pressed[[2]string{party, o.Venue}] = true
+			}
+		}
 		c.queue = append(c.queue, o)
 	}
+	yielding = slices.DeleteFunc(yielding, func(o *saved) bool {
+		return !pressed[[2]string{o.Buyer, o.Venue}] && !pressed[[2]string{o.Seller, o.Venue}]
+	})
+	setOver(yielding, true)
+	mandates := c.mandatesAtCut[cycle]
+	if at.lends {
+		mandates = at.mandates
+	}
+	for _, o := range c.lastDaysFirst(c.queue) {
+		if slices.Contains(standby, o) || slices.Contains(yielding, o) {
+			judge(o, math.MaxUint64, limitsIn(mandates, o))
+			o.over = o.over || c.early(o, cycle)
+			o.revocable = !o.over
+		}
+	}
+}
+
+func limitsIn(mandates map[[2]string]givenMandate, o *saved) [2]protocol.Limits {
+	return [2]protocol.Limits{mandates[[2]string{o.Buyer, o.Venue}].Limits, mandates[[2]string{o.Seller, o.Venue}].Limits}
+}
+
+func setOver(trades []*saved, over bool) {
+	for _, o := range trades {
+		o.over = over
+	}
+}
+
+func (c *checker) onLastDay(o *saved, cycle uint64) bool {
+	return o.Dated() && c.lastDay(o) <= c.dayOf(cycle)
+}
+
+func (c *checker) lastDaysFirst(trades []*saved) []*saved {
+	var first, rest []*saved
+	for _, o := range trades {
+		if c.onLastDay(o, c.committed+1) {
+			first = append(first, o)
+		} else {
+			rest = append(rest, o)
+		}
+	}
+	return append(first, rest...)
+}
+
+// notePatience is called for a cycle that has just been committed, before its outcomes are checked.
+func (c *checker) notePatience(number uint64) {
+	p, told := &c.patience, c.council.Cycle(number)
+	if told.Disturbed && len(c.mandatesAtCut[number]) > 0 {
+		p.credit = max(p.credit, 2*c.lawOf(number).carry+2) + 2
+		*p = patience{last: number, credit: p.credit, cycles: max(p.cycles, p.credit)}
+	} else if p.credit > 0 {
+		p.credit--
+	}
+	awaited, counted := map[protocol.Account]bool{}, map[*saved]bool{}
+	for more := p.credit > 0 && !told.Late; more; {
+		more = false
+		for _, o := range c.saved {
+			status := c.statusOf(o)
+			if short := status.ShortfallAmount; counted[o] || o.final.State != 0 || !status.Queued() && (short.Amount == 0 || !awaited[short.Account]) {
+				continue
+			}
+			terms := intake.TermsOf(c.council.Network(), &o.Obligation)
+			awaited[protocol.AccountOf(terms.Seller, protocol.Cash)] = true
+			awaited[protocol.AccountOf(terms.Buyer, terms.Security)] = true
+			counted[o] = true
+			more = true
+			if !status.Queued() {
+				o.awaited++
+			}
+		}
+	}
+}
+
+func (c *checker) statusOf(o *saved) outcome.Status {
+	ref, _ := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
+	return c.council.Status(intake.PartRef(ref, o.index))
 }
 
 // concludeWait checks a trade that a fresh commit has queued, or has given room after a wait. It reports whether that is all to check of it.
@@ -100,6 +215,9 @@ func (c *checker) concludeWait(o *saved, number uint64, status outcome.Status) b
 		}
 		o.over = true
 		o.queuedFor++
+		if !model.late {
+			o.waited++
+		}
 		return true
 	case revocable && status.Reason == protocol.OverMandate:
 		if struck == protocol.OK && !c.early(o, number) && o.holdersIn(number) == 0 {

@@ -287,7 +287,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	now := c.node.Now().Add(-ahead)
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
 	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
-	say, next = c.readAt(net, now)
+	say, next = c.readAt(net, now, c.outages.lastCut(net, c.drafter.gatherer.stakes(c.closed+1), c.round, c.closed, net.Due(now), ahead))
 	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
 }
 
@@ -299,14 +299,14 @@ func (c *clock) lastCutToSay(due uint64, stalled bool) uint64 {
 	return min(due, c.saidUpTo)
 }
 
-// readAt returns what the schedule calls for at a time, and when it will call for more.
-func (c *clock) readAt(net *protocol.Network, now time.Time) (say []protocol.Claim, next time.Time) {
+// readAt returns what the schedule calls for at a time, and when it will call for more. It says no cut after mayCut.
+func (c *clock) readAt(net *protocol.Network, now time.Time, mayCut uint64) (say []protocol.Claim, next time.Time) {
 	due := net.Due(now)
-	if due == c.closed+1 {
+	if due == c.closed+1 && due <= mayCut {
 		c.onDue(due, time.Duration(net.CycleMS)*time.Millisecond, c.blockTime(), c.distance())
 	}
 	// The latest goes first, so that the log knows the earlier cycles to be late before it tries any.
-	for cycle := c.lastCutToSay(due, c.node.LogStalled()); cycle > c.closed; cycle-- {
+	for cycle := c.lastCutToSay(min(due, mayCut), c.node.LogStalled()); cycle > c.closed; cycle-- {
 		say = append(say, net.ClockVote(protocol.Cut, cycle, c.round))
 	}
 	if retentionCutoff := min(c.dueRetentionCutoff, c.allowedRetentionCutoff); retentionCutoff > c.retentionCutoff {

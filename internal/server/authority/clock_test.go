@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
 	start, elapsed := time.Now(), time.Duration(0)
 	n.Clock = steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: start.Add(elapsed), Running: elapsed} })
 	for ; elapsed < 100*time.Millisecond; elapsed += time.Millisecond {
-		if c.readAt(c.node.Net(), c.node.Now()); c.held != 0 {
+		if c.readAt(c.node.Net(), c.node.Now(), math.MaxUint64); c.held != 0 {
 			t.Fatalf("the log is held for cut %d, with none closed", c.held)
 		}
 	}

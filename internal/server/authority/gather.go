@@ -48,6 +48,7 @@ type gathering struct {
 	// These are copies of what the tally says, for the clock, which must not wait for it.
 	large   atomic.Bool
 	drafted atomic.Int32
+	stakes  atomic.Pointer[council.Stakes]
 
 	mu    sync.Mutex
 	tally *council.Tally
@@ -124,6 +125,7 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 	}
 	next.tally.Heed(c.Marks())
 	next.marks.Store(new(c.Marks()))
+	next.stakes.Store(new(next.tally.Stakes()))
 	next.unmarked.Store(newSpell())
 	next.begin = sync.OnceFunc(func() { go next.open(g.history) })
 	g.current.Store(next)
@@ -134,6 +136,14 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 	g.wake()
 	signal(g.begins)
 	return next
+}
+
+// stakes returns those of the open cycle.
+func (g *gatherer) stakes(open uint64) council.Stakes {
+	if current := g.current.Load(); current != nil && current.cycle == open {
+		return *current.stakes.Load()
+	}
+	return council.UnknownStakes()
 }
 
 func (g *gatherer) wake() {
@@ -220,6 +230,7 @@ func (g *gathering) change(give func(*council.Tally)) {
 	drafted, _ := g.tally.LastDraft()
 	g.drafted.Store(int32(drafted))
 	g.large.Store(g.tally.WorthDrafting())
+	g.stakes.Store(new(g.tally.Stakes()))
 	if g.tally.AtMark() {
 		signal(g.stirred)
 	}

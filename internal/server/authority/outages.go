@@ -21,6 +21,9 @@ const (
 type outageVotes struct {
 	node   *replica.Node
 	uptime *uptime
+	now    func() moment
+	// heard counts the authorities that have said something.
+	heard func(protocol.Claim) int
 	// founding says that this process has seen the network begin, so that nobody has missed the service before it first came up.
 	founding bool
 
@@ -34,17 +37,20 @@ type outageVotes struct {
 	settled, servedSince uint64
 	serviceWanted        time.Duration
 
+	// anyMandate says that the log has taken one, and heldCut is the last cut that has had to wait.
+	anyMandate bool
+	heldCut    uint64
+
 	queueCount    protocol.Claim
 	queuesCounted uint64 // the cycle of the last such count that the log has
 }
 
 func newOutageVotes(n *replica.Node) *outageVotes {
-	v := &outageVotes{node: n, uptime: newUptime(), founding: n.Orderer.Log().Height() == 0}
+	v := &outageVotes{node: n, heard: n.Attester.Heard, uptime: newUptime(n.Net().Shards), founding: n.Orderer.Log().Height() == 0}
+	v.now = func() moment { return moment{node: n.Now(), timers: time.Now()} }
 	n.OnPulse(func(from protocol.NodeID, p replica.Pulse) { v.uptime.hear(v.now(), from, p) })
 	return v
 }
-
-func (v *outageVotes) now() moment { return moment{node: v.node.Now(), timers: time.Now()} }
 
 // observe reports whether there may be something new to say.
 func (v *outageVotes) observe(state *council.Council) (news bool) {
@@ -56,6 +62,7 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 	waited, counted := v.madeUp, v.queueCount
 	v.owed, v.madeUp = state.Owed()
 	v.settled = state.Settled()
+	v.anyMandate = state.MandateLog().Taken() > 0
 	v.servedSince, v.serviceWanted = state.Served()
 	v.queueCount, v.queuesCounted = state.QueueCount()
 	if len(v.owed) > 0 && v.madeUp != waited {
@@ -73,11 +80,39 @@ func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ah
 		return nil
 	}
 	for cycle := last; cycle > v.told && cycle >= closed; cycle-- {
-		if v.uptime.lost(now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
+		if v.uptime.lost(wholeService, now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
 			say = append(say, net.ClockVote(protocol.Away, cycle, round))
 		}
 	}
 	return say
+}
+
+// lastCut returns the last cycle, up to one that is due, whose cut need not wait for what an outage has held up.
+func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, round, closed, due uint64, ahead time.Duration) uint64 {
+	stakes.AnyMandate = v.anyMandate
+	now, upTo := v.now(), min(due, closed+maxCutsAhead)
+	if _, starting := v.uptime.lastAway(now); starting && v.founding {
+		return due
+	}
+	// Three authorities include an honest one that has seen the time pass.
+	seen := upTo
+	for seen > closed && v.heard(net.ClockVote(protocol.Cut, seen, round)) <= protocol.Council.Faults() {
+		seen--
+	}
+	for cycle := seen + 1; cycle <= upTo; cycle++ {
+		opened, cutoff := net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)
+		if v.uptime.lost(intakeOnly, now, opened, cutoff) == 0 || v.uptime.served(intakeOnly, now, opened) >= cutoff.Sub(opened)+fundingSlack {
+			continue
+		}
+		if wait := stakes.CutWait(net, cycle, due); v.uptime.served(intakeOnly, now, cutoff) < min(wait, cmp.Or(v.node.FundingWait, wait)) {
+			if cycle != v.heldCut {
+				v.heldCut = cycle
+				v.node.Log.Info("a cut waits for the rows that an outage has held up, since a last day is ending", "cycle", cycle)
+			}
+			return cycle - 1
+		}
+	}
+	return due
 }
 
 // afterwards returns what else there is to say.
@@ -88,16 +123,16 @@ func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (sa
 	// Authorities differ in how far they have come and in what they have measured, so they name round numbers.
 	for step := uint64(128); step > 1 && v.serviceWanted > 0; step /= 4 {
 		since := (v.settled + 1 + step) / step * step
-		if v.uptime.served(v.now(), net.Opened(since).Add(ahead)) >= v.serviceWanted+fundingSlack {
+		if v.uptime.served(wholeService, v.now(), net.Opened(since).Add(ahead)) >= v.serviceWanted+fundingSlack {
 			say = append(say, council.ServedClaim(since, v.serviceWanted))
 		}
 	}
 	lacking := func(span council.Span) bool {
 		now, length := v.now(), span.Length(net)
-		return v.uptime.served(now, net.Opened(span.First).Add(ahead)) < length+fundingSlack && v.uptime.served(now, v.owedSince) < min(length, cmp.Or(v.node.FundingWait, length))
+		return v.uptime.served(wholeService, now, net.Opened(span.First).Add(ahead)) < length+fundingSlack && v.uptime.served(wholeService, now, v.owedSince) < min(length, cmp.Or(v.node.FundingWait, length))
 	}
 	// Three authorities include an honest one that has measured it, so restarts of the others do not begin the wait again.
-	if len(v.owed) > 0 && (!slices.ContainsFunc(v.owed, lacking) || v.node.Attester.Heard(v.madeUp) > protocol.Council.Faults()) {
+	if len(v.owed) > 0 && (!slices.ContainsFunc(v.owed, lacking) || v.heard(v.madeUp) > protocol.Council.Faults()) {
 		say = append(say, v.madeUp)
 	}
 	return say

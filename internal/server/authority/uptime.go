@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -25,15 +26,42 @@ func (m moment) since(earlier moment) time.Duration {
 // A gap is a time, by the node's clock, for which the service was away.
 type gap struct{ from, to time.Time }
 
+// gaps are oldest first.
+type gaps []gap
+
+func (list *gaps) add(from, to time.Time) {
+	g := *list
+	if last := len(g) - 1; last >= 0 && !from.After(g[last].to) {
+		g[last].to = later(g[last].to, to)
+		return
+	}
+	g = append(g, gap{from: from, to: to})
+	if len(g) > maxGaps {
+		g[1].from = g[0].from
+		g = g[1:]
+	}
+	*list = g
+}
+
+// A scope is how much of the service must be there.
+type scope int
+
+const (
+	intakeOnly scope = iota // the council and every shard
+	wholeService
+)
+
 // An uptime is what one authority makes of the nodes' pulses. The service is there while a quorum of each
-// group keeps saying that it works, and settlement is not halted. Before this process started, it counts as away.
+// group, and of the authorities for each shard, keeps saying that it works, and settlement is not halted. Before this process started, it counts as away.
 type uptime struct {
 	mu sync.Mutex
 	// working has when each node last said so.
 	working [protocol.Nodes]moment
+	// serving has, by shard, when each authority last said so and served it.
+	serving [][protocol.Authorities]moment
 	// halted is since when settlement has been, or zero.
 	halted time.Time
-	gaps   []gap // oldest first
+	gaps   [wholeService + 1]gaps
 	// ever says that the service has been there since this process started.
 	ever bool
 
@@ -42,8 +70,8 @@ type uptime struct {
 	ahead time.Duration
 }
 
-func newUptime() *uptime {
-	u := &uptime{ahead: math.MaxInt64}
+func newUptime(shards int) *uptime {
+	u := &uptime{ahead: math.MaxInt64, serving: make([][protocol.Authorities]moment, shards)}
 	for id := range u.leads {
 		u.leads[id] = math.MaxInt64
 	}
@@ -58,6 +86,11 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 	if p.Working {
 		u.working[from] = now
 	}
+	for shard := range u.serving {
+		if p.Working && from.Group() == protocol.Council && !p.Unserved.Has(shard) {
+			u.serving[shard][from.Index()] = now
+		}
+	}
 	if g := from.Group(); g.IsLedger() {
 		u.leads[from] = now.node.Sub(p.Time)
 		leads := slices.Sorted(slices.Values(u.leads[g.Node(0):][:g.Size()]))
@@ -67,29 +100,42 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 
 // advance notes whether the service is away now. It needs the lock.
 func (u *uptime) advance(now moment) {
-	from, away := now.node, !u.halted.IsZero()
-	if away {
-		from = u.halted
-	}
-	for _, g := range protocol.Groups {
-		latest := slices.SortedFunc(slices.Values(u.working[g.Node(0):][:g.Size()]), func(a, b moment) int { return b.node.Compare(a.node) })
-		if last := latest[g.Quorum()-1]; now.since(last) > replica.ShortestOutage {
-			from = earlier(from, last.node.Add(replica.PulsePeriod))
+	away := !u.halted.IsZero()
+	from := [...]time.Time{intakeOnly: now.node, wholeService: cmp.Or(u.halted, now.node)}
+	need := func(s scope, said []moment, g protocol.Group) {
+		if since, lacking := lacksQuorum(now, said, g); lacking {
+			from[s] = earlier(from[s], since)
 			away = true
 		}
 	}
-	switch last := len(u.gaps) - 1; {
-	case !away:
-		u.ever = true
-	case last >= 0 && !from.After(u.gaps[last].to):
-		u.gaps[last].to = later(u.gaps[last].to, now.node)
-	default:
-		u.gaps = append(u.gaps, gap{from: from, to: now.node})
+	for shard := range u.serving {
+		need(intakeOnly, u.serving[shard][:], protocol.Council)
 	}
-	if len(u.gaps) > maxGaps {
-		u.gaps[1].from = u.gaps[0].from
-		u.gaps = u.gaps[1:]
+	for _, g := range protocol.Ledgers {
+		need(wholeService, u.working[g.Node(0):][:g.Size()], g)
 	}
+	if from[intakeOnly].Before(now.node) {
+		u.gaps[intakeOnly].add(from[intakeOnly], now.node)
+	}
+	if away {
+		u.gaps[wholeService].add(earlier(from[intakeOnly], from[wholeService]), now.node)
+	}
+	u.ever = u.ever || !away
+}
+
+// lacksQuorum takes when each node of a group last said that it works.
+func lacksQuorum(now moment, said []moment, g protocol.Group) (since time.Time, lacking bool) {
+	var silent []time.Time
+	for _, at := range said {
+		if now.since(at) > replica.ShortestOutage {
+			silent = append(silent, at.node)
+		}
+	}
+	if len(silent) <= g.Faults() {
+		return since, false
+	}
+	slices.SortFunc(silent, time.Time.Compare)
+	return silent[g.Faults()].Add(replica.PulsePeriod), true
 }
 
 func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -110,19 +156,19 @@ func (u *uptime) halt(now moment, halted bool) {
 }
 
 // lost returns for how long the service has been away between two times.
-func (u *uptime) lost(now moment, from, to time.Time) (lost time.Duration) {
+func (u *uptime) lost(s scope, now moment, from, to time.Time) (lost time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.advance(now)
-	for _, g := range u.gaps {
+	for _, g := range u.gaps[s] {
 		lost += max(0, earlier(g.to, to).Sub(later(g.from, from)))
 	}
 	return lost
 }
 
 // served returns for how long it has been there since a time.
-func (u *uptime) served(now moment, from time.Time) time.Duration {
-	return now.node.Sub(from) - u.lost(now, from, now.node)
+func (u *uptime) served(s scope, now moment, from time.Time) time.Duration {
+	return now.node.Sub(from) - u.lost(s, now, from, now.node)
 }
 
 // lastAway returns when the service was last away, and whether that was only before it first came up.
@@ -130,7 +176,8 @@ func (u *uptime) lastAway(now moment) (at time.Time, starting bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.advance(now)
-	return u.gaps[len(u.gaps)-1].to, len(u.gaps) == 1 || !u.ever
+	all := u.gaps[wholeService]
+	return all[len(all)-1].to, len(all) == 1 || !u.ever
 }
 
 // unwitnessed returns by how much this node's clock is ahead of all that it can be checked against: a quorum of either ledger's

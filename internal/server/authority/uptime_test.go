@@ -1,11 +1,11 @@
 package authority
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica"
@@ -17,11 +17,12 @@ type pulsing struct {
 	*uptime
 	now time.Time
 	// wrongBy is how far the authority's clock is ahead.
-	wrongBy time.Duration
+	wrongBy  time.Duration
+	unserved [protocol.Nodes]replica.ShardSet
 }
 
 func newPulsing() *pulsing {
-	return &pulsing{uptime: newUptime(), now: time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)}
+	return &pulsing{uptime: newUptime(3), now: time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)}
 }
 
 func (p *pulsing) moment() moment { return moment{node: p.now.Add(p.wrongBy), timers: p.now} }
@@ -31,8 +32,71 @@ func (p *pulsing) pass(d time.Duration, silent ...protocol.NodeID) {
 		p.now = p.now.Add(replica.PulsePeriod)
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if !slices.Contains(silent, id) {
-				p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true})
+				p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true, Unserved: p.unserved[id]})
 			}
+		}
+	}
+}
+
+func (p *pulsing) votes() *outageVotes {
+	n := &replica.Node{Self: &replica.Self{Options: replica.Options{Log: slog.New(slog.DiscardHandler)}}}
+	return &outageVotes{node: n, uptime: p.uptime, now: p.moment, heard: func(protocol.Claim) int { return 0 }}
+}
+
+func TestEachShardNeedsAQuorumOfItsOwn(t *testing.T) {
+	for shards, want := range map[[3]int]time.Duration{{0, 1, 2}: time.Minute, {2, 2, 0}: time.Minute, {1, 1, 1}: 56 * time.Second} {
+		p := newPulsing()
+		p.pass(5 * time.Second)
+		began := p.now
+		for id, shard := range shards {
+			p.unserved[id].Add(shard)
+		}
+		p.pass(4 * time.Second)
+		clear(p.unserved[:])
+		p.pass(56 * time.Second)
+		if served := p.served(wholeService, p.moment(), began); served != want {
+			t.Errorf("three authorities lacked the shards %v for 4 s, and %s of a minute are served", shards, served)
+		}
+	}
+}
+
+// Cycles last a minute, and the hundredth is the day's last. Each outage ends 10 s into a cycle.
+func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
+	const s = time.Second
+	authorities, ledger := []protocol.NodeID{0, 1, 2}, []protocol.NodeID{protocol.TitleNet.Node(0), protocol.TitleNet.Node(1)}
+	dated, quiet, pressed := council.Stakes{Dated: true}, council.Stakes{AnyMandate: true}, council.Stakes{Dated: true, AnyMandate: true, VenueLastDay: 20300102}
+	for name, c := range map[string]struct {
+		stakes       council.Stakes
+		silent       []protocol.NodeID
+		cycle        uint64
+		outage, wait time.Duration
+		others       int
+	}{
+		"the last cut waits for the time that was lost": {dated, authorities, 100, 30 * s, 22*s - replica.PulsePeriod, 0},
+		"and for at most a cycle":                       {dated, authorities, 100, 600 * s, 60 * s, 0},
+		"or until three others have said it":            {dated, authorities, 100, 600 * s, 0, 3},
+		"but not if nothing is dated":                   {council.Stakes{}, authorities, 100, 600 * s, 0, 0},
+		"or if rows could be sent":                      {pressed, ledger, 100, 600 * s, 0, 0},
+		"an earlier cut waits only for venues":          {dated, authorities, 99, 600 * s, 0, 0},
+		"briefly":                                       {quiet, authorities, 99, 600 * s, 10 * s, 0},
+		"unless a trade's last day is ending":           {pressed, authorities, 99, 600 * s, 60 * s, 0},
+		"and not if the day has cycles enough":          {pressed, authorities, 20, 30 * s, 0, 0},
+	} {
+		p := newPulsing()
+		p.now = protocol.Date(20300103).Midnight().Add(-100*time.Minute - s)
+		net, v := cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 60_000 }).Net, p.votes()
+		v.anyMandate, v.heard = c.stakes.AnyMandate, func(protocol.Claim) int { return c.others }
+		p.now = net.Cutoff(c.cycle).Add(10*s - c.outage - time.Minute)
+		p.pass(time.Minute)
+		closed := net.Due(p.now)
+		p.pass(c.outage, c.silent...)
+		p.pass(replica.PulsePeriod)
+		back := p.now
+		for v.lastCut(net, c.stakes, 0, closed, net.Due(p.now), 0) < c.cycle {
+			p.pass(replica.PulsePeriod)
+		}
+		if waited := p.now.Sub(back); waited != c.wait {
+			t.Errorf("%s: it waited %s, and not %s", name, waited, c.wait)
 		}
 	}
 }
@@ -47,14 +111,14 @@ func TestTheServiceIsAwayOnlyWhileAGroupLacksItsQuorum(t *testing.T) {
 			silent = append(silent, g.Node(i))
 		}
 		p.pass(time.Minute, silent...)
-		if served := p.served(p.moment(), began); served != time.Minute {
+		if served := p.served(wholeService, p.moment(), began); served != time.Minute {
 			t.Errorf("%s within its budget has served %s of a minute", g, served)
 		}
 		for _, outage := range []time.Duration{time.Second, time.Minute} {
 			began = p.now
 			p.pass(outage, append(silent, g.Node(g.Faults()))...)
 			p.pass(10 * time.Second)
-			if served := p.served(p.moment(), began); served != 10*time.Second {
+			if served := p.served(wholeService, p.moment(), began); served != 10*time.Second {
 				t.Errorf("ten seconds after %s without %s, %s are served", outage, g, served)
 			}
 		}
@@ -69,7 +133,7 @@ func TestNeitherAHaltNorTheTimeBeforeAStartIsServed(t *testing.T) {
 	p.pass(time.Minute)
 	p.halt(p.moment(), false)
 	p.pass(4 * time.Second)
-	if served := p.served(p.moment(), began); served != 7*time.Second {
+	if served := p.served(wholeService, p.moment(), began); served != 7*time.Second {
 		t.Errorf("%s are served", served)
 	}
 }
@@ -99,11 +163,8 @@ func TestAnAuthoritySaysInAdvanceHowMuchOfABacklogIsServed(t *testing.T) {
 	p := newPulsing()
 	net := cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 1000 }).Net
 	p.pass(137 * time.Second)
-	for id := range p.working {
-		p.working[id].timers = time.Now().Add(time.Hour) // However slow this test is, the pulses are fresh.
-	}
-	n := &replica.Node{Self: &replica.Self{Options: replica.Options{Clock: steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: p.now} })}}}
-	v := &outageVotes{node: n, uptime: p.uptime, serviceWanted: 4 * time.Second}
+	v := p.votes()
+	v.serviceWanted = 4 * time.Second
 	for settled, want := range map[uint64][]uint64{9: {128, 32, 16, 12}, 129: {132}, 131: nil} {
 		v.settled = settled
 		if got := v.afterwards(net, 0); !slices.EqualFunc(got, want, func(s protocol.Claim, since uint64) bool { return s == council.ServedClaim(since, v.serviceWanted) }) {

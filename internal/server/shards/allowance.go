@@ -248,16 +248,27 @@ type screening struct {
 	caller    string
 	allowance int
 	usable    int // of the allowance, in this shard
+	// The latest trade date is openDate for the open cycle, and dueDate for the one that the schedule has open.
+	openDate, dueDate protocol.Date
+}
+
+// awaitsCut reports whether a row's date would be called a future one only because cuts are overdue.
+func (s *screening) awaitsCut(o protocol.Obligation) bool {
+	return s.openDate < o.TradeDate && o.TradeDate <= s.dueDate
 }
 
 // screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
-// member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
+// member's limit or an overdue cut would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
 // The caller must finish the parcel once its batch is done.
 func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
 	call := screening{net: d.node.Net(), caller: caller, allowance: allowance}
 	call.usable = d.portions.usable(call.net, allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
-	if call.usable >= len(p.rows) && !d.limitReached.Load() {
+	if call.net.MeasuresOutages() {
+		_, call.openDate = call.net.Window(d.closed.Load() + 1)
+		_, call.dueDate = call.net.Window(call.net.Due(d.node.Now()) + 1)
+	}
+	if call.usable >= len(p.rows) && !d.limitReached.Load() && (call.openDate >= call.dueDate || !slices.ContainsFunc(p.obligations, call.awaitsCut)) {
 		return allowance
 	}
 	var kept []int
@@ -283,6 +294,10 @@ func (d *batcher) admit(call *screening, shard *intake.Shard, p *parcel, o *prot
 	switch reason, saves := shard.Preview(o, p.configVersion); {
 	case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
 		return reason
+	case reason == protocol.FutureTradeDate && call.awaitsCut(*o) && o.FromVenue():
+		return protocol.VenueLimit
+	case reason == protocol.FutureTradeDate && call.awaitsCut(*o):
+		return protocol.ObligationLimit
 	case saves && d.exempt(p, o, shard.Headroom(o), exemptPlaces(call.allowance, originLeft)):
 	case call.usable > 0:
 		call.usable--

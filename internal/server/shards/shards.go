@@ -81,6 +81,7 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		set.batchers[shard] = d
 	}
 	set.verifyBatches()
+	n.TellServed(set.served)
 	n.Monitor.Intake.MeasureFill(set.fills)
 	n.Monitor.ExportIntake()
 	return set, nil
@@ -95,6 +96,16 @@ func (set *Set) ownBatchers() []*batcher {
 func (set *Set) Holds(shard int) bool {
 	d := set.batchers[shard]
 	return d != nil && d.lease.Load() != nil
+}
+
+// served returns the shards for which this process answers members.
+func (set *Set) served() (shards replica.ShardSet) {
+	for shard, d := range set.batchers {
+		if d != nil && d.serving() {
+			shards.Add(shard)
+		}
+	}
+	return shards
 }
 
 // Ordered reports whether the log is known to have taken a batch.

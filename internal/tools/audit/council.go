@@ -61,9 +61,10 @@ type due struct {
 	tries   tries
 	// deferred says that it was due, and had no turn in the last cycle in which it was.
 	deferred bool
-	// queued says that the last cycle left it waiting for room under a mandate.
-	queued bool
-	waited waits
+	// queued says that the last cycle left it waiting for room under a mandate, and dequeued that an earlier one did.
+	queued, dequeued bool
+	// waited counts the cycles that have counted towards that wait.
+	waited uint32
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -347,14 +348,10 @@ func (c *councilAudit) addUp(a *attempt) error {
 	); err != nil {
 		return err
 	}
+	c.findAwaited(exceptions)
 	var requeued uint64 // At most so many were tried on lent room, and failed.
 	outcome := func(d due) error {
-		status, changed := cmp.Or(d.told, outcome.Status{State: outcome.Settled}), false
-		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
-			status = next[0].Status
-			exceptions[d.ref.Shard] = next[1:]
-			changed = true
-		}
+		status, changed := takeStatus(exceptions, &d)
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
@@ -454,6 +451,39 @@ func (c *councilAudit) addUp(a *attempt) error {
 	return nil
 }
 
+// takeStatus returns how a cycle leaves the next obligation of a shard, and takes its exception off the lists if it has one.
+func takeStatus(exceptions []outcome.Outcomes, d *due) (_ outcome.Status, changed bool) {
+	if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
+		exceptions[d.ref.Shard] = next[1:]
+		return next[0].Status, true
+	}
+	return cmp.Or(d.told, outcome.Status{State: outcome.Settled}), false
+}
+
+// findAwaited tells the book of tries which shortfalls the cycle spares for the sake of a queue.
+func (c *councilAudit) findAwaited(exceptions []outcome.Outcomes) {
+	b := c.outages
+	queues := func(list outcome.Outcomes) bool {
+		return slices.ContainsFunc(list, func(o outcome.Outcome) bool { return o.Queued() })
+	}
+	c.tries.unsure = c.cycle <= b.inheritedUpTo && b.credit == 0
+	if !c.dates.rules.MeasuresOutages() || b.credit == 0 && !c.tries.unsure || len(b.hadQueue) == 0 && !slices.ContainsFunc(exceptions, queues) {
+		return
+	}
+	exceptions = slices.Clone(exceptions)
+	c.tries.awaited = awaitedAccounts(func(visit func(*due, outcome.Status)) {
+		take := func(d due) error {
+			status, _ := takeStatus(exceptions, &d)
+			visit(&d, status)
+			return nil
+		}
+		for _, d := range c.carried {
+			_ = take(d) // It never fails.
+		}
+		_ = c.eachSaved(take)
+	})
+}
+
 // checkOutages holds an obligation to the rules for outages of its cycle's version. An error completes a sentence about it.
 func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) error {
 	if !c.dates.rules.MeasuresOutages() {
@@ -464,7 +494,8 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 		return err
 	}
 	ends := d.timing.Dated() && d.lastDay < c.dates.nextDay
-	return c.outages.checkWait(d, status, waitCase{behind: behind, tooLarge: c.limits.mayBeTooLarge(c.Network(), d.trade), ends: ends})
+	old := !d.timing.Dated() && c.dates.rules.Elapsed(c.cycle)-c.dates.rules.Elapsed(d.ref.Cycle) >= longestWaitMS
+	return c.outages.checkWait(d, status, waitCase{old: old, behind: behind, tooLarge: c.limits.mayBeTooLarge(c.Network(), d.trade), ends: ends})
 }
 
 func spent(cost council.Netting, member protocol.Member) bool {

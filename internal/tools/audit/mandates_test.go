@@ -3,15 +3,17 @@ package audit_test
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
-func withVenue(t *testing.T) *story.World {
-	w := story.New(t, cast.WithVenues, func(g *protocol.Genesis) { g.Shards = 2 })
+func withVenue(t *testing.T, edits ...func(*protocol.Genesis)) *story.World {
+	w := story.New(t, append(edits, cast.WithVenues, func(g *protocol.Genesis) { g.Shards = 2 })...)
 	w.Deposit("ada", "CASH", 1000)
 	w.Deposit("bob", "GILT", 100)
 	w.Give(w.NextMandate("ada", "XAMS", 100, 0), w.NextMandate("bob", "XAMS", protocol.NoLimit, 1000))
@@ -87,7 +89,7 @@ func TestAHistoryWithAQueueAfterAnOutagePasses(t *testing.T) {
 	}
 }
 
-// A last try waits for funding, one queue runs out of patience, and another ends with its member's key.
+// A last try waits for funding, one queue outlasts its patience, and another ends with its member's key.
 func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	w := withVenue(t)
 	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
@@ -116,5 +118,31 @@ func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	if !report.Passed {
 		t.Fatalf("FAILED: %v", report.Finding)
 	}
-	story.Want(t, "settled", report.Figures.Settled, 14)
+	story.Want(t, "settled", report.Figures.Settled, 16)
+}
+
+// Each day's trade leaves the end of a flood no room. A sale waits for a purchase that is queued.
+func TestAHistoryWithAQueueThatStandsByPasses(t *testing.T) {
+	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = (24 * time.Hour).Milliseconds(), 0 })
+	w.Deposit("cyd", protocol.CashName, 1)
+	w.Deposit("ada", protocol.CashName, 2000)
+	w.Away(1)
+	var last protocol.Obligation
+	for range 6 {
+		last = w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
+	}
+	sale := w.Trade("cyd", "ada", "GILT", 3, 1)
+	for day := 0; day < 40; day++ {
+		if day > 4 {
+			o := w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
+			o.TradeDate = w.Today()
+			w.SubmitBundle(o)
+		}
+		w.Settle()
+	}
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "the sale", w.Status(sale), outcome.Status{State: outcome.Settled, Cycle: 3})
+	story.Want(t, "the last of the flood", w.Status(last), outcome.Status{State: outcome.Rejected, Cycle: 33, Reason: protocol.OverMandate})
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// drainTimes is for how many times its patience a queue may grow.
 	drainTimes = 16
+	// longestWaitMS is for how long a trade without dates may stand by.
+	longestWaitMS = 32 * 24 * 60 * 60 * 1000
 	// inheritedCycles is for how long after the switch to version 3 an outage of version 2 can have queues.
 	inheritedCycles = (drainTimes + 1) * 600
 )
@@ -37,8 +39,10 @@ type outageBook struct {
 	// inheritedUpTo is the last cycle that may have queues of version 2, whose patience is not followed.
 	inheritedUpTo                   uint64
 	lastDisturbed, credit, patience uint64
-	// These have the parties to the venues' trades that are queued or dated, before and after the cycle.
-	hadQueue, hasQueue, hadDated map[datedParty]bool
+	// As the cycle opened, a queued trade stood by if so many had counted towards its wait.
+	standbyAfter uint64
+	// These have the parties to the venues' trades that are queued, before and after the cycle, and to the open ones that have been.
+	hadQueue, hasQueue, hadDequeued map[datedParty]bool
 }
 
 // An absence is some cycles in which the service was away.
@@ -101,6 +105,10 @@ func (b *outageBook) begin(rules *protocol.Network, cycle uint64, open []due, la
 	if b.credit == 0 && len(b.hadQueue) == 0 {
 		b.patience = 0
 	}
+	b.standbyAfter = max(b.patience, 2*(b.carry+1))
+	if cycle > b.lastDisturbed+drainTimes*b.patience {
+		b.standbyAfter = 0
+	}
 	if disturbed && b.firstMandate != 0 && b.firstMandate <= cycle {
 		b.lastDisturbed = cycle
 		b.credit = max(b.credit, 2*(b.carry+1)) + 2
@@ -108,10 +116,10 @@ func (b *outageBook) begin(rules *protocol.Network, cycle uint64, open []due, la
 	} else if b.credit > 0 {
 		b.credit--
 	}
-	b.hadDated = map[datedParty]bool{}
-	for i := 0; i < len(open) && (b.credit > 0 || len(b.hadQueue) > 0); i++ {
-		if d := &open[i]; d.venue != 0 && d.timing.Dated() && !d.queued {
-			markParties(b.hadDated, d)
+	b.hadDequeued = map[datedParty]bool{}
+	for i := range open {
+		if d := &open[i]; d.dequeued {
+			markParties(b.hadDequeued, d)
 		}
 	}
 	switch measured := rules.MeasuresOutages(); {
@@ -163,29 +171,29 @@ type waitCase struct {
 	behind bool
 	// tooLarge says that it may be over a limit by itself, and ends that its last day does.
 	tooLarge, ends bool
+	// old says that it has no dates, and has waited for as long as any may stand by.
+	old bool
 }
 
 // checkWait checks such a trade, and notes the cycle in it. An error completes a sentence about it.
 func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error {
-	was, waited := d.queued, d.waited
-	patience := max(b.patience, 2*(b.carry+1))
+	was := d.queued
+	expires := c.old && !b.disturbed && uint64(d.waited) >= b.standbyAfter
 	d.queued = status.Queued()
+	d.dequeued = !d.queued
 	if d.queued {
 		markParties(b.hasQueue, d)
 	}
-	if d.queued && !b.disturbed {
-		d.waited.most++
-		if !hasParty(b.hadDated, d) && was {
-			d.waited.least++
-		}
+	if !b.disturbed {
+		d.waited++
 	}
-	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience
+	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience || hasParty(b.hadDequeued, d)
 	followed := b.cycle > b.inheritedUpTo
 	switch {
 	case d.queued && followed && !joins && !c.behind:
 		return errors.New("waits for room under a mandate, though no outage is recent")
-	case d.queued && followed && uint64(d.waited.least) > patience && d.waited.least > waited.least:
-		return errors.New("waits for room under a mandate beyond its patience")
+	case d.queued && followed && expires:
+		return errors.New("waits for room under a mandate beyond the longest wait")
 	case was && !d.queued && status.State != outcome.Rejected && endedAfter(d.ref.Cycle, d, b.netBefore, b.revokedIn):
 		return errors.New("waited for room under a mandate that has ended, and is not rejected")
 	case d.queued || status.Reason != protocol.OverMandate:
@@ -193,11 +201,30 @@ func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error 
 	}
 	amended := b.net.ConfigVersionOf(d.ref.Cycle) != b.net.ConfigVersion // It may be barred.
 	ended := endedAfter(d.ref.Cycle-1, d, b.net, b.revokedIn) || endedAfter(d.ref.Cycle-1, d, b.net, b.revoking)
-	if joins && !amended && !ended && !c.ends && (b.disturbed || !c.tooLarge && uint64(waited.most) < patience) {
+	if joins && !amended && !ended && !c.ends && !expires && (b.disturbed || !c.tooLarge && (followed || !c.old)) {
 		return errors.New("is rejected as over a mandate, though an outage lets it wait")
 	}
 	return nil
 }
 
-// waits counts the cycles that can have counted towards a trade's wait for room, and those that must have.
-type waits struct{ most, least uint32 }
+// awaitedAccounts finds the accounts in which a queue may have caused a shortfall. It visits every open obligation, with how the cycle leaves it.
+func awaitedAccounts(each func(visit func(*due, outcome.Status))) map[protocol.Account]bool {
+	var reached []protocol.Account
+	onward := map[protocol.Account][]protocol.Account{}
+	each(func(d *due, status outcome.Status) {
+		cash, bonds := protocol.AccountOf(d.seller, protocol.Cash), protocol.AccountOf(d.buyer, d.security)
+		if short := status.ShortfallAmount; status.Queued() {
+			reached = append(reached, cash, bonds)
+		} else if short.Amount > 0 && !d.deferred {
+			onward[short.Account] = append(onward[short.Account], cash, bonds)
+		}
+	})
+	awaited := map[protocol.Account]bool{}
+	for ; len(reached) > 0; reached = reached[1:] {
+		if !awaited[reached[0]] {
+			awaited[reached[0]] = true
+			reached = append(reached, onward[reached[0]]...)
+		}
+	}
+	return awaited
+}

@@ -49,13 +49,13 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/outage.go", "c.settled < c.away.last || ", ""},
 		},
 		"waits for room under a mandate, though no outage is recent": {
-			{"../../core/council/patience.go", "p.credit == 0 && (!behindQueue", "false && (!behindQueue"},
+			{"../../core/council/patience.go", "j.patience.credit == 0 && !behind", "false && !behind"},
 		},
-		"waits for room under a mandate beyond its patience": {
+		"waits for room under a mandate beyond the longest wait": {
 			{"../../core/council/patience.go", "waited++", ""},
 		},
 		"is rejected as over a mandate, though an outage lets it wait": {
-			{"../../core/council/patience.go", "waited++", "waited = d.cycle + 1 - r.Ref.Cycle"},
+			{"../../core/council/patience.go", ">= longestWaitMS", ">= 0"},
 		},
 		"waited for room under a mandate that has ended": {
 			{"../../core/council/admission.go", "|| e.net.KeyReplacedBetween", "|| false && e.net.KeyReplacedBetween"},
@@ -138,7 +138,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -18,9 +18,12 @@ type tryBook struct {
 	// slow counts the commits since the last timely one, between which and the commit before a cut may have come.
 	slow int
 
-	late  bool
-	carry uint64
-	room  protocol.Division
+	late bool
+	// awaited has the accounts whose shortfalls the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
+	awaited map[protocol.Account]bool
+	unsure  bool
+	carry   uint64
+	room    protocol.Division
 	// failed counts the cycle's undated failures, and crowded says that the last cycle was late, and had too many to spare them all.
 	failed  int64
 	crowded bool
@@ -43,7 +46,8 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 	case b.block[1] > b.lastCommit[0]:
 		b.slow++
 	}
-	b.crowded = b.late && b.failed > b.room.Common
+	b.crowded = (b.late || len(b.awaited) > 0) && b.failed > b.room.Common
+	b.awaited = nil
 	b.failed = 0
 	b.unspared = false
 	b.late = late
@@ -76,15 +80,18 @@ func (b *tryBook) take(d *due, status outcome.Status) error {
 	}
 	b.failed++
 	t.all++
-	if !b.late {
+	spares := b.late || status.ShortfallAmount.Amount > 0 && b.awaited[status.ShortfallAmount.Account]
+	if !spares {
 		t.timely++
+	} else if !b.late && b.unsure {
+		t.crowded++
 	}
 	switch counted := uint64(t.timely + t.crowded); {
 	case !rejected && uint64(t.timely) > b.carry:
 		return errors.New("is carried beyond its last try")
 	case !rejected || counted > b.carry:
 		return nil
-	case !b.late || counted < b.carry:
+	case !spares || counted < b.carry:
 		return errors.New("is rejected before its last try")
 	}
 	b.unspared = true
@@ -94,7 +101,7 @@ func (b *tryBook) take(d *due, status outcome.Status) error {
 // close checks that a late cycle has counted as a try only if its places can have run out.
 func (b *tryBook) close() error {
 	if b.unspared && b.failed <= b.room.Common {
-		return errors.New("an obligation is rejected for its try in a late cycle, which had room to spare it")
+		return errors.New("an obligation is rejected for its try in a cycle which had cause and room to spare it")
 	}
 	return nil
 }

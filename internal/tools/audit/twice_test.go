@@ -39,6 +39,8 @@ type plannedTrade struct {
 	settlementDay, lastDay int
 	// fundedAfter is for how many ticks of service its seller is short.
 	fundedAfter int
+	// heldUntil is the tick at which its buyer releases it, or zero.
+	heldUntil int
 }
 
 // A plannedChange is a member's own act. A limit of zero is a revocation.
@@ -55,6 +57,8 @@ type plot struct {
 	turns         bool
 	trades        []plannedTrade
 	changes       []plannedChange
+	// cutsWait lets the authorities hold cuts back. Days here are so short that they always would, so most plots stand for the middle of a longer one.
+	cutsWait bool
 }
 
 func drawPlot(r *rand.Rand) (p plot) {
@@ -100,6 +104,37 @@ func drawPlot(r *rand.Rand) (p plot) {
 	}
 	return p
 }
+
+// addFlood has the venue send far more than a member's limit as an outage begins. Sales that members sign rely on its later purchases.
+func (p *plot) addFlood(r *rand.Rand, o plannedOutage) {
+	for range 20 + r.IntN(20) {
+		p.trades = append(p.trades, plannedTrade{tick: o.from, venue: "XAMS", buyer: "ada", seller: "bob", isin: "GILT", cash: 51 + r.Uint64N(19)})
+	}
+	for cycle := range plotTicks / ticksInCycle {
+		purchase := plannedTrade{tick: cycle*ticksInCycle + r.IntN(ticksInCycle), venue: "XAMS", buyer: "eve", seller: "bob", isin: spareSecurity(cycle), cash: 60}
+		p.trades = append(p.trades, purchase, plannedTrade{tick: purchase.tick, buyer: "bob", seller: "eve", isin: purchase.isin, cash: 60})
+	}
+}
+
+// addLastDays has the venue fill Eve's mandate in every cycle, often with a trade on its last day. Others need a release or a purchase as that day ends.
+func (p *plot) addLastDays(r *rand.Rand) {
+	p.cutsWait = true
+	p.turns = false
+	for cycle := range plotTicks / ticksInCycle {
+		tick := cycle*ticksInCycle + r.IntN(ticksInCycle)
+		p.trades = append(p.trades, plannedTrade{tick: tick, venue: "XAMS", buyer: "eve", seller: "bob", isin: "GILT", cash: 60, lastDay: min(r.IntN(3), tick/ticksInDay)})
+	}
+	for i := range 3 {
+		late := func() int { return plotTicks - 1 - r.IntN(2*ticksInCycle) }
+		p.trades = append(p.trades,
+			plannedTrade{tick: r.IntN(ticksInDay), buyer: "eve", seller: "bob", isin: "GILT", cash: 10, lastDay: 1, heldUntil: late()},
+			plannedTrade{tick: r.IntN(ticksInDay), buyer: "bob", seller: "eve", isin: spareSecurity(i), cash: 10, lastDay: 1},
+			plannedTrade{tick: late(), buyer: "eve", seller: "bob", isin: spareSecurity(i), cash: 10})
+	}
+}
+
+// spareSecurity names one of those that only Bob has.
+func spareSecurity(i int) string { return fmt.Sprint("SPARE", i) }
 
 // The kinds of outage.
 const (
@@ -159,11 +194,17 @@ func perform(t *testing.T, version int, p plot, o plannedOutage) *performance {
 		for i := range plotSecurities {
 			g.Securities = append(slices.Clip(g.Securities), fmt.Sprint("SHORT", i))
 		}
+		for i := range plotTicks / ticksInCycle {
+			g.Securities = append(g.Securities, spareSecurity(i))
+		}
 		if p.turns {
 			g.BookTotal = 8
 		}
 	})
-	for _, member := range append([]string{"bob"}, traders...) {
+	for i := range plotTicks / ticksInCycle {
+		w.Deposit("bob", spareSecurity(i), 1)
+	}
+	for _, member := range append([]string{"bob", "eve"}, traders...) {
 		w.Deposit(member, protocol.CashName, 1_000_000)
 		w.Deposit(member, "GILT", 1000)
 		w.limits[member] = map[bool]uint64{true: protocol.NoLimit, false: 100}[member == "bob"]
@@ -196,10 +237,10 @@ func (w *performance) step() {
 	if o.kind == halted && (w.tick == o.from || w.tick == o.to) {
 		w.Approve(w.Motion(map[bool]protocol.Change{true: protocol.Halt{}, false: protocol.Resume{}}[w.tick == o.from]), 0, 1, 2, 3, 4)
 	}
-	if w.tick == o.to && o.backlogFirst {
+	if w.tick == o.to && (o.backlogFirst || w.lastCut() < uint64(w.tick/ticksInCycle)) {
 		w.act()
 	}
-	for due := uint64(w.tick / ticksInCycle); w.Council.Closed() < due; w.noteNewKey() {
+	for due := w.lastCut(); w.Council.Closed() < due; w.noteNewKey() {
 		if o.kind == disksHang {
 			w.Cut()
 		} else {
@@ -208,6 +249,19 @@ func (w *performance) step() {
 	}
 	w.settle()
 	w.act()
+}
+
+// lastCut returns the last cycle that the authorities would cut now. A wait of less than a tick takes a whole one.
+func (w *performance) lastCut() uint64 {
+	o, due := w.outage, uint64(w.tick/ticksInCycle)
+	for cycle := w.Council.Closed() + 1; cycle <= due && w.cutsWait && (o.kind == councilDown || o.kind == disksHang); cycle++ {
+		cutoff := int(cycle) * ticksInCycle
+		touched, waited := o.from < cutoff && cutoff-ticksInCycle < o.to, time.Duration(w.served(cutoff))*24*time.Hour/ticksInDay
+		if touched && w.served(cutoff-ticksInCycle) < ticksInCycle && waited < w.Stakes().CutWait(w.Net, cycle, due) {
+			return cycle - 1
+		}
+	}
+	return due
 }
 
 func (w *performance) settle() {
@@ -231,6 +285,10 @@ func (w *performance) act() {
 			if t.tick == tick && !w.offered[i] {
 				w.offered[i] = true
 				w.send(i, t)
+			}
+			if o, sent := w.sent[i]; sent && t.heldUntil == tick && tick > 0 && !w.funded[i] {
+				w.funded[i] = true
+				w.Modify(o, protocol.BuyerParty, protocol.Conditions{})
 			}
 		}
 		for i, c := range w.changes {
@@ -259,11 +317,16 @@ func (w *performance) send(i int, t plannedTrade) {
 	if t.lastDay != 0 {
 		o.LastDay = cast.Today.AddDays(t.lastDay)
 	}
+	o.MayHold = t.heldUntil > 0
 	if t.venue == "" {
 		o, submit = w.Obligation(o), w.Submit
 	}
-	if submit(o)[0].Reason == protocol.OK {
-		w.sent[i] = o
+	if submit(o)[0].Reason != protocol.OK {
+		return
+	}
+	w.sent[i] = o
+	if o.MayHold {
+		w.Modify(o, protocol.BuyerParty, protocol.Conditions{Hold: true})
 	}
 }
 
@@ -336,11 +399,26 @@ func (w *performance) watch() {
 	}
 }
 
+// A twist adds to a plot, and may move its outage.
+type twist func(*rand.Rand, *plot, *plannedOutage)
+
+var twists = map[string]twist{
+	"plain":   func(*rand.Rand, *plot, *plannedOutage) {},
+	"a flood": func(r *rand.Rand, p *plot, o *plannedOutage) { p.addFlood(r, *o) },
+	"the end of a last day": func(r *rand.Rand, p *plot, o *plannedOutage) {
+		p.addLastDays(r)
+		later := max(0, (plotTicks-1-o.from)/ticksInCycle-r.IntN(4)) * ticksInCycle
+		o.from, o.to = o.from+later, o.to+later
+	},
+}
+
 // playTwice returns the performance with an outage, and what is wrong with it.
-func playTwice(t *testing.T, version int, seed uint64) (*performance, []string) {
+func playTwice(t *testing.T, version int, seed uint64, change twist) (*performance, []string) {
 	r := rand.New(rand.NewPCG(seed, 57))
 	p := drawPlot(r)
-	calm, rough := perform(t, version, p, plannedOutage{}), perform(t, version, p, drawOutage(r, seed))
+	o := drawOutage(r, seed)
+	change(r, &p, &o)
+	calm, rough := perform(t, version, p, plannedOutage{}), perform(t, version, p, o)
 	faults := slices.Concat(calm.faults, rough.faults)
 	for i, o := range calm.sent {
 		first, _ := calm.Shards[calm.Net.Shard(&o.Identity)].Find(&o.Identity)
@@ -361,16 +439,18 @@ func playTwice(t *testing.T, version int, seed uint64) (*performance, []string) 
 
 // Each story is played with and without a random outage. It has short trades, last days, turns, queues, new keys and changed limits.
 func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
-	for seed := range *twiceSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w, faults := playTwice(t, protocol.Version, seed)
-			if len(faults) > 0 {
-				t.Fatalf("with %+v and %d carries:\n%s", w.outage, w.carry, strings.Join(faults, "\n"))
-			}
-			if report := exportOf(t, w.World).audit(); !report.Passed {
-				t.Fatalf("FAILED: %v", report.Finding)
-			}
-		})
+	for name, change := range twists {
+		for seed := range map[bool]uint64{true: *twiceSeeds, false: *twiceSeeds / 2}[name == "plain"] {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				w, faults := playTwice(t, protocol.Version, seed, change)
+				if len(faults) > 0 {
+					t.Fatalf("with %+v and %d carries:\n%s", w.outage, w.carry, strings.Join(faults, "\n"))
+				}
+				if report := exportOf(t, w.World).audit(); !report.Passed {
+					t.Fatalf("FAILED: %v", report.Finding)
+				}
+			})
+		}
 	}
 }

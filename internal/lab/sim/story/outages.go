@@ -1,6 +1,7 @@
 package story
 
 import (
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
@@ -19,4 +20,19 @@ func (w *World) MakeUp() {
 		w.t.Fatal("no cycle waits for funding")
 	}
 	w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: madeUp}))
+}
+
+// Stakes returns what an authority knows to be at stake in the open cycle.
+func (w *World) Stakes() council.Stakes {
+	if w.Council.Settled() < w.Council.Closed() {
+		stakes := council.UnknownStakes()
+		stakes.AnyMandate = w.Council.MandateLog().Taken() > 0
+		return stakes
+	}
+	tally := w.Council.NewTally()
+	for shard, chunk := range w.Intake(tally.Cycle()) {
+		tally.Add(shard, chunk)
+		tally.Reached(shard, w.Height(protocol.Council))
+	}
+	return tally.Stakes()
 }

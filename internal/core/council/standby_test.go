@@ -1,0 +1,110 @@
+package council_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func oneADay(g *protocol.Genesis) { g.CycleMS, g.TradeDays = (24 * time.Hour).Milliseconds(), 14 }
+
+// Without the outage, the flood would have been rejected in one cycle, and the last trade would have settled in the next.
+func TestAFloodInAnOutageCostsNoLaterTrade(t *testing.T) {
+	w := roomForOne(t, carry(0))
+	w.Away(1)
+	last := sendQueue(w, 9, protocol.Timing{})[8]
+	for range 10 {
+		w.Settle()
+	}
+	story.Want(t, "the last trade", w.Status(last).State, outcome.Settled)
+}
+
+// The patience is four cycles. Afterwards each cycle's own trade goes first, and after 16 patiences one that is over is rejected again.
+func TestAQueueThatNeverDrainsCostsNoNewTrade(t *testing.T) {
+	w := roomForOne(t, carry(0))
+	w.Away(1)
+	rest := sendQueue(w, 7, protocol.Timing{})[5:]
+	settleAndWant(t, w, rest, "qq", "qq", "qq", "qq", "qq")
+	for range 60 {
+		settleAndWant(t, w, sendQueue(w, 1, protocol.Timing{}), "s")
+	}
+	settleAndWant(t, w, slices.Concat(rest, sendQueue(w, 2, protocol.Timing{})), "qqso", "sqso")
+	w.Cut()
+	revokeAda(w)
+	settleAndWant(t, w, rest, "so")
+}
+
+func TestATradeWaitsOutAnyThatFillItsMandateUntilTheirDates(t *testing.T) {
+	w := roomForOne(t, oneADay, carry(0))
+	w.Away(1)
+	trades := slices.Concat(sendQueue(w, 1, protocol.Timing{SettlementDate: w.Today().AddDays(protocol.MaxDays)}), sendQueue(w, 3, protocol.Timing{}))
+	for range protocol.MaxDays {
+		w.Settle()
+	}
+	settleAndWant(t, w, trades, "sqqq", "ssqq", "ssso")
+}
+
+// Without the outage the second trade would have been rejected, and so would have left room for the third.
+func TestATradeWaitsBehindOneThatCameFromAQueue(t *testing.T) {
+	w := roomForOne(t, oneADay, carry(0))
+	w.Away(1)
+	trades := slices.Concat(sendQueue(w, 1, protocol.Timing{}), sendQueue(w, 1, protocol.Timing{SettlementDate: w.Today().AddDays(7)}))
+	settleAndWant(t, w, trades, "sq", "sw", "sw", "sw", "sw", "sw")
+	settleAndWant(t, w, append(trades, sendQueue(w, 1, protocol.Timing{})...), "swq", "ssq", "sss")
+	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "so")
+}
+
+func TestAQueueGivesWayToTradesOnTheirLastDay(t *testing.T) {
+	w := roomForOne(t, fourADay)
+	for w.Today() < tomorrow {
+		w.Settle()
+	}
+	w.Away(w.Council.Closed() + 1)
+	trades := slices.Concat(sendQueue(w, 2, protocol.Timing{}), sendQueue(w, 1, until(tomorrow)))
+	settleAndWant(t, w, trades, "sqq", "sqs")
+	for range 2 {
+		trades = append(trades, sendQueue(w, 1, until(tomorrow))...)
+		settleAndWant(t, w, trades, "sq"+strings.Repeat("s", len(trades)-2))
+	}
+	story.Want(t, "the day", w.Today(), tomorrow.AddDays(1))
+	settleAndWant(t, w, trades, "sssss")
+}
+
+// Cyd sells on what Ada does. Eve's sale depends on no queue.
+func TestATradeKeepsItsTriesWhileAQueueKeepsItShort(t *testing.T) {
+	w := roomForOne(t, carry(1))
+	w.Deposit("bob", "BUND", 1)
+	w.Deposit("cyd", cash, 1)
+	w.Deposit("dee", cash, 2)
+	w.Away(1)
+	sendQueue(w, 3, protocol.Timing{})
+	trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)}
+	w.Settle()
+	trades = append(trades, w.Trade("cyd", "ada", "BUND", 1, 1), w.Trade("dee", "cyd", "BUND", 1, 1), w.Trade("dee", "eve", "BUND", 1, 1))
+	settleAndWant(t, w, trades, "qccc", "qccr", "sssr")
+}
+
+// Without the outage, the venue would have sent one trade in each of the day's last two cycles, and Ada would have released hers in time.
+func TestAnOutageAtTheEndOfALastDayCostsNoTrade(t *testing.T) {
+	w := roomForOne(t, fourADay)
+	held := w.DatedTrade(protocol.Timing{LastDay: tomorrow, MayHold: true}, "ada", "bob", "GILT", 1, 10)
+	w.Modify(held, buyer, hold)
+	for w.Net.Day(w.Council.Closed()+3) <= tomorrow {
+		w.Settle()
+	}
+	due := w.Council.Closed() + 2
+	w.Away(due + 1)
+	for w.Council.Closed() < due && w.Stakes().CutWait(w.Net, w.Council.Closed()+1, due) == 0 {
+		w.Settle()
+	}
+	trades := append(sendQueue(w, 2, until(tomorrow)), held)
+	story.Want(t, "the stakes", w.Stakes(), council.Stakes{Dated: true, VenueLastDay: tomorrow, AnyMandate: true})
+	w.Modify(held, buyer, protocol.Conditions{})
+	settleAndWant(t, w, trades, "sqs", "sss")
+}
