@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/protocol"
 )
 
 // The council processes, and so the log, run throughout.

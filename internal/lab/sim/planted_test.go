@@ -134,7 +134,7 @@ var plantedInLapses = []bug{
 // And these only when venues trade.
 var plantedInVenues = []bug{
 	{"carried trades that use none of a mandate", exactlyOnce, []edit{
-		{"../../core/council/due.go", "c.carried.set(int(slots[", "e.venue = 0; c.carried.set(int(slots["},
+		{"../../core/council/due.go", "kept.set(int(slots[", "e.venue = 0; kept.set(int(slots["},
 	}},
 	{"a trade judged by a later mandate", exactlyOnce, []edit{
 		{"../../core/council/exposure.go", "x.seek(r.Mandates)", ""},
