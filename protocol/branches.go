@@ -75,6 +75,12 @@ func (n *Network) KeepsEachCallerAWholeRetry() bool { return n.ProtocolVersion()
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 
+// ReleasesHolds reports whether a motion can end all of a member's holds.
+func (n *Network) ReleasesHolds() bool { return n.ProtocolVersion() >= 3 }
+
+// BlamesHoldsUnderEitherRule reports whether a member who is short only for another's hold is a knock-on under the rule that leaves members out whole.
+func (n *Network) BlamesHoldsUnderEitherRule() bool { return n.ProtocolVersion() >= 3 }
+
 // CoversConfirmations reports whether a node holds a confirmation back until another group has saved a signed head that covers it. Nothing replicated depends on that.
 func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }
 

@@ -25,12 +25,13 @@ type amended struct {
 	switched *SetVersion // the latest, or nil
 	skipped  bool        // an amendment has had an UnknownChange
 
-	admitted   versionedMap[string, Member]
-	listed     versionedMap[string, Asset]
-	suspended  versionedMap[Member, bool]
-	delisted   versionedMap[Asset, bool]
-	newKeys    versionedMap[Key, bool]
-	formerKeys versionedMap[Member, []formerKey] // oldest first
+	admitted      versionedMap[string, Member]
+	listed        versionedMap[string, Asset]
+	suspended     versionedMap[Member, bool]
+	holdsReleased versionedMap[Member, uint64]
+	delisted      versionedMap[Asset, bool]
+	newKeys       versionedMap[Key, bool]
+	formerKeys    versionedMap[Member, []formerKey] // oldest first
 
 	listedFaceValues versionedMap[string, uint64] // by ISIN, of the securities that amendments have added
 

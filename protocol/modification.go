@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+)
+
 // MaxModifications is how many obligations one member may modify in a cycle. Each shard has an equal
 // part, and each part of a shaped trade counts. A further change to the same trade counts again.
 const MaxModifications = 1 << 16
@@ -30,4 +36,44 @@ func (s Side) checkModification(tradeID string, cancel, bare bool) Reason {
 		return BadID
 	}
 	return OK
+}
+
+// ReleaseHolds ends every hold that a member has made before the cut, as after the theft of its key.
+type ReleaseHolds struct{ Member string }
+
+// Append implements Change.
+func (c ReleaseHolds) Append(b []byte) []byte {
+	return appendFramed(b, tagReleaseHolds, wire.AppendBytes(nil, c.Member))
+}
+
+func readReleaseHolds(r *wire.Reader) ReleaseHolds { return ReleaseHolds{Member: r.Text()} }
+
+// String implements Change.
+func (c ReleaseHolds) String() string {
+	return fmt.Sprintf("End every hold that the member %+q has when this is enacted. The next cycle tries those trades, unless the member holds them again.", c.Member)
+}
+
+func (c ReleaseHolds) check() error { return checkName(c.Member) }
+
+func (c ReleaseHolds) apply(n *Network) error {
+	m, ok := n.Member(c.Member)
+	if !ok {
+		return fmt.Errorf("%+q is no member", c.Member)
+	}
+	n.holdsReleased.set(n.ConfigVersion, m, n.Since)
+	return nil
+}
+
+// HoldsReleased returns the cycle from which a motion has last ended a member's holds, or zero.
+func (n *Network) HoldsReleased(m Member) uint64 { return n.holdsReleased.entries[m] }
+
+// HoldsEndingIn returns the parties to a trade whose holds end as a cycle of this configuration version opens.
+func (n *Network) HoldsEndingIn(cycle uint64, buyer, seller Member) (parties Party) {
+	if n.HoldsReleased(buyer) == cycle {
+		parties |= BuyerParty
+	}
+	if n.HoldsReleased(seller) == cycle {
+		parties |= SellerParty
+	}
+	return parties
 }

@@ -110,6 +110,8 @@ func (n *Network) Reads(m Motion) bool {
 			return c.Total == BookTotal && !n.HoldsTheMarket()
 		case SetIssuerKey, Recovery:
 			return !n.Recovers()
+		case ReleaseHolds:
+			return !n.ReleasesHolds()
 		case RevokeIssuerKey:
 			return !n.RevokesIssuerKeys()
 		}

@@ -17,7 +17,8 @@ const (
 	tagSetIssuerKey    = 66
 	tagRecovery        = 67
 	tagRevokeIssuerKey = 68
-	lastKnownTag       = tagRevokeIssuerKey
+	tagReleaseHolds    = 69
+	lastKnownTag       = tagReleaseHolds
 	maxFramedBytes     = 1 << 10
 )
 
@@ -36,6 +37,8 @@ func readFramedChange(tag byte, r *wire.Reader) Change {
 		return parseFramed(r, body, readSetIssuerKey)
 	case tagRecovery:
 		return parseFramed(r, body, readRecovery)
+	case tagReleaseHolds:
+		return parseFramed(r, body, readReleaseHolds)
 	case tagRevokeIssuerKey:
 		return parseFramed(r, body, readRevokeIssuerKey)
 	}

@@ -107,6 +107,9 @@ var changeForms = []changeForm{
 	{usage: "release-one MEMBER ID", help: "give it back one reservation", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0], ID: args[1]}, requireWord(args[1])
 	}},
+	{usage: "release-holds MEMBER", help: "end all its holds of trades, as after a theft of its key", parse: func(args []string) (protocol.Change, error) {
+		return protocol.ReleaseHolds{Member: args[0]}, nil
+	}},
 	{usage: "halt", help: "stop settling; intake goes on", parse: func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
 	{usage: "resume", help: "settle again, the waiting cycles first", parse: func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
 	{usage: "repair-schedule", help: "after wrong clocks have cut cycles early, go by this computer's time; must stand alone", parse: func([]string) (protocol.Change, error) {

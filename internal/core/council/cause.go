@@ -2,6 +2,7 @@ package council
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -15,9 +16,41 @@ import (
 // A shortfall is a root cause if the account would be short even had every other member paid and
 // delivered. Otherwise it is a knock-on: its owner had funded all that it owed on balance, and others failed it.
 
-// shortMembers lists, sorted, the members who would be overdrawn if nothing were left out.
-func shortMembers(book netting.Book, funds link.Funds) (short []protocol.Member) {
-	legs, exact := book.Whole()
+// unfailed returns the legs as they would be if nobody failed another, as [netting.Book.Whole] does. Those have the obligations that only the counterparty holds.
+func (d *due) unfailed() (legs []protocol.Leg, exact bool) {
+	legs, exact = d.book.Whole()
+	if !d.dates.rules.BlamesHoldsUnderEitherRule() || len(d.held) == 0 {
+		return legs, exact
+	}
+	owed := map[protocol.Account]netting.Sum{}
+	add := func(member protocol.Member, asset protocol.Asset, amount int64) {
+		owed[protocol.AccountOf(member, asset)] = owed[protocol.AccountOf(member, asset)].Plus(amount)
+	}
+	for _, position := range d.held {
+		switch o := d.rows.Terms(int(position)); d.noteAt(int(position)).heldBy {
+		case protocol.SellerParty:
+			add(o.Buyer, o.Security, o.Quantity)
+			add(o.Buyer, protocol.Cash, -o.Cash)
+		case protocol.BuyerParty:
+			add(o.Seller, o.Security, -o.Quantity)
+			add(o.Seller, protocol.Cash, o.Cash)
+		}
+	}
+	var more []protocol.Leg
+	for _, account := range slices.Sorted(maps.Keys(owed)) {
+		if amount := owed[account].Capped(); amount != 0 {
+			more = append(more, protocol.Leg{Account: account, Amount: amount})
+		}
+	}
+	if sum, fits := protocol.AddLegs(legs, more); fits && exact {
+		return sum, true
+	}
+	return legs, exact
+}
+
+// shortMembers lists, sorted, the members who would be overdrawn even then.
+func (d *due) shortMembers(funds link.Funds) (short []protocol.Member) {
+	legs, exact := d.unfailed()
 	for _, leg := range legs {
 		if leg.Amount < 0 && funds.Of(leg.Account) < -leg.Amount || !exact && leg.Amount == -math.MaxInt64 {
 			short = append(short, leg.Account.Member())
@@ -51,7 +84,7 @@ func (s *settlement) excuses(rules *protocol.Network, failed failures, roots []b
 		return nil
 	}
 	if rules.Exclusion == protocol.ExcludeMember {
-		legs, _ := s.due.book.Whole()
+		legs, _ := s.due.unfailed()
 		for _, leg := range legs {
 			if _, short := slices.BinarySearch(s.shortMembers, leg.Account.Member()); !short && leg.Amount < 0 {
 				balances = append(balances, protocol.Leg{Account: leg.Account, Amount: -leg.Amount})

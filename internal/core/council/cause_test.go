@@ -113,3 +113,24 @@ func TestAMemberThatWithdrawsWhatItNeedsIsARootCause(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldMakesAKnockOnUnderTheMemberRuleToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		holder  protocol.Party
+		cash    uint64
+		knockOn bool
+	}{
+		"his seller holds it":               {seller, 100, true},
+		"he holds it himself":               {buyer, 100, false},
+		"he could not have paid for it too": {seller, 1, false},
+	} {
+		w := story.New(t, hourly, func(g *protocol.Genesis) { g.Exclusion = protocol.ExcludeMember })
+		w.Deposit("ada", "GILT", 10)
+		w.Deposit("bob", cash, c.cash)
+		w.Deposit("cyd", cash, 50)
+		bought, soldOn := w.DatedTrade(mayHold, "bob", "ada", "GILT", 10, 100), w.Trade("cyd", "bob", "GILT", 10, 50)
+		w.Modify(bought, c.holder, hold)
+		w.Settle()
+		story.Want(t, "that Bob's failure to sell on is a knock-on, if "+name, w.Status(soldOn).KnockOn, c.knockOn)
+	}
+}

@@ -192,7 +192,7 @@ func (c *Council) fit(chooser Chooser) {
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
-		s.shortMembers = shortMembers(book, funds)
+		s.shortMembers = c.due().shortMembers(funds)
 	}
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a

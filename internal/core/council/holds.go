@@ -6,6 +6,8 @@ import (
 
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -28,6 +30,27 @@ type placedConditions struct {
 }
 
 func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b.Ref) }
+
+// endHolds takes out of an opening the holds that a motion has ended with the last cut.
+func (b *Backlog) endHolds(records machine.Records, o Opening) Opening {
+	enacted := false
+	for member := range b.rules.Members {
+		enacted = enacted || b.rules.HoldsReleased(protocol.Member(member)) == b.cycle
+	}
+	if !enacted {
+		return o
+	}
+	before := o.carried
+	o.carried = packCarried(before.len(), func(position int) entry {
+		e := before.at(position)
+		e.heldBy &^= b.rules.HoldsEndingIn(b.cycle, e.terms.Buyer, e.terms.Seller)
+		return e
+	})
+	o.waiting.lots = o.waiting.lots.EndHolds(records, func(r *lots.Row) protocol.Party {
+		return b.rules.HoldsEndingIn(b.cycle, r.Terms.Buyer, r.Terms.Seller)
+	})
+	return o
+}
 
 // beginConditions lists the carried obligations that have any conditions.
 func (t *Tally) beginConditions() {

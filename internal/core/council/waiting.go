@@ -98,7 +98,7 @@ func (b *Backlog) Open(records machine.Records) Opening {
 	if b.carried.len()+b.waiting.size == 0 {
 		return Opening{}
 	}
-	o := b.draw(records)
+	o := b.endHolds(records, b.draw(records))
 	o.carried.trails = o.carried.measureTrails(records, b.carried.trails, b.cycle, b.net.Shards)
 	return o
 }

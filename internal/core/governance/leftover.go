@@ -36,7 +36,7 @@ func (c *StateMachine) voidLeftovers(enacted []protocol.Amendment) {
 // key, seat or rule different values count as such, since either would undo the other.
 func matter(change protocol.Change) any {
 	switch c := change.(type) {
-	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations:
+	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.ReleaseHolds:
 		return c
 	case protocol.Resume:
 		return protocol.Halt{}

@@ -65,6 +65,20 @@ func (c TradeConditions) count() uint64 {
 	return c.versions[protocol.BuyerParty] + c.versions[protocol.SellerParty]
 }
 
+// Heeding returns the conditions without the holds that motions have ended since.
+func (c TradeConditions) Heeding(net *protocol.Network, buyer, seller protocol.Member) TradeConditions {
+	since := c.HeldSince
+	end := func(party protocol.Party, from uint64) {
+		if c.HeldBy&party != 0 && since < from {
+			c.HeldBy &^= party
+			c.HeldSince = max(c.HeldSince, from)
+		}
+	}
+	end(protocol.BuyerParty, net.HoldsReleased(buyer))
+	end(protocol.SellerParty, net.HoldsReleased(seller))
+	return c
+}
+
 // after returns the conditions that a modification leaves, if it is saved for this cycle.
 func (c TradeConditions) after(side protocol.Side, cycle uint64) TradeConditions {
 	if side.Hold != c.Of(side.From).Hold {
@@ -249,7 +263,7 @@ func (s *Shard) modify(row, trade *Row, first Ref, filing *Filing) {
 	// The search passes only what the other party has done since this one last did anything.
 	known, _ := s.reached(first, row.Side.From, row.Side.Replaces)
 	batch := s.open.last + 1
-	saved := savedModification{TradeConditions: conditionsSince(s.records, first, known, batch).after(row.Side, s.Open()), batch: batch}
+	saved := savedModification{TradeConditions: conditionsSince(s.records, first, known, batch).Heeding(s.net, trade.Buyer, trade.Seller).after(row.Side, s.Open()), batch: batch}
 	s.records.Put(modificationKey(first, saved.count()), saved.encode())
 	replaced := replacement{number: saved.count(), cycle: s.Open(), tag: tagOf(row.Side)}
 	s.records.Put(versionKey(first, row.Side.From, row.Side.Replaces), replaced.encode())

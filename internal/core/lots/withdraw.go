@@ -110,3 +110,21 @@ func byShard(cycle uint64, list []ending) (endings []Endings) {
 	}
 	return endings
 }
+
+// EndHolds returns the set without some holds. It reads only the lots that have marks.
+func (s Set) EndHolds(records machine.Records, ending func(*Row) protocol.Party) Set {
+	return s.change(func(*group) bool { return true }, func(_ int, lots []lot) []lot {
+		for i := range lots {
+			l := &lots[i]
+			if len(l.marks) == 0 {
+				continue
+			}
+			table := l.marks.table()
+			for r := range l.rows(l.read(records)) {
+				table[offsetOf(r.Ref)] = conditionsMark(r.HeldBy&^ending(r), r.UrgentBy)
+			}
+			l.marks = table.marks()
+		}
+		return lots
+	})
+}

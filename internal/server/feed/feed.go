@@ -195,7 +195,7 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 	return page, f.source.Turn(ctx, func() {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
-			o.Conditions = intake.ConditionsOf(f.source.Records, o.firstPart(), lastBatch)
+			o.Conditions = intake.ConditionsOf(f.source.Records, o.firstPart(), lastBatch).Heeding(f.source.Network(), o.Terms.Buyer, o.Terms.Seller)
 		}
 	})
 }

@@ -170,7 +170,10 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, settled uint64, reques
 		for _, i := range some {
 			if found[i].saved && !ended(outcomes[i]) {
 				statuses[rows[i]].CancellationRequestedBy = pb.Party(found[i].cancelledBy)
-				noteConditions(statuses[rows[i]], identities[rows[i]].PartyOf(authToken.Member), intake.ConditionsOf(d.shard.History(), found[i].first, v.batch))
+				id := &identities[rows[i]]
+				buyer, _ := v.net.Member(id.Buyer)
+				seller, _ := v.net.Member(id.Seller)
+				noteConditions(statuses[rows[i]], id.PartyOf(authToken.Member), intake.ConditionsOf(d.shard.History(), found[i].first, v.batch).Heeding(v.net, buyer, seller))
 			}
 		}
 		return nil

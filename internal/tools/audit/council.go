@@ -352,6 +352,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	var requeued uint64 // At most so many were tried on lent room, and failed.
 	outcome := func(d due) error {
 		status, changed := takeStatus(exceptions, &d)
+		d.heldBy &^= c.dates.rules.HoldsEndingIn(c.cycle, d.buyer, d.seller)
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}

@@ -22,7 +22,7 @@ func conditionsKey(first intake.Ref, party protocol.Party, version uint64) []byt
 }
 
 // conditionsOf returns a party's latest conditions of a trade, by the audit's own books.
-func (s *shardAudit) conditionsOf(first intake.Ref, party protocol.Party) protocol.Conditions {
+func (s *shardAudit) conditionsOf(o *protocol.Obligation, first intake.Ref, party protocol.Party) protocol.Conditions {
 	most := math.MaxInt
 	for _, bound := range [...]int{1 << 12, 1 << 4, 0} { // Nearly every trade has few versions.
 		if !s.has(conditionsKey(first, party, uint64(bound)+1)) {
@@ -31,20 +31,31 @@ func (s *shardAudit) conditionsOf(first intake.Ref, party protocol.Party) protoc
 	}
 	version := uint64(sort.Search(most, func(i int) bool { return !s.has(conditionsKey(first, party, uint64(i)+1)) }))
 	c, _ := machine.Lookup(s.records, conditionsKey(first, party, version), func(r *wire.Reader) protocol.Conditions {
+		ended := r.Uint() < s.holdsReleased(o.Name(party))
 		return protocol.Conditions{
 			Version: version,
-			Hold:    r.Bool(),
+			Hold:    r.Bool() && !ended,
 			Urgent:  r.Bool(),
 		}
 	})
 	return c
 }
 
+// holdsReleased goes by the cycle of the present batch, though its block may have a cut after it.
+func (s *shardAudit) holdsReleased(name string) uint64 {
+	net := s.Network()
+	member, _ := net.Member(name)
+	if net.HoldsReleased(member) > s.cycle {
+		net = net.ForCycle(s.cycle, nil)
+	}
+	return net.HoldsReleased(member)
+}
+
 // bookModification checks a modification that is acknowledged. If it is new, the council must be handed what follows from it.
 func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.Answer) error {
 	saved, known := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), readSavedTrade)
 	first, side := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}, o.Side
-	switch version := s.conditionsOf(first, side.From).Version; {
+	switch version := s.conditionsOf(o, first, side.From).Version; {
 	case !known:
 		return fmt.Errorf("%s is modified, and was never saved", describe(o))
 	case side.Hold && !saved.mayHold:
@@ -54,16 +65,16 @@ func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.An
 	case side.Replaces > version || answer.Cycle != s.cycle:
 		return fmt.Errorf("%s is modified out of turn", describe(o))
 	}
-	s.bookConditions(first, side, saved.shape, saved.settlementDate)
+	s.bookConditions(o, first, side, saved.shape, saved.settlementDate)
 	return nil
 }
 
 // bookConditions notes the next version of a party's conditions, which a modification or a marked side gives.
-func (s *shardAudit) bookConditions(first intake.Ref, side protocol.Side, shape uint8, settlementDate protocol.Date) {
-	s.records.Put(conditionsKey(first, side.From, side.Replaces+1), wire.AppendBool(wire.AppendBool(nil, side.Hold), side.Urgent))
+func (s *shardAudit) bookConditions(o *protocol.Obligation, first intake.Ref, side protocol.Side, shape uint8, settlementDate protocol.Date) {
+	s.records.Put(conditionsKey(first, side.From, side.Replaces+1), wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, s.cycle), side.Hold), side.Urgent))
 	m := intake.Modification{SettlementDate: settlementDate}
 	for _, party := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
-		c := s.conditionsOf(first, party)
+		c := s.conditionsOf(o, first, party)
 		if c.Hold {
 			m.HeldBy |= party
 		}

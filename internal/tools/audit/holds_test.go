@@ -2,7 +2,10 @@ package audit_test
 
 import (
 	"testing"
+	"time"
 
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
@@ -38,4 +41,35 @@ func TestAHistoryWithHoldsPasses(t *testing.T) {
 	}
 	f := report.Figures
 	story.Want(t, "saved and rejected", []uint64{f.Saved, f.Rejected}, []uint64{f.Settled + 2, 2})
+}
+
+// The thief holds a trade that is carried, one that waits for its date, and one that is new.
+func TestAMotionEndsAThiefsHolds(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (6 * time.Hour).Milliseconds() })
+	w.Deposit("ada", protocol.CashName, 100)
+	w.Deposit("bob", "GILT", 10)
+	held := func(days int) protocol.Obligation {
+		trade := w.DatedTrade(protocol.Timing{MayHold: true, SettlementDate: w.Today().AddDays(days), LastDay: w.Today().AddDays(9)}, "ada", "bob", "GILT", 1, 10)
+		w.Modify(trade, protocol.BuyerParty, protocol.Conditions{Hold: true})
+		return trade
+	}
+	freed, heldAgain, heldByBob := []protocol.Obligation{held(0), held(3)}, held(0), held(3)
+	w.Modify(heldByBob, protocol.SellerParty, protocol.Conditions{Hold: true})
+	w.Enact(protocol.ReplaceKey{Member: "cyd", Key: cast.Key("new")}, protocol.ReleaseHolds{Member: "cyd"})
+	w.Settle()
+	story.Want(t, "who holds a trade after another's motion", w.Status(freed[0]).HeldBy, protocol.BuyerParty)
+	freed = append(freed, held(0))
+	w.Enact(protocol.ReleaseHolds{Member: "ada"})
+	w.Modify(freed[0], protocol.SellerParty, protocol.Conditions{Urgent: true})
+	w.Modify(heldAgain, protocol.BuyerParty, protocol.Conditions{Hold: true})
+	for range 12 {
+		w.Settle()
+	}
+	for _, trade := range freed {
+		story.Want(t, "a trade that the thief held", w.Status(trade).State, outcome.Settled)
+	}
+	story.Want(t, "who holds the others", []protocol.Party{w.Status(heldAgain).HeldBy, w.Status(heldByBob).HeldBy}, []protocol.Party{protocol.BuyerParty, protocol.SellerParty})
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
 }

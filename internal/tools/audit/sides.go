@@ -77,7 +77,7 @@ func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*p
 	s.records.Put(sideRecord(keyEndedSide, o.SideID()), nil)
 	for _, side := range [...]protocol.Side{other.Side, o.Side} {
 		if side.Hold || side.Urgent {
-			s.bookConditions(s.nextRef(), side, trade.Shape, trade.SettlementDate)
+			s.bookConditions(&trade, s.nextRef(), side, trade.Shape, trade.SettlementDate)
 		}
 	}
 	return &trade, nil
