@@ -59,7 +59,7 @@ type state struct {
 	netted          uint64        // the obligations of the cycles committed since the genesis or the last Restore
 	notices         []notice
 	pace            pace
-	away            absence
+	away            Absence
 	served          service
 	carried         carried
 	waiting         waiting

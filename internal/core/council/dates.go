@@ -264,7 +264,7 @@ func (t *Tally) noteAt(position int) note {
 	if position < t.carried.len() {
 		n := t.carried.note(position)
 		if n.queued {
-			n.wasQueued = t.venues.exposures.admission.inForce
+			n.wasQueued = t.backlog.rules.MeasuresOutages()
 			n.spared = 0
 			if !n.dated() {
 				n.spared = uint32(t.cycle - t.carried.ref(position).Cycle)

@@ -41,12 +41,15 @@ func (t *Tally) Heed(marks Marks) {
 // Awaits returns the height of the first of some marks up to which the tally is not known to have all that a shard saved, or zero.
 func (t *Tally) Awaits(shard int, marks Marks) (height uint64) {
 	for _, m := range marks.list {
-		if t.shards[shard].whole() < m.height {
+		if t.Lacks(shard, m.height) {
 			return m.height
 		}
 	}
 	return 0
 }
+
+// Lacks reports whether the tally may not have been given all that a shard saved up to a height.
+func (t *Tally) Lacks(shard int, height uint64) bool { return t.shards[shard].whole() < height }
 
 // Reached says that the tally has been given all that a shard saved up to a height.
 func (t *Tally) Reached(shard int, height uint64) {
@@ -88,7 +91,7 @@ func (t *Tally) WorthDrafting() bool {
 // AtMark reports whether the tally has taken all that comes before its next mark.
 func (t *Tally) AtMark() bool {
 	d := &t.drafting
-	return d.passed < d.marks.Len() && t.hasAllUpTo(d.horizon())
+	return d.passed < d.marks.Len() && t.HasAllUpTo(d.horizon())
 }
 
 // DraftDue returns nil, unless the tally has stopped at a mark. It then returns a function that fits the draft.

@@ -123,6 +123,9 @@ func (c *Council) Marks() Marks {
 	return Marks{list: c.drafts.marks, open: c.mayDraft(), height: c.height}
 }
 
+// Height returns that of the council's last block, or zero.
+func (m Marks) Height() uint64 { return m.height }
+
 // Len returns how many marks there are.
 func (m Marks) Len() int { return len(m.list) }
 

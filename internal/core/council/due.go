@@ -154,6 +154,11 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 	if d.bars.members == nil && len(d.dates.early)+len(d.dates.overLimit) == 0 {
 		return protocol.OverMandate // Nothing else strikes, and there may be millions to look up.
 	}
+	if d.bars.members != nil && d.dates.rules.MeasuresOutages() { // It might have gone on waiting for room.
+		if bar := d.barOf(int(position)); bar != protocol.OK {
+			return bar
+		}
+	}
 	if _, over := slices.BinarySearch(d.room.over, position); over {
 		return protocol.OverMandate
 	}

@@ -17,8 +17,33 @@ import (
 //     that would is aborted, and the next waits until five authorities say that the time is made up.
 //   - That cycle is disturbed, as a late one is, so trades that are over a mandate wait for room (patience.go).
 
-// An absence is the cycles in which the service was away. Two that one obligation can have met count as one.
-type absence struct{ first, last uint64 }
+// An Absence is the cycles in which the service was away. Two that one obligation can have met count as one.
+type Absence struct{ first, last uint64 }
+
+// Took returns the span that is owed to an obligation whose tries began in a cycle, or zero if they met no outage.
+func (a Absence) Took(first, carry uint64) Span {
+	if a.first <= first && first < a.last {
+		first++ // Its cut may have been overdue when it was saved.
+	}
+	if first == 0 || first > a.last || first+carry < a.first {
+		return Span{}
+	}
+	return Span{First: max(first, a.first), Last: first + carry}
+}
+
+// MayConcern reports whether it ended so lately that a last try in a cycle can still be owed time.
+func (a Absence) MayConcern(cycle, carry uint64) bool { return a.last > 0 && cycle <= a.last+carry }
+
+// firstTry returns the cycle from which an obligation's time to fund counts, given the one of its last try.
+func (n *note) firstTry(savedFor, cycle, carry uint64) uint64 {
+	if n.wasQueued {
+		return cycle - carry
+	}
+	return savedFor
+}
+
+// Absence returns the latest.
+func (c *Council) Absence() Absence { return c.away }
 
 // takeAway takes five authorities' word that the service was away in a cycle. That goes for the earlier ones without a commit too.
 func (c *Council) takeAway(e machine.Entry) {
@@ -66,17 +91,16 @@ func (c *Council) debt() (owed debt) {
 		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
 		s.carry.apply(&n, position)
 		ends := d.expired(&n, first, s.carry)
-		if c.away.first <= first && first < c.away.last {
-			first++ // Its cut may have been overdue when it was saved.
-		}
 		switch {
 		case n.dated():
 			// While others wait for their turns, this may be its last.
 			if d.cycle <= c.away.last && (ends || d.waiting.deferred > 0 && n.last <= d.dates.day) {
 				owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 			}
-		case ends && first <= c.away.last && first+s.carry.cycles >= max(c.away.first, owed.tries.Last):
-			owed.tries = Span{First: max(first, c.away.first), Last: first + s.carry.cycles}
+		case ends:
+			if tries := c.away.Took(n.firstTry(first, d.cycle, s.carry.cycles), s.carry.cycles); tries.Last >= owed.tries.Last {
+				owed.tries = tries
+			}
 		}
 	}
 	for _, short := range s.fit.Excluded {

@@ -46,6 +46,18 @@ func TestALastTryWaitsForTheTimeThatAnOutageTook(t *testing.T) {
 	}
 }
 
+func TestATradeThatWasQueuedKeepsItsTimeToFund(t *testing.T) {
+	w := roomForOne(t, carry(0))
+	w.Away(1)
+	sendQueue(w, 3, protocol.Timing{})
+	short := w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)
+	settleAndWant(t, w, []protocol.Obligation{short}, "q", "q", "q")
+	w.Away(4)
+	story.Want(t, "where its tries begin", w.Stakes().FirstTry, 4)
+	w.Settle()
+	wantOwed(t, w, council.Span{First: 4, Last: 4})
+}
+
 func TestATradeThatMetNoOutageWaitsForNothing(t *testing.T) {
 	w := story.New(t, carry(0))
 	w.Away(1)

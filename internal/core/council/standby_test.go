@@ -108,3 +108,13 @@ func TestAnOutageAtTheEndOfALastDayCostsNoTrade(t *testing.T) {
 	w.Modify(held, buyer, protocol.Conditions{})
 	settleAndWant(t, w, trades, "sqs", "sss")
 }
+
+func TestABarGivesItsOwnReasonToWhatIsQueued(t *testing.T) {
+	w := roomForOne(t)
+	w.Away(1)
+	trades := sendQueue(w, 3, protocol.Timing{})
+	w.Settle()
+	w.Enact(protocol.SuspendVenue{Venue: xams})
+	w.Run()
+	ends(t, w, trades, protocol.OK, protocol.VenueSuspended, protocol.VenueSuspended)
+}

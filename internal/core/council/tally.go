@@ -141,13 +141,13 @@ func (t *Tally) drain() {
 		}
 		t.take(next)
 	}
-	if x := &t.venues.exposures; x.admission.pending && t.hasAllUpTo(x.admission.commit.height) {
+	if x := &t.venues.exposures; x.admission.pending && t.HasAllUpTo(x.admission.commit.height) {
 		t.venues.over = x.admitWaiters(t.venues.over)
 	}
 }
 
-// hasAllUpTo reports whether the tally has taken every obligation that was saved for its cycle up to a height.
-func (t *Tally) hasAllUpTo(height uint64) bool {
+// HasAllUpTo reports whether the tally has taken every obligation that was saved for its cycle up to a height.
+func (t *Tally) HasAllUpTo(height uint64) bool {
 	for shard := range t.shards {
 		if in := &t.shards[shard]; in.whole() < height || in.queued > 0 && in.queue[0].Runs[0].Height <= height {
 			return false

@@ -176,7 +176,7 @@ func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
 	switch {
 	case o.cancelled == cycle:
 		return protocol.Cancelled
-	case o.over:
+	case o.over && !c.Net.MeasuresOutages():
 		return protocol.OverMandate
 	case o.first < l.suspendedFrom[a.Member()] || o.first < l.suspendedFrom[b.Member()]:
 		return protocol.MemberSuspended
@@ -184,6 +184,8 @@ func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
 		return protocol.SecurityDelisted
 	case o.FromVenue() && o.first < l.venueSuspendedFrom[slices.Index(cast.Venues, o.Venue)]:
 		return protocol.VenueSuspended
+	case o.over:
+		return protocol.OverMandate
 	}
 	return protocol.OK
 }

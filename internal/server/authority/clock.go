@@ -287,8 +287,19 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	now := c.node.Now().Add(-ahead)
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
 	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
-	say, next = c.readAt(net, now, c.outages.lastCut(net, c.drafter.gatherer.stakes(c.closed+1), c.round, c.closed, net.Due(now), ahead))
+	say, next = c.readAt(net, now, c.mayCut(net, net.Due(now), ahead))
 	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
+}
+
+// mayCut returns the last of the cycles that are due whose cut need not wait. It asks what is at stake only if that can matter.
+func (c *clock) mayCut(net *protocol.Network, due uint64, ahead time.Duration) uint64 {
+	if due <= c.closed {
+		return due
+	}
+	if !c.outages.absence.MayConcern(c.closed+1, uint64(net.CarryCycles)) && c.outages.lastCut(net, council.UnknownStakes(), c.round, c.closed, due, ahead) == due {
+		return due
+	}
+	return c.outages.lastCut(net, c.drafter.gatherer.stakes(c.closed+1, net.CarryCycles), c.round, c.closed, due, ahead)
 }
 
 // lastCutToSay adds no cuts to those that a stalled log has yet to order. They would be ordered one by one, and only cycles that are cut together hand on their room.

@@ -132,7 +132,11 @@ func (g *gatherer) awaitDraft(ctx context.Context, c *council.Council) (council.
 func (g *gathering) awaits(shard int) uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.tally.Awaits(shard, *g.marks.Load())
+	mark := g.tally.Awaits(shard, *g.marks.Load())
+	if wanted := g.wanted.Load(); mark == 0 && g.tally.Lacks(shard, wanted) {
+		return wanted
+	}
+	return mark
 }
 
 // collectUpTo gives a tally the next chunk of what the shard saved up to a mark, however short that is, and returns its length.

@@ -49,6 +49,9 @@ type gathering struct {
 	large   atomic.Bool
 	drafted atomic.Int32
 	stakes  atomic.Pointer[council.Stakes]
+	// wanted is the height up to which the clock needs the stakes, and informed says that the tally has once come so far.
+	wanted   atomic.Uint64
+	informed atomic.Bool
 
 	mu    sync.Mutex
 	tally *council.Tally
@@ -138,12 +141,20 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 	return next
 }
 
-// stakes returns those of the open cycle.
-func (g *gatherer) stakes(open uint64) council.Stakes {
-	if current := g.current.Load(); current != nil && current.cycle == open {
+// stakes returns those of the open cycle. The collectors usually wait for whole chunks, so it has them bring what there is.
+func (g *gatherer) stakes(open uint64, carry int) council.Stakes {
+	current, unknown := g.current.Load(), council.UnknownStakes()
+	if current == nil || current.cycle != open {
+		return unknown
+	}
+	if height := current.marks.Load().Height(); current.wanted.Swap(height) != height {
+		current.unmarked.Swap(newSpell()).end()
+	}
+	if current.informed.Load() {
 		return *current.stakes.Load()
 	}
-	return council.UnknownStakes()
+	unknown.FirstTry = open - min(open-1, uint64(carry))
+	return unknown
 }
 
 func (g *gatherer) wake() {
@@ -231,6 +242,9 @@ func (g *gathering) change(give func(*council.Tally)) {
 	g.drafted.Store(int32(drafted))
 	g.large.Store(g.tally.WorthDrafting())
 	g.stakes.Store(new(g.tally.Stakes()))
+	if wanted := g.wanted.Load(); wanted > 0 && g.tally.HasAllUpTo(wanted) {
+		g.informed.Store(true)
+	}
 	if g.tally.AtMark() {
 		signal(g.stirred)
 	}

@@ -28,7 +28,8 @@ type outageVotes struct {
 	founding bool
 
 	// told is the last cycle that has its commit, or in which the log knows the service to have been away.
-	told uint64
+	told    uint64
+	absence council.Absence
 	// owed is what a cycle has been waiting for since owedSince, and madeUp is the claim that ends the wait.
 	owed      []council.Span
 	owedSince time.Time
@@ -62,6 +63,7 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 	waited, counted := v.madeUp, v.queueCount
 	v.owed, v.madeUp = state.Owed()
 	v.settled = state.Settled()
+	v.absence = state.Absence()
 	v.anyMandate = state.MandateLog().Taken() > 0
 	v.servedSince, v.serviceWanted = state.Served()
 	v.queueCount, v.queuesCounted = state.QueueCount()
@@ -99,18 +101,23 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 	for seen > closed && v.heard(net.ClockVote(protocol.Cut, seen, round)) <= protocol.Council.Faults() {
 		seen--
 	}
+	waits := func(cycle uint64, owed council.Span, longest time.Duration) bool {
+		opened, cutoff := net.Opened(owed.First).Add(ahead), net.Cutoff(cycle).Add(ahead)
+		return v.uptime.lost(intakeOnly, now, opened, cutoff) > 0 && v.uptime.served(intakeOnly, now, opened) < owed.Length(net)+fundingSlack &&
+			v.uptime.served(intakeOnly, now, cutoff) < min(longest, cmp.Or(v.node.FundingWait, longest))
+	}
+	// Once the next cycle is due too, this one is late, and uses up no try.
+	tries := v.absence.Took(stakes.FirstTry, uint64(net.CarryCycles))
+	forTries := due == closed+1 && tries != (council.Span{}) && waits(due, tries, tries.Length(net))
 	for cycle := seen + 1; cycle <= upTo; cycle++ {
-		opened, cutoff := net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)
-		if v.uptime.lost(intakeOnly, now, opened, cutoff) == 0 || v.uptime.served(intakeOnly, now, opened) >= cutoff.Sub(opened)+fundingSlack {
+		if !forTries && !waits(cycle, council.Span{First: cycle, Last: cycle}, stakes.CutWait(net, cycle, due)) {
 			continue
 		}
-		if wait := stakes.CutWait(net, cycle, due); v.uptime.served(intakeOnly, now, cutoff) < min(wait, cmp.Or(v.node.FundingWait, wait)) {
-			if cycle != v.heldCut {
-				v.heldCut = cycle
-				v.node.Log.Info("a cut waits for the rows that an outage has held up, since a last day is ending", "cycle", cycle)
-			}
-			return cycle - 1
+		if cycle != v.heldCut {
+			v.heldCut = cycle
+			v.node.Log.Info("a cut waits for the rows that an outage has held up, since it ends a last day or a last try", "cycle", cycle)
 		}
+		return cycle - 1
 	}
 	return due
 }

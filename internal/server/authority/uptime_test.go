@@ -8,6 +8,7 @@ import (
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
@@ -98,6 +99,25 @@ func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
 		if waited := p.now.Sub(back); waited != c.wait {
 			t.Errorf("%s: it waited %s, and not %s", name, waited, c.wait)
 		}
+	}
+}
+
+// The outage ends before the cut-off. A release that is sent in the time that it took must still count.
+func TestTheCutOfALastTryWaitsForTheTimeThatIsOwed(t *testing.T) {
+	for carry, want := range []time.Duration{32 * time.Second, 0} {
+		p := newPulsing()
+		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = 60_000, carry })
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Away(1)
+		v := p.votes()
+		v.absence = w.Council.Absence()
+		p.now = w.Net.Opened(1).Add(-10 * time.Second)
+		p.pass(20 * time.Second)
+		p.pass(30*time.Second, 0, 1, 2)
+		for v.lastCut(w.Net, w.Stakes(), 0, 0, w.Net.Due(p.now), 0) == 0 {
+			p.pass(replica.PulsePeriod)
+		}
+		story.Want(t, "the wait", p.now.Sub(w.Net.Cutoff(1)), want)
 	}
 }
 

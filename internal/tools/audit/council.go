@@ -391,7 +391,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if d.queued && judgedIn > c.cycle {
 			requeued++
 		}
-		if d.venue != 0 && status.Reason != protocol.OverMandate && !cancelled[d.ref] {
+		if d.venue != 0 && status.Reason != protocol.OverMandate && !cancelled[d.ref] && (!unjudged || !barred(status)) {
 			c.limits.try(c.Network(), d.trade, unjudged)
 		}
 		switch {
@@ -497,6 +497,11 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 	ends := d.timing.Dated() && d.lastDay < c.dates.nextDay
 	old := !d.timing.Dated() && c.dates.rules.Elapsed(c.cycle)-c.dates.rules.Elapsed(d.ref.Cycle) >= longestWaitMS
 	return c.outages.checkWait(d, status, waitCase{old: old, behind: behind, tooLarge: c.limits.mayBeTooLarge(c.Network(), d.trade), ends: ends})
+}
+
+// barred reports whether a suspension or a delisting has rejected an obligation. It may have been over a mandate too.
+func barred(status outcome.Status) bool {
+	return status.Reason == protocol.MemberSuspended || status.Reason == protocol.SecurityDelisted || status.Reason == protocol.VenueSuspended
 }
 
 func spent(cost council.Netting, member protocol.Member) bool {

@@ -8,7 +8,7 @@ import (
 
 // No last day moves, so what an outage holds up must reach the log before that day's cycles are cut: a release, a covering purchase,
 // or a venue's trades, which need the room of the cycles that were missed. So from version 3 the authorities let those cuts wait.
-// To the log they are merely late. The cycles keep their cut-offs and their days.
+// So does the cut of a last try, for the time that is owed to it. To the log they are merely late. The cycles keep their cut-offs and their days.
 
 const (
 	// backlogWait is how long a venue has to begin sending what an outage has held up.
@@ -17,16 +17,18 @@ const (
 	drainCycles = 2 * drainTimes
 )
 
-// Stakes says what the end of a day could cost.
+// Stakes says what a cut could cost.
 type Stakes struct {
 	// Dated says that some dated obligation may be open.
 	Dated bool
 	// VenueLastDay is the earliest last day of the venues' trades that are new or queued, or zero.
 	VenueLastDay protocol.Date
-	AnyMandate   bool
+	// FirstTry is the latest cycle in which the tries began of an obligation that is now on its last, or zero.
+	FirstTry   uint64
+	AnyMandate bool
 }
 
-// UnknownStakes stands for those of a cycle that has no tally yet.
+// UnknownStakes stands for those of a cycle whose obligations have yet to be tallied.
 func UnknownStakes() Stakes { return Stakes{Dated: true, VenueLastDay: 1} }
 
 // Stakes returns those of all that the tally has taken so far.
@@ -35,6 +37,9 @@ func (t *Tally) Stakes() Stakes {
 	if t.rows == nil && t.backlog.carried.len()+t.backlog.waiting.size > 0 {
 		s = UnknownStakes()
 	}
+	if t.dates.rules.CarryCycles == 0 && t.rows != nil && t.rows.Len() > t.carried.len() {
+		s.FirstTry = t.cycle
+	}
 	s.AnyMandate = t.venues.exposures.log.taken > 0
 	return s
 }
@@ -42,8 +47,11 @@ func (t *Tally) Stakes() Stakes {
 func (t *Tally) beginStakes() {
 	t.stakes.Dated = t.backlog.waiting.size > 0
 	for position := range t.carried.len() {
-		n := t.carried.note(position)
+		n, savedFor, carry := t.noteAt(position), t.firstCycleAt(position), uint64(t.backlog.rules.CarryCycles)
 		t.stakes.add(n.last, n.queued)
+		if !n.dated() && t.cycle-savedFor >= carry+uint64(n.spared) {
+			t.stakes.FirstTry = max(t.stakes.FirstTry, n.firstTry(savedFor, t.cycle, carry))
+		}
 	}
 }
 
