@@ -113,7 +113,7 @@ func byShard(cycle uint64, list []ending) (endings []Endings) {
 
 // EndHolds returns the set without some holds. It reads only the lots that have marks.
 func (s Set) EndHolds(records machine.Records, ending func(*Row) protocol.Party) Set {
-	return s.change(func(*group) bool { return true }, func(_ int, lots []lot) []lot {
+	return s.change(records, func(*group) bool { return true }, func(_ int, lots []lot) []lot {
 		for i := range lots {
 			l := &lots[i]
 			if len(l.marks) == 0 {
