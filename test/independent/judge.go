@@ -25,6 +25,8 @@ type judge struct {
 	entries []*entry
 	quiet   int64 // from when reads are final, or 0 if the run never came to rest
 
+	// hasQueue has the cycles that left some trade queued.
+	hasQueue map[uint64]bool
 	// slew is how far the host's clock was corrected during the run.
 	slew time.Duration
 	// closed and committed say when any node first showed each cycle so.

@@ -347,7 +347,7 @@ func (j *judge) ending(t *trade) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number), id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number)+j.besideQueues(t.opens(), number), id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.

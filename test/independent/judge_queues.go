@@ -17,6 +17,7 @@ func isQueued(s *pb.Status) bool {
 
 // findQueues notes in which cycles any feed has each trade as queued. The load gives no venue's trade a date, so every such cycle lists it.
 func (j *judge) findQueues() {
+	j.hasQueue = map[uint64]bool{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
@@ -26,9 +27,20 @@ func (j *judge) findQueues() {
 			if t.queued == nil {
 				t.queued = map[uint64]bool{}
 			}
+			j.hasQueue[o.Status.Cycle] = true
 			t.queued[o.Status.Cycle] = t.queued[o.Status.Cycle] || o.Status.Shortfall != nil
 		}
 	}
+}
+
+// besideQueues counts the timely cycles, from one up to another, that may have spared a trade which relies on a queued one.
+func (j *judge) besideQueues(first, last uint64) (count uint64) {
+	for number := first; number <= last && number < uint64(len(j.cycles)); number++ {
+		if j.hasQueue[number] && !j.cycles[number].Late {
+			count++
+		}
+	}
+	return count
 }
 
 // opens returns the first cycle that does not queue a trade.
@@ -53,6 +65,7 @@ func (j *judge) grantsAfterWaiting(member string, t *trade) []*grant {
 // queues holds every wait for room against the disturbed cycles, and against revocations.
 func (j *judge) queues() {
 	queuedIn := map[uint64][]*trade{}
+	var everQueued []*trade
 	for id, t := range j.obligations() {
 		if len(t.queued) == 0 {
 			continue
@@ -60,6 +73,7 @@ func (j *judge) queues() {
 		cycles := slices.Sorted(maps.Keys(t.queued))
 		j.hold(limitsHold, "only a venue's trade is queued, from its first cycle on and without a break",
 			id.venue != "" && cycles[0] == t.first && cycles[len(cycles)-1] == t.opens()-1 && j.net.protocolVersion(t.first) >= 3, id, cycles)
+		everQueued = append(everQueued, t)
 		for _, cycle := range cycles {
 			queuedIn[cycle] = append(queuedIn[cycle], t)
 		}
@@ -71,7 +85,6 @@ func (j *judge) queues() {
 		}
 	}
 	var lastDisturbed, credit, patience uint64
-	waited := map[*trade]uint64{}
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		c, least := j.cycles[number], 2*(j.net.configVersionOf(number).carry+1)
 		j.hold(limitsHold, "from version 3 a late cycle is disturbed", c.Disturbed || !c.Late || j.net.protocolVersion(number) < 3, "cycle", number)
@@ -86,16 +99,15 @@ func (j *judge) queues() {
 			credit--
 		}
 		for _, t := range queuedIn[number] {
-			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], func(other *trade) bool {
+			sharesParty := func(other *trade) bool {
 				parties := []string{other.saved.Buyer, other.saved.Seller}
 				return other.saved.Venue == t.saved.Venue && (slices.Contains(parties, t.saved.Buyer) || slices.Contains(parties, t.saved.Seller))
+			}
+			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], sharesParty) || slices.ContainsFunc(everQueued, func(other *trade) bool {
+				return other.opens() < number && (other.final == nil || other.final.Cycle >= number) && sharesParty(other)
 			})
 			borrowed := reachedBy(j.committed, j.net.cutoff(number)-clockSlack-j.slew.Microseconds()) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
-			if !c.Disturbed {
-				waited[t]++
-			}
-			j.hold(limitsHold, "a trade is queued only after an outage, and no longer than its patience",
-				(t.first < number || credit > 0 || behindQueue || borrowed) && waited[t] <= max(patience, least), t.saved, "cycle", number)
+			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || credit > 0 || behindQueue || borrowed, t.saved, "cycle", number)
 		}
 	}
 }

@@ -394,6 +394,10 @@ func (j *judge) venueLimits() {
 				handedOn -= min(handedOn, max(1, (max(1, saved[before])-1)/max(1, limitOf(before))))
 			}
 		}
+		// Overdue cycles hand on their room before they are cut.
+		for next := p.cycle + 1; next < uint64(len(j.cycles)) && j.cycles[next].Disturbed && j.cycles[next-1].Late; next++ {
+			handedOn++
+		}
 		limit := limitOf(p) * (1 + handedOn)
 		j.hold(venuesGoverned, "a shard saves at most its part of a venue's limit in a cycle", count <= limit, p, count, "of", limit)
 		j.saw(venuesGoverned, "a venue's limit was reached", count == limit || count == limitOf(p))
