@@ -284,7 +284,7 @@ func TestABookThatIsScatteredOverItsPagesFitsTheHost(t *testing.T) {
 		for page := range uint32(c.net.BookLimit()) {
 			row := lots.Row{Ref: intake.Ref{Cycle: 1, Index: page * protocol.PagePositions}, Age: page, Terms: penniesBetween(1, 1)[0], Due: cast.Today, Last: cast.Today + 1}
 			scattered.Add(&row)
-			c.waiting.load(nil, 0, &row.Terms)
+			c.waiting.load(nil, &row)
 		}
 		c.settle(protocol.Timing{}, 0, nil, false)
 		var records []lots.Record
