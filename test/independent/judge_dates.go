@@ -30,9 +30,10 @@ func checkTiming(o *pb.Obligation) string {
 // dayOf returns the date of a cycle's cut-off.
 func (n *network) dayOf(cycle uint64) uint32 { return dateOf(time.UnixMicro(n.cutoff(cycle))) }
 
-// waits reports whether a cycle comes before an obligation's settlement date.
+// waits reports whether a cycle comes before an obligation's settlement date, and does not queue it.
 func (j *judge) waits(t *trade, cycle uint64) bool {
-	return t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
+	_, queued := t.queued[cycle]
+	return !queued && t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
 }
 
 // lastDay returns that of a dated obligation. No motion of the load changes fail_days.

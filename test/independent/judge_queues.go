@@ -15,13 +15,18 @@ func isQueued(s *pb.Status) bool {
 	return s.GetState() == pb.Status_STATE_CARRIED && s.Refusal.GetReason() == "OVER_MANDATE"
 }
 
-// findQueues notes in which cycles any feed has each trade as queued. The load gives no venue's trade a date, so every such cycle lists it.
+// findQueues notes in which cycles any feed has each trade as queued. A dated one stays so until a cycle lists it otherwise.
 func (j *judge) findQueues() {
 	j.hasQueue = map[uint64]bool{}
+	dequeued := map[turn]bool{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
-			if t == nil || !isQueued(o.Status) {
+			if t == nil || t.saved.GetVenue() == "" {
+				continue
+			}
+			if !isQueued(o.Status) {
+				dequeued[turn{trade: t, cycle: o.Status.GetCycle()}] = true
 				continue
 			}
 			if t.queued == nil {
@@ -29,6 +34,14 @@ func (j *judge) findQueues() {
 			}
 			j.hasQueue[o.Status.Cycle] = true
 			t.queued[o.Status.Cycle] = t.queued[o.Status.Cycle] || o.Status.Shortfall != nil
+		}
+	}
+	for _, t := range j.obligations() {
+		for cycle := t.first + 1; t.queued != nil && isDated(t.saved) && cycle < t.final.GetCycle() && !dequeued[turn{trade: t, cycle: cycle}]; cycle++ {
+			if _, listed := t.queued[cycle]; !listed {
+				j.hasQueue[cycle] = true
+				t.queued[cycle] = t.queued[cycle-1]
+			}
 		}
 	}
 }
