@@ -47,7 +47,8 @@ func (t *Tally) Stakes() Stakes {
 func (t *Tally) beginStakes() {
 	t.stakes.Dated = t.backlog.waiting.size > 0
 	for position := range t.carried.len() {
-		n, savedFor, carry := t.noteAt(position), t.firstCycleAt(position), uint64(t.backlog.rules.CarryCycles)
+		n := t.noteAt(position)
+		savedFor, carry := t.firstCycleAt(position), uint64(t.backlog.rules.CarryCycles)
 		t.stakes.add(n.last, n.queued)
 		if !n.dated() && t.cycle-savedFor >= carry+uint64(n.spared) {
 			t.stakes.FirstTry = max(t.stakes.FirstTry, n.firstTry(savedFor, t.cycle, carry))
