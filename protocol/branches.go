@@ -75,6 +75,9 @@ func (n *Network) KeepsEachCallerAWholeRetry() bool { return n.ProtocolVersion()
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 
+// SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
+func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
+
 // ReleasesHolds reports whether a motion can end all of a member's holds.
 func (n *Network) ReleasesHolds() bool { return n.ProtocolVersion() >= 3 }
 

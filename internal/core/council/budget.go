@@ -31,12 +31,12 @@ type Netting struct {
 func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
-func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
+func (n *Netting) charge(r round, book netting.Book, fit netting.Fit, swept netting.Sum) {
 	if r == optimistic {
 		n.Budget += uint64(rounds * book.Budget())
 	}
 	n.Steps += uint64(fit.Steps)
-	n.Value = valueOf(book.Value(), fit)
+	n.Value = valueOf(book.Value().Add(swept), fit)
 	n.Excluded = 0
 	n.FellBack = n.FellBack || fit.Unsearched || fit.Mended
 	spenders := slices.Concat(n.Spenders, fit.Spenders)

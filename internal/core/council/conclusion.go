@@ -74,7 +74,7 @@ func (c *Council) weighed(failed failures, roots []bool) [len(protocol.Groups)]r
 func (c *Council) settlementToSave() *settlement {
 	s := *c.settling
 	for _, ledger := range protocol.Ledgers {
-		s.limited.list(ledger, s.due)
+		s.limited.list(ledger, &s)
 	}
 	if slices.ContainsFunc(s.replies[:], func(r reply) bool { return r.unweighed }) {
 		failed := s.due.failures(s.fit.Excluded)

@@ -48,6 +48,7 @@ type settlement struct {
 	late          bool                        // whether it takes its cycle for late
 	replies       [len(protocol.Groups)]reply // by ledger
 	limited       limited
+	sweep         sweep
 	// shortMembers are the root causes, under the rule that leaves members out whole.
 	shortMembers []protocol.Member
 
@@ -122,10 +123,10 @@ func (c *Council) propose(chooser Chooser) {
 	c.fit(chooser)
 	c.drafts = drafts{}
 	s.carry = c.carrying()
-	s.netting.charge(s.round, d.book, s.fit)
+	s.netting.charge(s.round, d.book, s.fit, s.sweep.value)
 	var cover []protocol.Leg
 	if s.round == preLocked {
-		cover = d.book.Outflows()
+		cover = s.outflows()
 	}
 	// The two ledgers' parts and the outcomes are hashed side by side.
 	var parts [len(protocol.Groups)]protocol.EncodedPart
@@ -179,27 +180,32 @@ func (c *Council) fit(chooser Chooser) {
 			break
 		}
 		// The figures may be a whole cycle old, or lack some pages, and the ledgers will give better.
-		if legs, ok := book.Whole(); ok {
+		if legs, ok := book.Whole(); ok && !c.due().sweeps() {
 			s.fit = netting.Fit{Legs: legs}
 			return
 		}
 	case guaranteed:
 		funds = link.FundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
-	request := requestUnder(c.rules, funds)
+	s.sweep = c.due().sweep(funds)
+	left := s.sweep.leaves(funds)
+	request := requestUnder(c.rules, left)
 	request.WithoutSearch = c.withoutSearch
 	request.FromDraft = len(c.drafts.marks) > 0
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
-		s.shortMembers = c.due().shortMembers(funds)
+		s.shortMembers = c.due().shortMembers(left)
+	}
+	if len(s.sweep.legs) > 0 {
+		s.fit.Legs, _ = protocol.AddLegs(s.fit.Legs, s.sweep.legs) // Only false figures can make a sum too large, and no honest ledger then locks it.
 	}
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a
 	// deposit that could have changed its choice. One to an account that was never short may allow an exchange that is owed.
 	if s.round != optimistic {
 		s.fit.Wanting = nil
-	} else if len(s.fit.Excluded) > 0 {
+	} else if len(s.fit.Excluded) > 0 || s.sweep.unfunded {
 		s.limited = limitedBy(funds)
 	}
 }
@@ -230,7 +236,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	reply.complete = !report.More
 	if reply.complete {
 		reply.unweighed = len(s.fit.Excluded) > 0
-		s.limited.hear(ledger, c.ledgers.Funds, s.due)
+		s.limited.hear(ledger, c.ledgers.Funds, s)
 	}
 	if stream.Received == reply.to {
 		reply.outcome = protocol.Refused
@@ -238,7 +244,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 			reply.outcome = protocol.Locked
 		}
 		if s.round == preLocked {
-			reply.cover = coverHeld(legsOf(ledger, c.due().book.Outflows()), report)
+			reply.cover = coverHeld(legsOf(ledger, s.outflows()), report)
 		}
 	}
 

@@ -40,6 +40,8 @@ type due struct {
 	// waiting is the tally's, without the obligations that the cycle rejects there, and withdrawn is how many those are.
 	waiting   waiting
 	withdrawn int
+	// cancelledInLots has the sorted cancellations that find nothing in the book.
+	cancelledInLots []intake.Ref
 }
 
 // due opens the book the first time, which is always in a job.
@@ -252,6 +254,9 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 	withdrawBefore := func(index uint32) {
 		for cause := withdrawn.Next(index); cause != 0; cause = withdrawn.Next(index) {
 			o = ruling{Outcome: outcome.Outcome{Ref: withdrawn.Last, Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: endings[cause]}}, position: inLot, shortfall: notShort}
+			if carry.swept.Has(o.Ref) {
+				o.Status = outcome.Status{State: outcome.Settled, Cycle: d.cycle}
+			}
 			visit(&o)
 		}
 	}
@@ -385,6 +390,10 @@ func (s *strandOutcomes) add(r *ruling) {
 		s.summary.Rejected++
 	case outcome.Waiting:
 		s.summary.Waiting++
+	case outcome.Settled:
+		if r.position == inLot {
+			s.summary.Settled++
+		}
 	}
 	if page := r.Ref.Page(); r.State == outcome.Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
 		s.open = append(s.open, page)
@@ -438,6 +447,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	var grown []outcome.TrailLength
 	for n := range strands {
 		s := &strands[n]
+		c.summary.Settled += s.summary.Settled
 		c.summary.Carried += s.summary.Carried
 		c.summary.Rejected += s.summary.Rejected
 		c.summary.Waiting += s.summary.Waiting

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -64,6 +65,8 @@ func lateKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{
 type carrying struct {
 	cycles uint64
 	spared []sparing // by position
+	// swept has the dated ones that it settles without a turn.
+	swept lots.Refs
 }
 
 // A sparing names an obligation that an attempt spares, and the party to which its place is charged.
@@ -75,7 +78,7 @@ type sparing struct {
 // carrying returns that of the last attempt.
 func (c *Council) carrying() carrying {
 	s := c.settling
-	carry := carrying{cycles: uint64(c.rules.CarryCycles)}
+	carry := carrying{cycles: uint64(c.rules.CarryCycles), swept: s.sweep.settled}
 	if awaiting := c.due().awaitingQueues(s.fit.Excluded); s.late || len(awaiting) > 0 {
 		carry.spared = c.due().spare(s.fit.Excluded, awaiting, s.late, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
 	}

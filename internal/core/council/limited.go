@@ -27,12 +27,12 @@ func limitedBy(fitted link.Funds) (l limited) {
 }
 
 // list adds a ledger's accounts that have less than their gross outflow. More in any other makes no difference to a fit.
-func (l *limited) list(ledger protocol.Group, d *due) {
+func (l *limited) list(ledger protocol.Group, s *settlement) {
 	held := l.unlisted[ledger]
 	if held == nil {
 		return
 	}
-	legs := legsOf(ledger, d.book.Outflows())
+	legs := legsOf(ledger, s.outflows())
 	parallel.Stretches(len(legs), leastStretch, func(start, end int) {
 		for i := start; i < end; i++ {
 			if has := held.Of(legs[i].Account); has < legs[i].Amount {
@@ -47,11 +47,11 @@ func (l *limited) list(ledger protocol.Group, d *due) {
 }
 
 // hear takes the council's figures at a ledger's complete reply.
-func (l *limited) hear(ledger protocol.Group, funds link.Funds, d *due) {
+func (l *limited) hear(ledger protocol.Group, funds link.Funds, s *settlement) {
 	if fitted := l.unlisted[ledger]; fitted != nil && !funds.Exceed(fitted, ledger) {
 		l.unlisted[ledger] = nil
 	}
-	l.list(ledger, d)
+	l.list(ledger, s)
 	l.listed = slices.DeleteFunc(l.listed, func(leg protocol.Leg) bool {
 		return leg.Account.Asset().Ledger() == ledger && funds.Of(leg.Account) < leg.Amount
 	})

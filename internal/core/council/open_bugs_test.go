@@ -9,20 +9,6 @@ import (
 	"korvane.example/korvane/test/knownbug"
 )
 
-func TestAllThatIsFundedBeforeItsLastCycleSettles(t *testing.T) {
-	knownbug.Expect(t, "last-turn-before-funding", `funded trades that settled`, func(t *testing.T) {
-		w := exchange(t, fourADay, smallBook)
-		trades := tradesWith(w, until(tomorrow), "cyd", "dee", 50)
-		for w.Net.Day(w.Council.Closed()+2) <= tomorrow {
-			w.Settle()
-		}
-		w.Deposit("cyd", cash, 50)
-		w.Deposit("dee", "GILT", 50)
-		w.Settle()
-		story.Want(t, "funded trades that settled", countIn(w, trades, outcome.Settled), 50)
-	})
-}
-
 // Ada's urgent purchase pays Cyd enough to exchange a newer purchase of her own for a carried one.
 func TestAnExchangeByAgeFollowsAnUrgentOne(t *testing.T) {
 	knownbug.Expect(t, "urgent-skips-fairness", `the carried purchase`, func(t *testing.T) {

@@ -109,6 +109,9 @@ func (c *Council) debt() (owed debt) {
 	for _, position := range d.held {
 		fail(int(position))
 	}
+	if s.sweep.unfunded && d.cycle <= c.away.last {
+		owed.lastDay = Span{First: d.cycle, Last: d.cycle}
+	}
 	if owed.tries != (Span{}) && d.cycle < c.away.last && !c.overdue() {
 		// The outage may have pushed a release or a covering purchase past the cut. This lasts until the cycle is late, and so spares.
 		owed.tries = Span{First: d.cycle + 1, Last: d.cycle + 1}
@@ -218,7 +221,7 @@ func (s *state) appendOutages(b []byte) []byte {
 	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
-		b = t.owed.lastDay.append(t.owed.tries.append(b))
+		b = t.sweep.append(t.owed.lastDay.append(t.owed.tries.append(b)))
 	}
 	return b
 }
@@ -240,6 +243,7 @@ func (s *state) readOutages(r *wire.Reader) {
 		t.madeUp = r.Bool()
 		t.owed.tries = readSpan(r)
 		t.owed.lastDay = readSpan(r)
+		t.sweep = readSweep(r)
 		r.Require(t.owed == debt{} || len(t.attempts) > 0)
 	}
 }

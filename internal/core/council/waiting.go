@@ -167,17 +167,29 @@ func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(
 // endings has, by [lots.Cause], the reasons for which an obligation is rejected while it waits.
 var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
 
+// endInLot says why the cycle rejects a waiting obligation, if it does. The sweep may yet settle one whose last day is over.
+func (d *due) endInLot(r *lots.Row, cancelled bool) protocol.Reason {
+	if cancelled {
+		return protocol.Cancelled
+	}
+	reason := d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
+	if reason == protocol.OK && d.endsTurns() && r.Last < d.nextDay {
+		return protocol.LastDayOver
+	}
+	return reason
+}
+
 // withdraw finds the waiting obligations that the cycle rejects: those that are cancelled or barred, and those that have
 // no turn as their last day ends. Unless there is a bar or such an end, it reads only the lots that a cancellation names.
 func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(cancelled, intake.Ref.Compare)
 	d.waiting = d.dates.waiting
+	d.cancelledInLots = cancelled
 	w := lots.Withdrawal{Named: cancelled}
-	dayEnds := d.waiting.deferred > 0 && d.dates.day < d.nextDay
 	switch {
 	case d.bars.members != nil:
 		w.DueBefore = math.MaxUint32
-	case dayEnds:
+	case d.endsTurns():
 		w.DueBefore = d.nextDay
 	}
 	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && w.DueBefore == 0 {
@@ -186,14 +198,7 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	d.waiting.loads = d.waiting.loads.clone()
 	x := &Exposures{net: d.backlog.net}
 	w.Judge = func(r *lots.Row, cancelled bool) lots.Cause {
-		reason := protocol.Cancelled
-		if !cancelled {
-			reason = d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
-		}
-		if reason == protocol.OK && dayEnds && r.Last < d.nextDay {
-			reason = protocol.LastDayOver
-		}
-		return lots.Cause(slices.Index(endings[:], reason))
+		return lots.Cause(slices.Index(endings[:], d.endInLot(r, cancelled)))
 	}
 	w.Ended = func(rows []lots.Row) {
 		for i := range rows {

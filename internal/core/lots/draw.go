@@ -52,7 +52,7 @@ type draw struct {
 	day     protocol.Date
 	cohorts []cohort
 	// deferred has the obligations that wait for a later turn.
-	deferred pageSets
+	deferred Refs
 }
 
 // Draw fills a cycle's book with all that is due on its day, or with as much as there is room for. It returns what stays
@@ -140,7 +140,7 @@ func (d *draw) carriedByRef(c *cohort) []int32 {
 // measure finds the ages of what the cycle tries. An obligation's place then follows from its age, with no sorting.
 func (d *draw) measure(c *cohort) {
 	for carried := c.from; carried < c.to; carried++ {
-		if r := d.book.RowAt(carried); !d.deferred.has(r.Ref) {
+		if r := d.book.RowAt(carried); !d.deferred.Has(r.Ref) {
 			c.ages.add(r.Age)
 		}
 	}
@@ -161,7 +161,7 @@ func (d *draw) measure(c *cohort) {
 // keep puts each of a cohort's carried obligations in the book, or else in a lot.
 func (d *draw) keep(c *cohort) {
 	for _, carried := range d.carriedByRef(c) {
-		if r := d.book.RowAt(int(carried)); d.deferred.has(r.Ref) {
+		if r := d.book.RowAt(int(carried)); d.deferred.Has(r.Ref) {
 			c.deferred.Add(&r)
 		} else {
 			d.book.Keep(c.first+c.ages.rank(r.Age), int(carried))

@@ -2,6 +2,7 @@ package lots
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -144,4 +145,30 @@ func (s Set) Commit(records machine.Records, cycle uint64, writers []Writer, sta
 		return lots
 	})
 	return s, slices.Concat(written...)
+}
+
+// DueBefore yields the obligations that are due before a day, in the order of their Refs. Each is valid only until the next.
+func (s Set) DueBefore(records machine.Records, day protocol.Date) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		var rows [protocol.PagePositions]Row
+		for _, g := range s.groups {
+			if g.firstDue >= day {
+				continue
+			}
+			for lots := slices.DeleteFunc(g.unpack(records), func(l lot) bool { return l.due >= day }); len(lots) > 0; {
+				var present pageSet
+				for page := lots[0].page; len(lots) > 0 && lots[0].page == page; lots = lots[1:] {
+					for r := range lots[0].rows(lots[0].read(records)) {
+						present.add(offsetOf(r.Ref))
+						rows[offsetOf(r.Ref)] = *r
+					}
+				}
+				for offset := range present.all() {
+					if !yield(&rows[offset]) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

@@ -2,7 +2,6 @@ package lots
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"korvane.example/korvane/internal/core/intake"
@@ -69,21 +68,21 @@ func (c lastCall) owes(ref intake.Ref, last protocol.Date) bool {
 }
 
 // takeTurns returns the obligations that a cycle does not try, and how far it takes the turns.
-func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred pageSets, _ turns) {
+func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred Refs, _ turns) {
 	if t.call.day != d.day {
 		t.call = lastCall{day: d.day, cycle: cycle}
 	}
 	room := places{Room: whole}
 	room.left[0] = slices.Clone(whole.Signed)
-	var owed pageSets
+	var owed Refs
 	for i := range d.cohorts {
 		for ref, c := range d.claims(&d.cohorts[i]) {
 			if room.take(c) {
 				continue
 			}
-			deferred.add(ref)
+			deferred.Add(ref)
 			if t.call.owes(ref, c.last) {
-				owed.add(ref)
+				owed.Add(ref)
 			}
 		}
 	}
@@ -108,7 +107,7 @@ func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred pageSets, 
 //
 // The first turn goes to the oldest. Each later one goes to those just before the last turn, and from the oldest round to
 // the newest. Turns that moved towards the newest might never come round, if the excess grew as fast as they moved.
-func (s pageSets) removeTurn(size int64, last intake.Ref) (began intake.Ref) {
+func (s Refs) removeTurn(size int64, last intake.Ref) (began intake.Ref) {
 	excess := int64(s.len())
 	var first int64
 	if last != (intake.Ref{}) {
@@ -173,86 +172,4 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 			}
 		}
 	}
-}
-
-// A pageSet is a set of offsets in a page.
-type pageSet [protocol.PagePositions / 64]uint64
-
-func (s *pageSet) has(offset uint32) bool { return s[offset/64]>>(offset%64)&1 != 0 }
-func (s *pageSet) add(offset uint32)      { s[offset/64] |= 1 << (offset % 64) }
-func (s *pageSet) remove(offset uint32)   { s[offset/64] &^= 1 << (offset % 64) }
-
-// all yields the offsets in order. The one that it has just yielded may be removed.
-func (s *pageSet) all() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for i, word := range s {
-			for ; word != 0; word &= word - 1 {
-				if !yield(uint32(64*i + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// pageSets is a set of obligations, sorted by page.
-type pageSets []placedPageSet
-
-type placedPageSet struct {
-	page intake.Ref
-	pageSet
-}
-
-// add takes an obligation that comes after all the others.
-func (s *pageSets) add(ref intake.Ref) {
-	if len(*s) == 0 || (*s)[len(*s)-1].page != ref.Page() {
-		*s = append(*s, placedPageSet{page: ref.Page()})
-	}
-	(*s)[len(*s)-1].add(offsetOf(ref))
-}
-
-func (s pageSets) find(page intake.Ref) (index int, found bool) {
-	return slices.BinarySearchFunc(s, page, func(p placedPageSet, page intake.Ref) int { return p.page.Compare(page) })
-}
-
-func (s pageSets) on(page intake.Ref) (set pageSet) {
-	if i, found := s.find(page); found {
-		set = s[i].pageSet
-	}
-	return set
-}
-
-func (s pageSets) remove(ref intake.Ref) {
-	if i, found := s.find(ref.Page()); found {
-		s[i].remove(offsetOf(ref))
-	}
-}
-
-// all yields the obligations in order. The one that it has just yielded may be removed.
-func (s pageSets) all() iter.Seq[intake.Ref] {
-	return func(yield func(intake.Ref) bool) {
-		for i := range s {
-			for offset := range s[i].all() {
-				ref := s[i].page
-				ref.Index += offset
-				if !yield(ref) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (s pageSets) has(ref intake.Ref) bool {
-	set := s.on(ref.Page())
-	return set.has(offsetOf(ref))
-}
-
-func (s pageSets) len() (count int) {
-	for i := range s {
-		for _, word := range s[i].pageSet {
-			count += bits.OnesCount64(word)
-		}
-	}
-	return count
 }

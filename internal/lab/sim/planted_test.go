@@ -39,7 +39,7 @@ var planted = []bug{
 		{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
 	}},
 	{"no cover", threeAttempts, []edit{
-		{"../../core/council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
+		{"../../core/council/cycle.go", "cover = s.outflows()", "cover = nil"},
 	}},
 	{"what waits is let through by an abort", conservation, []edit{
 		{"../../core/ledger/ledger.go", "case step.Verdict == protocol.Commit:", "case step.Verdict != 0:"},

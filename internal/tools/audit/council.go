@@ -366,7 +366,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return nil
 		}
 		unjudged := d.ref.Cycle == c.cycle || d.queued
-		if err := cmp.Or(checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.checkOutages(&d, status, judgedIn > c.cycle)); err != nil {
+		if err := cmp.Or(c.dates.checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.checkOutages(&d, status, judgedIn > c.cycle)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		if changed || d.ref.Cycle < c.cycle && status.Final() {

@@ -86,11 +86,11 @@ func (b *dateBook) dealTurns(open []due) {
 
 // checkTurn holds a cycle to leaving alone what has no turn in it, but for a cancellation, a bar or the end of its last day.
 // An error completes a sentence about the obligation.
-func checkTurn(d *due, status outcome.Status, changed bool) error {
+func (b *dateBook) checkTurn(d *due, status outcome.Status, changed bool) error {
 	if !d.deferred && status.Reason == protocol.LastDayOver {
 		return errors.New("is ended untried, though it has a turn in this cycle")
 	}
-	if !d.deferred || !changed {
+	if swept := status.State == outcome.Settled && d.lastDay < b.nextDay && b.rules.SweepsLastTurns(); !d.deferred || !changed || swept {
 		return nil
 	}
 	switch status.Reason {

@@ -1,0 +1,86 @@
+package audit_test
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// Fifty trades of a cent share a book of 20. Each case acts in their last cycle.
+func TestAllThatIsFundedBeforeItsLastCycleSettles(t *testing.T) {
+	fund := func(w *story.World, cash uint64) {
+		w.Deposit("cyd", protocol.CashName, cash)
+		w.Deposit("dee", "GILT", 50)
+	}
+	withdraw := func(w *story.World) { w.Place(w.NewTransaction(protocol.Burn, "", "cyd", protocol.CashName, 5)) }
+	for name, c := range map[string]struct {
+		act     func(*story.World, []protocol.Obligation)
+		settled int
+	}{
+		"all are funded":  {func(w *story.World, _ []protocol.Obligation) { fund(w, 50) }, 50},
+		"some are funded": {func(w *story.World, _ []protocol.Obligation) { fund(w, 33) }, 33},
+		"the rest comes after the balance check": {func(w *story.World, _ []protocol.Obligation) {
+			fund(w, 33)
+			w.CheckBalances()
+			w.Run()
+			fund(w, 17)
+		}, 50},
+		"a withdrawal races each of two attempts": {func(w *story.World, _ []protocol.Obligation) {
+			fund(w, 50)
+			w.CheckBalances()
+			w.Run()
+			withdraw(w)
+			w.Cut()
+			w.Exchange()
+			withdraw(w)
+		}, 40},
+		"they are funded after an outage": {func(w *story.World, _ []protocol.Obligation) {
+			fund(w, 20)
+			w.Away(w.Council.Closed() + 1)
+			w.Settle()
+			fund(w, 30)
+			w.MakeUp()
+		}, 50},
+		"some are held, released or cancelled": {func(w *story.World, trades []protocol.Obligation) {
+			fund(w, 50)
+			for i := 0; i < len(trades); i += 5 {
+				w.Modify(trades[i], protocol.SellerParty, protocol.Conditions{Hold: true})
+				w.Modify(trades[i+1], protocol.BuyerParty, protocol.Conditions{Hold: true})
+				w.Modify(trades[i+1], protocol.BuyerParty, protocol.Conditions{})
+				w.Submit(w.Obligation(trades[i+2].Cancellation()))
+			}
+		}, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 20 })
+			timing := protocol.Timing{LastDay: cast.Today.AddDays(1), MayHold: true}
+			var trades []protocol.Obligation
+			for range 50 {
+				trades = append(trades, w.DatedTrade(timing, "cyd", "dee", "GILT", 1, 1))
+			}
+			for w.Net.Day(w.Council.Closed()+2) <= timing.LastDay {
+				w.Settle()
+			}
+			last := w.Council.Closed() + 1
+			c.act(w, trades)
+			if w.Council.Closed() < last {
+				w.Cut()
+			}
+			w.Run()
+			ends := map[outcome.State]int{outcome.Rejected: 0}
+			for _, o := range trades {
+				ends[w.Status(o).State]++
+			}
+			story.Want(t, "how they end", ends, map[outcome.State]int{outcome.Settled: c.settled, outcome.Rejected: 50 - c.settled})
+			story.Want(t, "the value", w.Council.Cycle(last).Netting.Value.Settled, uint64(c.settled))
+			w.Holds("dee", protocol.CashName, int64(c.settled), 0)
+			if report := exportOf(t, w).audit(); !report.Passed {
+				t.Fatalf("FAILED: %v", report.Finding)
+			}
+		})
+	}
+}
