@@ -89,3 +89,6 @@ func (n *Network) CoversConfirmations() bool { return n.ProtocolVersion() >= 3 }
 
 // Countersigns reports whether a node acts on the council's handover only once a ledger has countersigned it.
 func (n *Network) Countersigns() bool { return n.ProtocolVersion() >= CountersigningVersion }
+
+// LeavesTraces reports whether a ledger's receipts name its payments and give its times, so that a recovery neither counts the first twice nor changes the second.
+func (n *Network) LeavesTraces() bool { return n.ProtocolVersion() >= 3 }

@@ -101,6 +101,8 @@ type Report struct {
 	Unchanged []Leg
 	// More says that the page was too short for the changed accounts that the ledger has queued.
 	More bool
+	// Trace has what has been added to that since the last receipt.
+	Trace Trace
 }
 
 // Items returns the items of the receipt: the results, and then the balances.
@@ -110,11 +112,15 @@ func (r Report) Items() [][]byte {
 		items = append(items, append(append([]byte{tagResult}, result.Digest[:]...), byte(result.Outcome)))
 	}
 	balances := AppendLegs(AppendLegs([]byte{tagBalances}, r.Changed), r.Unchanged)
-	return append(items, wire.AppendBool(balances, r.More))
+	return append(items, r.Trace.appendLast(wire.AppendBool(balances, r.More)))
 }
 
 // A ReceiptLimit is the most that a receipt may hold, given its instruction.
-type ReceiptLimit struct{ Results, Balances int }
+type ReceiptLimit struct {
+	Results, Balances int
+	// Traced says that it may have a trace.
+	Traced bool
+}
 
 // Items returns the most items that the receipt may have.
 func (l ReceiptLimit) Items() int { return l.Results + 1 }
@@ -122,18 +128,24 @@ func (l ReceiptLimit) Items() int { return l.Results + 1 }
 // Bytes returns the most bytes that the receipt's items may have in all.
 func (l ReceiptLimit) Bytes() int {
 	const resultBytes, balanceBytes, framingBytes = 34, 20, 22
-	return resultBytes*l.Results + balanceBytes*l.Balances + framingBytes
+	bytes := resultBytes*l.Results + balanceBytes*l.Balances + framingBytes
+	if l.Traced {
+		bytes += maxTraceBytes
+	}
+	return bytes
 }
 
 // Allows reports whether a receipt of so many items and bytes is within the limit.
 func (l ReceiptLimit) Allows(items, bytes int) bool { return items <= l.Items() && bytes <= l.Bytes() }
 
 // ParseReport undoes Items.
-func ParseReport(items [][]byte) (Report, error) { return ParseReportUpTo(items, math.MaxInt) }
+func ParseReport(items [][]byte) (Report, error) {
+	return ReceiptLimit{Balances: math.MaxInt, Traced: true}.Parse(items)
+}
 
-// ParseReportUpTo is ParseReport for a receipt that may list so many balances at most.
-// It refuses a longer list before it allocates anything for it.
-func ParseReportUpTo(items [][]byte, balances int) (report Report, err error) {
+// Parse is ParseReport for a receipt with this limit.
+// It refuses a longer list of balances before it allocates anything for it.
+func (l ReceiptLimit) Parse(items [][]byte) (report Report, err error) {
 	if len(items) == 0 {
 		return Report{}, ErrMalformed
 	}
@@ -149,9 +161,12 @@ func ParseReportUpTo(items [][]byte, balances int) (report Report, err error) {
 			report.Results = append(report.Results, result)
 		} else {
 			r.Require(r.Byte() == tagBalances)
-			report.Changed = readBalances(r, balances)
-			report.Unchanged = readBalances(r, balances-len(report.Changed))
+			report.Changed = readBalances(r, l.Balances)
+			report.Unchanged = readBalances(r, l.Balances-len(report.Changed))
 			report.More = r.Bool()
+			if l.Traced {
+				report.Trace = readLastTrace(r)
+			}
 		}
 		if err := r.Done(); err != nil {
 			return Report{}, err

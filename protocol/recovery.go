@@ -233,6 +233,16 @@ type Replay struct {
 	Outcomes []Outcome
 	// Funding has what the issuer deposits, in order.
 	Funding []Funding
+	// Trace joins those of the receipts. If it has payments, they are all that the deposits may stand in for, and repay those when they are sent again.
+	Trace Trace
+}
+
+// AdvancePrefix begins the ids under which statements show a recovery's deposits, and their repayment.
+const AdvancePrefix = "recovery-"
+
+// TakesBackAdvance reports whether the issuer burns what it has deposited in a recovery, so that no lost payment is to repay that.
+func (o *Transaction) TakesBackAdvance() bool {
+	return o.Kind == Burn && strings.HasPrefix(o.ID, AdvancePrefix)
 }
 
 // A Funding is a deposit without which an instruction could not lock again what it did.
@@ -242,13 +252,23 @@ type Funding struct {
 }
 
 // Append appends the replay's encoding.
-func (p Replay) Append(b []byte) []byte {
+func (p Replay) Append(b []byte) []byte { return p.Trace.appendLast(p.AppendSteps(b)) }
+
+// AppendSteps appends all but the trace.
+func (p Replay) AppendSteps(b []byte) []byte {
 	b = wire.AppendList(b, p.Outcomes, func(o Outcome, b []byte) []byte { return append(b, byte(o)) })
 	return wire.AppendList(b, p.Funding, func(f Funding, b []byte) []byte { return AppendLeg(wire.AppendUint(b, f.Instruction), f.Leg) })
 }
 
-// ReadReplay undoes Append.
+// ReadReplay undoes Append. It takes all that is left.
 func ReadReplay(r *wire.Reader) Replay {
+	p := ReadReplaySteps(r)
+	p.Trace = readLastTrace(r)
+	return p
+}
+
+// ReadReplaySteps undoes AppendSteps.
+func ReadReplaySteps(r *wire.Reader) Replay {
 	return Replay{
 		Outcomes: wire.List(r, 1, func(r *wire.Reader) Outcome { return Outcome(r.Byte()) }),
 		Funding: wire.List(r, 3, func(r *wire.Reader) Funding {

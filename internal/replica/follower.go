@@ -58,6 +58,8 @@ type Setup[M machine.StateMachine[Out], Out any] struct {
 	// Name is the state machine's folder, and how peers know it.
 	Name  string
 	Build func(machine.Records) M
+	// Applied, unless nil, is called after each block, before anybody else can read the state machine.
+	Applied func(M)
 	// Emit is called after each block, and with no output after a checkpoint is restored. It may read the state machine.
 	Emit func(m M, out Out, restored bool)
 	// Work, unless nil, is for a state machine that leaves long jobs to its caller. It does the job that the
@@ -390,6 +392,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	out = f.stateMachine.Apply(block.Height, entries)
 	f.given = block.Height
 	f.learn()
+	if f.setup.Applied != nil {
+		f.setup.Applied(f.stateMachine)
+	}
 	f.mu.Unlock()
 	if err := f.work(ctx, &out); err != nil { // This job finishes the block.
 		return err

@@ -1,6 +1,6 @@
-# replayed-cycles-dated-anew: a recovered ledger dates the cycles that it replays at the recovery
+# replayed-cycles-dated-anew: a recovered ledger dates the last cycle that it replays at the recovery
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## How it showed
 
@@ -12,8 +12,10 @@ The agreed times were only in the lost ledger's log.
 
 ## Fix
 
-Not tried. Receipts would have to carry the times to the council, and the plan back to the ledger.
+From version 3, [receipts carry the times](../91-traces.md) to the council, and the plan brings them back. Replayed commits, pledges, draws and releases keep theirs.
+
+A time is agreed after its own receipt, and so travels with the next. What the last receipt before the loss answered is therefore still dated anew.
 
 ## Tests
 
-`TestAReplayedCycleKeepsItsTime` is expected to fail.
+`TestAReplayedCycleKeepsItsTime` passes. `TestTheLastCycleBeforeALossKeepsItsTime` is expected to fail.

@@ -54,7 +54,7 @@ func (c *Council) Took(q *protocol.Request) bool { return c.Reservations().Took(
 
 // ReceiptLimits returns the limits of up to so many of a ledger's next receipts, in order.
 func (c *Council) ReceiptLimits(ledger protocol.Group, count int) []protocol.ReceiptLimit {
-	return c.ledgers.ReceiptLimits(ledger, count)
+	return c.ledgers.ReceiptLimits(c.net, ledger, count)
 }
 
 // SetPageSize replaces [protocol.PageAccounts], so that a small network can be made to

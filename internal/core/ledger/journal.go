@@ -44,6 +44,8 @@ type Entry struct {
 	ID           string // of the transaction or the reservation
 	Counterparty string // in a transfer, or the other party to a reservation
 	Changes      []Amount
+	// FirstMS, unless zero, is when it was applied by replicas that were then lost. It stands for the time of the block.
+	FirstMS int64
 }
 
 // An Amount is a balance in one asset, or a change to it.
@@ -126,7 +128,11 @@ func (l *Ledger) write(m protocol.Member, e Entry) {
 	}
 	value := wire.AppendUint(make([]byte, 0, 40+8*len(e.Changes)), l.version)
 	value = wire.AppendBytes(wire.AppendBytes(append(value, byte(e.Cause)), e.ID), e.Counterparty)
-	l.records.Put(entryKey(cycle, m, step), wire.AppendList(value, e.Changes, Amount.append))
+	value = wire.AppendList(value, e.Changes, Amount.append)
+	if ms := l.replay.appliedMS; ms != 0 {
+		value = wire.AppendInt(value, ms)
+	}
+	l.records.Put(entryKey(cycle, m, step), value)
 	if j.steps == nil {
 		j.steps = map[protocol.Member]uint64{}
 	}
@@ -229,7 +235,7 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 	next = from
 	for changes, steps := 0, 0; next.Cycle <= last && changes < pageChanges && steps < pageSteps; steps++ {
 		e, ok := machine.Lookup(records, entryKey(next.Cycle, m, next.Step), func(r *wire.Reader) Entry {
-			return Entry{
+			e := Entry{
 				Cycle:        next.Cycle,
 				Height:       r.Uint(),
 				Cause:        Cause(r.Byte()),
@@ -237,6 +243,10 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 				Counterparty: r.Text(),
 				Changes:      readAmounts(r),
 			}
+			if r.Len() > 0 {
+				e.FirstMS = r.Int()
+			}
+			return e
 		})
 		next.Step++
 		if ok {

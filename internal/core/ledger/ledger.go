@@ -22,8 +22,11 @@ const (
 	keyBalances    = 'b' // a cycle and a member: all that it held, now and then; a cycle alone: how many members there were
 	keyCommit      = 'c' // a cycle: the version in which it was committed
 	keyEntry       = 'e' // a cycle, a member and a step: an entry of the journal
+	keyFinal       = 'f' // a cycle that was replayed: when the lost replicas committed it
+	keyLost        = 'l' // a payment's tag: lost replicas had carried it out
 	keyTransaction = 'o' // a signer and an id: the answer
 	keyPaid        = 'p' // a payer and an account: a transfer has paid it
+	keyLostTime    = 'r' // an instruction: when lost replicas applied it
 	keyTime        = 't' // a height: when that block was applied
 	keyVerdict     = 'v' // a cycle and an attempt: the certificate applied
 )
@@ -46,6 +49,8 @@ type Ledger struct {
 	reservations   map[protocol.Hash]reservation
 	waiting        waitingQueue
 	replay         replay
+	advances       advances
+	trace          tracer
 	dismissal      dismissal
 	countersigning countersigning
 	journal        journal
@@ -72,7 +77,7 @@ type reservation struct {
 
 // New returns a ledger as it is at genesis.
 func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
-	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, issuerQuota: protocol.IssuerQuota, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
+	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, issuerQuota: protocol.IssuerQuota, books: newBooks(net), reservations: map[protocol.Hash]reservation{}, advances: advances{}}
 }
 
 // Reads implements machine.StateMachine. A handover is for the log, which counts the epochs.
@@ -100,6 +105,7 @@ func (l *Ledger) Locked() bool { return l.pending != nil && l.pending.locked }
 // Apply implements machine.StateMachine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()
+	l.replay.appliedMS = 0
 	pendingBefore := l.pending
 	l.begin(height)
 	transactions := l.transactionRows()
@@ -152,6 +158,7 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 	var report protocol.Report
 	var asked question
 	aborted := false
+	l.beginInstruction()
 	for _, step := range steps {
 		var result protocol.Result
 		switch step := step.(type) {
@@ -256,6 +263,9 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 		l.balanceChecked = false
 		l.renewQuotas()
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
+		if ms := l.replay.appliedMS; ms != 0 {
+			l.records.Put(cycleKey(keyFinal, p.cycle), wire.AppendInt(nil, ms))
+		}
 	}
 	l.pending = nil
 	l.records.Put(verdictKey(p.cycle, p.attempt), wire.AppendUint(c.Append(nil), l.version))

@@ -20,7 +20,14 @@ type replay struct {
 	enacted uint32
 	// rehearsing has the deposits noted as they are needed, where they would be held against those that the issuer has signed for.
 	rehearsing bool
+	// repayable says that the lost payments are known, and so the deposits are advances.
+	repayable bool
+	// appliedMS is when the lost replicas applied the present block's last instruction, or 0. It is not in a snapshot.
+	appliedMS int64
 }
+
+// maxReplayedTrace is the most payments, and the most times, that the audit record of a replay has room for.
+const maxReplayedTrace = 1 << 21
 
 // Replayed returns the last instruction that the ledger has taken again, or will. The receipts that count for those are the lost nodes'.
 func (l *Ledger) Replayed() uint64 { return l.replay.through }
@@ -34,9 +41,22 @@ func (l *Ledger) Recovering() bool { return l.net.RecoveriesEnacted(l.group) < l
 // beginReplay takes an entry that is the replay of its epoch's recovery.
 func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 	if recovery := l.net.RecoveryIn(e.Epoch); l.version == recovery.Height {
-		l.replay = replay{Replay: p, through: recovery.Taken[l.group], enacted: recovery.Earlier + 1}
+		l.replay = replay{Replay: p, through: recovery.Taken[l.group], enacted: recovery.Earlier + 1, repayable: len(p.Trace.Payments) > 0 && l.net.LeavesTraces()}
+		l.replay.Trace = protocol.Trace{}
+		for _, tag := range p.Trace.Payments {
+			l.putOnce(lostKey(tag), nil)
+		}
+		l.recallTimes(p.Trace.Times)
 	} else {
 		e.Ignore()
+	}
+}
+
+func (l *Ledger) beginInstruction() {
+	l.trace.moved = false
+	l.replay.appliedMS = 0
+	if l.replaying() {
+		l.replay.appliedMS = l.lostTime(l.taken + 1)
 	}
 }
 
@@ -99,7 +119,10 @@ func (l *Ledger) fund(a protocol.Account, lack int64) {
 	assert(lack <= math.MaxInt64-l.supply[a.Asset()], "no supply overflows")
 	l.move(a, lack)
 	l.supply[a.Asset()] += lack
-	l.note(a.Member(), Entry{Cause: Deposit, ID: fmt.Sprint("recovery-", deposit.Instruction), Changes: []Amount{{Asset: a.Asset(), Amount: lack}}})
+	if p.repayable {
+		l.advances[a] += min(lack, math.MaxInt64-l.advances[a])
+	}
+	l.note(a.Member(), Entry{Cause: Deposit, ID: fmt.Sprint(protocol.AdvancePrefix, deposit.Instruction), Changes: []Amount{{Asset: a.Asset(), Amount: lack}}})
 }
 
 // noteResult is told how each step has ended.
@@ -116,6 +139,7 @@ func (l *Ledger) issueReceipt(report protocol.Report) machine.Bulletin {
 	if l.replaying() {
 		records = machine.Memory{}
 	}
+	report.Trace = l.takeTrace()
 	l.taken++
 	return machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}, report.Items())
 }
@@ -126,6 +150,7 @@ type Exchange struct{ Instruction, Receipt [][]byte }
 // Rehearse works out the replay of the exchanges that follow the ledger's last. It leaves the ledger fit for nothing else.
 func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 	l.replay = replay{through: l.taken + uint64(len(exchanges)), rehearsing: true}
+	allTraced := l.net.LeavesTraces()
 	for _, x := range exchanges {
 		report, err := protocol.ParseReport(x.Receipt)
 		if err != nil {
@@ -135,6 +160,8 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 			l.replay.Outcomes = append(l.replay.Outcomes, result.Outcome)
 			p.Outcomes = append(p.Outcomes, result.Outcome)
 		}
+		p.Trace.Payments = append(p.Trace.Payments, report.Trace.Payments...)
+		p.Trace.Times = append(p.Trace.Times, report.Trace.Times...)
 		e := machine.Entry{Items: x.Instruction}
 		e.Claim.Slot = protocol.Slot{Kind: protocol.Instruction, Stream: uint16(l.group), Number: l.taken + 1}
 		e.Epoch = l.net.Epoch()
@@ -143,6 +170,10 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 		}
 	}
 	p.Funding = l.replay.Funding
+	p.Trace.Times = takeUpTo(&p.Trace.Times, maxReplayedTrace)
+	if !allTraced || len(p.Funding) == 0 || len(p.Trace.Payments) > maxReplayedTrace {
+		p.Trace.Payments = nil
+	}
 	return p, nil
 }
 
@@ -156,16 +187,27 @@ func (l *Ledger) appendRecovery(b []byte) []byte {
 	if !l.knowsRecovery() {
 		return b
 	}
-	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.Append(b), l.replay.through), l.replay.enacted))
+	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.AppendSteps(b), l.replay.through), l.replay.enacted))
+	if l.net.LeavesTraces() {
+		b = protocol.AppendLegs(wire.AppendBool(l.trace.append(b), l.replay.repayable), l.advances.legs())
+	}
 	return l.appendCountersigning(b)
 }
 
 func (l *Ledger) readRecovery(r *wire.Reader) {
 	if l.knowsRecovery() {
-		l.replay.Replay = protocol.ReadReplay(r)
+		l.replay.Replay = protocol.ReadReplaySteps(r)
 		l.replay.through = r.Uint()
 		l.replay.enacted = r.Uint32()
 		l.dismissal = readDismissal(r)
+	}
+	if l.net.LeavesTraces() {
+		l.trace = readTracer(r)
+		l.replay.repayable = r.Bool()
+		for _, leg := range l.readLegs(r) {
+			r.Require(leg.Amount > 0)
+			l.advances[leg.Account] = leg.Amount
+		}
 	}
 	l.readCountersigning(r)
 }

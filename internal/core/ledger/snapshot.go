@@ -141,6 +141,8 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	l.pending = n.pending
 	l.waiting = n.waiting
 	l.replay = n.replay
+	l.advances = n.advances
+	l.trace = n.trace
 	l.dismissal = n.dismissal
 	l.countersigning = n.countersigning
 	l.reservations = n.reservations

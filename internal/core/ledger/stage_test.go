@@ -129,6 +129,7 @@ func TestStagesMakeNoDifferenceToWhatIsLockedOrSettled(t *testing.T) {
 		w.Block(reserve, w.Entry(cast.Instruction(reserve, w.Ledgers[reserve].Taken()+1, step)))
 		report, _ := protocol.ParseReport(w.Receipts[reserve][len(w.Receipts[reserve])-1].Items)
 		report.Results[0].Digest = protocol.Hash{}
+		report.Trace = protocol.Trace{} // The receipts of stages have some of it.
 		return report
 	}
 	previous, seen := map[*story.World]protocol.Hash{}, map[protocol.Outcome]int{}

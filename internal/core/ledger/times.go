@@ -34,6 +34,7 @@ type untimedBlock struct {
 // awaitTime has the present block timed. It must be called before the block's commit, if it has one.
 func (l *Ledger) awaitTime() {
 	t := &l.times
+	l.trace.moved = true
 	if len(t.untimed) == 0 || t.untimed[len(t.untimed)-1].height != l.version {
 		t.untimed = append(t.untimed, untimedBlock{height: l.version, settledBefore: l.settled})
 	}
@@ -65,6 +66,7 @@ func (l *Ledger) takeReadings(e machine.Entry) {
 			t.lastMS = ms
 		}
 		l.records.Put(timeKey(block.height), wire.AppendInt(nil, t.lastMS))
+		l.trace.timed(block.height, t.lastMS)
 		t.untimed = t.untimed[1:]
 		t.timed++
 	}
@@ -110,6 +112,9 @@ func TimeOf(records machine.Records, height uint64) int64 {
 
 // Finality returns, from a ledger's records, when it applied the commit of a cycle that is timed, in Unix milliseconds.
 func Finality(records machine.Records, cycle uint64) int64 {
+	if ms, replayed := machine.Lookup(records, cycleKey(keyFinal, cycle), (*wire.Reader).Int); replayed {
+		return ms
+	}
 	height, _ := machine.Lookup(records, cycleKey(keyCommit, cycle), (*wire.Reader).Uint)
 	return TimeOf(records, height)
 }

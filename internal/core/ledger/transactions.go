@@ -90,7 +90,7 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 			_, used := l.records.Get(transactionKey(o))
 			return used || l.Waiting(o)
 		},
-		Postponed: func(o *protocol.Transaction) bool { return l.Postponed(o) || l.CannotWait(o) },
+		Postponed: func(o *protocol.Transaction) bool { return l.Postponed(o) || l.CannotWait(o) || l.Outstanding(o) },
 		// An instruction earlier in the block may have changed the configuration version.
 		Check: func(transactions []protocol.Transaction) []protocol.Reason {
 			return l.net.CheckTransactions(l.group, transactions)
@@ -115,6 +115,9 @@ func (l *Ledger) decide(o *protocol.Transaction, instruction uint64) {
 	d := decided{digest: l.net.TransactionDigest(o), signature: tagOf(o)}
 	d.Answer = Answer{Reason: reason, Version: l.version, Instruction: instruction}
 	l.records.Put(transactionKey(o), d.encode())
+	if reason == protocol.OK {
+		l.tracePayment(o, d.digest)
+	}
 }
 
 func (l *Ledger) postingsOf(o *protocol.Transaction) []protocol.Leg {
@@ -158,6 +161,7 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 		}
 	}
 	l.noteTransaction(o)
+	l.repay(o, postings)
 	return protocol.OK
 }
 

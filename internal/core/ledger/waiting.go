@@ -77,7 +77,9 @@ func (l *Ledger) CannotWait(o *protocol.Transaction) bool {
 // decideWaiting tries each waiting ledger transaction again. Those that a lock still blocks keep their order.
 func (l *Ledger) decideWaiting() {
 	for _, o := range l.waiting.takeAll() {
-		l.decide(&o, l.taken+1)
+		if !l.Outstanding(&o) {
+			l.decide(&o, l.taken+1)
+		}
 	}
 }
 

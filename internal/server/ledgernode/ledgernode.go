@@ -42,9 +42,10 @@ func Run(ctx context.Context, options replica.Options) error {
 	p.node = n
 	p.scheduler = apiserver.NewScheduler(n)
 	p.books, err = replica.Follow(n, replica.Setup[*ledger.Ledger, []machine.Bulletin]{
-		Name:  "ledger",
-		Build: func(records machine.Records) *ledger.Ledger { return ledger.New(n.Config.Network, n.Group, records) },
-		Emit:  p.emit,
+		Name:    "ledger",
+		Build:   func(records machine.Records) *ledger.Ledger { return ledger.New(n.Config.Network, n.Group, records) },
+		Applied: func(l *ledger.Ledger) { p.timekeeper.observe(l, n.Ready()) },
+		Emit:    p.emit,
 	})
 	if err != nil {
 		return err
@@ -91,7 +92,6 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 	}
 	p.closer.observe(l)
 	p.scheduler.Settled(l.Settled())
-	p.timekeeper.observe(l)
 	p.instructions.Taken(l.Taken())
 	p.progress.observe(l, n.Health.Witnessed())
 	if len(receipts) > 0 && n.Group == protocol.ReserveLedger {

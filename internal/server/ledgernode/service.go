@@ -20,6 +20,9 @@ const (
 	readTimeout = time.Second
 	// postingsPerRow is how many postings cost as much as a ledger transaction's signature.
 	postingsPerRow = 8
+
+	outstanding = "This is not a refusal: the payment was made before the ledger's recovery, and its payer cannot make it again yet. " +
+		"Send it again, under the same id, once what funded it has been sent again."
 )
 
 type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
@@ -74,6 +77,8 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 			return lockWait.Result(), true
 		case l.Postponed(o):
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		case l.Outstanding(o): // Every release takes this reason for no answer, and sends the row again.
+			return &pb.Result{Refusal: &pb.Refusal{Reason: string(protocol.QuotaSpent), Message: outstanding}}, true
 		case l.CannotWait(o): // It is submitted once there is room, or no more need to wait.
 			return lockWait.Result(), true
 		}

@@ -137,7 +137,7 @@ func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsR
 			for _, change := range e.Changes {
 				response.Movements = append(response.Movements, &pb.Movement{
 					Cycle: e.Cycle, Kind: pb.Movement_Kind(e.Cause), Id: e.ID, Counterparty: e.Counterparty,
-					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: applied,
+					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: cmp.Or(e.FirstMS, applied),
 				})
 			}
 		}

@@ -66,7 +66,8 @@ func newTimekeeper(n *replica.Node, books *follower) (*timekeeper, error) {
 }
 
 // observe reads the clock for the block that the ledger has just applied, unless it has done so before.
-func (k *timekeeper) observe(l *ledger.Ledger) {
+// If members can see the block, the reading is on the disk first. A replica that is catching up leaves that to the next beat.
+func (k *timekeeper) observe(l *ledger.Ledger, visible bool) {
 	if !l.NeedsTime() {
 		return
 	}
@@ -77,10 +78,14 @@ func (k *timekeeper) observe(l *ledger.Ledger) {
 	}
 	slot := binary.BigEndian.AppendUint64(nil, height)
 	slot = binary.BigEndian.AppendUint64(slot, uint64(k.node.Now().UnixMilli()))
-	if _, err := k.file.WriteAt(slot, offsetOf(height)); err != nil {
+	_, err := k.file.WriteAt(slot, offsetOf(height))
+	if err == nil && visible {
+		err = vfs.SyncData(k.file)
+	}
+	if err != nil {
 		k.node.Fatal(fmt.Errorf("storing a reading of the clock: %w", err))
 	}
-	k.unsynced.Store(true)
+	k.unsynced.Store(!visible)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	copy(k.ring[offsetOf(height):], slot)

@@ -53,6 +53,10 @@ type ledgerAudit struct {
 	// funding has the deposits that a recovery has yet to make, and funded those that recoveries have made.
 	funding []protocol.Funding
 	funded  []Deposit
+	// lost has the payments that replays have named. While repayable, the deposits of a replay are added to owed.
+	lost      map[protocol.PaymentTag]bool
+	repayable bool
+	owed      map[protocol.Account]int64
 	// noted has the balances that the report is to list.
 	noted []Balance
 
@@ -76,6 +80,7 @@ func newLedger(r *replayedLog) *ledgerAudit {
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
 		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: map[protocol.Hash]protocol.Verdict{},
+		lost: map[protocol.PaymentTag]bool{}, owed: map[protocol.Account]int64{},
 	}
 }
 
@@ -151,6 +156,7 @@ func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64
 	case !placed:
 		l.records.Put(key, wire.AppendUint(nil, l.Version()))
 		l.place(o)
+		l.repay(o, instruction)
 	case version != l.Version() && l.repeated == nil:
 		l.repeated = fmt.Errorf("the ledger transaction %q is applied a second time", o.ID)
 	}

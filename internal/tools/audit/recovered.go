@@ -3,6 +3,8 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"korvane.example/korvane/internal/core/council"
@@ -97,6 +99,10 @@ func (l *ledgerAudit) beginReplay(b *loaded, e machine.Entry) error {
 		return nil
 	}
 	l.funding = replay.Funding
+	l.repayable = len(replay.Trace.Payments) > 0 && l.Network().LeavesTraces()
+	for _, tag := range replay.Trace.Payments {
+		l.lost[tag] = true
+	}
 	if auditlog.HashOf(b.Before) != l.Network().RecoveryIn(b.Epoch).History {
 		return errors.New("the ledger is recovered from another history than the one that was approved")
 	}
@@ -117,7 +123,36 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 		l.move(f.Account, f.Amount)
 		l.supply[f.Account.Asset()] += f.Amount
 		l.funded = append(l.funded, DescribeFunding(l.Network(), f))
+		if l.repayable {
+			l.owed[f.Account] += f.Amount
+		}
 	}
+}
+
+// repay books what a ledger transaction pays back of the recoveries' deposits. The instruction is the one that it waited for, if any.
+func (l *ledgerAudit) repay(o *protocol.Transaction, instruction uint64) {
+	survived := 0 < instruction && instruction <= l.Replayed()
+	if len(l.owed) == 0 || !o.TakesBackAdvance() && (survived || !l.lost[l.Network().PaymentTag(o)]) {
+		return
+	}
+	for _, p := range o.Postings {
+		account := l.account(p.Member, p.Asset)
+		amount := min(int64(p.Amount), l.owed[account])
+		l.owed[account] -= amount
+		if o.Kind != protocol.Burn {
+			l.move(account, -amount)
+			l.supply[account.Asset()] -= amount
+		}
+	}
+}
+
+func (l *ledgerAudit) unrepaid() (deposits []Deposit) {
+	for _, account := range slices.Sorted(maps.Keys(l.owed)) {
+		if leg := (protocol.Leg{Account: account, Amount: l.owed[account]}); leg.Amount > 0 {
+			deposits = append(deposits, DescribeFunding(l.Network(), protocol.Funding{Leg: leg}))
+		}
+	}
+	return deposits
 }
 
 // A Deposit is a [protocol.Funding] in words.

@@ -58,6 +58,8 @@ type Figures struct {
 	// Recoveries lists those among the handovers, and Funded what the issuers deposited in them.
 	Recoveries []Recovered `json:"recoveries,omitempty"`
 	Funded     []Deposit   `json:"funded,omitempty"`
+	// Unrepaid is the part of that which lost payments will repay, if they are sent again.
+	Unrepaid []Deposit `json:"unrepaid,omitempty"`
 
 	// Signatures counts those of members on obligations, and Attestations those of quorums.
 	Signatures   uint64 `json:"signatures"`
@@ -106,6 +108,7 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 		f.Cycles = min(f.Cycles, l.cycle-1)
 		f.Beyond += uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
 		f.Funded = append(f.Funded, l.funded...)
+		f.Unrepaid = append(f.Unrepaid, l.unrepaid()...)
 		f.Transactions += l.transactions
 		f.Reservations += l.reservations
 		f.Cash += l.supply[protocol.Cash]
@@ -152,6 +155,9 @@ func (r *Report) String() string {
 	}
 	for _, deposit := range f.Funded {
 		fmt.Fprintf(w, "Recovery\t%s\n", deposit)
+	}
+	for _, d := range f.Unrepaid {
+		fmt.Fprintf(w, "Recovery\t%d of %s for %+q is not repaid yet\n", d.Amount, d.Asset, d.Member)
 	}
 	for _, s := range r.Salvaged {
 		fmt.Fprintf(w, "From one disk\t%s\n", s)

@@ -3,8 +3,6 @@ package recovery
 import (
 	"testing"
 
-	"korvane.example/korvane/internal/core/ledger"
-	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
@@ -46,27 +44,6 @@ func TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer(t *testing.T) {
 		s.Run()
 		s.Enact(recovery)
 		story.Want(t, "the recovery takes effect", s.Council.Recovering(cash), true)
-	})
-}
-
-func TestAReplayedCycleKeepsItsTime(t *testing.T) {
-	knownbug.Expect(t, "replayed-cycles-dated-anew", `its time of finality: got`, func(t *testing.T) {
-		s := drawAndTrade(t, protocol.Version)
-		readClocks := func(l *ledger.Ledger, ms int64, order func(...[]byte)) {
-			for i := range cash.Quorum() {
-				first, heights := l.Unread(cash.Node(i))
-				r := machine.Readings{Replica: cash.Node(i), First: first}
-				for range heights {
-					r.UnixMS = append(r.UnixMS, ms)
-				}
-				order(r.Entry(s.Attest(r.Claim(), i)).Encode())
-			}
-		}
-		readClocks(s.Ledgers[cash], 1000, func(entries ...[]byte) { s.Block(cash, entries...) })
-		story.Want(t, "its first time", ledger.Finality(s.Records[s.Ledgers[cash]], 1), 1000)
-		l := s.recoverCash()
-		readClocks(l.Ledger, 9000, l.order)
-		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), 1000)
 	})
 }
 

@@ -155,11 +155,12 @@ func (l *Ledgers) Issue(net *protocol.Network, records machine.Records, ledger p
 }
 
 // ReceiptLimits returns the limits of up to so many of a ledger's next receipts, in order.
-func (l *Ledgers) ReceiptLimits(ledger protocol.Group, count int) []protocol.ReceiptLimit {
+func (l *Ledgers) ReceiptLimits(net *protocol.Network, ledger protocol.Group, count int) []protocol.ReceiptLimit {
 	expected := l.Streams[ledger].expected
 	limits := make([]protocol.ReceiptLimit, min(count, len(expected)))
 	for i := range limits {
 		limits[i] = expected[i].limit
+		limits[i].Traced = net.LeavesTraces()
 	}
 	return limits
 }
@@ -177,16 +178,18 @@ func (l *Ledgers) Receive(net *protocol.Network, records machine.Records, e mach
 	for _, item := range e.Items {
 		bytes += len(item)
 	}
-	if !expected.limit.Allows(len(e.Items), bytes) {
+	limit := l.ReceiptLimits(net, ledger, 1)[0]
+	report, err := limit.Parse(e.Items) // one that cannot be read locks nothing
+	limit.Traced = limit.Traced && err == nil
+	if !limit.Allows(len(e.Items), bytes) {
 		e.Ignore()
-		return report, false
+		return protocol.Report{}, false
 	}
 	s.Received++
 	s.Heard = true
 	s.expected = s.expected[1:]
 	machine.Take(records, e.Attestation)
 
-	report, err := protocol.ParseReportUpTo(e.Items, expected.limit.Balances) // one that cannot be read locks nothing
 	if err == nil {
 		l.learn(net, ledger, report, expected)
 	}

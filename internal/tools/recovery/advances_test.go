@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/tools/audit"
+	"korvane.example/korvane/protocol"
+)
+
+func (s scene) audited() *audit.Figures {
+	s.export(protocol.Groups[:]...)
+	a, err := audit.New(s.Net, s.dir)
+	must(s.t, err)
+	report, err := a.Run(s.t.Context())
+	must(s.t, err)
+	story.Want(s.t, "the audit's finding", report.Finding, nil)
+	return report.Figures
+}
+
+func TestWhatIsSentAgainAfterARecoveryCountsOnce(t *testing.T) {
+	s := newScene(t)
+	s.export(cash)
+	lost := []protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 60), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 30)}
+	for _, o := range lost {
+		s.Place(o)
+	}
+	s.Trade("cyd", "bob", "GILT", 1, 80)
+	s.Settle()
+	l := s.recoverCash()
+	for _, o := range lost {
+		l.order(cast.FromMembers(&o))
+	}
+	for _, name := range []string{"ada", "bob", "cyd"} {
+		story.Want(t, name+"'s cash", position(s.World, l.Ledger, name), position(s.World, s.Ledgers[cash], name))
+	}
+	story.Want(t, "the supply", s.audited().Cash, 160)
+}
+
+// loseADeposit has the issuer advance 80 to cyd, for a lost deposit of 90.
+func loseADeposit(t *testing.T) (scene, successor, protocol.Transaction) {
+	s := newScene(t)
+	s.export(cash)
+	lost := s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 90)
+	s.Place(lost)
+	s.Trade("cyd", "bob", "GILT", 1, 80)
+	s.Settle()
+	return s, s.recoverCash(), lost
+}
+
+func TestANewPaymentRepaysNoAdvance(t *testing.T) {
+	s, l, lost := loseADeposit(t)
+	for _, o := range []protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 90), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 5)} {
+		l.order(cast.FromMembers(&o))
+	}
+	story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, 95)
+	story.Want(t, "what is owed", s.audited().Unrepaid, []audit.Deposit{{Member: "cyd", Asset: "CASH", Amount: 80}})
+	l.order(cast.FromMembers(&lost))
+	story.Want(t, "cyd's cash with the lost deposit", position(s.World, l.Ledger, "cyd").Available, 105)
+	story.Want(t, "what is owed then", s.audited().Unrepaid, nil)
+}
+
+func TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain(t *testing.T) {
+	s, l, lost := loseADeposit(t)
+	income, withdrawal, back := s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 60), s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 10), s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 50)
+	back.ID = "recovery-1"
+	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+	for _, o := range []protocol.Transaction{income, withdrawal, back, lost} {
+		l.order(cast.FromMembers(&o))
+	}
+	story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, 90-80+60-10)
+	story.Want(t, "the supply", s.audited().Cash, 100+90-10)
+}
+
+func TestALostPaymentIsNotRefusedForWantOfALostDeposit(t *testing.T) {
+	s := newScene(t)
+	s.export(cash)
+	deposit, payment := s.NewTransaction(protocol.Mint, "", "dee", "CASH", 30), s.NewTransaction(protocol.Transfer, "dee", "cyd", "CASH", 30)
+	s.Place(deposit)
+	s.Place(payment)
+	s.Reserve("cyd", "bob", "CASH", 30)
+	s.Run()
+	l := s.recoverCash()
+	l.order(cast.FromMembers(&payment))
+	_, answered := l.Answer(&payment)
+	story.Want(t, "it is answered before its deposit", answered, false)
+	l.order(cast.FromMembers(&deposit), cast.FromMembers(&payment))
+	for _, name := range []string{"cyd", "dee"} {
+		story.Want(t, name+"'s cash", position(s.World, l.Ledger, name), position(s.World, s.Ledgers[cash], name))
+	}
+	story.Want(t, "the supply", s.audited().Cash, 130)
+}

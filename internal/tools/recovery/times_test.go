@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/test/knownbug"
+)
+
+// readClocks has three replicas give one time to all the blocks that lack one.
+func (s scene) readClocks(l *ledger.Ledger, ms int64, order func(...[]byte)) {
+	for i := range cash.Quorum() {
+		first, heights := l.Unread(cash.Node(i))
+		r := machine.Readings{Replica: cash.Node(i), First: first}
+		for range heights {
+			r.UnixMS = append(r.UnixMS, ms)
+		}
+		order(r.Entry(s.Attest(r.Claim(), i)).Encode())
+	}
+}
+
+func (s scene) timeCash(ms int64) {
+	s.readClocks(s.Ledgers[cash], ms, func(entries ...[]byte) { s.Block(cash, entries...) })
+}
+
+// The export has the first cycle's commit, but not its time.
+func TestAReplayedCycleKeepsItsTime(t *testing.T) {
+	s := newScene(t)
+	for cycle := int64(1); cycle <= 3; cycle++ {
+		s.Reserve("ada", "cyd", "CASH", 20)
+		s.Run()
+		s.timeCash(cycle*1000 - 500)
+		s.Trade("ada", "bob", "GILT", 1, 1)
+		s.Settle()
+		if cycle == 1 {
+			s.export(cash)
+		}
+		s.timeCash(cycle * 1000)
+	}
+	s.CheckBalances()
+	s.Run()
+	l := s.recoverCash()
+	s.readClocks(l.Ledger, 9000, l.order)
+	for cycle := range uint64(3) {
+		story.Want(t, fmt.Sprint("the time of cycle ", cycle+1), ledger.Finality(l.records, cycle+1), int64(cycle+1)*1000)
+	}
+	entries, _ := ledger.Entries(l.records, s.Account("ada", "CASH").Member(), ledger.Place{Cycle: 1}, 3)
+	var times []int64
+	for _, e := range entries {
+		times = append(times, cmp.Or(e.FirstMS, ledger.TimeOf(l.records, e.Height)))
+	}
+	story.Want(t, "the times of Ada's movements", times, []int64{500, 500, 1000, 1500, 2000, 2500, 3000})
+	s.audited()
+}
+
+func TestTheLastCycleBeforeALossKeepsItsTime(t *testing.T) {
+	knownbug.Expect(t, "replayed-cycles-dated-anew", `its time of finality: got`, func(t *testing.T) {
+		s := newScene(t)
+		s.export(cash)
+		s.Settle()
+		s.timeCash(1000)
+		l := s.recoverCash()
+		s.readClocks(l.Ledger, 9000, l.order)
+		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), 1000)
+	})
+}

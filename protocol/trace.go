@@ -1,0 +1,76 @@
+package protocol
+
+import "korvane.example/korvane/internal/base/wire"
+
+const (
+	// MaxTracedPayments and MaxTracedTimes bound the trace of one receipt.
+	MaxTracedPayments = 1 << 19
+	MaxTracedTimes    = 1 << 10
+
+	maxTraceBytes = len(PaymentTag{})*MaxTracedPayments + 20*MaxTracedTimes + 10
+)
+
+// A Trace is what a ledger leaves with the council, in its receipts, in case it has to be recovered. The council acts on none of it.
+type Trace struct {
+	// Payments are the mints and transfers that were carried out, in order.
+	Payments []PaymentTag
+	// Times are those that the replicas have agreed on, in order.
+	Times []InstructionTime
+}
+
+// A PaymentTag is the beginning of a ledger transaction's digest.
+type PaymentTag [12]byte
+
+// PaymentTag returns the same for all ledger transactions with one signer, id and terms.
+func (n *Network) PaymentTag(o *Transaction) PaymentTag {
+	digest := n.TransactionDigest(o)
+	return PaymentTag(digest[:])
+}
+
+// An InstructionTime says when a ledger applied an instruction that moved something.
+type InstructionTime struct {
+	Instruction uint64
+	UnixMS      int64
+}
+
+// Append appends the trace's encoding.
+func (t Trace) Append(b []byte) []byte {
+	b = wire.AppendList(b, t.Payments, func(tag PaymentTag, b []byte) []byte { return append(b, tag[:]...) })
+	return wire.AppendList(b, t.Times, func(at InstructionTime, b []byte) []byte {
+		return wire.AppendInt(wire.AppendUint(b, at.Instruction), at.UnixMS)
+	})
+}
+
+// ReadTrace undoes Append.
+func ReadTrace(r *wire.Reader) Trace {
+	return Trace{
+		Payments: wire.List(r, len(PaymentTag{}), func(r *wire.Reader) (tag PaymentTag) {
+			copy(tag[:], r.Take(len(tag)))
+			return tag
+		}),
+		Times: wire.List(r, 2, func(r *wire.Reader) InstructionTime {
+			return InstructionTime{
+				Instruction: r.Uint(),
+				UnixMS:      r.Int(),
+			}
+		}),
+	}
+}
+
+func (t Trace) empty() bool { return len(t.Payments)+len(t.Times) == 0 }
+
+// appendLast appends nothing for an empty trace, so that the item is then as it was before version 3.
+func (t Trace) appendLast(b []byte) []byte {
+	if t.empty() {
+		return b
+	}
+	return t.Append(b)
+}
+
+func readLastTrace(r *wire.Reader) (t Trace) {
+	if r.Len() > 0 {
+		t = ReadTrace(r)
+		r.Require(!t.empty())
+	}
+	return t
+}
