@@ -43,6 +43,9 @@ const MaxHandovers = 1024
 // EpochHeader names, in each response, the latest epoch that the node knows, unless that is 0.
 const EpochHeader = "Korvane-Epoch"
 
+// RecoveredHeader names, in each response, the epoch that began with the council's last recovery, if it has had one.
+const RecoveredHeader = "Korvane-Recovered"
+
 // ReservationsPerPage is the most reservations in one answer of ListReservations.
 const ReservationsPerPage = 1024
 

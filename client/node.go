@@ -40,6 +40,8 @@ type node struct {
 	network *protocol.Network
 	roster  *protocol.Roster       // in which it held the seat
 	heard   atomic.Pointer[moment] // when it last answered
+	// recovered is the epoch of the council's last recovery, by its last response.
+	recovered atomic.Uint32
 	// latest returns the latest configuration version that the client knows.
 	latest func() *protocol.Network
 	// onConfigVersion, if it is set, is told the configuration version that each response reports.

@@ -1,43 +1,47 @@
 package client
 
 import (
+	"errors"
+	"maps"
 	"testing"
 	"time"
 
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // The ledger is recovered from before the reader's point, so its new replicas are never ready for that.
 func TestAReadDoesNotWaitForAPointThatWasLost(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "reads-wait-for-lost-history", `waits for the lost point`, func(t *testing.T) {
-		w := newWorld(t)
-		standAt := func(version uint64) {
-			for i := range cash.Size() {
-				w.fakes[cash.Node(i)].version.Store(version)
-			}
+	w := newWorld(t)
+	standAt := func(version uint64) {
+		for i := range cash.Size() {
+			w.fakes[cash.Node(i)].version.Store(version)
 		}
-		for i := range bonds.Size() {
-			w.fakes[bonds.Node(i)].version.Store(5)
-		}
-		standAt(5)
-		var reader Reader
-		_, err := w.alice.Positions(w.ctx, Query{Reader: &reader})
-		w.must(err)
+	}
+	for i := range bonds.Size() {
+		w.fakes[bonds.Node(i)].version.Store(5)
+	}
+	standAt(5)
+	var reader Reader
+	_, err := w.alice.Positions(w.ctx, Query{Reader: &reader})
+	w.must(err)
 
-		standAt(0)
-		w.must(w.Network().Learn(w.recoveryOfCashFromNothing()))
-		_, err = w.alice.Positions(w.ctx, Query{})
-		w.must(err)
-		ctx := w.briefly()
-		if _, err = w.alice.Positions(AtLeast(ctx, reader.Point()), Query{}); err == nil {
-			t.Fatal("the read is answered, as if nothing were lost")
-		}
-		if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
-			t.Errorf("the client knows of the recovery, and waits for the lost point %v until its deadline: %v", reader.Point(), err)
-		}
-	})
+	standAt(0)
+	w.must(w.Network().Learn(w.recoveryOfCashFromNothing()))
+	_, err = w.alice.Positions(w.ctx, Query{})
+	w.must(err)
+	ctx := w.briefly()
+	if _, err = w.alice.Positions(AtLeast(ctx, reader.Point()), Query{}); err == nil {
+		t.Fatal("the read is answered, as if nothing were lost")
+	}
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		t.Errorf("the client knows of the recovery, and waits for the lost point %v until its deadline: %v", reader.Point(), err)
+	}
+	if _, err = w.alice.Positions(w.ctx, Query{Reader: &reader}); !errors.Is(err, ErrLostPoint) {
+		t.Errorf("the reader is told %v", err)
+	}
+	_, err = w.alice.Positions(w.ctx, Query{Reader: &reader})
+	w.must(err)
 }
 
 // recoveryOfCashFromNothing is a first handover, which gives up all of that ledger's history.
@@ -51,4 +55,44 @@ func (w *world) recoveryOfCashFromNothing() protocol.Handover {
 	w.must(err)
 	transition := protocol.Transition{Recovery: &recovery}
 	return protocol.Handover{Attestation: w.fakes[0].attest(transition.Claim(1)), Transition: transition}
+}
+
+func TestWhichPointsACouncilsRecoveryLoses(t *testing.T) {
+	whole := protocol.Recovery{Kept: protocol.Extent{Height: 10}, Signed: protocol.Extent{Height: 10}, Height: 1000}
+	short := whole
+	short.Signed.Height = 12
+	for text, want := range map[string][2]bool{
+		"cycle:9,log:10,council:20": {false, false},
+		"log:11":                    {true, true},
+		"council:21":                {true, true},
+		"shard0:5":                  {false, true},
+		"log:1000,shard0:5":         {false, false},
+	} {
+		point, err := ParsePoint(text)
+		counts := maps.Collect(point.Counts())
+		if got := [2]bool{lostIn(whole, counts), lostIn(short, counts)}; err != nil || got != want {
+			t.Errorf("%s is lost without a gap and with one: %v, and should be %v (error: %v)", text, got, want, err)
+		}
+	}
+}
+
+// The rival begins the same epoch as the recovery, so the epoch alone tells the client of nothing new.
+func TestAClientThatTookARivalHandoverHearsOfTheRecovery(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.Network().Learn(w.handover(nil, 0, "127.0.0.1:1")))
+	recovery := protocol.Recovery{Height: protocol.RecoveryLeap}
+	for id := range protocol.NodeID(protocol.Authorities) {
+		recovery.Nodes[id] = w.handover(nil, id, "127.0.0.1:2").Change.Info
+	}
+	h := protocol.Handover{Transition: protocol.Transition{Recovery: &recovery}}
+	h.Attestation.Claim = h.Claim(1)
+	for id := protocol.Authorities; id < protocol.Nodes; id++ {
+		signature, _ := key("attest", id).Sign(w.Network().ClaimDigest(h.Claim(1)))
+		h.Attestation.Shares = append(h.Attestation.Shares, protocol.SignatureShare{Signer: uint8(id), Signature: signature})
+	}
+	w.fakes[cash.Node(0)].handovers.Store(&[]protocol.Handover{h})
+	_, _ = w.UnconfirmedInfo(w.ctx, cash.Node(0)) // Any response will do.
+	if w.Network().Roster().Recovered(protocol.Council) != 1 || w.seat(0).address != "127.0.0.1:2" {
+		t.Errorf("the client stays with the rival, and calls %s", w.seat(0).address)
+	}
 }

@@ -25,6 +25,8 @@ func ParsePoint(text string) (Point, error) { return api.ParsePoint(text) }
 type Reader struct {
 	mu     sync.Mutex
 	counts map[api.Mark]uint64
+	// lost says that it has forgotten some for a recovery, and no read has been told yet.
+	lost bool
 
 	// lastRecovery, which only a handle's own reader has, gives the epoch of a group's last recovery. The counts are since those in recovered.
 	lastRecovery func(protocol.Group) uint32
@@ -45,13 +47,13 @@ func (r *Reader) lock() {
 	}
 }
 
-// lostWith reports whether a group's recovery can take back one of a handle's marks. None takes back a commit.
+// lostWith reports whether a group's recovery can take back a mark. None takes back a commit.
 func lostWith(g protocol.Group, mark api.Mark) bool {
 	if g.IsLedger() {
 		return mark == api.VersionMark(g)
 	}
 	_, ofShard := mark.Shard()
-	return ofShard
+	return ofShard || mark == api.LogMark || mark == api.CouncilMark
 }
 
 // Point returns the earliest point that includes all that the reader has seen.
@@ -84,7 +86,7 @@ func WithReader(ctx context.Context, r *Reader) context.Context {
 }
 
 // AtLeast returns a context under which every read includes all that had happened at the point.
-// Such a read waits for nodes that have come so far, so a point that was made up, or lost in a recovery, may never be answered.
+// Such a read waits for nodes that have come so far, so a point that was made up may never be answered. One that was lost gives [ErrLostPoint].
 func AtLeast(ctx context.Context, point Point) context.Context {
 	r := new(Reader)
 	r.advance(point.Counts())
@@ -154,6 +156,7 @@ func sawCommit(ctx context.Context, cycle uint64) {
 // sawBatches is saw for the batches that some answers prove, unless the council that proved them has been lost since.
 func (h *Handle) sawBatches(ctx context.Context, answers []Answer) {
 	since := h.seen.lastRecovery(protocol.Council)
+	recovery := h.client.Network().RecoveryIn(since)
 	h.saw(ctx, func(yield func(api.Mark, uint64) bool) {
 		var last protocol.Slot
 		for i := range answers {
@@ -162,7 +165,7 @@ func (h *Handle) sawBatches(ctx context.Context, answers []Answer) {
 				continue
 			}
 			last = a.Claim.Slot
-			if !yield(api.BatchMark(int(last.Stream)), last.Number) {
+			if recovery != nil && !yield(api.LogMark, recovery.Height) || !yield(api.BatchMark(int(last.Stream)), last.Number) {
 				return
 			}
 		}

@@ -137,6 +137,9 @@ func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	p.results = make([]V, p.rows)
 	p.open = upTo(p.rows)
 	p.dated = nil
+	if err := readersIn(ctx).heedRecoveries(p.client.Network(), !p.write); err != nil {
+		return p.results, err
+	}
 	p.locator = p.locatorFor(ctx)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -192,6 +195,9 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 		case r := <-replies:
 			if r.err != nil && ctx.Err() != nil {
 				continue
+			}
+			if err := locator.readers.heedRecoveries(p.client.Network(), !p.write); err != nil {
+				return err
 			}
 			if err := p.record(r); err != nil {
 				return err

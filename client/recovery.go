@@ -95,7 +95,7 @@ func (c *Client) Decree(ctx context.Context, d protocol.Decree) error {
 			return err
 		}
 	}
-	return c.Network().Learn(h)
+	return c.Network().Follow(h)
 }
 
 // putDecree returns a quorum's shares of the decree's handover, if it has one.

@@ -75,10 +75,12 @@ func (n *node) heed(request *http.Request, response *http.Response) error {
 		n.onConfigVersion(uint32(configVersion))
 	}
 	epoch, _ := strconv.ParseUint(response.Header.Get(api.EpochHeader), 10, 32) // Without one it is 0.
+	recovered, _ := strconv.ParseUint(response.Header.Get(api.RecoveredHeader), 10, 32)
+	n.recovered.Store(uint32(recovered))
 	if request.URL.Path == rpc.RosterServiceGetHandoversProcedure {
 		return nil
 	}
-	if uint32(epoch) > n.network.Epoch() {
+	if uint32(epoch) > n.network.Epoch() || n.tellsOfRecovery() {
 		if err := n.learn(request.Context()); err != nil {
 			return err
 		}
@@ -107,10 +109,21 @@ func (m *moment) within(age time.Duration) bool {
 	return byWall >= 0 && byWall < age && time.Since(m.monotonic) < age
 }
 
+func (n *node) tellsOfRecovery() bool {
+	return n.recovered.Load() > n.network.Roster().Recovered(protocol.Council)
+}
+
 // learn takes all the handovers that the node can prove.
 func (n *node) learn(ctx context.Context) error {
+	err := n.learnAfter(ctx, n.network.Epoch())
+	if n.tellsOfRecovery() { // The client may have taken a lost council's handover in its place.
+		err = n.learnAfter(ctx, n.network.Roster().Recovered(protocol.Council))
+	}
+	return err
+}
+
+func (n *node) learnAfter(ctx context.Context, known uint32) error {
 	for {
-		known := n.network.Epoch()
 		response, err := n.rosters.GetHandovers(ctx, &pb.GetHandoversRequest{After: known})
 		if err != nil {
 			return err
@@ -118,14 +131,15 @@ func (n *node) learn(ctx context.Context) error {
 		for _, encoded := range response.Handovers {
 			h, err := wire.Parse(encoded, protocol.ReadHandover)
 			if err == nil {
-				err = n.network.Learn(h)
+				err = n.network.Follow(h)
 			}
 			if err != nil {
 				return falsify(err)
 			}
 		}
 		n.network.LearnMoves(response.Moves)
-		if len(response.Handovers) < api.MaxHandovers || n.network.Epoch() == known {
+		known += api.MaxHandovers
+		if len(response.Handovers) < api.MaxHandovers || n.network.Epoch() < known {
 			n.hear()
 			return nil
 		}
@@ -261,9 +275,9 @@ func (p *poll[V]) forgetRetired() {
 // The earlier polls may have counted the retired node. Handovers need proof, so nobody can keep it reading.
 func inOneEpoch[T any](c *Client, read func() (T, error)) (T, error) {
 	for {
-		epoch := c.Network().Epoch()
+		roster := c.Network().Roster()
 		got, err := read()
-		if err != nil || c.Network().Epoch() == epoch {
+		if err != nil || c.Network().Roster() == roster {
 			return got, err
 		}
 	}

@@ -39,6 +39,11 @@ func (f fakeRoster) GetHandovers(_ context.Context, r *pb.GetHandoversRequest) (
 func (f fakeRoster) around(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(api.EpochHeader, fmt.Sprint(len(f.known())))
+		for i, h := range f.known() {
+			if h.RecoversCouncil() {
+				w.Header().Set(api.RecoveredHeader, fmt.Sprint(i+1))
+			}
+		}
 		next.ServeHTTP(w, r)
 	})
 }

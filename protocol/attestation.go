@@ -351,9 +351,9 @@ func (n *Network) EquivocatorsOf(accused *Roster, e Evidence) []NodeID {
 
 // signers returns those of a roster's nodes that signed an attestation which has been verified.
 func (n *Network) signers(of *Roster, a Attestation) (ids []NodeID) {
-	named, _ := n.RosterOf(a.Epoch)
+	named, known := n.RosterOf(a.Epoch)
 	for _, s := range a.Shares {
-		if id := a.Claim.Speaker().Node(int(s.Signer)); of.Keeps(named, id) {
+		if id := a.Claim.Speaker().Node(int(s.Signer)); known && of.Keeps(named, id) {
 			ids = append(ids, id)
 		}
 	}

@@ -91,7 +91,10 @@ func (n *Network) lastHolders(id NodeID) []*Roster {
 	if latest.Since(id) == 0 {
 		return []*Roster{latest}
 	}
-	before, _ := n.RosterOf(latest.Since(id) - 1)
+	before := latest.before
+	for before.Epoch >= latest.Since(id) {
+		before = before.before
+	}
 	return []*Roster{latest, before}
 }
 

@@ -168,7 +168,7 @@ func (r *Roster) HandoverRoot() Hash { return r.handover.Attestation.Claim.Root 
 func (r *Roster) Amendments() TreeHead { return r.handover.Amendments }
 
 // Keeps reports whether a seat has the same holder in both rosters.
-func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.since[id] == other.since[id] }
+func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.nodes[id] == other.nodes[id] }
 
 // lists reports whether a node has held a key, in this epoch or before.
 func (r *Roster) lists(k Key) bool {
@@ -180,7 +180,7 @@ func (r *Roster) lists(k Key) bool {
 	return false
 }
 
-// rosters is the chain of rosters as far as it is known. It only ever grows, and
+// rosters is the chain of rosters as far as it is known. But for [Network.Follow] it only ever grows, and
 // what it says of an epoch never changes, so all who share it can rely on it.
 type rosters struct {
 	mu    sync.Mutex // is held to add one
@@ -286,27 +286,33 @@ func (n *Network) WithoutHandovers() *Network {
 // Learn verifies handovers, oldest first, and adds the rosters that are new. Every configuration
 // version of the network then knows them.
 func (n *Network) Learn(handovers ...Handover) error {
+	return n.learnAll(handovers, func(Handover) bool { return false })
+}
+
+func (n *Network) learnAll(handovers []Handover, supersedes func(Handover) bool) error {
 	for _, h := range handovers {
-		if err := n.learn(h); err != nil {
+		if err := n.learn(h, supersedes); err != nil {
 			return fmt.Errorf("the handover to epoch %d: %w", h.Attestation.Claim.Number, err)
 		}
 	}
 	return nil
 }
 
-func (n *Network) learn(h Handover) error {
+func (n *Network) learn(h Handover, supersedes func(Handover) bool) error {
 	if err := n.CheckHandover(h); err != nil {
 		return err
 	}
 	n.rosters.mu.Lock()
 	defer n.rosters.mu.Unlock()
-	if known, ok := n.RosterOf(h.Attestation.Epoch + 1); ok {
-		if known.HandoverRoot() != h.Attestation.Claim.Root {
-			return errors.New("another is known already, so five keys of the roster before it have equivocated")
-		}
-		return nil
+	if outgoing, ok := n.RosterOf(h.Attestation.Epoch); !ok || outgoing.HandoverRoot() != h.Previous {
+		return ErrUnknownEpoch // It has been superseded since the check.
 	}
-	known := *n.rosters.known.Load()
+	if known, ok := n.RosterOf(h.Attestation.Epoch + 1); ok && known.HandoverRoot() == h.Attestation.Claim.Root {
+		return nil
+	} else if ok && !supersedes(h) {
+		return errors.New("another is known already, so five keys of the roster before it have equivocated")
+	}
+	known := (*n.rosters.known.Load())[:h.Attestation.Epoch+1]
 	next := *known[len(known)-1]
 	next.Epoch++
 	next.handover = h

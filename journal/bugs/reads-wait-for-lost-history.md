@@ -1,19 +1,19 @@
-# reads-wait-for-lost-history: a read at a point that was lost goes unanswered
-
-**This bug is open.**
+# reads-wait-for-lost-history: a read at a point that was lost went unanswered
 
 ## How it showed
 
-The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
+The review of 0856bba found it by reading. A read at a lost batch waited until its deadline. One at a lost block was answered as if it included that, since the new log begins far above.
 
 ## Cause
 
-A point does not name the recovery after which it was given.
+Nothing held a point against the recoveries.
 
 ## Fix
 
-Not tried.
+The SDK returns `ErrLostPoint` at once, and the gateway `BAD_FIELD`. A block or a version is lost if it lies between what a recovery kept and where it went on.
+Batches' numbers are used again, so an acknowledgement's point now also has the block of its council's recovery. A point with batches from before a recovery with a gap counts as lost.
+A `Reader` reports its loss once, and goes on from what has survived.
 
 ## Tests
 
-client: `TestAReadDoesNotWaitForAPointThatWasLost`, expected to fail. A client that has learnt of a ledger's recovery answers a plain read, and waits until its deadline under `AtLeast`. The nodes are the package's fakes.
+`TestAReadDoesNotWaitForAPointThatWasLost`, `TestWhichPointsACouncilsRecoveryLoses`.

@@ -31,6 +31,9 @@ func withVersions(latest func() *protocol.Network, next http.Handler) http.Handl
 		if epoch := net.Epoch(); epoch > 0 {
 			w.Header().Set(api.EpochHeader, strconv.FormatUint(uint64(epoch), 10))
 		}
+		if epoch := net.Roster().Recovered(protocol.Council); epoch > 0 {
+			w.Header().Set(api.RecoveredHeader, strconv.FormatUint(uint64(epoch), 10))
+		}
 		next.ServeHTTP(w, r)
 	})
 }

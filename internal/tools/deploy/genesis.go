@@ -221,7 +221,7 @@ func saveGenesis(network *protocol.Network, path string, withMoves bool) (leftOu
 		if err != nil || !leadsTo(before, network) {
 			return false, fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
 		}
-		if err := network.Learn(before.HandoversAfter(0)...); err != nil {
+		if err := cmp.Or(before.Follow(network.HandoversAfter(0)...), network.Learn(before.HandoversAfter(0)...)); err != nil {
 			return false, fmt.Errorf("%s: %w", path, err)
 		}
 		network.LearnMoves(before.EncodeMoves())

@@ -261,6 +261,9 @@ func coded(err error) error {
 	if r, ok := errors.AsType[*client.RefusedError](err); ok {
 		return coded(check(r.Reason))
 	}
+	if errors.Is(err, client.ErrLostPoint) {
+		return coded(refuse(badField, "%s: %v.", api.AtLeastHeader, err))
+	}
 	if _, ok := err.(*connect.Error); ok { // One that is wrapped is a node's, whose code says nothing of this call.
 		return err
 	}

@@ -20,23 +20,6 @@ func TestACouncilIsRecoveredFromAnOldExport(t *testing.T) {
 	})
 }
 
-func TestASurvivorWithOtherBatchesIsNotBelieved(t *testing.T) {
-	knownbug.Expect(t, "recovery-drops-acknowledged-rows", `passes for the whole`, func(t *testing.T) {
-		s, liar := newScene(t), newScene(t)
-		s.Trade("ada", "bob", "GILT", 1, 10)
-		liar.Trade("ada", "bob", "GILT", 1, 20)
-		s.CheckBalances()
-		liar.CheckBalances()
-		liar.dir = s.dir
-		liar.export(protocol.Council)
-		s.dismiss()
-		plan, err := s.draft(protocol.Council, protocol.Mark{Kind: protocol.BlockMark, Height: s.Height(protocol.Council), Hash: protocol.Hash{1}})
-		if err == nil && !plan.Recovery().HasGap() {
-			t.Fatal("a history without an acknowledged trade passes for the whole")
-		}
-	})
-}
-
 func TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer(t *testing.T) {
 	knownbug.Expect(t, "recovery-motion-does-nothing", `the recovery takes effect: got false`, func(t *testing.T) {
 		s := newScene(t)
@@ -44,15 +27,5 @@ func TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer(t *testing.T) {
 		s.Run()
 		s.Enact(recovery)
 		story.Want(t, "the recovery takes effect", s.Council.Recovering(cash), true)
-	})
-}
-
-func TestAClientThatIsShownARivalHandoverStillLearnsTheRecovery(t *testing.T) {
-	knownbug.Expect(t, "clients-take-rival-handover", `another is known already`, func(t *testing.T) {
-		s := newScene(t)
-		rival := s.replacing(protocol.Council.Node(0))
-		recovery := s.witnessed(s.planCouncil())
-		_ = s.Net.Learn(rival) // It may refuse this.
-		must(t, s.Net.Learn(recovery))
 	})
 }

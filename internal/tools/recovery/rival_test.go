@@ -152,3 +152,26 @@ func TestALedgerThatHasDismissedTheCouncilLetsTheOtherBeRecovered(t *testing.T) 
 	s.Enact(recovery)
 	story.Want(t, "it countersigns", s.countersigns(bonds, s.offer(s.Council.Transition(recovery))), true)
 }
+
+func TestAClientThatIsShownARivalHandoverStillLearnsTheRecovery(t *testing.T) {
+	s := newScene(t)
+	rival := s.replacing(protocol.Council.Node(0))
+	recovery := s.witnessed(s.planCouncil())
+	must(t, s.Net.Follow(rival))
+	misled := s.Net.Roster()
+	wantError(t, s.Net.Learn(recovery), "another is known already")
+	must(t, s.Net.Follow(recovery))
+	story.Want(t, "the rival's heir keeps its seat", s.Net.Roster().Keeps(misled, rival.Change.Node), false)
+	wantError(t, s.Net.Follow(rival), "another is known already")
+}
+
+func TestRetiredReplicasCannotUndoTheirHandoversByARecovery(t *testing.T) {
+	s, thieves := newScene(t), newScene(t)
+	forged := thieves.witnessed(thieves.planCouncil())
+	for i := range 2 {
+		s.Enact(s.Successor(cash.Node(i)))
+		s.Run()
+		s.HandOver()
+	}
+	wantError(t, s.Net.Follow(forged), "another is known already")
+}
