@@ -25,6 +25,7 @@ type Recovery struct {
 	Kept    Extent
 	History Hash
 	// Signed is how far a quorum of the group is known to have signed for its history, and at least Kept. What lies beyond Kept is the gap.
+	// A history that cannot be shown to be the signed one counts as one block short.
 	Signed Extent
 	// Height is that of the block which the recovery is. The new log goes on after it.
 	Height uint64
@@ -144,6 +145,9 @@ func (c Recovery) Summary() string {
 	text := fmt.Sprintf("Recover the %s nodes from a history that ends with %s, and go on from block %d.", c.Group, c.Kept, c.Height)
 	if c.HasGap() {
 		text += fmt.Sprintf(" GAP: they had signed for %s. What members sent them in between is lost, even if it was confirmed, and must be sent again.", c.Signed)
+		if c.Group == Council {
+			text += " So must every earlier row that has no outcome."
+		}
 	}
 	if c.Funded > 0 {
 		text += fmt.Sprintf(" The issuer makes %d deposits, so that what was locked in between is funded.", c.Funded)

@@ -35,6 +35,9 @@ func (all *Followers) Progress() (height, applied uint64, proposer protocol.Node
 	return status.Height, applied, all.Group.Node(status.Proposer)
 }
 
+// cycleBlocks is more blocks than a council orders in five minutes.
+const cycleBlocks = 10 * checkpointBlocks
+
 // prune keeps the log since every state machine's oldest checkpoint, so that any checkpoint on offer
 // can be used, here or by a peer.
 func (all *Followers) prune() {
@@ -46,6 +49,10 @@ func (all *Followers) prune() {
 		if f.awaited() {
 			below = min(below, f.Floor())
 		}
+	}
+	// Small blocks may come so fast that the checkpoints span less than a cycle, and only blocks can show a recovery that it has the open cycle's rows.
+	if height := all.orderer.log.Height(); all.Group == protocol.Council && height-min(height, below) >= 2*checkpointBlocks {
+		below = min(below, height-min(height, cycleBlocks))
 	}
 	if below > 0 {
 		all.orderer.log.Prune(below)

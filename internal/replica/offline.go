@@ -142,6 +142,16 @@ func (w *Workshop) block(ctx context.Context, height uint64) (consensus.Block, e
 	return consensus.Block{}, cmp.Or(ctx.Err(), failure)
 }
 
+// EncodedBlock returns a block for [consensus.ParseLink], or nil if no log has it intact.
+func (w *Workshop) EncodedBlock(height uint64) []byte {
+	for _, n := range w.voters {
+		if data, err := n.history.log.Encoded(n.history.log.inner(height)); err == nil {
+			return data
+		}
+	}
+	return nil
+}
+
 // HeldHeads returns the signed heads of the folders' own group that they hold. They are not verified.
 func (w *Workshop) HeldHeads() (all []protocol.KeptHead) {
 	for _, n := range w.voters {

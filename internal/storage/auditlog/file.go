@@ -230,16 +230,19 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 
 var errCutShort = errors.New("the file is cut short, or a length in it is damaged")
 
-func (r *Reader) chunk() ([]byte, error) {
+func (r *Reader) chunk() ([]byte, error) { return ReadChunk(r.from) }
+
+// ReadChunk undoes WriteChunk.
+func ReadChunk(from io.Reader) ([]byte, error) {
 	var length [4]byte
-	_, err := io.ReadFull(r.from, length[:])
+	_, err := io.ReadFull(from, length[:])
 	size := binary.BigEndian.Uint32(length[:])
 	if size > maxChunk {
 		return nil, errCutShort
 	}
 	chunk := make([]byte, size)
 	if err == nil {
-		_, err = io.ReadFull(r.from, chunk)
+		_, err = io.ReadFull(from, chunk)
 	}
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		err = errCutShort

@@ -76,3 +76,18 @@ func TestOnlyTheLostGroupsHistoryMayBeOneNodesWord(t *testing.T) {
 	_, err := s.draft(protocol.Council)
 	wantError(t, err, "it is from one node's disk")
 }
+
+func TestASurvivorWithOtherBatchesIsNotBelieved(t *testing.T) {
+	s, liar := newScene(t), newScene(t)
+	s.Trade("ada", "bob", "GILT", 1, 10)
+	liar.Trade("ada", "bob", "GILT", 1, 20)
+	s.CheckBalances()
+	liar.CheckBalances()
+	liar.dir = s.dir
+	liar.export(protocol.Council)
+	s.dismiss()
+	plan, err := s.draft(protocol.Council, protocol.Mark{Kind: protocol.BlockMark, Height: s.Height(protocol.Council), Hash: protocol.Hash{1}})
+	if err == nil && !plan.Recovery().HasGap() {
+		t.Fatal("a history without an acknowledged trade passes for the whole")
+	}
+}

@@ -42,6 +42,8 @@ type stateMachine struct {
 	shards []stateMachine
 	// choice is what the history says that it chose in the block that it is being fed.
 	choice *[]byte
+	// log, unless it is nil, has blocks that are to be fed in the place of their audit records.
+	log *logReader
 }
 
 // follow returns a state machine in that one of some folders in which it has come furthest, and its state.

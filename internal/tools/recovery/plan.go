@@ -79,7 +79,14 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 		return nil, err
 	}
 	var plan *Plan
-	a.Lost(g, func(remains *audit.Remains) (err error) {
+	a.Lost(g, func(remains *audit.Remains) error {
+		proved, err := source.proves(ctx, height, q.Signed, remains.Council.Settled())
+		if err != nil {
+			return err
+		} else if !proved {
+			r.Signed.Height = max(r.Signed.Height, r.Kept.Height+1)
+			r.Height = max(r.Height, r.Kept.Height+1+protocol.RecoveryLeap)
+		}
 		if !remains.Council.Network().Recovers() {
 			return errors.New("only a network that has switched to protocol version 2 can be recovered")
 		} else if g.IsLedger() {

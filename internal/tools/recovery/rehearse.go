@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func RehearseDismissal(ctx context.Context, net *protocol.Network, history strin
 	return plan.Rehearse(ctx, net, history, log)
 }
 
-// Rehearse restores the history that the plan keeps, in a temporary folder.
+// Rehearse restores the history that the plan keeps, in a temporary folder. Where there are salvaged blocks, it runs those in the place of the audit records.
 func (p *Plan) Rehearse(ctx context.Context, net *protocol.Network, history string, log *slog.Logger) error {
 	dir, err := os.MkdirTemp("", "korvane-rehearsal-")
 	if err != nil {
@@ -40,8 +41,16 @@ func (p *Plan) Rehearse(ctx context.Context, net *protocol.Network, history stri
 	}
 	from := source{net: net, dir: history, group: r.Group}
 	if err := replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
-		return Processes{node}.run(ctx, w.OpenBehind, func(m stateMachine) error { return m.restore(ctx, from, r.Kept.Height, nil) })
+		return Processes{node}.run(ctx, w.OpenBehind, func(m stateMachine) error {
+			next, stop := iter.Pull2(from.blocks(r.Kept.Height))
+			defer stop()
+			m.log = &logReader{next: next}
+			return m.restore(ctx, from, r.Kept.Height, nil)
+		})
 	}); err != nil {
+		if _, absent := os.Stat(filepath.Join(history, blocksFile(r.Group))); absent == nil {
+			err = from.contradicted(fmt.Errorf("%w. If the audit logs do not follow from the disk's own blocks", err))
+		}
 		return fmt.Errorf("a trial restore fails: %w", err)
 	}
 	return nil

@@ -133,6 +133,9 @@ func (m stateMachine) restore(ctx context.Context, from source, height uint64, l
 		size = 0
 		return err
 	})
+	if err == nil {
+		_, err = m.log.upTo(height, nil, func(b consensus.Block) error { return m.Feed(ctx, b) })
+	}
 	if err != nil {
 		return err
 	}
@@ -159,7 +162,11 @@ func (m stateMachine) feed(ctx context.Context, blocks []*auditlog.Block, blobs 
 	for _, b := range blocks {
 		entries, _ := b.Raw()
 		*m.choice = b.Choice
-		if err := m.Feed(ctx, consensus.Block{Height: b.Height, Epoch: b.Epoch, Maker: consensus.NoMaker, Entries: entries}); err != nil {
+		fed, err := m.log.upTo(b.Height, b, func(b consensus.Block) error { return m.Feed(ctx, b) })
+		if err == nil && !fed {
+			err = m.Feed(ctx, consensus.Block{Height: b.Height, Epoch: b.Epoch, Maker: consensus.NoMaker, Entries: entries})
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) 
 	names := auditlog.Names(net, g)
 	found := make([]audit.Salvaged, len(names))
 	err := from.inShadow(func(from Processes) error {
-		return disk.AddFiles(dir, auditlog.Files(net, g, nil), func(staging string) error {
+		return disk.AddFiles(dir, append(auditlog.Files(net, g, nil), blocksFile(g)), func(staging string) error {
 			return replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
 				open := func(c *config.Node) (*replica.Node, error) {
 					if c.Worker == 0 {
@@ -115,10 +115,14 @@ func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) 
 					}
 					return w.OpenBehind(c)
 				}
-				return from.run(ctx, open, func(m stateMachine) (err error) {
+				err := from.run(ctx, open, func(m stateMachine) (err error) {
 					found[slices.Index(names, m.name)], err = m.salvage(ctx, w, staging)
 					return err
 				})
+				if err != nil {
+					return err
+				}
+				return writeBlocks(filepath.Join(staging, blocksFile(g)), w, found[0].Height)
 			})
 		})
 	})
