@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
@@ -123,4 +127,33 @@ func (c *Client) putDecree(ctx context.Context, ledger protocol.Group, d protoco
 	mu.Lock()
 	defer mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(shares[:]), func(s protocol.SignatureShare) bool { return s.Signer == 0 }), err
+}
+
+// UnconfirmedWholeSince has a node and its workers read all their history again, and reports whether they have found it intact since some time.
+// It does not wait for that. A release that cannot be asked counts as whole.
+func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, since time.Time) (whole bool, _ error) {
+	n, err := c.node(id)
+	if err != nil {
+		return false, err
+	}
+	processes := []*node{n}
+	if id.Group() == protocol.Council {
+		holders := c.askRoutes(ctx, n)
+		if holders == nil {
+			return false, fmt.Errorf("%s does not say where its shards are", id)
+		}
+		processes = append(processes, holders...)
+	}
+	whole = true
+	for i, process := range processes {
+		if process == nil || slices.Index(processes, process) < i {
+			continue
+		}
+		response, err := process.recovery.CheckHistory(ctx, &pb.CheckHistoryRequest{AskedMsAgo: uint32(min(time.Since(since).Milliseconds(), math.MaxUint32))})
+		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+			return false, fmt.Errorf("%s: %w", id, err)
+		}
+		whole = whole && (err != nil || response.Whole)
+	}
+	return whole, nil
 }

@@ -35,7 +35,8 @@ a log that is past that handover. Until then the log may need its vote, and with
 vote the group can be stopped for good.
 
 A disk, with its archive folder, may be destroyed or wiped once its process has stopped, and
-a quorum of the other nodes is ready and has all archived history. An authority's disk must
+a quorum of the other nodes is ready and has all history, which they read again for the occasion.
+Give --wait unless that is short. An authority's disk must
 also wait until every batch that it stored is ordered or has expired. That takes about three
 cycles, or about two minutes if they are short.
 The answer is for one disk: ask again after each.
@@ -57,10 +58,10 @@ It exits with 0 for yes, and with 3 for not yet.`,
 			ctx, c := cmd.Context(), client.New(node.Network, client.FailFast())
 			defer c.Close()
 			var answer status.Clearance
-			for {
+			for asked := time.Now(); ; {
 				if args[0] == "key" {
 					answer = status.MayDestroyKey(ctx, c, timeout, node)
-				} else if answer, err = mayDestroyDisk(ctx, c, timeout, node); err != nil {
+				} else if answer, err = mayDestroyDisk(ctx, c, timeout, node, asked); err != nil {
 					return err
 				}
 				if answer.Yes || !wait || idle.For(ctx, time.Second) != nil {
@@ -85,7 +86,7 @@ It exits with 0 for yes, and with 3 for not yet.`,
 	return cmd
 }
 
-func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, node *config.Node) (status.Clearance, error) {
+func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, node *config.Node, asked time.Time) (status.Clearance, error) {
 	lock, err := disk.Lock(node.DataDir)
 	if errors.Is(err, disk.ErrLocked) {
 		return status.Clearance{Reasons: []string{fmt.Sprintf("A process is running on %s. Stop it, and ask again.", node.DataDir)}}, nil
@@ -103,7 +104,7 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	if err != nil {
 		return status.Clearance{}, err
 	}
-	answer := status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter)
+	answer := status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter, asked)
 	gap, err := replica.GapSince(node) // The nodes have now told of any recovery.
 	if gap != nil {
 		return status.Clearance{Reasons: []string{fmt.Sprintf("This disk is from before a recovery that lost the history after %s, and may have the only copy of some. "+

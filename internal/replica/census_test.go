@@ -5,11 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"korvane.example/korvane/test/knownbug"
 )
 
-func wantLossSeen(t *testing.T, lose func(path string) error) {
+func TestAnArchivedFileThatIsRemovedIsMissedAtOnce(t *testing.T) {
 	p := newUnmovedPast(t, "")
 	cold := p.fetcher.coldStorage
 	must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
@@ -22,17 +20,9 @@ func wantLossSeen(t *testing.T, lose func(path string) error) {
 		}
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(cold.dir, "segments", "*.seg"))) {
-		must(0, lose(path))
+		must(0, os.Remove(path))
 	}
 	if must(0, p.followers.takeCensus(cold, &last)); p.MissingDays() == 0 {
 		t.Error("the node says that it has a day that is lost")
 	}
-}
-
-func TestAnArchivedFileThatIsRemovedIsMissedAtOnce(t *testing.T) { wantLossSeen(t, os.Remove) }
-
-func TestRotInAnArchivedFileIsSeenBeforeADiskIsGivenUp(t *testing.T) {
-	knownbug.Expect(t, "archive-loss-unseen", `has a day that is lost`, func(t *testing.T) {
-		wantLossSeen(t, func(path string) error { return os.WriteFile(path, make([]byte, must(os.Stat(path)).Size()), 0o600) })
-	})
 }

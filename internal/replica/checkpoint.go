@@ -101,6 +101,11 @@ type checkpoints struct {
 	standby   atomic.Bool
 	starting  atomic.Bool // until the first contents are loaded
 	scrubSoon chan struct{}
+	// recentSoon is the same for the other days.
+	recentSoon                   chan struct{}
+	recentRounds, archivedRounds rounds
+	// daysGivenUp counts the archived days that were still missing when the scrub last had tried for all.
+	daysGivenUp atomic.Uint32
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList
 	saving                     sync.WaitGroup
@@ -120,7 +125,7 @@ type checkpoints struct {
 }
 
 func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name string) (*checkpoints, error) {
-	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, scrubSoon: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, scrubSoon: make(chan struct{}, 1), recentSoon: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
 	c.about = func(ctx context.Context) context.Context { return ctx }
 	c.starting.Store(true)
 	if err := disk.MkdirAll(c.dir); err != nil {

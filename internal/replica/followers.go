@@ -50,13 +50,14 @@ func (all *Followers) prune() {
 			below = min(below, f.Floor())
 		}
 	}
+	if below == 0 {
+		return
+	}
 	// Small blocks may come so fast that the checkpoints span less than a cycle, and only blocks can show a recovery that it has the open cycle's rows.
 	if height := all.orderer.log.Height(); all.Group == protocol.Council && height-min(height, below) >= 2*checkpointBlocks {
 		below = min(below, height-min(height, cycleBlocks))
 	}
-	if below > 0 {
-		all.orderer.log.Prune(below)
-	}
+	all.orderer.log.Prune(below)
 }
 
 // MissingDays returns the most archived days that any running state machine of this node lacks.

@@ -24,8 +24,8 @@ const (
 // scrub reads the days that are not archived, slowly and over and over. Reading a blob checks
 // it, and one that fails is fetched from a peer, so damage is found while there are good copies.
 func (c *checkpoints) scrub(ctx context.Context) error {
-	for wait := firstScrub; c.untilScrub(ctx, wait, nil, &c.recentWants); wait = scrubEvery {
-		if err := c.scrubRecentDays(ctx); err != nil {
+	for wait := firstScrub; c.untilScrub(ctx, wait, c.recentSoon, &c.recentWants); wait = scrubEvery {
+		if err := c.scrubRecentRound(ctx); err != nil {
 			return err
 		}
 	}
@@ -58,7 +58,7 @@ func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
 	return finish()
 }
 
-// scrubArchived does the same for the archive folder. That is also how a rebuilt node, which is ready
+// scrubArchived does the same for the archive folder. That is also how a rebuilt node, which signs
 // long before, gets it back.
 func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	_ = c.fetcher.coldStorage.look() // The folder's watcher reports any failure.
@@ -66,11 +66,12 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	go c.keepInventory(ctx)
 	for wait := firstScrub; c.untilScrub(ctx, wait, c.scrubSoon, &c.archivedWants); {
 		wait = scrubArchivedEvery
-		if err := c.scrubArchivedDays(ctx); errors.Is(err, disk.ErrUnknownFormat) {
+		if err := c.scrubArchivedRound(ctx); errors.Is(err, disk.ErrUnknownFormat) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			c.self.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
 			wait = coldStorageRetry
+			c.daysGivenUp.Store(c.MissingDays())
 		}
 	}
 	return nil
@@ -92,7 +93,7 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	days := slices.Concat(missing, whole[first:], whole[:first])
 	wants := &c.archivedWants
 	wants.hashes = nil
-	for _, day := range days {
+	for i, day := range days {
 		if wants.turnedUp(ctx, c.fetcher) {
 			c.scrubArchivedSoon()
 		}
@@ -108,6 +109,11 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 		if here && !confirm() {
 			c.scrubArchivedSoon()
 			return nil
+		}
+		if i >= len(missing)-1 {
+			c.daysGivenUp.Store(c.MissingDays())
+		} else if here {
+			c.daysGivenUp.Store(0)
 		}
 	}
 	if len(days) > 0 && len(wants.hashes) == 0 {

@@ -1,19 +1,19 @@
-# ready-without-history: a rebuilt node is ready before it has its archived history
-
-**This bug is open.**
+# ready-without-history: a rebuilt node was ready before it had its archived history
 
 ## How it showed
 
-The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
+The review of 0856bba found it by reading. An operator who waited for `/readyz` could go on to the next node while this one still lacked most of its history.
 
 ## Cause
 
-Readiness does not count missing days.
+Readiness did not count missing days.
 
 ## Fix
 
-Not tried.
+A node is not ready while it lacks archived days that it has yet to try for. It signs meanwhile, and gives `NOT_READY` to a read of a day that it cannot reach, as before.
+
+Days that no peer gives, and an archive folder that is away or takes nothing, do not keep it unready. They would take a whole group out of service for a loss that nobody can mend. `status`, an alert and `may-destroy` tell of those.
 
 ## Tests
 
-replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`, expected to fail. It does no rebuild: it gives a running node's contents an archived day that the node lacks, and the node stays ready.
+replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`.

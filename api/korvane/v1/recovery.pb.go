@@ -111,6 +111,96 @@ func (x *GetKeptHeadsResponse) GetHeads() [][]byte {
 	return nil
 }
 
+type CheckHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago the caller first asked.
+	AskedMsAgo    uint32 `protobuf:"varint,1,opt,name=asked_ms_ago,json=askedMsAgo,proto3" json:"asked_ms_ago,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryRequest) Reset() {
+	*x = CheckHistoryRequest{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryRequest) ProtoMessage() {}
+
+func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
+func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckHistoryRequest) GetAskedMsAgo() uint32 {
+	if x != nil {
+		return x.AskedMsAgo
+	}
+	return 0
+}
+
+type CheckHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether it has read all its history since then, and has it intact. A reading that ended lately counts too, if it took long.
+	Whole         bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryResponse) Reset() {
+	*x = CheckHistoryResponse{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryResponse) ProtoMessage() {}
+
+func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
+func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CheckHistoryResponse) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type PutDecreeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Decree        []byte                 `protobuf:"bytes,1,opt,name=decree,proto3" json:"decree,omitempty"`
@@ -120,7 +210,7 @@ type PutDecreeRequest struct {
 
 func (x *PutDecreeRequest) Reset() {
 	*x = PutDecreeRequest{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[2]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +222,7 @@ func (x *PutDecreeRequest) String() string {
 func (*PutDecreeRequest) ProtoMessage() {}
 
 func (x *PutDecreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[2]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +235,7 @@ func (x *PutDecreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDecreeRequest.ProtoReflect.Descriptor instead.
 func (*PutDecreeRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutDecreeRequest) GetDecree() []byte {
@@ -167,7 +257,7 @@ type PutDecreeResponse struct {
 
 func (x *PutDecreeResponse) Reset() {
 	*x = PutDecreeResponse{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[3]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +269,7 @@ func (x *PutDecreeResponse) String() string {
 func (*PutDecreeResponse) ProtoMessage() {}
 
 func (x *PutDecreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[3]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +282,7 @@ func (x *PutDecreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDecreeResponse.ProtoReflect.Descriptor instead.
 func (*PutDecreeResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutDecreeResponse) GetObjection() string {
@@ -218,7 +308,7 @@ type PutHandoverRequest struct {
 
 func (x *PutHandoverRequest) Reset() {
 	*x = PutHandoverRequest{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +320,7 @@ func (x *PutHandoverRequest) String() string {
 func (*PutHandoverRequest) ProtoMessage() {}
 
 func (x *PutHandoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +333,7 @@ func (x *PutHandoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHandoverRequest.ProtoReflect.Descriptor instead.
 func (*PutHandoverRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutHandoverRequest) GetHandover() []byte {
@@ -261,7 +351,7 @@ type PutHandoverResponse struct {
 
 func (x *PutHandoverResponse) Reset() {
 	*x = PutHandoverResponse{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +363,7 @@ func (x *PutHandoverResponse) String() string {
 func (*PutHandoverResponse) ProtoMessage() {}
 
 func (x *PutHandoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +376,7 @@ func (x *PutHandoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHandoverResponse.ProtoReflect.Descriptor instead.
 func (*PutHandoverResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 var File_korvane_v1_recovery_proto protoreflect.FileDescriptor
@@ -298,7 +388,12 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x13GetKeptHeadsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\",\n" +
 	"\x14GetKeptHeadsResponse\x12\x14\n" +
-	"\x05heads\x18\x01 \x03(\fR\x05heads\"*\n" +
+	"\x05heads\x18\x01 \x03(\fR\x05heads\"7\n" +
+	"\x13CheckHistoryRequest\x12 \n" +
+	"\fasked_ms_ago\x18\x01 \x01(\rR\n" +
+	"askedMsAgo\",\n" +
+	"\x14CheckHistoryResponse\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\"*\n" +
 	"\x10PutDecreeRequest\x12\x16\n" +
 	"\x06decree\x18\x01 \x01(\fR\x06decree\"O\n" +
 	"\x11PutDecreeResponse\x12\x1c\n" +
@@ -306,9 +401,10 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"0\n" +
 	"\x12PutHandoverRequest\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\fR\bhandover\"\x15\n" +
-	"\x13PutHandoverResponse2\xfe\x01\n" +
+	"\x13PutHandoverResponse2\xd1\x02\n" +
 	"\x0fRecoveryService\x12Q\n" +
-	"\fGetKeptHeads\x12\x1f.korvane.v1.GetKeptHeadsRequest\x1a .korvane.v1.GetKeptHeadsResponse\x12H\n" +
+	"\fGetKeptHeads\x12\x1f.korvane.v1.GetKeptHeadsRequest\x1a .korvane.v1.GetKeptHeadsResponse\x12Q\n" +
+	"\fCheckHistory\x12\x1f.korvane.v1.CheckHistoryRequest\x1a .korvane.v1.CheckHistoryResponse\x12H\n" +
 	"\tPutDecree\x12\x1c.korvane.v1.PutDecreeRequest\x1a\x1d.korvane.v1.PutDecreeResponse\x12N\n" +
 	"\vPutHandover\x12\x1e.korvane.v1.PutHandoverRequest\x1a\x1f.korvane.v1.PutHandoverResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
@@ -324,24 +420,28 @@ func file_korvane_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_recovery_proto_rawDescData
 }
 
-var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_korvane_v1_recovery_proto_goTypes = []any{
 	(*GetKeptHeadsRequest)(nil),  // 0: korvane.v1.GetKeptHeadsRequest
 	(*GetKeptHeadsResponse)(nil), // 1: korvane.v1.GetKeptHeadsResponse
-	(*PutDecreeRequest)(nil),     // 2: korvane.v1.PutDecreeRequest
-	(*PutDecreeResponse)(nil),    // 3: korvane.v1.PutDecreeResponse
-	(*PutHandoverRequest)(nil),   // 4: korvane.v1.PutHandoverRequest
-	(*PutHandoverResponse)(nil),  // 5: korvane.v1.PutHandoverResponse
+	(*CheckHistoryRequest)(nil),  // 2: korvane.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil), // 3: korvane.v1.CheckHistoryResponse
+	(*PutDecreeRequest)(nil),     // 4: korvane.v1.PutDecreeRequest
+	(*PutDecreeResponse)(nil),    // 5: korvane.v1.PutDecreeResponse
+	(*PutHandoverRequest)(nil),   // 6: korvane.v1.PutHandoverRequest
+	(*PutHandoverResponse)(nil),  // 7: korvane.v1.PutHandoverResponse
 }
 var file_korvane_v1_recovery_proto_depIdxs = []int32{
 	0, // 0: korvane.v1.RecoveryService.GetKeptHeads:input_type -> korvane.v1.GetKeptHeadsRequest
-	2, // 1: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
-	4, // 2: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
-	1, // 3: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
-	3, // 4: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
-	5, // 5: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	2, // 1: korvane.v1.RecoveryService.CheckHistory:input_type -> korvane.v1.CheckHistoryRequest
+	4, // 2: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
+	6, // 3: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
+	1, // 4: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
+	3, // 5: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
+	5, // 6: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
+	7, // 7: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -358,7 +458,7 @@ func file_korvane_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_recovery_proto_rawDesc), len(file_korvane_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

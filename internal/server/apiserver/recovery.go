@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -26,4 +27,10 @@ func (k Keeper) GetKeptHeads(_ context.Context, request *pb.GetKeptHeadsRequest)
 		response.Heads = append(response.Heads, head.Append(nil))
 	}
 	return response, nil
+}
+
+// CheckHistory implements the recovery service.
+func (k Keeper) CheckHistory(_ context.Context, request *pb.CheckHistoryRequest) (*pb.CheckHistoryResponse, error) {
+	since := time.Now().Add(-time.Duration(request.AskedMsAgo) * time.Millisecond)
+	return &pb.CheckHistoryResponse{Whole: k.Node.Followers.ReadWholeSince(since)}, nil
 }

@@ -3,10 +3,12 @@ package status
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
@@ -125,8 +127,8 @@ func (s *observations) clearKey(seat protocol.NodeID, retiredIn uint32) Clearanc
 }
 
 // MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
-// last vouched for a batch while a cycle was the last one closed.
-func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64) Clearance {
+// last vouched for a batch while a cycle was the last one closed. They must have read all their history since the question was first asked.
+func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time) Clearance {
 	// When an authority's batches expire depends on the schedule, which a motion may have changed.
 	var unconfirmed error
 	if seat.Group() == protocol.Council {
@@ -134,15 +136,47 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 		defer cancel()
 		unconfirmed = c.Refresh(refreshing)
 	}
-	answer := look(ctx, c, timeout, nil).clearDisk(seat, vouchedAfter)
+	s := look(ctx, c, timeout, nil)
+	answer := s.clearDisk(seat, vouchedAfter)
+	if answer.Yes {
+		answer = s.clearDiskAfresh(ctx, c, timeout, seat, vouchedAfter, asked)
+	}
 	if answer.Yes && unconfirmed != nil {
 		return Clearance{Reasons: []string{fmt.Sprintf("The authorities do not confirm the present schedule: %v.", unconfirmed)}}
 	}
 	return answer
 }
 
+// clearDiskAfresh gives the other nodes some time to read their history again, since a file may have rotted since their last scrub.
+func (s *observations) clearDiskAfresh(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time) Clearance {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	unread := nodesOf(seat.Group(), func(id protocol.NodeID) bool { return id != seat && s.answers(id) })
+	read := make(chan protocol.NodeID, len(unread))
+	for _, id := range unread {
+		go func() {
+			for ; ctx.Err() == nil; idle.For(ctx, 100*time.Millisecond) {
+				if whole, _ := c.UnconfirmedWholeSince(ctx, id, asked); whole {
+					read <- id
+					return
+				}
+			}
+		}()
+	}
+	for {
+		if answer := s.clearDisk(seat, vouchedAfter, unread...); answer.Yes || ctx.Err() != nil {
+			return answer
+		}
+		select {
+		case id := <-read:
+			unread = slices.DeleteFunc(unread, func(other protocol.NodeID) bool { return other == id })
+		case <-ctx.Done():
+		}
+	}
+}
+
 // clearDisk does not count the seat's own holder, which may be running on that very disk or archive folder.
-func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64) Clearance {
+func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64, unread ...protocol.NodeID) Clearance {
 	g := seat.Group()
 	// An authority may have vouched for a batch that is not ordered yet, and be the last honest one to have it.
 	var lapsedBy uint64
@@ -161,6 +195,8 @@ func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64) Clea
 			return fmt.Sprintf("it lacks %d days of archived history", info.MissingArchiveDays)
 		case info.StoredCycle < lapsedBy:
 			return fmt.Sprintf("it may need a batch from this disk until cycle %d is cut, at %s", lapsedBy, s.network.Cutoff(lapsedBy).UTC().Format(time.RFC3339))
+		case slices.Contains(unread, id):
+			return "it is reading all its history again, for which --wait waits"
 		}
 		return ""
 	})

@@ -27,6 +27,9 @@ const (
 	// RecoveryServiceGetKeptHeadsProcedure is the procedure name of the RecoveryService's GetKeptHeads
 	// RPC.
 	RecoveryServiceGetKeptHeadsProcedure = "/korvane.v1.RecoveryService/GetKeptHeads"
+	// RecoveryServiceCheckHistoryProcedure is the procedure name of the RecoveryService's CheckHistory
+	// RPC.
+	RecoveryServiceCheckHistoryProcedure = "/korvane.v1.RecoveryService/CheckHistory"
 	// RecoveryServicePutDecreeProcedure is the procedure name of the RecoveryService's PutDecree RPC.
 	RecoveryServicePutDecreeProcedure = "/korvane.v1.RecoveryService/PutDecree"
 	// RecoveryServicePutHandoverProcedure is the procedure name of the RecoveryService's PutHandover
@@ -40,6 +43,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("GetKeptHeads"),
 			Procedure:  RecoveryServiceGetKeptHeadsProcedure,
+		}
+	})
+	recoveryServiceCheckHistorySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("CheckHistory"),
+			Procedure:  RecoveryServiceCheckHistoryProcedure,
 		}
 	})
 	recoveryServicePutDecreeSpec = sync.OnceValue(func() connect.Spec {
@@ -61,6 +71,8 @@ var (
 // RecoveryServiceClient is a client for the korvane.v1.RecoveryService service.
 type RecoveryServiceClient interface {
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
+	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
+	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
 	// Only a ledger's replica serves this. It answers once its log has ordered the decree.
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
@@ -76,6 +88,8 @@ func NewRecoveryServiceClient(client *connect.Client) RecoveryServiceClient {
 // RecoveryServiceHandler is an implementation of the korvane.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
+	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
+	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
 	// Only a ledger's replica serves this. It answers once its log has ordered the decree.
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
@@ -88,6 +102,7 @@ func RegisterRecoveryServiceHandler(server *connect.Server, svc RecoveryServiceH
 	adapter := recoveryServiceHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: recoveryServiceGetKeptHeadsSpec(), Handler: adapter.getKeptHeads},
+		connect.Method{Spec: recoveryServiceCheckHistorySpec(), Handler: adapter.checkHistory},
 		connect.Method{Spec: recoveryServicePutDecreeSpec(), Handler: adapter.putDecree},
 		connect.Method{Spec: recoveryServicePutHandoverSpec(), Handler: adapter.putHandover},
 	)
@@ -98,6 +113,10 @@ type UnimplementedRecoveryServiceHandler struct{}
 
 func (UnimplementedRecoveryServiceHandler) GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.GetKeptHeads is not implemented")
+}
+
+func (UnimplementedRecoveryServiceHandler) CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.CheckHistory is not implemented")
 }
 
 func (UnimplementedRecoveryServiceHandler) PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error) {
@@ -115,6 +134,14 @@ type recoveryServiceClient struct {
 func (c *recoveryServiceClient) GetKeptHeads(ctx context.Context, req *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error) {
 	var res v1.GetKeptHeadsResponse
 	if err := c.client.CallUnary(ctx, recoveryServiceGetKeptHeadsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recoveryServiceClient) CheckHistory(ctx context.Context, req *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
+	var res v1.CheckHistoryResponse
+	if err := c.client.CallUnary(ctx, recoveryServiceCheckHistorySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -144,6 +171,18 @@ func (h recoveryServiceHandler) getKeptHeads(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.GetKeptHeads(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recoveryServiceHandler) checkHistory(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckHistoryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckHistory(ctx, &req)
 	if err != nil {
 		return err
 	}
