@@ -116,6 +116,12 @@ func (r *run) playDays(outer context.Context) error {
 		}
 		c.pass(1, everyNode)
 	}
+	if r.world != nil && endsInDisaster(r.seed) && c.err == nil {
+		c.within("the last business", c.business)
+		d := r.newRescue(outer, protocol.Council) // A ledger's recovery would wait for a cut-off.
+		d.strike()
+		return errors.Join(c.err, d.recover())
+	}
 	// What is left of a cycle may have no cut-off, so it has no business.
 	if c.pass(1, everyNode); c.err == nil {
 		c.err = r.closeBooks(r.known().open(now()) - 1)

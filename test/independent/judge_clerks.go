@@ -52,7 +52,7 @@ func (j *judge) judgeClerks() {
 	}
 	beliefs, payments := notesAs[belief](j, noteBelief), notesAs[payment](j, notePayment)
 	j.heading += fmt.Sprintf("\n%d commands, %d beliefs about trades, %d payments, %d amendments, %d handovers.", len(commands), len(beliefs), len(payments), j.net.latest().number, j.net.epoch())
-	if !j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") {
+	if j.beyondBudget() || !j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") {
 		return
 	}
 	fates, listed := j.finalFeeds()

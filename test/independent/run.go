@@ -153,6 +153,11 @@ func play(ctx context.Context, s settings) (err error) {
 	g, perform, nodes, others := genesis(), r.perform, shipped, []string{shipped}
 	switch s.scene {
 	case "", market:
+	case disaster:
+		if s.world == nil {
+			return errors.New("only -simulate plays a disaster")
+		}
+		perform = r.playDisaster
 	case clerical:
 		g, perform = clerksGenesis(), r.playClerks
 	case days:

@@ -66,6 +66,9 @@ func draw(seed uint64) (s settings, start time.Time) {
 	if s.firstVersion = dice.IntN(5) == 0; s.firstVersion {
 		s.agenda = append(s.agenda, (*run).switchVersion)
 	}
+	if endsInDisaster(seed) && !s.firstVersion {
+		s.scene = disaster
+	}
 	return s, start
 }
 
@@ -73,10 +76,10 @@ func draw(seed uint64) (s settings, start time.Time) {
 func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 	dice := r.dice("machines")
 	blocks := pick(dice, []uint64{8, 16, 32, 0})
-	drafts := r.dice("drafts").IntN(2) == 0
+	r.drafts = r.dice("drafts").IntN(2) == 0
 	honest := func(o *replica.Options) {
 		o.CheckpointBlocks = blocks
-		o.DraftsEveryBook = drafts
+		o.DraftsEveryBook = r.drafts
 		if r.days > 0 {
 			o.FundingWait = clockshift.FundingWait
 		}
@@ -102,10 +105,10 @@ func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 	}
 }
 
-// deals reports whether a seed has a fault with some text in its name. A run of days has that for its name.
+// deals reports whether a seed has a fault with some text in its name. A run of days, or one with a disaster, has that for its name.
 func deals(seed uint64, text string) bool {
 	s, _ := draw(seed)
-	return strings.Contains(s.scene, text) || slices.ContainsFunc(s.faults, func(f fault) bool { return strings.Contains(f.name, text) })
+	return strings.Contains(s.scene, text) || text == disaster && s.scene == days && endsInDisaster(seed) || slices.ContainsFunc(s.faults, func(f fault) bool { return strings.Contains(f.name, text) })
 }
 
 // onDisk returns where package vfs finds a process's data folder.

@@ -117,8 +117,12 @@ func eachStateMachine(ctx context.Context, nodes []*replica.Node, work func(stat
 	}
 	choice := new([]byte)
 	m, _, err := follow(voters, auditlog.Council, func(records machine.Records) council.Inline {
+		c := council.New(genesis, records)
+		if ctx.Value(everyBookKey{}) != nil {
+			c.DraftEveryBook()
+		}
 		return council.Inline{
-			Council:       council.New(genesis, records),
+			Council:       c,
 			Contributions: func(cycle uint64) []intake.Chunk { return contributions(shards, cycle) },
 			Unsearched:    func() bool { return council.ReadChoice(wire.NewReader(*choice)).Unsearched },
 		}
@@ -129,6 +133,13 @@ func eachStateMachine(ctx context.Context, nodes []*replica.Node, work func(stat
 	m.shards = followers
 	m.choice = choice
 	return run(m)
+}
+
+type everyBookKey struct{}
+
+// DraftingEveryBook returns the context for a history whose nodes ran with that option of [replica.Options].
+func DraftingEveryBook(ctx context.Context) context.Context {
+	return context.WithValue(ctx, everyBookKey{}, true)
 }
 
 // contributions needs shards that have come as far as the council. The cycle is still open if it is being drafted.
