@@ -59,6 +59,9 @@ func (n *Network) CancelsRefusedTrades() bool { return n.ProtocolVersion() >= 3 
 // RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.
 func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 
+// ShutsOutLedgers reports whether a motion can have the council stop hearing a ledger that is to be recovered.
+func (n *Network) ShutsOutLedgers() bool { return n.ProtocolVersion() >= 3 }
+
 // EndsBlocksAtCommits reports whether a ledger takes no further instruction in a block that has committed a cycle. A recovered ledger then closes each cycle where the lost one did.
 func (n *Network) EndsBlocksAtCommits() bool { return n.ProtocolVersion() >= 3 }
 

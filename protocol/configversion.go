@@ -21,6 +21,7 @@ type amended struct {
 	motions         []Hash   // the digest of each amendment's motion
 
 	recoveries [len(Groups)]uint32 // how many have been enacted
+	shutOut    [len(Groups)]bool
 
 	switched *SetVersion // the latest, or nil
 	skipped  bool        // an amendment has had an UnknownChange

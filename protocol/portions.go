@@ -114,6 +114,8 @@ func (n *Network) Reads(m Motion) bool {
 			return !n.ReleasesHolds()
 		case RevokeIssuerKey:
 			return !n.RevokesIssuerKeys()
+		case ShutOut:
+			return !n.ShutsOutLedgers()
 		}
 		return false
 	})

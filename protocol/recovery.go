@@ -204,6 +204,7 @@ func (c Recovery) apply(n *Network) error {
 		return fmt.Errorf("another recovery of %s has been enacted since this one was planned", c.Group)
 	}
 	n.recoveries[c.Group]++
+	n.shutOut[c.Group] = false
 	err := c.checkConsent(n, n.issuers[c.Group].key)
 	for _, seat := range c.seats() {
 		err = cmp.Or(err, n.takeKeysOf(seat.Info))

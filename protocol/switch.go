@@ -18,7 +18,8 @@ const (
 	tagRecovery        = 67
 	tagRevokeIssuerKey = 68
 	tagReleaseHolds    = 69
-	lastKnownTag       = tagReleaseHolds
+	tagShutOut         = 70
+	lastKnownTag       = tagShutOut
 	maxFramedBytes     = 1 << 10
 )
 
@@ -41,6 +42,8 @@ func readFramedChange(tag byte, r *wire.Reader) Change {
 		return parseFramed(r, body, readReleaseHolds)
 	case tagRevokeIssuerKey:
 		return parseFramed(r, body, readRevokeIssuerKey)
+	case tagShutOut:
+		return parseFramed(r, body, readShutOut)
 	}
 	return UnknownChange{Tag: tag, Body: body}
 }

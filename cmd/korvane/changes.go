@@ -128,14 +128,15 @@ var changeForms = []changeForm{
 		return protocol.ReplaceOperator{Authority: uint8(authority), Key: key}, errors.Join(badAuthority, badKey)
 	}},
 	{usage: "recover FILE", help: "give a ledger that is lost to new nodes, by the plan in FILE", parse: parseRecovery},
-	{usage: "revoke-issuer LEDGER", help: "stop the key of the issuer on titlenet or reserve, until it is replaced", parse: func(args []string) (protocol.Change, error) {
-		for _, ledger := range protocol.Ledgers {
-			if ledger.String() == args[0] {
-				return protocol.RevokeIssuerKey{Ledger: ledger}, nil
-			}
-		}
-		return nil, fmt.Errorf("%q is no ledger: write titlenet or reserve", args[0])
-	}},
+	{usage: "revoke-issuer LEDGER", help: "stop the key of the issuer on titlenet or reserve, until it is replaced", parse: parseLedger(func(g protocol.Group) protocol.Change {
+		return protocol.RevokeIssuerKey{Ledger: g}
+	})},
+	{usage: "shut-out LEDGER", help: "stop hearing a ledger that is lost, before its recovery is planned", parse: parseLedger(func(g protocol.Group) protocol.Change {
+		return protocol.ShutOut{Ledger: g}
+	})},
+	{usage: "let-in LEDGER", help: "undo shut-out", parse: parseLedger(func(g protocol.Group) protocol.Change {
+		return protocol.ShutOut{Ledger: g, Lift: true}
+	})},
 	{usage: "replace-issuer FILE", help: "give a ledger's issuer the key that the public.json FILE describes", parse: parseIssuerKey(false)},
 	{usage: "recovery-key FILE", help: "name or change the recovery key of a ledger's issuer", parse: parseIssuerKey(true)},
 	{usage: "replace-node FILE", help: "give a node's seat to the one that the public.json FILE describes", parse: func(args []string) (protocol.Change, error) {
@@ -248,5 +249,16 @@ func parseIssuerKey(forRecovery bool) func(args []string) (protocol.Change, erro
 			err = fmt.Errorf("%s lacks the issuer's consent, which korvane consent adds", args[0])
 		}
 		return change, err
+	}
+}
+
+func parseLedger(change func(protocol.Group) protocol.Change) func([]string) (protocol.Change, error) {
+	return func(args []string) (protocol.Change, error) {
+		for _, ledger := range protocol.Ledgers {
+			if ledger.String() == args[0] {
+				return change(ledger), nil
+			}
+		}
+		return nil, fmt.Errorf("%q is no ledger: write titlenet or reserve", args[0])
 	}
 }

@@ -34,7 +34,7 @@ func recoverCommand() *cobra.Command {
 or from an export. It takes five operators, and a ledger's takes its issuer too. The network keeps
 its genesis, and what members have signed stays good. Follow docs/RECOVERY.md.
 
-A ledger:     plan, sign as the issuer, 'korvane motion propose recover', restore.
+A ledger:     'korvane motion propose shut-out', plan, sign as the issuer, 'korvane motion propose recover', restore.
 The council:  dismiss, sign, order; and then plan, sign, order, restore.`,
 		Example: "  korvane recover plan --history history plan.json new/public.json",
 		Args:    cobra.NoArgs,

@@ -214,10 +214,10 @@ func (d *rescue) decree(ctx context.Context, p *recovery.Plan) error {
 }
 
 func (d *rescue) draft(ctx context.Context) (err error) {
-	sleep(ctx, 3*longestCycle())
 	if d.lost.IsLedger() {
-		err = d.client.Refresh(ctx)
+		err = errors.Join(d.client.Refresh(ctx), d.cluster.Enact(ctx, d.client, protocol.ShutOut{Ledger: d.lost}))
 	} else {
+		sleep(ctx, cycle)
 		err = d.dismiss(ctx)
 	}
 	if err != nil {

@@ -66,6 +66,8 @@ func matter(change protocol.Change) any {
 		return protocol.SetIssuerKey{Ledger: c.Ledger}
 	case protocol.RevokeIssuerKey:
 		return protocol.SetIssuerKey{Ledger: c.Ledger}
+	case protocol.ShutOut:
+		return protocol.ShutOut{Ledger: c.Ledger}
 	case protocol.Recovery:
 		return protocol.Recovery{Group: c.Group}
 	case protocol.ReplaceNode:

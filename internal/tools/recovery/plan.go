@@ -109,7 +109,7 @@ const maxGap = 1 << 32
 func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 	books := remains.Ledgers[r.Group]
 	// A receipt that was still on its way would leave the recovery without effect. One may follow any cut, so one is not enough.
-	if remains.Silence[r.Group] < 2 {
+	if remains.Silence[r.Group] < 2 && !remains.Council.Network().ShutsOut(r.Group) {
 		return nil, fmt.Errorf("the council was still hearing from %s when it was exported: export it and the other ledger again in two minutes", r.Group)
 	}
 	answered := slices.DeleteFunc(remains.Beyond[r.Group], func(x ledger.Exchange) bool { return x.Receipt == nil })
