@@ -121,7 +121,9 @@ type NodeInfo struct {
 
 // LedgerInfo describes one ledger.
 type LedgerInfo struct {
-	Issuer   Key        `json:"issuer_key"`
+	Issuer Key `json:"issuer_key"`
+	// Recovery, unless it is zero, is the first recovery key of the issuer.
+	Recovery Key        `json:"recovery_key,omitzero"`
 	Replicas []NodeInfo `json:"replicas"`
 }
 
@@ -304,6 +306,11 @@ func (n *Network) indexKeys() (err error) {
 	}
 	n.issuers[TitleNet].key = parse("TitleNet's issuer", n.TitleNet.Issuer)
 	n.issuers[ReserveLedger].key = parse("ReserveLedger's issuer", n.Reserve.Issuer)
+	for i, k := range []Key{n.TitleNet.Recovery, n.Reserve.Recovery} {
+		if g := Ledgers[i]; k != (Key{}) {
+			n.issuers[g].recovery = parse("the issuer on "+g.String(), k)
+		}
+	}
 	for _, m := range n.Members {
 		n.memberKeys = append(n.memberKeys, parse(m.Name, m.Key))
 	}
@@ -339,7 +346,11 @@ func (g *Genesis) hashTerms() Hash {
 	if len(g.Venues) > 0 {
 		b = wire.AppendList(b, g.Venues, VenueInfo.append)
 	}
-	return sha256.Sum256(g.appendLaterRules(b))
+	hash := sha256.Sum256(g.appendLaterRules(b))
+	if g.TitleNet.Recovery == (Key{}) && g.Reserve.Recovery == (Key{}) {
+		return hash
+	}
+	return sha256.Sum256(slices.Concat(hash[:], g.TitleNet.Recovery[:], g.Reserve.Recovery[:]))
 }
 
 // Member looks up a member by name.

@@ -30,8 +30,9 @@ func keygenCommand() *cobra.Command {
 is all that you give to anyone. It never replaces a key.
 
 An authority gets operator.key, with which its people approve motions, and a folder with
-its node's keys. A ledger gets issuer.key, and a folder for each of its four replicas.
-Keep the first key off the nodes' hosts. A member gets member.key, and a venue venue.key.
+its node's keys. A ledger gets issuer.key, recovery.key, and a folder for each of its four
+replicas. Keep the first key off the nodes' hosts, and recovery.key offline and elsewhere.
+A member gets member.key, and a venue venue.key.
 With --node it makes only the keys of one node, which is to take over a seat.
 
 Give an --address for each node: where other nodes reach it, and where members do.`,
@@ -61,8 +62,11 @@ Give an --address for each node: where other nodes reach it, and where members d
 		if err := d.Generate(dir); err != nil {
 			return err
 		}
-		return tell(cmd.OutOrStdout(), asJSON, d, fmt.Sprintf("Made the keys of %s in %s. Publish %s, and nothing else.\n",
-			d.Name(), dir, filepath.Join(dir, deploy.DescriptionFile)))
+		text := fmt.Sprintf("Made the keys of %s in %s. Publish %s, and nothing else.\n", d.Name(), dir, filepath.Join(dir, deploy.DescriptionFile))
+		if d.Spare != (protocol.Key{}) {
+			text += fmt.Sprintf("Move %s offline. Only it can replace a lost issuer.key.\n", filepath.Join(dir, deploy.RecoveryKeyFile))
+		}
+		return tell(cmd.OutOrStdout(), asJSON, d, text)
 	}
 	return cmd
 }

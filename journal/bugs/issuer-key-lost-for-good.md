@@ -1,20 +1,19 @@
-# issuer-key-lost-for-good: an issuer's key that is lost before a recovery key is named cannot be replaced
-
-**This bug is open.**
+# issuer-key-lost-for-good: an issuer's key that was lost before a recovery key was named could not be replaced
 
 ## How it showed
 
-The review of 0856bba found it by reading. A test in one process shows it. It has not been reproduced on a running network.
+The review of 0856bba found it by reading. That key signs all mints, burns and consents.
 
 ## Cause
 
-A genesis has no recovery keys.
+A genesis had no recovery keys.
 
 ## Fix
 
-Not tried.
+`keygen` makes each issuer a recovery key, the genesis names it, and `join` checks that it is the issuer's own.
+
+No fix is possible for a running network whose issuer has lost its only key. Whoever could replace that without the issuer could mint. Such networks must name a recovery key by motion while they can.
 
 ## Tests
 
-deploy: `TestANetworkCanBeginWithAnIssuersRecoveryKey`, expected to fail. It shows the cause: a genesis cannot be assembled with a recovery key.
-That only the issuer's own key can consent until one is named is in the ledger's `TestWhoseConsentChangesAnIssuersKeys`.
+deploy: `TestANetworkCanBeginWithAnIssuersRecoveryKey`.

@@ -27,6 +27,7 @@ import (
 const (
 	DescriptionFile = "public.json"
 	GenesisFile     = "genesis.json"
+	RecoveryKeyFile = "recovery.key"
 	joinedFile      = "joined" // is empty, and keeps a second join from authorising a second founding
 	nodeKeyFile     = "node.key"
 	configFile      = "node.toml"
@@ -86,7 +87,9 @@ type Description struct {
 	Issuer      string `json:"issuer,omitempty"`
 	RecoveryKey string `json:"recovery_key,omitempty"`
 	// Key approves motions if it is an authority's, mints and burns if it is a ledger's, and trades if it is a member's or a venue's.
-	Key   protocol.Key        `json:"key,omitzero"`
+	Key protocol.Key `json:"key,omitzero"`
+	// Spare is the first recovery key of a ledger's issuer.
+	Spare protocol.Key        `json:"spare_key,omitzero"`
 	Nodes []protocol.NodeInfo `json:"nodes,omitempty"`
 	// Consent is the issuer's signature, by which a ledger asks for a new replica or key.
 	Consent []byte `json:"consent,omitempty"`
@@ -105,7 +108,7 @@ func (d *Description) keyFile() string {
 	case d.Issuer != "":
 		return "issuer.key"
 	case d.RecoveryKey != "":
-		return "recovery.key"
+		return RecoveryKeyFile
 	case d.Operator == "":
 		return "member.key"
 	case o.Group.IsLedger():
@@ -267,6 +270,13 @@ func (d *Description) Generate(dir string) error {
 	if d.Node == "" {
 		var err error
 		d.Key, err = config.EnsureKey(filepath.Join(dir, d.keyFile()))
+		if err != nil {
+			return err
+		}
+	}
+	if o, _ := ParseOperator(d.Operator); o.Group.IsLedger() {
+		var err error
+		d.Spare, err = config.EnsureKey(filepath.Join(dir, RecoveryKeyFile))
 		if err != nil {
 			return err
 		}

@@ -42,9 +42,9 @@ func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, er
 		case d == nil:
 			return nil, fmt.Errorf("there is no description of %s", o)
 		case o.Group == protocol.TitleNet:
-			g.TitleNet = protocol.LedgerInfo{Issuer: d.Key, Replicas: d.Nodes}
+			g.TitleNet = protocol.LedgerInfo{Issuer: d.Key, Recovery: d.Spare, Replicas: d.Nodes}
 		case o.Group == protocol.ReserveLedger:
-			g.Reserve = protocol.LedgerInfo{Issuer: d.Key, Replicas: d.Nodes}
+			g.Reserve = protocol.LedgerInfo{Issuer: d.Key, Recovery: d.Spare, Replicas: d.Nodes}
 		default:
 			g.Authorities = append(g.Authorities, d.Nodes[0])
 			g.Operators = append(g.Operators, d.Key)
@@ -56,7 +56,7 @@ func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, er
 // listedIn says how a genesis differs from the description, if it does. Whoever assembled
 // it could have put in keys of their own, and only the party itself can tell.
 func (d *Description) listedIn(network *protocol.Network) error {
-	var key protocol.Key
+	var key, spare protocol.Key
 	switch o, _ := ParseOperator(d.Operator); {
 	case d.Member != "":
 		if m, ok := network.Member(d.Member); ok {
@@ -65,12 +65,14 @@ func (d *Description) listedIn(network *protocol.Network) error {
 	case d.Node != "":
 	case o.Group == protocol.TitleNet:
 		key = network.TitleNet.Issuer
+		spare = network.TitleNet.Recovery
 	case o.Group == protocol.ReserveLedger:
 		key = network.Reserve.Issuer
+		spare = network.Reserve.Recovery
 	default:
 		key = network.Operators[o.Authority]
 	}
-	if key != d.Key {
+	if key != d.Key || spare != d.Spare {
 		return fmt.Errorf("the genesis does not list your key for %s", d.Name())
 	}
 	for i, id := range d.nodeIDs() {
