@@ -62,6 +62,9 @@ func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 // ShutsOutLedgers reports whether a motion can have the council stop hearing a ledger that is to be recovered.
 func (n *Network) ShutsOutLedgers() bool { return n.ProtocolVersion() >= 3 }
 
+// BlursItsRoom reports whether the count of accounts at which a ledger refuses a transfer is a secret, and another for each.
+func (n *Network) BlursItsRoom() bool { return n.ProtocolVersion() >= 3 }
+
 // EndsBlocksAtCommits reports whether a ledger takes no further instruction in a block that has committed a cycle. A recovered ledger then closes each cycle where the lost one did.
 func (n *Network) EndsBlocksAtCommits() bool { return n.ProtocolVersion() >= 3 }
 

@@ -1,7 +1,20 @@
-# full-ledger-count-leaks: a ledger at its limit tells whether an account was empty
+# full-ledger-count-leaks: a ledger at its limit told whether an account was empty
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+## How it showed
 
-This is what [an earlier fix](core-quota-tells-what-a-payee-holds.md) left. A payment to an account that has been emptied raises the count of accounts, and at the limit the next transfer's answer shows that.
+The review of 0856bba found it by reading. It was what [an earlier fix](core-quota-tells-what-a-payee-holds.md) left.
 
-`TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied` is expected to fail.
+## Cause
+
+A payment to an account that has been emptied raises the count of accounts, and at a sharp limit the next transfer's answer showed that.
+
+## Fix
+
+From version 3, each transfer may go past the limit by a margin of its own, of up to 2^21 accounts. The ledger draws it from the salt of its last lock, which no member sees.
+One account then changes the chance of a refusal by one in two million. A payer has 8,192 transfers in a cycle, and every cycle changes the count.
+
+A rule that does not depend on the count at all would tell nothing. But it could never give room back when accounts are emptied, so members could use it up for good.
+
+## Tests
+
+`TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied`.

@@ -42,6 +42,7 @@ type Ledger struct {
 	books
 	taken          uint64        // the number of the last instruction
 	previous       protocol.Hash // the digest of the last commit
+	secret         protocol.Salt // that of the last lock, which no member has seen
 	balanceChecked bool          // whether the balance check of a cycle has come since then
 	usage          machine.Usage // of each member's quota of transfers
 	issuerUsage    uint64        // of the issuer's quota

@@ -18,6 +18,9 @@ func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) 
 		return result, nil
 	}
 	l.pending = &pending{digest: result.Digest, cycle: p.Cycle, attempt: p.Attempt}
+	if l.net.BlursItsRoom() {
+		l.secret = part.Salt
+	}
 	if !ok {
 		return result, nil
 	}

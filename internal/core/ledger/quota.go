@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -43,7 +45,7 @@ func (l *Ledger) renewQuotas() {
 func (l *Ledger) takeRoom(o *protocol.Transaction, postings []protocol.Leg) bool {
 	payer, isMember := l.net.Member(o.From)
 	if o.Kind == protocol.Transfer && l.net.WeighsFirstPayments() {
-		return l.takeRoomByPayments(payer, postings)
+		return l.takeRoomByPayments(o, payer, postings)
 	}
 	openings := l.openings(o.Kind, postings)
 	if !l.hasRoomFor(o.Kind, openings) {
@@ -57,7 +59,7 @@ func (l *Ledger) takeRoom(o *protocol.Transaction, postings []protocol.Leg) bool
 
 // takeRoomByPayments takes an account for a new one if this payer has never paid it, which the payer knows. Whether
 // it is empty is the payee's secret, and must show neither in the quota nor in the answer.
-func (l *Ledger) takeRoomByPayments(payer protocol.Member, postings []protocol.Leg) bool {
+func (l *Ledger) takeRoomByPayments(o *protocol.Transaction, payer protocol.Member, postings []protocol.Leg) bool {
 	var firsts []protocol.Account
 	for _, p := range postings {
 		if _, paid := l.records.Get(paidKey(payer, p.Account)); !paid {
@@ -68,7 +70,9 @@ func (l *Ledger) takeRoomByPayments(payer protocol.Member, postings []protocol.L
 	firsts = slices.Compact(firsts)
 	// Accounts that were paid before may have been emptied, so those payments too must stop short of the limit.
 	possible, most := len(l.net.Members)*max(1, len(l.net.Securities)), l.maxAccounts/4*3
-	if !l.hasRoomFor(protocol.Transfer, len(firsts)) || possible+len(postings) > most && !l.hasAtMost(most-len(postings)) {
+	blur := l.blur(o)
+	if len(firsts) > 0 && !l.hasAtMost(l.maxAccounts/2+blur-len(firsts)) ||
+		possible+len(postings) > most && !l.hasAtMost(most+blur-len(postings)) {
 		return false
 	}
 	for _, account := range firsts {
@@ -76,6 +80,15 @@ func (l *Ledger) takeRoomByPayments(payer protocol.Member, postings []protocol.L
 	}
 	l.usage.Add(payer, protocol.OpeningWeight*len(firsts))
 	return true
+}
+
+// blur returns how far past a limit a transfer may go. The count of accounts tells whether one was empty, and a payer that held it at a sharp limit could read it.
+func (l *Ledger) blur(o *protocol.Transaction) int {
+	if !l.net.BlursItsRoom() {
+		return 0
+	}
+	draw := sha256.Sum256(append(transactionKey(o), l.secret[:]...))
+	return int(binary.BigEndian.Uint64(draw[:]) % uint64(l.maxAccounts/32+1))
 }
 
 func paidKey(payer protocol.Member, account protocol.Account) []byte {

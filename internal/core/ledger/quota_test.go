@@ -10,7 +10,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
@@ -143,23 +142,29 @@ func takeRoomSteps(t *testing.T, version, limit int, steps []roomStep) {
 	}
 }
 
-// The ledger has one account less than the number at which transfers stop. The payer has paid the payee before, who may have been emptied since.
+// Transfers stop from 1,536 accounts on, and the margin is 64. At the real limit it is two million.
 func TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied(t *testing.T) {
-	knownbug.Expect(t, "full-ledger-count-leaks", `the answer to a later transfer`, func(t *testing.T) {
-		probe := func(burned uint64) protocol.Reason {
-			c := cast.New(cast.WithSize(30, 1))
-			l := ledger.New(c.Net, titleNet, machine.Memory{})
-			l.SetMaxAccounts(20)
-			transferEach(c, l, protocol.Mint, 0, 1)
-			transferEach(c, l, protocol.Transfer, 1, 3)
-			burn := c.Transaction(protocol.Transaction{Ledger: titleNet, Kind: protocol.Burn, ID: "burn",
-				Postings: []protocol.Posting{{Member: c.Net.Members[burned].Name, Asset: c.Net.Securities[0], Amount: 1}}})
-			l.Apply(l.Version()+1, []machine.Entry{{Items: [][]byte{burn.Append(nil)}}})
-			transferEach(c, l, protocol.Mint, 3, 15)
-			transferEach(c, l, protocol.Transfer, 1, 2)
-			answer, _ := transferEach(c, l, protocol.Transfer, 1, 2)
-			return answer.Reason
+	const probes = 100
+	c := cast.Sized(1601, 1)
+	l := ledger.New(c.Net, titleNet, machine.Memory{})
+	l.SetMaxAccounts(2048)
+	transferEach(c, l, protocol.Mint, 0, 1000)
+	transferEach(c, l, protocol.Transfer, 1, 2)
+	accounts := 1000
+	refusedAt := func(count int) (refused int) {
+		transferEach(c, l, protocol.Mint, accounts, count)
+		accounts = count
+		for range probes {
+			if answer, _ := transferEach(c, l, protocol.Transfer, 1, 2); answer.Reason == protocol.TooManyAccounts {
+				refused++
+			}
 		}
-		story.Want(t, "the answer to a later transfer", probe(1), probe(2))
-	})
+		return refused
+	}
+	for _, count := range []int{1535, 1567} {
+		if before, after := refusedAt(count), refusedAt(count+1); after-before > probes/4 {
+			t.Errorf("%d transfers are refused at %d accounts, and %d at one more", before, count, after)
+		}
+	}
+	story.Want(t, "the transfers that are refused past the margin", refusedAt(1601), probes)
 }

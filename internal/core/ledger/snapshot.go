@@ -28,6 +28,9 @@ func (l *Ledger) Snapshot() []byte {
 	l.File()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.balanceChecked)
+	if l.net.BlursItsRoom() {
+		b = append(b, l.secret[:]...)
+	}
 	b = l.appendRecovery(l.times.append(b))
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
 	b = l.appendTotals(wire.AppendUint(l.usage.Append(b), l.issuerUsage))
@@ -76,6 +79,9 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	n.taken = r.Uint()
 	n.previous = r.Hash()
 	n.balanceChecked = r.Bool()
+	if n.net.BlursItsRoom() {
+		copy(n.secret[:], r.Take(len(n.secret)))
+	}
 	n.times = readTimetable(r)
 	n.readRecovery(r)
 	n.past.oldest = n.version
@@ -137,6 +143,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	l.books = n.books
 	l.taken = n.taken
 	l.previous = n.previous
+	l.secret = n.secret
 	l.balanceChecked = n.balanceChecked
 	l.pending = n.pending
 	l.waiting = n.waiting
