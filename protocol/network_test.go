@@ -42,8 +42,8 @@ func testGenesis() Genesis {
 	for id := range NodeID(Authorities) {
 		g.Operators = append(g.Operators, keyOf(id.String()+" operator").Public())
 	}
-	g.TitleNet = LedgerInfo{keyOf("titlenet issuer").Public(), nodes[7:11]}
-	g.Reserve = LedgerInfo{keyOf("reserve issuer").Public(), nodes[11:]}
+	g.TitleNet = LedgerInfo{Issuer: keyOf("titlenet issuer").Public(), Replicas: nodes[7:11]}
+	g.Reserve = LedgerInfo{Issuer: keyOf("reserve issuer").Public(), Replicas: nodes[11:]}
 	for _, name := range []string{"alice", "bob", "carol"} {
 		g.Members = append(g.Members, MemberInfo{name, keyOf(name).Public()})
 	}

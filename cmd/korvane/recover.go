@@ -193,7 +193,8 @@ func planCommand() *cobra.Command {
 		Long: `Plan takes the descriptions of a new node for each seat of the lost group, and an export with
 all three parts. The lost group's part is from export --disk, or from an earlier export. The others
 must be new. Plan audits them together, holds them against the signed heads that the other groups
-keep, and replays what those groups hold. It needs no key, and changes nothing but FILE.`,
+keep, and replays what those groups hold. It needs no key, and changes nothing but FILE.
+For a ledger it also writes FILE.receipts. With that, the issuer needs only its own part to sign.`,
 		Example: "  korvane recover plan --history history plan.json new/public.json",
 		Args:    cobra.MinimumNArgs(2),
 	}

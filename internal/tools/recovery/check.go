@@ -3,8 +3,12 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
@@ -12,13 +16,30 @@ import (
 // since no node can: a planner could otherwise hide a gap, break a lock, or have a commit decided again as an abort.
 func (p *Plan) Check(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark) error {
 	r := p.Recovery()
-	again, err := Draft(ctx, Request{Network: net, History: history, Seats: p.Transition.Seats(), Signed: signed, Lapses: time.UnixMilli(p.Lapses), admitted: r.Signed})
+	q := Request{Network: net, History: history, Seats: p.Transition.Seats(), Signed: signed, Lapses: time.UnixMilli(p.Lapses), admitted: r.Signed}
+	var again *Plan
+	var err error
+	if p.OfLedger() && uint64(len(p.exchanges)) == r.Taken[r.Group] && !hasAllParts(net, history) {
+		again, err = draftAlone(ctx, q, p.exchanges)
+	} else {
+		again, err = Draft(ctx, q)
+	}
 	if err != nil {
 		return err
+	}
+	if p.OfLedger() {
+		again.Recovery().Earlier = r.Earlier // The nodes check that.
 	}
 	again.Recovery().Consent = r.Consent
 	if net.DecreeDigest(again.Decree) != net.DecreeDigest(p.Decree) {
 		return fmt.Errorf("the plan does not follow from %s: do not sign it, and plan again", history)
 	}
 	return nil
+}
+
+func hasAllParts(net *protocol.Network, history string) bool {
+	return !slices.ContainsFunc(protocol.Groups[:], func(g protocol.Group) bool {
+		_, err := os.Stat(filepath.Join(history, auditlog.Names(net, g)[0].File()))
+		return err != nil
+	})
 }

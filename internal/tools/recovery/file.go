@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -23,7 +25,12 @@ type Plan struct {
 	protocol.Decree
 	// Entries lead from the surviving history to the recovery. They name members' accounts.
 	Entries []machine.Entry
+
+	// exchanges are what a ledger's issuer checks it by. They have that ledger's legs, and so go in a file of their own.
+	exchanges []exchange
 }
+
+const exchangesSuffix = ".receipts"
 
 // Recovery returns nil for a dismissal.
 func (p *Plan) Recovery() *protocol.Recovery {
@@ -63,6 +70,11 @@ func (p *Plan) Save(path string, net *protocol.Network) error {
 	if err != nil {
 		return err
 	}
+	if len(p.exchanges) > 0 {
+		if err := disk.WriteOutput(path+exchangesSuffix, wire.AppendList(nil, p.exchanges, exchange.append)); err != nil {
+			return err
+		}
+	}
 	return disk.WriteOutput(path, append(text, '\n'))
 }
 
@@ -79,6 +91,13 @@ func Load(path string) (*Plan, protocol.Hash, error) {
 	p, err := f.plan()
 	if err = cmp.Or(unread, err); err != nil {
 		return nil, protocol.Hash{}, fmt.Errorf("%s is no plan of a recovery: %w", path, err)
+	}
+	data, err := os.ReadFile(path + exchangesSuffix)
+	if err == nil {
+		p.exchanges, err = wire.Parse(data, func(r *wire.Reader) []exchange { return wire.List(r, len(protocol.Hash{}), readExchange) })
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, protocol.Hash{}, fmt.Errorf("%s: %w", path+exchangesSuffix, err)
 	}
 	return p, f.Genesis, nil
 }

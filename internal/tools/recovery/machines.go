@@ -30,6 +30,7 @@ type follower interface {
 	Feed(context.Context, consensus.Block) error
 	Checkpoint(context.Context)
 	Applied() uint64
+	Records() machine.Records
 	AuditLog() *auditlog.Log
 }
 
@@ -38,6 +39,8 @@ type stateMachine struct {
 	follower
 	name auditlog.Name
 	node *replica.Node
+	// books is its state, if it is a ledger.
+	books *ledger.Ledger
 	// shards are those that it reads, if it is the council.
 	shards []stateMachine
 	// choice is what the history says that it chose in the block that it is being fed.
@@ -92,10 +95,11 @@ func eachStateMachine(ctx context.Context, nodes []*replica.Node, work func(stat
 	voters := having(func(c *config.Node) bool { return c.Worker == 0 })
 	genesis, g := nodes[0].Config.Network, nodes[0].Group
 	if g.IsLedger() {
-		m, _, err := follow(voters, auditlog.Ledger(g), func(records machine.Records) *ledger.Ledger { return ledger.New(genesis, g, records) })
+		m, books, err := follow(voters, auditlog.Ledger(g), func(records machine.Records) *ledger.Ledger { return ledger.New(genesis, g, records) })
 		if err != nil {
 			return err
 		}
+		m.books = books
 		return run(m)
 	}
 	shards, followers := make([]*intake.Shard, genesis.Shards), make([]stateMachine, genesis.Shards)

@@ -46,23 +46,23 @@ func GroupOf(seats []protocol.ReplaceNode) (protocol.Group, error) {
 	return g, nil
 }
 
-// Draft audits a history, and works out how the lost group goes on from it. The plan then needs its signatures.
-func Draft(ctx context.Context, q Request) (*Plan, error) {
+// begin returns as much of a recovery as follows from where the lost group's part ends.
+func (q Request) begin(ctx context.Context) (r protocol.Recovery, from source, _ error) {
 	g, err := GroupOf(q.Seats)
 	if err != nil {
-		return nil, err
+		return r, from, err
 	}
-	r := protocol.Recovery{Group: g}
+	r.Group = g
 	for _, seat := range q.Seats {
 		r.Nodes[seat.Node.Index()] = seat.Info
 	}
-	source := source{net: q.Network, dir: q.History, group: g}
-	height, err := source.reach(ctx)
+	from = source{net: q.Network, dir: q.History, group: g}
+	height, err := from.reach(ctx)
 	if err == nil {
-		r.Kept, r.History, err = source.upTo(ctx, height, q.Signed)
+		r.Kept, r.History, err = from.upTo(ctx, height, q.Signed)
 	}
 	if err != nil {
-		return nil, err
+		return r, from, err
 	}
 	r.Signed = r.Kept.Including(q.Signed...).Join(q.admitted)
 	for _, earlier := range q.Network.Recoveries() {
@@ -73,24 +73,40 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 	}
 	// The lost keys may have signed for any height, and must not keep the group from going on.
 	r.Height = max(r.Height, min(r.Signed.Height, r.Kept.Height+maxGap)) + protocol.RecoveryLeap
+	return r, from, nil
+}
 
+// ownUp gives a recovery a gap, unless its history is shown to be the signed one.
+func (s source) ownUp(ctx context.Context, r *protocol.Recovery, signed []protocol.Mark, settled uint64) error {
+	proved, err := s.proves(ctx, r.Kept.Height, signed, settled)
+	if !proved {
+		r.Signed.Height = max(r.Signed.Height, r.Kept.Height+1)
+		r.Height = max(r.Height, r.Kept.Height+1+protocol.RecoveryLeap)
+	}
+	return err
+}
+
+// Draft audits a history, and works out how the lost group goes on from it. The plan then needs its signatures.
+func Draft(ctx context.Context, q Request) (*Plan, error) {
+	r, from, err := q.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	g := r.Group
 	a, err := audit.New(q.Network.Original(), q.History)
 	if err != nil {
 		return nil, err
 	}
 	var plan *Plan
 	a.Lost(g, func(remains *audit.Remains) error {
-		proved, err := source.proves(ctx, height, q.Signed, remains.Council.Settled())
+		err := from.ownUp(ctx, &r, q.Signed, remains.Council.Settled())
 		if err != nil {
 			return err
-		} else if !proved {
-			r.Signed.Height = max(r.Signed.Height, r.Kept.Height+1)
-			r.Height = max(r.Height, r.Kept.Height+1+protocol.RecoveryLeap)
 		}
 		if !remains.Council.Network().Recovers() {
 			return errors.New("only a network that has switched to protocol version 2 can be recovered")
 		} else if g.IsLedger() {
-			plan, err = planLedger(r, remains)
+			plan, err = planLedger(ctx, from, r, remains)
 		} else {
 			plan, err = planCouncil(r, remains, q)
 		}
@@ -106,13 +122,22 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 // maxGap is more blocks than any group orders in a year.
 const maxGap = 1 << 32
 
-func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
-	books := remains.Ledgers[r.Group]
+func planLedger(ctx context.Context, from source, r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 	// A receipt that was still on its way would leave the recovery without effect. One may follow any cut, so one is not enough.
 	if remains.Silence[r.Group] < 2 && !remains.Council.Network().ShutsOut(r.Group) {
 		return nil, fmt.Errorf("the council was still hearing from %s when it was exported: export it and the other ledger again in two minutes", r.Group)
 	}
 	answered := slices.DeleteFunc(remains.Beyond[r.Group], func(x ledger.Exchange) bool { return x.Receipt == nil })
+	r.Earlier = remains.Council.Network().RecoveriesEnacted(r.Group)
+	plan, err := planReplay(r, remains.Ledgers[r.Group], answered, remains.Council.Received(r.Group))
+	if err == nil {
+		plan.exchanges, err = from.exchanges(ctx, answered)
+	}
+	return plan, err
+}
+
+// planReplay is given the exchanges that a ledger lacks, and how many receipts the council has taken.
+func planReplay(r protocol.Recovery, books *ledger.Ledger, answered []ledger.Exchange, received uint64) (*Plan, error) {
 	replay, err := books.Rehearse(answered)
 	if err != nil {
 		return nil, err
@@ -121,8 +146,7 @@ func planLedger(r protocol.Recovery, remains *audit.Remains) (*Plan, error) {
 		r.Signed = r.Signed.Join(protocol.Extent{AuditRecords: r.Kept.AuditRecords + 1})
 	}
 	entry := machine.ReplayEntry(replay)
-	r.Earlier = remains.Council.Network().RecoveriesEnacted(r.Group)
-	r.Taken[r.Group] = remains.Council.Received(r.Group)
+	r.Taken[r.Group] = received
 	r.Replay = entry.Claim.Root
 	r.Funded = uint32(len(replay.Funding))
 	return &Plan{Decree: protocol.Decree{Transition: &protocol.Transition{Recovery: &r}}, Entries: []machine.Entry{entry}}, nil

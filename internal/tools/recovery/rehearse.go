@@ -28,30 +28,39 @@ func RehearseDismissal(ctx context.Context, net *protocol.Network, history strin
 
 // Rehearse restores the history that the plan keeps, in a temporary folder. Where there are salvaged blocks, it runs those in the place of the audit records.
 func (p *Plan) Rehearse(ctx context.Context, net *protocol.Network, history string, log *slog.Logger) error {
+	r := p.Recovery()
+	return source{net: net, dir: history, group: r.Group}.rehearse(ctx, r.Kept.Height, log, func(stateMachine) error { return nil })
+}
+
+// rehearse gives then a ledger once it is restored.
+func (s source) rehearse(ctx context.Context, height uint64, log *slog.Logger, then func(stateMachine) error) error {
 	dir, err := os.MkdirTemp("", "korvane-rehearsal-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	r := p.Recovery()
-	node := &config.Node{ID: r.Group.Node(0), DataDir: filepath.Join(dir, "data"), Network: net.Original()}
-	node.Shards, err = config.ParseShards("all", net.Shards)
+	node := &config.Node{ID: s.group.Node(0), DataDir: filepath.Join(dir, "data"), Network: s.net.Original()}
+	node.Shards, err = config.ParseShards("all", s.net.Shards)
 	if err != nil {
 		return err
 	}
-	from := source{net: net, dir: history, group: r.Group}
+	var afterwards error
 	if err := replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
 		return Processes{node}.run(ctx, w.OpenBehind, func(m stateMachine) error {
-			next, stop := iter.Pull2(from.blocks(r.Kept.Height))
+			next, stop := iter.Pull2(s.blocks(height))
 			defer stop()
 			m.log = &logReader{next: next}
-			return m.restore(ctx, from, r.Kept.Height, nil)
+			err := m.restore(ctx, s, height, nil)
+			if err == nil && m.books != nil {
+				afterwards = then(m)
+			}
+			return err
 		})
 	}); err != nil {
-		if _, absent := os.Stat(filepath.Join(history, blocksFile(r.Group))); absent == nil {
-			err = from.contradicted(fmt.Errorf("%w. If the audit logs do not follow from the disk's own blocks", err))
+		if _, absent := os.Stat(filepath.Join(s.dir, blocksFile(s.group))); absent == nil {
+			err = s.contradicted(fmt.Errorf("%w. If the audit logs do not follow from the disk's own blocks", err))
 		}
 		return fmt.Errorf("a trial restore fails: %w", err)
 	}
-	return nil
+	return afterwards
 }
