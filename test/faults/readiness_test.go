@@ -25,6 +25,7 @@ import (
 	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // readyz returns what a node's probe answers, as in "503 it is behind".
@@ -134,13 +135,7 @@ func TestANodeThatFallsBehindIsNoLongerReady(t *testing.T) {
 func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 	t.Parallel()
 	program := harness.Korvane(t)
-	tell(t, cycles(t, generate.Margin, 4), func(g *protocol.Genesis, o *localnet.Options) {
-		g.Shards = 1
-		o.WorkersAt = map[protocol.NodeID]int{}
-		for _, id := range authorities {
-			o.WorkersAt[id] = 0
-		}
-	}, func(s *story) {
+	tell(t, cycles(t, generate.Margin, 4), oneShardAndNoWorkers, func(s *story) {
 		mover, byzantine, target := authorities[0], authorities[3], authorities[6]
 		_, err := s.Local.AddWorker(mover, 0)
 		s.must(err)
@@ -156,28 +151,7 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		s.awaitCycle(s.CyclesBefore + 1)
 		s.await("the disk to be kept for its batches", func() bool { return strings.Contains(mayDestroyDisk(), "may need a batch from this disk") })
 
-		// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
-		batch := intake.Batch{Header: intake.Header{Origin: byzantine.Index(), Cycle: s.Network.LastCycle()}, Rows: intake.SignedRows(s.Network, s.sign(s.w.Trades[0]))}
-		blobs, err := blob.Open(filepath.Join(worker.DataDir(), "blobs"))
-		s.must(err)
-		hashes, err := blobs.Put(batch.Encode())
-		s.must(errors.Join(err, blobs.Close()))
-		stored := protocol.Attestation{Claim: intake.StoredClaim(0, batch.Cycle, hashes[0])}
-		for i, id := range authorities[:5] {
-			signature, err := s.keysOf(id).Attest.Sign(s.Network.ClaimDigest(stored.Claim))
-			s.must(err)
-			stored.Shares = append(stored.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
-		}
-		s.kill(byzantine)
-		links := s.impersonate(byzantine, s.keysOf(byzantine), target)
-		defer links.Close()
-		const kindEntries = 2
-		entry := machine.Entry{Attestation: stored}.Encode()
-		s.await("the batch to be ordered", func() bool {
-			links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
-			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == stored.Claim })
-		})
-		s.must(links.Close())
+		s.orderBatchThatIsOnlyAt(worker, byzantine, target)
 
 		s.await("every honest authority to say that it is behind", func() bool {
 			return !slices.ContainsFunc(s.infos(without(authorities, byzantine)), func(info client.Info) bool { return !info.Behind || info.Ready })
@@ -187,6 +161,60 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		s.must(worker.Start())
 		s.settles()
 		s.start(byzantine)
+	})
+}
+
+func oneShardAndNoWorkers(g *protocol.Genesis, o *localnet.Options) {
+	g.Shards = 1
+	o.WorkersAt = map[protocol.NodeID]int{}
+	for _, id := range authorities {
+		o.WorkersAt[id] = 0
+	}
+}
+
+// orderBatchThatIsOnlyAt puts a batch on a stopped worker's disk, and has one authority offer it to another with five signatures.
+func (s *story) orderBatchThatIsOnlyAt(worker localnet.Process, byzantine, target protocol.NodeID) {
+	// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
+	batch := intake.Batch{Header: intake.Header{Origin: byzantine.Index(), Cycle: s.Network.LastCycle()}, Rows: intake.SignedRows(s.Network, s.sign(s.w.Trades[0]))}
+	blobs, err := blob.Open(filepath.Join(worker.DataDir(), "blobs"))
+	s.must(err)
+	hashes, err := blobs.Put(batch.Encode())
+	s.must(errors.Join(err, blobs.Close()))
+	stored := protocol.Attestation{Claim: intake.StoredClaim(0, batch.Cycle, hashes[0])}
+	for i, id := range authorities[:5] {
+		signature, err := s.keysOf(id).Attest.Sign(s.Network.ClaimDigest(stored.Claim))
+		s.must(err)
+		stored.Shares = append(stored.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
+	}
+	s.kill(byzantine)
+	links := s.impersonate(byzantine, s.keysOf(byzantine), target)
+	defer links.Close()
+	const kindEntries = 2
+	entry := machine.Entry{Attestation: stored}.Encode()
+	s.await("the batch to be ordered", func() bool {
+		links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
+		return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == stored.Claim })
+	})
+	s.must(links.Close())
+}
+
+func TestCyclesSettleWhileEveryHolderOfABatchIsStopped(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "batch-on-stopped-workers", `waits for the stopped worker`, func(t *testing.T) {
+		tell(t, cycles(t, generate.Margin, 4), oneShardAndNoWorkers, func(s *story) {
+			_, err := s.Local.AddWorker(authorities[0], 0)
+			s.must(err)
+			s.orderBatchThatIsOnlyAt(s.processes(authorities[0])[1], authorities[3], authorities[6])
+			cycle := s.next()
+			s.await("the cycle to settle, or an authority to say that it is behind", func() bool {
+				info := s.infos(authorities[6:])[0]
+				return info.SettledCycle >= cycle || info.Behind
+			})
+			if s.settled(authorities[6]) < cycle {
+				s.failf("cycle %d waits for the stopped worker", cycle)
+			}
+			s.start(authorities[3])
+		})
 	})
 }
 
