@@ -64,6 +64,14 @@ func (c *Client) KeptHeads(ctx context.Context, of protocol.Group) ([]protocol.M
 	return slices.Clone(marks), nil
 }
 
+// InstructionsTaken returns how many of the council's a ledger has taken at least. Earlier releases do not say.
+func (c *Client) InstructionsTaken(ctx context.Context, ledger protocol.Group) (uint64, error) {
+	return c.reached(ctx, ledger, nil, func(ctx context.Context, n *node) (uint64, error) {
+		response, err := n.recovery.GetKeptHeads(ctx, &pb.GetKeptHeadsRequest{})
+		return response.GetTaken(), err
+	})
+}
+
 // checkGaps fails if a motion recovers a ledger from behind a signed head, and does not say so.
 func (c *Client) checkGaps(ctx context.Context, m protocol.Motion) error {
 	for _, change := range m.Changes {

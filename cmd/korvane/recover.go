@@ -122,6 +122,10 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 	if err != nil {
 		return err
 	}
+	taken, err := r.instructionsTaken(ctx)
+	if err != nil {
+		return err
+	}
 	lacking := slices.DeleteFunc(audit.AllParts(r.genesis), func(part audit.Part) bool {
 		return !part.Group.IsLedger() || isThere(filepath.Join(history, auditlog.Ledger(part.Group).File()))
 	})
@@ -143,10 +147,27 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 		}
 		history = trial
 	}
-	if err := recovery.RehearseDismissal(ctx, r.network, history, marks, warnings(r.cmd)); err != nil {
+	tried, err := recovery.RehearseDismissal(ctx, r.network, history, marks, taken, warnings(r.cmd))
+	if err != nil {
 		return fmt.Errorf("the council could not be recovered from this history, so its dismissal is not signed: %w", err)
 	}
+	if tried.HasGap() {
+		fmt.Fprintln(r.cmd.ErrOrStderr(), "The plan will say:", tried.Summary())
+	}
 	return nil
+}
+
+func (r *rescuer) instructionsTaken(ctx context.Context) (taken map[protocol.Group]uint64, err error) {
+	ctx, cancel := r.limit(ctx)
+	defer cancel()
+	taken = map[protocol.Group]uint64{}
+	for _, g := range protocol.Ledgers {
+		taken[g], err = r.connections.InstructionsTaken(ctx, g)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return taken, nil
 }
 
 func isThere(path string) bool {

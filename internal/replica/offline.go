@@ -152,10 +152,10 @@ func (w *Workshop) EncodedBlock(height uint64) []byte {
 	return nil
 }
 
-// HeldHeads returns the signed heads of the folders' own group that they hold. They are not verified.
-func (w *Workshop) HeldHeads() (all []protocol.KeptHead) {
+// HeldHeads returns the signed heads of a group that the folders hold. They are not verified.
+func (w *Workshop) HeldHeads(of protocol.Group) (all []protocol.KeptHead) {
 	for _, n := range w.voters {
-		all = append(all, n.HeldHeads(n.Group)...)
+		all = append(all, n.HeldHeads(of)...)
 	}
 	return all
 }

@@ -69,7 +69,9 @@ func (x *GetKeptHeadsRequest) GetGroup() uint32 {
 type GetKeptHeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded signed heads that the group has left here, at most two from each seat. The node has not verified them.
-	Heads         [][]byte `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
+	Heads [][]byte `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
+	// How many instructions the node has taken, if it is a replica of a ledger.
+	Taken         uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *GetKeptHeadsResponse) GetHeads() [][]byte {
 		return x.Heads
 	}
 	return nil
+}
+
+func (x *GetKeptHeadsResponse) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
 }
 
 type CheckHistoryRequest struct {
@@ -386,9 +395,10 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x19korvane/v1/recovery.proto\x12\n" +
 	"korvane.v1\"+\n" +
 	"\x13GetKeptHeadsRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\",\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"B\n" +
 	"\x14GetKeptHeadsResponse\x12\x14\n" +
-	"\x05heads\x18\x01 \x03(\fR\x05heads\"7\n" +
+	"\x05heads\x18\x01 \x03(\fR\x05heads\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\"7\n" +
 	"\x13CheckHistoryRequest\x12 \n" +
 	"\fasked_ms_ago\x18\x01 \x01(\rR\n" +
 	"askedMsAgo\",\n" +

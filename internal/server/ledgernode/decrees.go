@@ -33,6 +33,14 @@ func newDecrees(n *replica.Node, books *follower) *decrees {
 	return &decrees{Keeper: apiserver.Keeper{Node: n}, books: books, checking: make(chan struct{}, 1)}
 }
 
+func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
+	response, err := s.Keeper.GetKeptHeads(ctx, request)
+	if err == nil {
+		s.books.View(func(l *ledger.Ledger) { response.Taken = l.Taken() })
+	}
+	return response, err
+}
+
 // awaitTurn lets callers through one at a time, in the order in which they came.
 func (s *decrees) awaitTurn(ctx context.Context, request []byte) error {
 	if len(request) > maxDecree {

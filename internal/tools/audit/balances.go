@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
@@ -65,6 +66,12 @@ func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
 		f.MovedSince = slices.ContainsFunc(ledgers, func(l *ledgerAudit) bool { return !slices.Equal(l.noted, l.list()) })
 		return
 	}
+	for _, l := range ledgers {
+		if err := l.checkEnd(); err != nil {
+			f.NoBalances = fmt.Sprintf("%v: export a later disk, or list the balances of a cycle and make good what came after it", err)
+			return
+		}
+	}
 	if digest := behind.Pending(); behind.cycle+1 == ahead.cycle && ahead.certified[digest] == protocol.Commit {
 		_ = behind.obey(protocol.Certificate{Digest: digest, Verdict: protocol.Commit}) // If it fails, the ledger stays behind.
 	}
@@ -77,6 +84,15 @@ func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
 		l.noted = l.list()
 	}
 	f.Balances = notedBalances(ledgers)
+}
+
+// checkEnd fails if any salvaged disk shows that the ledger had come further than its audit log.
+func (l *ledgerAudit) checkEnd() error {
+	signed, err := auditlog.Signed(l.audit.dir, l.audit.genesis, l.name.Group)
+	if err == nil && (signed.AuditRecords > l.signedHead.Claim.Number || l.salvage != nil && signed.Height > l.salvage.Height) {
+		err = fmt.Errorf("%s ends before %s, for which a quorum has signed", l.name.File(), signed)
+	}
+	return err
 }
 
 // notedBalances returns those of cash, and then those of securities.

@@ -26,7 +26,11 @@ func (a *Audit) AllowSalvaged() { a.allowsSalvaged = true }
 // checkSalvage is checkSigners for such an audit log.
 func (r *replayedLog) checkSalvage() {
 	signed := r.salvage.Signed
-	if !r.audit.allowsSalvaged {
+	// A ledger whose issuer has no good key can be exported only from its disks.
+	signedWhole := r.audit.loss != nil && signed.Record == r.signedHead.Claim.Number
+	if r.audit.loss != nil && !signedWhole {
+		r.note(&Finding{What: "it is from one node's disk, and no quorum has signed its end: start that node, and stop it again in a quiet moment"})
+	} else if !r.audit.allowsSalvaged && !signedWhole {
 		r.note(&Finding{What: "it is from one node's disk, and no quorum has signed its end: give --salvaged to audit it all the same"})
 	} else if err := r.audit.genesis.VerifyCurrent(signed.Attestation(r.name.Group)); signed.Record > 0 && err != nil {
 		r.note(&Finding{What: fmt.Sprintf("its signed head is of epoch %d, and %v", signed.Epoch, err)})

@@ -8,7 +8,9 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
@@ -75,6 +77,35 @@ func TestOnlyTheLostGroupsHistoryMayBeOneNodesWord(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(s.dir, name.File()), data.Bytes(), 0o600))
 	_, err := s.draft(protocol.Council)
 	wantError(t, err, "it is from one node's disk")
+
+	// So a ledger whose issuer has no good key does not keep the council from being recovered.
+	data = bytes.NewBuffer(auditlog.Salvage{Height: s.Ledgers[cash].Version(), Signed: s.headOfCash()}.Header(s.Net, cash, head))
+	must(t, s.AuditLogs[name].Copy(data, head.AuditRecords, s.Blob))
+	must(t, os.WriteFile(filepath.Join(s.dir, name.File()), data.Bytes(), 0o600))
+	_, err = s.draft(protocol.Council)
+	must(t, err)
+}
+
+func (s scene) headOfCash() protocol.KeptHead {
+	history := s.AuditLogs[auditlog.Ledger(cash)]
+	last, height, _ := history.At(history.Head().AuditRecords)
+	return protocol.KeptHead{Mark: last.Mark(height), Shares: s.Attest(last.Mark(height).Claim(cash)).Shares}
+}
+
+func TestNoLastBalancesAreListedFromBehindASignedHead(t *testing.T) {
+	s := newScene(t)
+	s.export(protocol.Groups[:]...)
+	for _, want := range []int{2, 0} {
+		heads := wire.AppendList(nil, []protocol.KeptHead{s.headOfCash()}, protocol.KeptHead.Append)
+		must(t, os.WriteFile(filepath.Join(s.dir, auditlog.HeadsFile(protocol.Council)), heads, 0o600))
+		a, err := audit.New(s.Net, s.dir)
+		must(t, err)
+		a.ListLastBalances()
+		report, err := a.Run(t.Context())
+		must(t, err)
+		story.Want(t, "the balances listed", len(report.Figures.Balances), want)
+		s.Place(s.NewTransaction(protocol.Burn, "", "ada", "CASH", 30))
+	}
 }
 
 func TestASurvivorWithOtherBatchesIsNotBelieved(t *testing.T) {

@@ -10,20 +10,26 @@ import (
 
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
-// RehearseDismissal fails unless the council could be recovered from a history, if the ledgers dismissed it where their parts end.
-func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, log *slog.Logger) error {
+// RehearseDismissal returns how the council would be recovered from a history, if the ledgers dismissed it now that they have taken so many instructions.
+func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, taken map[protocol.Group]uint64, log *slog.Logger) (*protocol.Recovery, error) {
 	q := Request{Network: net, History: history, Signed: signed, rehearsal: true}
 	for id := range protocol.NodeID(protocol.Authorities) {
 		q.Seats = append(q.Seats, protocol.ReplaceNode{Node: id, Info: net.Node(id)})
 	}
 	plan, err := Draft(ctx, q)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return plan.Rehearse(ctx, net, history, log)
+	for _, g := range protocol.Ledgers {
+		if has := plan.Recovery().Taken[g]; has < taken[g] {
+			return nil, fmt.Errorf("%s has %d instructions, and that ledger has taken %d: export it again", auditlog.Ledger(g).File(), has, taken[g])
+		}
+	}
+	return plan.Recovery(), plan.Rehearse(ctx, net, history, log)
 }
 
 // Rehearse restores the history that the plan keeps, in a temporary folder. Where there are salvaged blocks, it runs those in the place of the audit records.

@@ -9,7 +9,9 @@ import (
 )
 
 func (s scene) rehearse() error {
-	return RehearseDismissal(s.t.Context(), s.Net, s.dir, nil, slog.New(slog.DiscardHandler))
+	taken := map[protocol.Group]uint64{bonds: s.Ledgers[bonds].Taken(), cash: s.Ledgers[cash].Taken()}
+	_, err := RehearseDismissal(s.t.Context(), s.Net, s.dir, nil, taken, slog.New(slog.DiscardHandler))
+	return err
 }
 
 func TestACouncilIsRecoveredFromEveryMomentOfADraftedCycle(t *testing.T) {
@@ -53,4 +55,11 @@ func TestNoDismissalIsRehearsedOnAHistoryThatLeadsNowhere(t *testing.T) {
 	s.Settle()
 	s.export(bonds, cash)
 	wantError(t, s.rehearse(), "Export a disk that had come further")
+}
+
+func TestNoDismissalIsRehearsedOnOldExportsOfTheLedgers(t *testing.T) {
+	s := newScene(t)
+	s.export(protocol.Groups[:]...)
+	s.Settle()
+	wantError(t, s.rehearse(), "export it again")
 }

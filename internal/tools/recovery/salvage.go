@@ -12,10 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
@@ -103,11 +105,35 @@ func (all Processes) inShadow(work func(Processes) error) error {
 
 // Salvage adds to a folder a group's part of an export: as much as the disks of some stopped nodes have between them. It only reads those.
 func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) ([]audit.Salvaged, error) {
+	found, err := salvage(ctx, from, dir, log, false)
+	if errors.Is(err, index.ErrDamaged) {
+		log.Warn("an index is damaged, so all are made anew", "err", err)
+		return salvage(ctx, from, dir, log, true)
+	}
+	return found, err
+}
+
+// dropIndexes is for shadows. Whoever opens them then builds the indexes from the volumes.
+func (all Processes) dropIndexes() (err error) {
+	for _, c := range all {
+		for _, name := range auditlog.Names(c.Network, c.ID.Group()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(c.DataDir, name.StateMachine, "index")))
+		}
+	}
+	return err
+}
+
+func salvage(ctx context.Context, from Processes, dir string, log *slog.Logger, reindex bool) ([]audit.Salvaged, error) {
 	net, g := from[0].Network, from[0].ID.Group()
 	names := auditlog.Names(net, g)
 	found := make([]audit.Salvaged, len(names))
 	err := from.inShadow(func(from Processes) error {
-		return disk.AddFiles(dir, append(auditlog.Files(net, g, nil), blocksFile(g)), func(staging string) error {
+		if reindex {
+			if err := from.dropIndexes(); err != nil {
+				return err
+			}
+		}
+		return disk.AddFiles(dir, append(auditlog.Files(net, g, nil), blocksFile(g), auditlog.HeadsFile(g)), func(staging string) error {
 			return replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
 				open := func(c *config.Node) (*replica.Node, error) {
 					if c.Worker == 0 {
@@ -122,7 +148,10 @@ func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) 
 				if err != nil {
 					return err
 				}
-				return writeBlocks(filepath.Join(staging, blocksFile(g)), w, found[0].Height)
+				heads := slices.Concat(w.HeldHeads(protocol.Council), w.HeldHeads(protocol.TitleNet), w.HeldHeads(protocol.ReserveLedger))
+				return errors.Join(
+					writeBlocks(filepath.Join(staging, blocksFile(g)), w, found[0].Height),
+					os.WriteFile(filepath.Join(staging, auditlog.HeadsFile(g)), wire.AppendList(nil, heads, protocol.KeptHead.Append), 0o600))
 			})
 		})
 	})
@@ -145,7 +174,7 @@ func (m stateMachine) salvage(ctx context.Context, w *replica.Workshop, dir stri
 	history := m.AuditLog()
 	s := auditlog.Salvage{Height: min(reach, m.Applied())}
 	end := history.UpTo(s.Height)
-	for _, kept := range w.HeldHeads() {
+	for _, kept := range w.HeldHeads(g) {
 		if kept.Record <= s.Signed.Record || kept.Record > end.AuditRecords {
 			continue
 		}
