@@ -63,6 +63,8 @@ func Error(reason protocol.Reason) error {
 		protocol.RetryLater: connect.CodeResourceExhausted,
 		protocol.NotReady:   connect.CodeUnavailable,
 		protocol.NotKept:    connect.CodeOutOfRange,
+
+		protocol.LostHistory: connect.CodeDataLoss,
 	}[reason]
 	if !ok {
 		code = connect.CodeInvalidArgument

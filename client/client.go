@@ -66,6 +66,10 @@ type Client struct {
 
 	proofsOnDemand bool
 
+	foils       [len(protocol.Groups)]counterfoils
+	foilFolders []string
+	warn        func(error) // It may be nil.
+
 	turns [len(protocol.Groups)]atomic.Uint32
 	// spread says that, by the last answer to Submit, too many rows are coming for all clients to use one authority.
 	spread   atomic.Bool
@@ -101,14 +105,21 @@ func New(network *protocol.Network, options ...Option) *Client {
 	for id := range c.nodes {
 		c.nodes[id].Store(c.connect(protocol.NodeID(id)))
 	}
+	for _, g := range protocol.Groups {
+		c.foils[g].kept = c.savedCounterfoil(g)
+	}
 	return c
 }
 
 // Network returns the latest configuration version that the client has learnt of.
 func (c *Client) Network() *protocol.Network { return c.network.Load() }
 
-// Close closes the connections that no call is using.
+// Close closes the connections that no call is using, and saves any counterfoils.
 func (c *Client) Close() {
+	for _, g := range protocol.Groups {
+		c.counterfoil(g) // The last call may have told of a recovery.
+		c.saveCounterfoil(g)
+	}
 	for id := range c.nodes {
 		c.nodes[id].Load().close()
 	}

@@ -111,7 +111,10 @@ func (d direct) Do(r *http.Request) (*http.Response, error) {
 		}
 	}
 	sender := wary.Sender{RoundTrip: d.transport.RoundTrip, Sever: sever, Patience: severAfter}
-	response, err := exchangePoints(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)), sender.Do)
+	send := func(r *http.Request) (*http.Response, error) {
+		return d.client.exchangeCounterfoils(d.node, r, sender.Do)
+	}
+	response, err := exchangePoints(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)), send)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,9 @@ type node struct {
 	latest func() *protocol.Network
 	// onConfigVersion, if it is set, is told the configuration version that each response reports.
 	onConfigVersion func(configVersion uint32)
+	// client, unless it is nil, keeps the counterfoils. The node last took one while their breaks were shownIn - 1.
+	client  *Client
+	shownIn atomic.Uint64
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node
 	routes     routes
@@ -82,6 +85,7 @@ func newNode(network *protocol.Network, id protocol.NodeID, through dialer) *nod
 func (n *node) worker(address string) *node {
 	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey), n.transport.DialContext)
 	w.owner = n
+	w.client = n.client
 	w.latest = n.latest
 	w.onConfigVersion = n.onConfigVersion
 	return w

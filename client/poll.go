@@ -377,9 +377,9 @@ func passing(reason protocol.Reason) bool {
 }
 
 // refusalsNeeded says how many nodes must turn down a whole call. Honest nodes
-// differ in what they keep, so for that it takes so many that the rest could not agree.
+// differ in what they keep and how far they have come, so for that it takes so many that the rest could not agree.
 func refusalsNeeded(g protocol.Group, reason protocol.Reason) int {
-	if reason == protocol.NotKept {
+	if reason == protocol.NotKept || reason == protocol.LostHistory {
 		return g.Quorum()
 	}
 	return believed(g)

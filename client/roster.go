@@ -48,7 +48,8 @@ func (c *Client) seat(id protocol.NodeID) *node {
 
 // connect returns a new connection to the latest known holder of a seat.
 func (c *Client) connect(id protocol.NodeID) *node {
-	n := newNode(c.Network(), id, c.dialer)
+	n := newNode(c.Network(), id, c.countingBreaks(id.Group()))
+	n.client = c
 	n.latest = c.Network
 	n.onConfigVersion = func(configVersion uint32) { c.hearOfConfigVersion(id, configVersion) }
 	return n

@@ -93,6 +93,8 @@ const (
 	RetryLater Reason = "RETRY_LATER"
 	NotReady   Reason = "NOT_READY"
 	NotKept    Reason = "NOT_KEPT"
+
+	LostHistory Reason = "LOST_HISTORY"
 )
 
 // One reason may refuse a row, reject a trade, or reject only a part of one. Its advice must be safe in each case.
@@ -185,6 +187,8 @@ var advice = map[Reason]string{
 	RetryLater: "The node is busy and did not take the request; send it again shortly, or to another node.",
 	NotReady:   "The node is catching up; ask another node.",
 	NotKept:    "The node no longer keeps that moment; read a later one.",
+
+	LostHistory: "The nodes lack history in which they confirmed a write to you; tell the operators, and keep your counterfoils, which are the evidence.",
 }
 
 // Advice returns a sentence that says what to do.

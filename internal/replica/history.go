@@ -40,12 +40,17 @@ func (n *Node) guardHeads(log *resumedLog) error {
 	if err != nil {
 		return err
 	}
+	starts, err := n.loadStarts(log.Height())
+	if err != nil {
+		return err
+	}
 	n.forkedLog = log.Forked
+	n.compare = log.compare
 	n.history = &history{log: log, followers: n.Followers, reading: make(chan struct{}, 1)}
 	n.heads = heads.New(heads.Config{
-		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history,
+		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: starts,
 		Sign: n.Attester.Sign, Hear: n.Registrar.hear, UntilCalm: n.untilCalm, Log: n.Log,
-		Stop: log.Abstain,
+		Stop: log.Abstain, Changed: n.Registrar.wake,
 		Save: func(data []byte) error { return writeSealed(path, data) },
 	}, saved)
 	n.Monitor.Gauge("signed_head_height", "The last block whose signed head this node has left with another group.", func() float64 { return float64(n.heads.Kept()) })
@@ -125,6 +130,11 @@ func (h *history) Find(m heads.Mark) heads.Finding {
 	own, finding := h.look(m)
 	if finding == heads.Held && own != m {
 		return heads.Differs
+	}
+	if finding == heads.Forgotten && m.Kind == heads.Block {
+		if _, differs := h.log.compare(m); differs {
+			return heads.Differs
+		}
 	}
 	return finding
 }

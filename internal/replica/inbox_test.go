@@ -74,6 +74,7 @@ func (w logWires) Call(_ context.Context, to int, topic transport.Topic, request
 }
 func (logWires) Alive(int) bool                                           { return true }
 func (logWires) Watch(transport.Watcher)                                  {}
+func (logWires) Connected(int) bool                                       { return false }
 func (logWires) Greets(int) bool                                          { return false }
 func (logWires) Handle(transport.Topic, func(int, []byte))                {}
 func (logWires) AfterLate(func(int, [32]byte))                            {}

@@ -54,6 +54,8 @@ func (l gatedLinks) Call(ctx context.Context, to int, topic transport.Topic, req
 
 func (l gatedLinks) Alive(peer int) bool { return !l.shut(peer) && l.Network.Alive(peer) }
 
+func (l gatedLinks) Connected(peer int) bool { return !l.shut(peer) && l.Network.Connected(peer) }
+
 func (l gatedLinks) Handle(topic transport.Topic, handle func(from int, msg []byte)) {
 	l.Network.Handle(topic, func(from int, msg []byte) {
 		if !l.shut(from) {

@@ -170,6 +170,9 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 // exit. Nothing is closed or flushed: since a node has to survive being killed,
 // that is the only way in which it stops, and so the way that is always tested.
 func (n *Node) Run(ctx context.Context) error {
+	if err := n.saveStarts(); err != nil {
+		return err
+	}
 	if err := n.Links.Start(); err != nil {
 		return err
 	}

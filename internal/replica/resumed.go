@@ -113,6 +113,11 @@ func (l *resumedLog) Hash(height uint64) (protocol.Hash, error) {
 	return hash, l.outer(err)
 }
 
+// compare reports whether the log ends before a mark's block, or is known to have another there.
+func (l *resumedLog) compare(m protocol.Mark) (short, differs bool) {
+	return m.Height > l.Height(), l.Differs(l.inner(m.Height), m.Hash)
+}
+
 func (l *resumedLog) Status() consensus.Status {
 	s := l.Log.Status()
 	s.Height += l.height

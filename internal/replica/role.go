@@ -59,6 +59,10 @@ type Mirror interface {
 	Head(ctx context.Context) (uint64, error)
 	// Cover has the source do [Self.AwaitCovered].
 	Cover(ctx context.Context, height uint64) error
+	// Counterfoil returns the one that the source gave with the last of those.
+	Counterfoil() protocol.Counterfoil
+	// Examine has the source do [Self.Examine].
+	Examine(context.Context, protocol.Counterfoil) protocol.Reason
 	// Current reports whether the source has lately said that it may sign.
 	Current() bool
 	// Readiness returns an error unless the source is ready in the sense of [Health.Readiness].

@@ -31,7 +31,7 @@ var ErrRetired = errors.New("this node has been replaced")
 // with no links finds out why it has none.
 type notice struct {
 	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
-	// caught up. Nothing but its own signature proves this.
+	// caught up. It is no later than [heads.Guard.Carried]. Nothing but its own signature proves this.
 	deciding uint32
 	news     protocol.News
 }
@@ -325,6 +325,9 @@ func (r *Registrar) steerLog() (behind bool) {
 	var claimed uint32
 	if r.ready.Load() {
 		claimed = deciding
+	}
+	if r.heads != nil && r.Net().CoversConfirmations() {
+		claimed = min(claimed, r.heads.Carried())
 	}
 	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
 		r.posted = epochs

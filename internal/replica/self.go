@@ -55,16 +55,17 @@ type Self struct {
 
 	switching atomic.Pointer[protocol.SetVersion] // see ExpectSwitch
 
-	configVersion atomic.Pointer[protocol.Network] // see Net
-	ready         atomic.Bool                      // it has passed its signing guard
-	retired       atomic.Bool                      // its seat has gone to other keys
-	stalled       atomic.Bool                      // see LogStalled
-	resting       atomic.Bool                      // see Resting
-	mirror        Mirror                           // nil if it has a log of its own
-	shortLog      func() bool                      // nil unless it has one
-	forkedLog     func() bool                      // likewise
-	heads         *heads.Guard                     // likewise
-	tasks         []func(context.Context) error    // fixed before the node runs
+	configVersion atomic.Pointer[protocol.Network]          // see Net
+	ready         atomic.Bool                               // it has passed its signing guard
+	retired       atomic.Bool                               // its seat has gone to other keys
+	stalled       atomic.Bool                               // see LogStalled
+	resting       atomic.Bool                               // see Resting
+	mirror        Mirror                                    // nil if it has a log of its own
+	shortLog      func() bool                               // nil unless it has one
+	forkedLog     func() bool                               // likewise
+	compare       func(protocol.Mark) (short, differs bool) // likewise
+	heads         *heads.Guard                              // likewise
+	tasks         []func(context.Context) error             // fixed before the node runs
 }
 
 func newSelf(o Options, mirror Mirror) *Self {

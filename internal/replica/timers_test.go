@@ -49,6 +49,7 @@ func (*memoryLinks) Start() error               { return nil }
 func (*memoryLinks) Post([]byte)                {}
 func (*memoryLinks) Rest(bool)                  {}
 func (*memoryLinks) Watch(transport.Watcher)    {}
+func (*memoryLinks) Connected(int) bool         { return false }
 func (*memoryLinks) Greets(int) bool            { return false }
 func (*memoryLinks) Link(int, transport.Peer)   {}
 

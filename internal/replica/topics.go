@@ -40,7 +40,8 @@ const (
 	TopicSubmit   transport.Topic = 21 // an entry to order
 	TopicBackfill transport.Topic = 60 // a height below the base of the log, which a shard needs
 	TopicBlame    transport.Topic = 61 // a block, its maker, and how many of its bytes had no effect on a shard
-	TopicCover    transport.Topic = 72 // call: a height, answered once what the log has up to there may be confirmed
+	TopicCover    transport.Topic = 72 // call: a height, answered once what the log has up to there may be confirmed, with its counterfoil
+	TopicExamine  transport.Topic = 73 // call: a member's counterfoil, for the reason to refuse that member, if there is one
 	TopicReport   transport.Topic = 23 // a worker's report; as a call, it is answered by a briefing
 	TopicOutcomes transport.Topic = 25 // call: what a cycle did with a shard's obligations
 	TopicOwnBlobs transport.Topic = 26 // call: as TopicBlobs

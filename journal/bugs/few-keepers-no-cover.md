@@ -1,6 +1,4 @@
-# few-keepers-no-cover: after a restart, fewer than a quorum of keepers cover nothing
-
-**This bug is open.**
+# few-keepers-no-cover: after a restart, fewer than a quorum of keepers covered nothing
 
 ## How it showed
 
@@ -12,8 +10,9 @@ A node signs no head until a quorum of keepers has answered in this run. Otherwi
 
 ## Fix
 
-Not tried. It needs heads that show which of two histories came first.
+Such a node deposits a [counterfoil](../92-counterfoils.md) with the keepers in reach, and waits until they have saved it. That shows which of two histories came first.
+A recovery's plan does not count it towards its gap. The member's own copy tells it of the loss.
 
 ## Tests
 
-`TestTheFewKeepersInReachCoverAConfirmation` is expected to fail.
+`TestTheFewKeepersInReachCoverAConfirmation`, which now wants the quorum that stamped to stop, and not all four. `TestAForkBesideFewKeepersDoesNotStopTheTrueDisks`.

@@ -1,19 +1,21 @@
-# head-lapses-after-replacement: a signed head lapses with its signers
-
-**This bug is open.**
+# head-lapses-after-replacement: a signed head could lapse with its signers
 
 ## How it showed
 
-The review of 0856bba found it by reading. Replacing two replicas of a stopped ledger lets the others go on.
+The review of 0856bba found it by reading: replacing two replicas of a stopped ledger would let the others go on.
+By reading, it took more than that. A second handover already waited for a quorum to have passed the first. But a node said so before its heads were renewed, and went on saying so once it was stopped.
 
 ## Cause
 
-Such a head cannot be told from a forgery by retired keys.
+A head with too few present signers cannot be told from a forgery by retired keys.
 
 ## Fix
 
-Not tried.
+From version 3 a node says that it has passed a handover only while it is not stopped, and once it has left a head of that epoch with a quorum of keepers. So the latest head is never more than one handover old, and one handover lets no head lapse.
+That delays a second handover, and a retired node's exit, by up to a second. A counterfoil never lapses for a node that stamped it.
+
+To believe a lapsed head because keepers vouch for it lost, by reasoning: one ledger and retired keys could then stop the council.
 
 ## Tests
 
-`TestAHeadOutlastsItsSigners` is expected to fail.
+`TestAHeadIsCarriedThroughEachHandoverBeforeTheNext` and `TestACounterfoilOutlastsItsOtherSigners`. They replace `TestAHeadOutlastsItsSigners`, in which a node saw just what it sees in `TestANodeThatBelievedRetiredKeysResumesWhenItLearnsOfTheHandovers`, and had to do the opposite.

@@ -1,6 +1,4 @@
-# restored-group-serves-unasked: a group that has gone back confirms a second history while its keepers are out of reach
-
-**This bug is open.**
+# restored-group-serves-unasked: a group that had gone back confirmed a second history while its keepers were out of reach
 
 ## How it showed
 
@@ -8,12 +6,14 @@ The review of 0856bba found it by reading. All of a group's nodes start on backu
 
 ## Cause
 
-Intake must go on without the ledgers, and nothing else tells the group that it has gone back.
+Intake must go on without the ledgers, and nothing else told the group that it had gone back.
 
 ## Fix
 
-Not tried. Members' own confirmations would have to name their ancestry, and be presented with each call. What is done so far keeps the fork [out of the other groups](ledgers-obey-forked-council.md) and [the workers](workers-keep-forked-blocks.md), and stops it once a keeper answers.
+From version 3, [counterfoils](../92-counterfoils.md). The first member that calls with one of the lost history stops the group, and gets no answer from it.
+Until such a member or a keeper is heard, the group cannot be told from one that was merely restarted, and promise 9 has it serve. A member whom it confirms meanwhile gets `LOST_HISTORY` once the true disks are back.
 
 ## Tests
 
-`TestAGroupThatHasGoneBackConfirmsNothingOutOfReach` is expected to fail.
+`TestAMembersCounterfoilStopsAGroupThatHasGoneBackOutOfReach`, and on real processes `TestAMemberStopsACouncilThatHasLostItsTrade`.
+They replace `TestAGroupThatHasGoneBackConfirmsNothingOutOfReach`, which wanted a group to stop with no evidence at all. No design can pass that beside `TestAForkOutOfReachIsFoundAfterPruningAndErasesNothing`, which wants the same nodes to sign.

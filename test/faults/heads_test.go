@@ -216,6 +216,7 @@ func TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets(t *testing.T) {
 		s.restoreBackups(authorities)
 		s.must(s.Local.Partition(authorities...))
 		s.start(authorities...)
+		s.becomeStranger(protocol.Council)
 		for far := s.height(authorities...) + 160; s.height(authorities...) < far; {
 			s.pad(protocol.Council)
 		}
@@ -241,6 +242,7 @@ func TestReplicasOnAShortForkAreNotSaidToBeCatchingUp(t *testing.T) {
 		putBack := s.restoreBackups(reserve)
 		s.must(s.Local.Partition(reserve...))
 		s.start(reserve...)
+		s.becomeStranger(protocol.ReserveLedger)
 		s.mintCash("forked", 1)
 		s.Local.Heal()
 		s.awaitStopped(reserve, false)
@@ -295,6 +297,7 @@ func forkTheCouncil(t *testing.T, workers int) {
 
 		s.must(s.Local.Partition(authorities...))
 		swap(func(dir string) error { return errors.Join(os.Rename(dir, dir+".true"), os.Rename(dir+".old", dir)) })
+		s.becomeStranger(protocol.Council)
 		for i := 0; workers == 0 && s.height(authorities...) < end+10; i++ {
 			d.save(fmt.Sprint("forked-", i), 1)
 		}
@@ -305,6 +308,12 @@ func forkTheCouncil(t *testing.T, workers int) {
 		s.awaitStopped(authorities, workers == 0)
 		swap(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".true", dir)) })
 		s.awaitReady(authorities...)
+		if workers == 0 {
+			trade := s.trade("told", s.Network.Day(1), 1)
+			_, err := s.as(trade.Buyer).Status(s.ctx, trade.Identity)
+			s.wantText(fmt.Sprint(err), string(protocol.LostHistory))
+			s.must(s.client.AcceptLoss(protocol.Council))
+		}
 		s.awaitState(d.save("afterwards", 5), client.Settled)
 		d.awaitCash(outsider(2), 105)
 		if f := d.auditAll(); f.Saved != 2 {

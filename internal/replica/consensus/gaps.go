@@ -62,6 +62,7 @@ func (s *store) writeSegment(first uint64, records [][]byte) (*segment, error) {
 	for _, record := range records {
 		data = seal(data, binary.BigEndian.AppendUint64(nil, seg.next()), record)
 		seg.offsets = append(seg.offsets, int64(len(data)))
+		seg.prints = append(seg.prints, printIn(record))
 	}
 	return seg, replaceSynced(s.path(first), data)
 }

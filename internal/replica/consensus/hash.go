@@ -3,8 +3,6 @@ package consensus
 import (
 	"crypto/sha256"
 	"errors"
-
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 // Hash returns the hash of a block that is synced here, which vouches for all the blocks before it. It does not wait.
@@ -20,12 +18,11 @@ func (l *Log) Hash(height uint64) ([sha256.Size]byte, error) {
 	if err != nil {
 		return [sha256.Size]byte{}, err
 	}
-	var commit cmtproto.Commit
-	fields, err := split(b.record)
-	if err != nil || len(fields) != 2 || commit.Unmarshal(fields[0]) != nil || len(commit.BlockID.Hash) != sha256.Size {
-		return [sha256.Size]byte{}, errDamaged
+	hash, ok := hashIn(b.record)
+	if !ok {
+		return hash, errDamaged
 	}
-	return [sha256.Size]byte(commit.BlockID.Hash), nil
+	return hash, nil
 }
 
 // Forked reports whether a quorum has been seen to go on from another block than this node's last.

@@ -45,13 +45,17 @@ func (s stored) weight() int { return len(s.record) + entryWeight }
 type segment struct {
 	first   uint64
 	offsets []int64 // Where each block starts, and then where the last one ends.
+	prints  []fingerprint
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.offsets)) - 1 }
 func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
 
 // endAt forgets the blocks from a height on.
-func (s *segment) endAt(height uint64) { s.offsets = s.offsets[:height-s.first+1] }
+func (s *segment) endAt(height uint64) {
+	s.offsets = s.offsets[:height-s.first+1]
+	s.prints = s.prints[:height-s.first]
+}
 
 // store keeps an unbroken run of decided blocks, and any that damage has cut off from it (gaps.go).
 // Segments are filled with zeros ahead of time, since a sync that does not grow the file is three times as quick.
@@ -151,6 +155,7 @@ func (s *store) scan(first uint64) (*segment, []byte, error) {
 			return seg, data, nil
 		}
 		seg.offsets = append(seg.offsets, seg.end()+sealSize+8+int64(len(record)))
+		seg.prints = append(seg.prints, printIn(record))
 	}
 }
 
@@ -266,6 +271,7 @@ func (s *store) append(blocks ...stored) error {
 	}
 	seg.offsets = append(seg.offsets, ends...)
 	for _, b := range blocks {
+		seg.prints = append(seg.prints, printIn(b.record))
 		s.recent = append(s.recent, b)
 		s.recentWeight += b.weight()
 	}
@@ -399,6 +405,12 @@ func (s *store) prune(below uint64) error {
 		gone = append(gone, all[0])
 		all = all[1:]
 	}
+	s.mu.Unlock()
+	if err := s.keepPrints(gone); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	all = slices.Concat(s.stranded, s.segments)[len(gone):] // Another may have begun meanwhile.
 	s.arrange(all)
 	if len(all) > 0 {
 		s.floor = max(s.floor, min(below, all[0].first))

@@ -25,6 +25,7 @@ const (
 type keeper struct {
 	id protocol.NodeID
 
+	aliveAt  time.Time
 	asking   bool
 	askAfter time.Time
 	// Since this node started, it has given some reply, which is a refusal if its program keeps no heads; and it has given an answer.
@@ -50,12 +51,18 @@ type answer struct {
 	epoch uint32 // the latest that was known before they were
 }
 
+func (a *answer) has(m Mark) bool {
+	return slices.ContainsFunc(a.heads, func(h head) bool { return h.Mark == m })
+}
+
 // ask puts the question to each keeper whose answer is needed. One whose last answer is not dealt with cannot add to it.
 func (g *Guard) ask(ctx context.Context) {
 	for _, k := range g.keepers {
 		alive := g.Links.Alive(int(k.id))
 		k.current = k.current && alive // The group may fork while its keepers are out of reach.
-		if !alive {
+		if alive {
+			k.aliveAt = time.Now()
+		} else {
 			k.pause = 0
 		}
 		if !alive || k.current || k.asking || time.Now().Before(k.askAfter) || g.awaits(k) {
@@ -82,12 +89,19 @@ func (g *Guard) call(ctx context.Context, k *keeper) answer {
 	a := answer{from: k, run: r.Uint()}
 	g.Hear(r.Bytes())
 	a.epoch = g.Net().Epoch()
+	var foils []protocol.Counterfoil
 	for range g.group.Size() {
-		heads, _ := wire.Parse(r.Bytes(), readHeads) // A Byzantine seat may have left anything.
-		for _, h := range heads {
-			if !slices.ContainsFunc(a.heads, func(known head) bool { return known.Mark == h.Mark }) && g.genuine(h) {
+		p, _ := wire.Parse(r.Bytes(), readParcel) // A Byzantine seat may have left anything.
+		for _, h := range p.heads {
+			if !a.has(h.Mark) && g.genuine(h) {
 				a.heads = append(a.heads, h)
 			}
+		}
+		foils = append(foils, p.foils...)
+	}
+	for _, c := range foils {
+		if !a.has(c.Mark()) && g.binds(c) {
+			a.heads = append(a.heads, head{Mark: c.Mark()})
 		}
 	}
 	return a
@@ -112,9 +126,9 @@ func (g *Guard) hear(a answer) {
 	g.epoch = min(g.epoch, a.epoch)
 	binding := !k.answered && !g.quorumOf(k.id.Group(), hasAnswered)
 	for _, h := range a.heads {
-		g.wants = append(g.wants, &want{head: h, from: k.id, binding: binding})
+		g.wants = append(g.wants, &want{head: h, from: k.id, binding: binding || len(h.Shares) == 0})
 	}
-	*k = keeper{id: k.id, askAfter: time.Now().Add(askEvery), replied: true, answered: true, current: true, run: a.run}
+	*k = keeper{id: k.id, aliveAt: k.aliveAt, askAfter: time.Now().Add(askEvery), replied: true, answered: true, current: true, run: a.run}
 }
 
 func hasReplied(k *keeper) bool  { return k.replied }
@@ -139,8 +153,11 @@ func (g *Guard) deposit() {
 	if g.bundle == nil || g.lack.Load() != nil {
 		return
 	}
+	height := g.latest[Block].Height
+	if !g.anyQuorum(func(k *keeper) bool { return k.current }) { // Its peers may be unable to sign a head.
+		height = max(height, g.Counterfoil().Height)
+	}
 	for _, k := range g.keepers {
-		height := g.latest[Block].Height
 		pressing := k.pressed < min(height, g.needed)
 		if !k.current || g.awaits(k) || !pressing && bytes.Equal(k.sent, g.bundle) && time.Since(k.sentAt) < repeatEvery {
 			continue
@@ -157,7 +174,19 @@ func (g *Guard) deposit() {
 	}
 	if g.anyQuorum(func(k *keeper) bool { return bytes.Equal(k.sent, g.bundle) }) {
 		g.kept.Store(g.latest[Block].Height)
+		if epoch := max(g.latest[Block].Epoch, g.latest[AuditRecord].Epoch); g.carried.Swap(epoch) != epoch {
+			g.Changed()
+		}
 	}
+}
+
+// Carried returns the last epoch in which this node has left a head with a quorum of some group of keepers, having found all that they held.
+// It is 0 while the node is stopped. A head outlasts one handover, so none lapses if the next handover waits for this.
+func (g *Guard) Carried() uint32 {
+	if g.lack.Load() != nil {
+		return 0
+	}
+	return g.carried.Load()
 }
 
 // Kept returns the last block whose head this node has sent to a quorum of some group of keepers.

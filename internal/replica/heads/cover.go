@@ -34,8 +34,9 @@ type coverer struct {
 
 // Cover returns once keepers have saved a head that covers a block of this node's log, so that the group cannot lose it unnoticed.
 // The group's work must not depend on another's, so it also returns if no keeper is in reach, or they do not answer.
+// In either case it also waits for a [Guard.Counterfoil] that covers the block.
 func (g *Guard) Cover(ctx context.Context, height uint64) error {
-	if height <= g.covered.Load() {
+	if height <= min(g.covered.Load(), g.Counterfoil().Height) {
 		return nil
 	}
 	c := confirmation{height: height, since: time.Now(), done: make(chan struct{})}
@@ -52,7 +53,7 @@ func (g *Guard) Cover(ctx context.Context, height uint64) error {
 
 // hurry asks for a head at once if a confirmation needs one. It reports whether it is too soon after the last.
 func (g *Guard) hurry() (tooSoon bool) {
-	if g.needed <= max(g.hurried, g.latest[Block].Height) {
+	if g.needed <= max(g.hurried, min(g.latest[Block].Height, g.Counterfoil().Height)) {
 		return false
 	}
 	if time.Since(g.hurriedAt) < hurryEvery {
@@ -64,6 +65,11 @@ func (g *Guard) hurry() (tooSoon bool) {
 		g.hurried = marks[0].Height
 	}
 	return false
+}
+
+// inReach reports whether a confirmation is to wait for a keeper. One that has only paused for a moment is.
+func (g *Guard) inReach(k *keeper) bool {
+	return g.Links.Alive(int(k.id)) || g.Links.Connected(int(k.id)) && time.Since(k.aliveAt) < coverPatience
 }
 
 // release lets go of the confirmations that have nothing more to wait for.
@@ -78,16 +84,16 @@ func (g *Guard) release() {
 	}
 	reached := g.needed // by all the keepers that are in reach, however few
 	for _, k := range g.keepers {
-		if g.Links.Alive(int(k.id)) {
+		if g.inReach(k) {
 			reached = min(reached, k.saved)
 		}
 	}
-	reached = max(reached, g.covered.Load())
+	reached = min(max(reached, g.covered.Load()), g.Counterfoil().Height)
 	if len(g.confirmations) > 0 && time.Since(g.confirmations[0].since) >= coverPatience {
 		g.overdue = g.needed
 		g.Log.Warn("no other group has saved the signed head, so this node confirms without one until they do", "height", g.overdue)
 	}
-	waits := reached >= g.overdue && g.anyQuorum(hasAnswered)
+	waits := reached >= g.overdue
 	g.confirmations = slices.DeleteFunc(g.confirmations, func(c confirmation) bool {
 		if waits && c.height > reached {
 			return false

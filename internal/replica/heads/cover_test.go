@@ -66,8 +66,28 @@ func TestConfirmationsGoOnWithoutKeepers(t *testing.T) {
 			t.Error("a confirmation does not wait for keepers that answer again")
 		}
 		w.kill(keepersOf(council)...)
+		w.pass(hurryEvery) // It still needs a counterfoil.
 		if took := w.confirm(council, 14); took > 0 {
 			t.Errorf("with no keeper in reach a confirmation waits for %v", took)
+		}
+	})
+}
+
+func TestAConfirmationWaitsForKeepersThatHavePaused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, id := range keepersOf(reserve) {
+			w.paused[id].Store(true)
+		}
+		w.setApart(true, keepersOf(reserve)...)
+		time.AfterFunc(2*time.Second, func() { w.setApart(false, keepersOf(reserve)...) })
+		w.pass(time.Second)
+		if took := w.confirm(reserve, 11); w.nodes[reserve.Node(0)].guard.covered.Load() != 11 {
+			t.Errorf("a confirmation goes uncovered after %v", took)
+		}
+		w.setApart(true, keepersOf(reserve)...)
+		w.pass(coverPatience)
+		if took := w.confirm(reserve, 12); took > 0 {
+			t.Errorf("a confirmation waits for %v for keepers that have long been silent", took)
 		}
 	})
 }

@@ -38,12 +38,16 @@ type Config struct {
 	Links   transport.Network
 	Topic   transport.Topic
 	History History
+	// Starts are those of the data folder, and last the present one.
+	Starts []protocol.Start
 	// Sign returns the node's share, unless it may not sign.
 	Sign func(protocol.Claim) (protocol.Attestation, bool)
 	// Hear is given a list of handovers, and learns those that are genuine.
 	Hear func(handovers []byte)
 	// Stop is told whenever the node has to stop signing and answering, or may go on.
 	Stop func(stopped bool)
+	// Changed is told whenever [Guard.Carried] may have changed.
+	Changed func()
 	// UntilCalm says how long to put off work that should not fall on a cut-off.
 	UntilCalm func() time.Duration
 	// Save replaces, durably, what the next start reads with ReadSaved.
@@ -65,8 +69,11 @@ type Guard struct {
 	confirming chan confirmation
 	urgent     chan struct{} // a deposit is to be saved at once
 	covered    atomic.Uint64 // the last block whose head a quorum of some keepers has saved
+	shown      chan Mark     // see Confront
+	foil       atomic.Pointer[protocol.Counterfoil]
 	lack       atomic.Pointer[Lack]
 	kept       atomic.Uint64 // see Kept
+	carried    atomic.Uint32 // see Carried
 	heard      atomic.Bool   // see Heard
 
 	mu       sync.Mutex
@@ -78,6 +85,7 @@ type Guard struct {
 	keepers []*keeper
 	judge
 	renewer
+	stamper
 	coverer
 }
 
@@ -85,6 +93,7 @@ type Guard struct {
 type mail struct {
 	marks    []head
 	shares   []head
+	stamps   []protocol.Counterfoil
 	askAgain bool
 	saved    uint64
 }
@@ -94,8 +103,9 @@ func New(c Config, saved Saved) *Guard {
 	g := &Guard{
 		Config: c, group: c.Self.Group(), run: rand.Uint64(),
 		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),
-		confirming: make(chan confirmation), urgent: make(chan struct{}, 1),
+		confirming: make(chan confirmation), urgent: make(chan struct{}, 1), shown: make(chan Mark),
 	}
+	g.foil.Store(new(protocol.Counterfoil))
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if g.keeps(id) {
 			g.keepers = append(g.keepers, &keeper{id: id})
@@ -123,7 +133,7 @@ func (g *Guard) receive(from int, msg []byte) {
 		g.takeDeposit(sender, body, kind == msgDepositNow)
 		return
 	}
-	heads, err := wire.Parse(body, readHeads)
+	p, err := wire.Parse(body, readParcel)
 	fromPeer := err == nil && sender.Group() == g.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -134,10 +144,11 @@ func (g *Guard) receive(from int, msg []byte) {
 		m.saved = max(m.saved, wire.NewReader(body).Uint())
 		signal(g.wake)
 	case kind == msgMarks && fromPeer:
-		m.marks = heads
+		m.marks = p.heads
 		signal(g.wake)
 	case kind == msgShares && fromPeer:
-		m.shares = append(m.shares[max(0, len(m.shares)-maxRounds):], heads...)
+		m.shares = append(m.shares[max(0, len(m.shares)-maxRounds):], p.heads...)
+		m.stamps = append(m.stamps[max(0, len(m.stamps)-maxRounds):], p.foils...)
 		signal(g.wake)
 	}
 }
@@ -162,6 +173,9 @@ func (g *Guard) Run(ctx context.Context) error {
 			g.needed = max(g.needed, c.height)
 		case a := <-g.answers:
 			g.hear(a)
+			g.review()
+		case m := <-g.shown:
+			g.heedShown(m)
 			g.review()
 		case done := <-g.waiters:
 			g.admit(done)

@@ -3,7 +3,8 @@
 // A group whose disks all go back cannot tell by itself. So each node has a quorum of its own group sign the end
 // of its history (renew.go), and deposits that with every node of the other groups to which it is linked, which
 // are its keepers (keeper.go). A starting node asks for the deposits, and is stopped for as long as its history lacks
-// one of them (judge.go). It confirms a write to a member only once a head that covers it is kept (cover.go).
+// one of them (judge.go). It confirms a write to a member only once a head that covers it is kept (cover.go),
+// and gives the member a counterfoil, which serves where no head is kept (counterfoil.go).
 //
 // These rules hold it together:
 //

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,7 @@ type world struct {
 	nodes [protocol.Nodes]*node
 	// apart says which nodes are cut off from the other groups.
 	apart                [protocol.Nodes]bool
+	paused               [protocol.Nodes]atomic.Bool // Though apart, they keep their connections.
 	messages, signatures int
 	delay                time.Duration
 }
@@ -40,7 +42,8 @@ type past struct {
 	height, pruned uint64
 	forkedAt       uint64 // the first block that differs from the true history, or 0
 	saved          []byte
-	readsFrom      time.Time // until when its audit log cannot be read
+	starts         []protocol.Start // since the first, which all copies have
+	readsFrom      time.Time        // until when its audit log cannot be read
 }
 
 func (p past) mark(kind Kind, height uint64) Mark {
@@ -71,6 +74,7 @@ func (w *world) locked(do func()) {
 
 func (n *node) Handle(_ transport.Topic, h func(int, []byte))                { n.handle = h }
 func (n *node) Serve(_ transport.Topic, h func(int, []byte) ([]byte, error)) { n.serve = h }
+func (n *node) Connected(to int) bool                                        { return n.w.paused[to].Load() }
 func (n *node) Greets(int) bool                                              { return false }
 func (n *node) Alive(to int) bool                                            { return n.reach(to) != nil }
 
@@ -179,7 +183,9 @@ func (w *world) start(from past, ids ...protocol.NodeID) {
 	w.kill(ids...)
 	for _, id := range ids {
 		n := &node{w: w, id: id, past: from, up: true}
+		n.starts = append(slices.Clip(n.starts), protocol.Start{At: time.Now().UnixMilli(), Height: n.height})
 		n.guard = New(Config{
+			Starts: slices.Concat([]protocol.Start{{}}, n.starts), Changed: func() {},
 			Self: id, Net: func() *protocol.Network { return w.cast.Net }, Links: n, History: n, Log: slog.New(slog.DiscardHandler),
 			Hear: func([]byte) {}, UntilCalm: func() time.Duration { return 0 },
 			Sign: func(s protocol.Claim) (a protocol.Attestation, ok bool) {

@@ -20,8 +20,8 @@ func (g *Guard) Held(of protocol.Group) (held []protocol.KeptHead) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range of.Size() {
-		if heads, err := wire.Parse(g.deposits[of.Node(i)], readHeads); err == nil {
-			held = slices.Concat(held, heads)
+		if p, err := wire.Parse(g.deposits[of.Node(i)], readParcel); err == nil {
+			held = slices.Concat(held, p.heads)
 		}
 	}
 	return held

@@ -50,6 +50,9 @@ type want struct {
 	stops, forked bool
 }
 
+// stamped reports whether it is from a counterfoil with this node's own stamp. It then has no shares, and never lapses.
+func (w *want) stamped() bool { return len(w.Shares) == 0 }
+
 // judge is the guard's state for holding the history against the heads.
 type judge struct {
 	wants  []*want
@@ -131,6 +134,7 @@ func (g *Guard) review() {
 	}
 	if was := g.lack.Swap(lack); (was == nil) != (lack == nil) {
 		g.Stop(lack != nil)
+		g.Changed()
 	}
 	g.heard.Store(g.anyQuorum(hasReplied)) // Whoever sees this sees the lack too.
 	g.report(lack)
@@ -147,7 +151,7 @@ func (g *Guard) lookForWants() {
 	// A node that knew only an old roster may have believed retired keys.
 	if epoch := g.Net().Epoch(); epoch != g.epoch {
 		g.epoch = epoch
-		g.wants = slices.DeleteFunc(g.wants, func(w *want) bool { return !g.genuine(w.head) })
+		g.wants = slices.DeleteFunc(g.wants, func(w *want) bool { return !w.stamped() && !g.genuine(w.head) })
 	}
 	height, applied := g.History.Progress()
 	if height != g.height || g.grewAt.IsZero() {
@@ -170,7 +174,7 @@ func (g *Guard) lookForWants() {
 			w.stops = w.stops || w.binding || time.Since(g.grewAt) >= stallPatience
 		case Held, Forgotten:
 			found = !w.stops || applied >= w.Height // It must not answer from the state before.
-			if found && finding == Held {
+			if found && finding == Held && !w.stamped() {
 				g.adopt(w.head)
 			}
 		case Pending:

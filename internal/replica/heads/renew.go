@@ -20,7 +20,7 @@ const (
 // renewer is the guard's state for having its group sign.
 type renewer struct {
 	latest    [kinds]head
-	bundle    []byte // the latest heads, as a deposit
+	bundle    []byte // the latest heads and counterfoil, as a deposit
 	rounds    []*round
 	renewedAt time.Time
 
@@ -44,9 +44,17 @@ func (g *Guard) adopt(h head) {
 		return
 	}
 	g.latest[h.Kind] = h
-	g.bundle = appendHeads(nil, slices.DeleteFunc(slices.Clone(g.latest[:]), func(h head) bool { return h.Height == 0 }))
+	g.pack()
 	g.keepOwn()
 	g.rounds = slices.DeleteFunc(g.rounds, func(r *round) bool { return r.Kind == h.Kind && r.Height <= h.Height && r.Epoch <= h.Epoch })
+}
+
+func (g *Guard) pack() {
+	p := parcel{heads: slices.DeleteFunc(slices.Clone(g.latest[:]), func(h head) bool { return h.Height == 0 })}
+	if c := g.Counterfoil(); c.Height > 0 {
+		p.foils = append(p.foils, c)
+	}
+	g.bundle = p.encode()
 }
 
 // share returns a mark with this node's signature.
@@ -69,15 +77,21 @@ func (g *Guard) renew() {
 	}
 }
 
-// askPeers begins a round for each of some tips that has no head, and returns their marks.
+// askPeers begins a round for each of some tips that lacks its head or its counterfoil, and returns their marks.
 func (g *Guard) askPeers(of ...Kind) (marks []head) {
 	for _, kind := range of {
 		tip, ok := g.History.Tip(kind)
-		if at := g.latest[kind]; !ok || at.Mark == tip && at.Epoch == g.Net().Epoch() {
+		if !ok {
 			continue
 		}
-		if own, ok := g.share(tip); ok {
-			g.begin(own)
+		asks := g.beginDraft(tip)
+		if at := g.latest[kind]; at.Mark != tip || at.Epoch != g.Net().Epoch() {
+			if own, ok := g.share(tip); ok {
+				g.begin(own)
+				asks = true
+			}
+		}
+		if asks {
 			marks = append(marks, head{Mark: tip})
 		}
 	}
@@ -113,12 +127,15 @@ func (g *Guard) readMail() (behind bool) {
 	g.mu.Unlock()
 	for _, k := range g.keepers {
 		k.current = k.current && !all[k.id].askAgain
-		k.saved = max(k.saved, min(all[k.id].saved, g.latest[Block].Height))
+		k.saved = max(k.saved, min(all[k.id].saved, max(g.latest[Block].Height, g.Counterfoil().Height)))
 	}
 	for peer := range g.group.Size() {
 		m := all[g.group.Node(peer)]
 		for _, share := range m.shares {
 			g.count(peer, share)
+		}
+		for _, c := range m.stamps {
+			g.countStamp(peer, c)
 		}
 		if m.marks != nil {
 			waiting := slices.DeleteFunc(g.asks[peer], func(h head) bool { return h.Kind == Block && h.Height <= g.lookedUpTo[peer] })
@@ -149,10 +166,10 @@ func (g *Guard) oblige(peer int) {
 	}
 	height, _ := g.History.Progress()
 	inTurn := time.Since(g.lookedAt[peer]) >= renewEvery/2
-	var shares []head
+	var reply parcel
 	g.asks[peer] = slices.DeleteFunc(g.asks[peer], func(h head) bool {
 		switch {
-		case h.Height > height || len(shares) == int(kinds):
+		case h.Height > height || max(len(reply.heads), len(reply.foils)) == int(kinds):
 			return false
 		case h.Kind == Block && h.Height > g.lookedUpTo[peer]:
 			g.lookedUpTo[peer] = h.Height
@@ -166,12 +183,13 @@ func (g *Guard) oblige(peer int) {
 			return finding != Short && finding != Pending
 		}
 		if share, ok := g.share(h.Mark); ok {
-			shares = append(shares, share)
+			reply.heads = append(reply.heads, share)
 		}
+		reply.foils = append(reply.foils, g.stamp(h.Mark, peer)...)
 		return true
 	})
-	if len(shares) > 0 {
-		g.send(g.group.Node(peer), msgShares, appendHeads(nil, shares))
+	if len(reply.heads)+len(reply.foils) > 0 {
+		g.send(g.group.Node(peer), msgShares, reply.encode())
 	}
 }
 

@@ -51,3 +51,29 @@ func (w *world) wantNeverReady(ids ...protocol.NodeID) {
 		}
 	})
 }
+
+// It takes two handovers for a ledger's head to lapse, and the second waits until a quorum has carried its heads through the first.
+func TestAHeadIsCarriedThroughEachHandoverBeforeTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		wantCarried := func(when string, want uint32) {
+			t.Helper()
+			w.pass(2 * askEvery)
+			for _, id := range seats(reserve) {
+				if got := w.nodes[id].guard.Carried(); got != want {
+					t.Fatalf("%s, %s has carried its heads to epoch %d", when, id, got)
+				}
+			}
+		}
+		w.confirm(reserve, 20)
+		w.setApart(true, seats(reserve)...)
+		w.cast.Succeed(reserve.Node(0))
+		wantCarried("out of reach", 0)
+		w.setApart(false, seats(reserve)...)
+		wantCarried("in reach", 1)
+
+		w.start(past{height: 10, starts: []protocol.Start{{At: -1}}}, seats(reserve)...) // No counterfoil extends those disks.
+		w.cast.Succeed(reserve.Node(1))
+		wantCarried("after the restore", 0)
+		w.want("after the second handover", Lack{Height: 20}, seats(reserve)...)
+	})
+}

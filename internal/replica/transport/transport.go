@@ -99,6 +99,8 @@ type Network interface {
 	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
 	// It turns false as soon as the peer's connection closes. A node is alive to itself.
 	Alive(peer int) bool
+	// Connected reports whether the peer's connection is open, though the peer may be silent.
+	Connected(peer int) bool
 	// Greets reports whether a node at the peer's address has begun a handshake in the last few seconds.
 	// A distant peer does so several round trips before it is alive. Nothing has been authenticated by then.
 	Greets(peer int) bool
@@ -341,6 +343,12 @@ func (m *Transport) Alive(peer int) bool {
 		return peer == m.self()
 	}
 	return p.connected.Load() && p.silence.Load() < aliveTicks
+}
+
+// Connected implements [Network].
+func (m *Transport) Connected(peer int) bool {
+	p := m.peer(peer)
+	return p != nil && p.connected.Load()
 }
 
 // Greets implements [Network].

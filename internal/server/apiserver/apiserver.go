@@ -58,7 +58,7 @@ func NoWorkers() Staffing { return Staffing{} }
 // Every call passes the filters first.
 func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*connect.Server), filters ...connect.ServerInterceptor) {
 	n := s.node
-	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons, withPoints(n.Ready), onceCovered(n))...)
+	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons, withPoints(n.Ready), withCounterfoils(n), onceCovered(n))...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles, staffing: staffing})
 	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{net: n.Net()})
 	register(services)

@@ -72,6 +72,7 @@ func Serve(n *replica.Node) *Readers {
 	readers := &Readers{run: rand.Uint64() | 1}
 	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, readers, request) }))
 	n.Links.Serve(replica.TopicCover, n.ForOwn(func(request []byte) ([]byte, error) { return serveCover(n, request) }))
+	n.Links.Serve(replica.TopicExamine, n.ForOwn(func(request []byte) ([]byte, error) { return serveExamine(n, request) }))
 	n.Links.Handle(replica.TopicSubmit, n.FromOwn(func(entry []byte) { _ = n.Orderer.Log().Submit(entry, true) })) // the worker tries again
 	n.Links.Handle(replica.TopicBlame, n.FromOwn(func(msg []byte) {
 		r := wire.NewReader(msg)
@@ -149,11 +150,13 @@ type Tail struct {
 	// plainUntil is until when its requests go without its versions.
 	plainUntil atomic.Pointer[time.Time]
 	// leased is until when the council process may be taken to be ready.
-	leased   atomic.Pointer[time.Time]
-	replies  watermark.Height // counts the replies at the head
-	fetching chan struct{}    // holds a token during a fetch, so that shards which are equally far behind share a call
-	covering chan struct{}    // holds a token while covered is used
-	covered  uint64           // the last block that may be confirmed
+	leased    atomic.Pointer[time.Time]
+	replies   watermark.Height // counts the replies at the head
+	fetching  chan struct{}    // holds a token during a fetch, so that shards which are equally far behind share a call
+	covering  chan struct{}    // holds a token while covered is used
+	covered   uint64           // the last block that may be confirmed
+	foil      atomic.Value     // the counterfoil that came with that
+	examining chan struct{}    // holds a token for each open call of Examine
 
 	anchoring
 
@@ -166,7 +169,7 @@ type Tail struct {
 
 // New returns the tail of a worker with this configuration. It is empty until it runs.
 func New(c *config.Node, links transport.Network) *Tail {
-	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}, fetching: make(chan struct{}, 1), covering: make(chan struct{}, 1)}
+	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}, fetching: make(chan struct{}, 1), covering: make(chan struct{}, 1), examining: make(chan struct{}, maxExamining)}
 	t.leased.Store(new(time.Time))
 	t.plainUntil.Store(new(time.Time))
 	return t

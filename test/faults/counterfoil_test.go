@@ -1,0 +1,82 @@
+//go:build long
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+// becomeStranger makes the story's client one that has no counterfoil of a group's, and so can be served by a fork.
+func (s *story) becomeStranger(g protocol.Group) { s.must(s.client.AcceptLoss(g)) }
+
+func (s *story) awaitQuorumStopped(g protocol.Group, ids nodes) {
+	s.await("a quorum to stop for want of a member's block", func() bool {
+		return len(slices.DeleteFunc(s.infos(ids), func(i client.Info) bool { return i.Signing || i.LackedHeight == 0 })) >= g.Quorum()
+	})
+}
+
+// No ledger runs from before the acknowledgement on, so only the member knows of it.
+func TestAMemberStopsACouncilThatHasLostItsTrade(t *testing.T) {
+	t.Parallel()
+	tellOverDays(t, protocol.DefaultGenesis("counterfoil"), 1, 0, func(s *story) {
+		s.wantAnswer(s.trade("kept", s.Network.Day(1), 10), protocol.Answer{Cycle: 1}, client.Pending)
+		s.kill(everyone[protocol.Authorities:]...)
+		s.each(s.Local.Backup, authorities...)
+		lost, next := s.trade("lost", s.Network.Day(1), 10), s.trade("next", s.Network.Day(1), 10)
+		s.wantAnswer(lost, protocol.Answer{Cycle: 1}, client.Pending)
+
+		putBack := s.restoreBackups(authorities)
+		s.start(authorities...)
+		s.await("a quorum to stop", func() bool {
+			s.wantNoAnswer(func(ctx context.Context) error {
+				_, err := s.as(next.Buyer).Submit(ctx, next)
+				return err
+			})
+			return len(slices.DeleteFunc(s.infos(authorities), func(i client.Info) bool { return i.LackedHeight == 0 })) >= protocol.Council.Quorum()
+		})
+		putBack(authorities...)
+		s.start(authorities...)
+		s.awaitState(lost, client.Pending)
+	})
+}
+
+// The council is down throughout, and each command is a process of its own.
+func TestALedgerConfirmsNoSecondHistoryToAnIssuersCommands(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("founded again"), harness.Korvane(t)
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: program}, 0, func(s *story) {
+		mint := func(id string, more ...string) string {
+			return s.operate(program, append([]string{"mint", "--genesis", s.Local.GenesisPath(), "--to", outsider(1), "--asset", "CASH", "--amount", "5", "--id", id}, more...)...)
+		}
+		s.kill(authorities...)
+		s.each(s.Local.Backup, reserve...)
+		s.wantText(mint("first"), "0 ")
+
+		s.restoreBackups(reserve)
+		s.start(reserve...)
+		s.wantText(mint("second", "--timeout", "3s"), "", "NOT_READY")
+		s.awaitQuorumStopped(protocol.ReserveLedger, reserve)
+
+		// Folders from before the first start cannot be told from those of a new network beside a rehearsal's member.
+		s.kill(reserve...)
+		for _, id := range reserve {
+			data := s.Local.DataDir(id)
+			s.must(errors.Join(os.RemoveAll(data), os.Remove(filepath.Join(filepath.Dir(data), "founded")), config.MarkFounding(data)))
+		}
+		s.start(reserve...)
+		s.wantText(mint("second"), "", "LOST_HISTORY")
+		s.mintCash("a stranger's", 1)
+	})
+}
