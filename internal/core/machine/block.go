@@ -224,8 +224,12 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 		misplaced := s.Kind == protocol.NewRoster && (i > 0 || s.Number != uint64(epoch)+1)
 		if misplaced || budget.spent() {
 			loaded.Unwanted = append(loaded.Unwanted, s.Slot)
-			if !misplaced {
-				loaded.postponed = append(loaded.postponed, key)
+			if misplaced {
+				continue
+			}
+			loaded.postponed = append(loaded.postponed, key)
+			if loaded.junk == "" && !e.genuine(net, g, epoch) { // Its proposer must not hide behind the limit.
+				found(Forged)
 			}
 			continue
 		}

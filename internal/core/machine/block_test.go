@@ -15,7 +15,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // countFetches loads a block, and counts the blobs that it asks for.
@@ -264,9 +263,7 @@ func TestStaleEntriesAndJunkCountAsWaste(t *testing.T) {
 }
 
 func TestAForgeryBehindAStreamsLimitIsReported(t *testing.T) {
-	knownbug.Expect(t, "misconduct-unreported", `junk behind the limit`, func(t *testing.T) {
-		c, batch := cast.New(), make([]byte, machine.MaxStreamBlobBytes)
-		loaded, _ := countFetches(t, c, protocol.Council, all, batch, batchEntry(c, 0), batchEntry(c, 1, 0, 1))
-		story.Want(t, "junk behind the limit", loaded.Junk(), machine.Forged)
-	})
+	c, batch := cast.New(), make([]byte, machine.MaxStreamBlobBytes)
+	loaded, _ := countFetches(t, c, protocol.Council, all, batch, batchEntry(c, 0), batchEntry(c, 1, 0, 1))
+	story.Want(t, "junk behind the limit", loaded.Junk(), machine.Forged)
 }
