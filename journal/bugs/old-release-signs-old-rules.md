@@ -1,9 +1,18 @@
-# old-release-signs-old-rules: 49ec826 carries on after a switch
+# old-release-signs-old-rules: 49ec826 carried on after a switch
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+## How it showed
 
-That release replays the switch as a forgery. Its peers know nothing of its release, and link with it. A newcomer is not checked for its release either. See [the design](../56-switching-versions.md#what-remains).
+It was listed in the review of 0856bba. That release replays the switch as a forgery. See [the design](../56-switching-versions.md#what-remains).
 
-The cure is for a link's handshake to name the latest version that each end knows.
+## Cause
 
-`TestTheFirstReleaseGetsNoLinksAfterASwitch` is expected to fail.
+Its peers knew nothing of its release, and linked with it.
+
+## Fix
+
+After a switch they end and refuse its links, and log why. That covers a newcomer too. It is known by its certificate, which has no subject. A version in the handshake lost, by reasoning: 0856bba would send none either, and must still link under version 2.
+Peers that run 0856bba still link with it.
+
+## Tests
+
+`TestTheFirstReleaseGetsNoLinksAfterASwitch`. It now watches until 3 s after the refusal is logged, and not for three minutes.

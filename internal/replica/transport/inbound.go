@@ -106,7 +106,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 		return nil
 	}
 	in.peer = m.caller(key, int(in.Worker))
-	if in.peer == nil {
+	if in.peer == nil || in.peer.checkRelease(in.secure.ConnectionState()) != nil { // Its own dialer says why.
 		return nil
 	}
 	in.socket.heard = in.peer.count
