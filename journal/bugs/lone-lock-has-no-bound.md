@@ -1,8 +1,19 @@
-# lone-lock-has-no-bound: no bound is proved on one block while liars lock one node and proposals are lost
+# lone-lock-has-no-bound: lost proposals left waits that liars could spend
 
-**This bug is open.** The review of 0856bba found it in the documents and the journal.
+## How it showed
 
-[The earlier fix](log-lone-lock-doubles-the-wait.md) left up to 53 s. After that of [byzantine-haste](byzantine-haste.md), the worst of 150 schedules took 48 s. Haste followed by a lone lock has not been tried.
+The review of 0856bba found it in the journal: [the earlier fix](log-lone-lock-doubles-the-wait.md) left up to 53 s for one block.
+Those schedules lose proposals for a number of rounds, and no protocol can bound a block while that lasts. What can be bounded is the time afterwards. After ten minutes of losses, one schedule in six had decided nothing a minute later.
 
-While proposals between honest nodes are lost, the wait for them doubles, as a slow link needs, and no protocol can bound a block while that lasts. No fix was tried.
-No test fails: `TestRandomByzantineSchedulesEndWellWithinACycle` holds 60 s, and `TestByzantineSchedulesOnATimelyNetworkEndInSeconds` 5 s where nothing is lost.
+## Cause
+
+The wait for a proposal doubled each time that it ran out, up to five minutes. A silent proposer could then spend all of it.
+
+## Fix
+
+Beyond 10 s it grows by only 50 ms a round, unless more proposals than could be Byzantine have been seen to take longer at this height. A slow link shows itself in that way, and a lost proposal does not.
+So after losses of any length up to an hour, a silent proposer costs about 10 to 20 s. That is by arithmetic and tests, and no proof.
+
+## Tests
+
+`TestABlockFollowsSoonAfterProposalsHaveLongBeenLost` and `TestProposalsThatTakeAMinuteAreStillWaitedFor`.

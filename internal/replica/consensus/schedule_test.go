@@ -201,3 +201,40 @@ func playSchedules(t *testing.T, limit time.Duration, timely bool, twists ...fun
 		})
 	}
 }
+
+// No block can be decided while proposals are lost. But that must leave no long wait, which a silent proposer could then spend.
+func TestABlockFollowsSoonAfterProposalsHaveLongBeenLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const liar = 3
+		c := withPast(t, 4, 100)
+		c.startAll().converge()
+		c.setDrop(func(_, _ *node, msg []byte) bool { return msg[0] == kindProposal })
+		l := c.nodes[0].log.Load()
+		c.check(l.Submit(c.entry(100), true))
+		time.Sleep(3 * time.Minute)
+		for _, its := range []bool{true, false} {
+			for (l.Status().Proposer == liar) == its {
+				time.Sleep(time.Second)
+			}
+		}
+		c.setDrop(func(from, _ *node, msg []byte) bool { return from.id == liar && msg[0] != kindStatus })
+		began := time.Now()
+		if c.nodes[0].order(1, 100); time.Since(began) > 2*maxRemembered {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestProposalsThatTakeAMinuteAreStillWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := newTimeouts(4, 1)
+		for proposer, want := range []time.Duration{maxRemembered, 2 * time.Minute} {
+			ts.began(timeout{Height: 1, Round: int32(1 + proposer), Step: cstypes.RoundStepPropose})
+			time.Sleep(time.Minute)
+			if ts.proposalArrived(proposer, 1, int32(1+proposer)); ts.worthWaiting() != want {
+				t.Errorf("after %d such proposers, one is worth %v", proposer+1, ts.worthWaiting())
+			}
+		}
+	})
+}
