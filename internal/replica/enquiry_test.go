@@ -18,7 +18,6 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // distantEnquiry is how long an enquiry takes over a round trip of 1.1 s, of which it needs three.
@@ -136,16 +135,50 @@ func TestADistantNodeThatIsRetiredIsDismissed(t *testing.T) {
 }
 
 func TestAHandoverWaitsForTheLastNewcomer(t *testing.T) {
-	knownbug.Expect(t, "handover-outruns-newcomer", `has never answered`, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cast.New()
+		c.Succeed(protocol.TitleNet.Node(0))
+		r := distantRegistrar(c, 0, config.Keys{}, nil)
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+			if _, waits := r.unsteady(t.Context(), protocol.TitleNet); !waits {
+				t.Fatal("the next handover is released, though the newcomer has never answered")
+			}
+		}
+	})
+}
+
+func TestWhichNewcomersHoldUpNoHandover(t *testing.T) {
+	const g = protocol.TitleNet
+	for name, prepare := range map[string]func(*Registrar){
+		"one that has caught up, and is down now": func(r *Registrar) { r.arrivals[g].Store(1) },
+		"any, while a ledger awaits its recovery": func(r *Registrar) { r.Lost = func(lost protocol.Group) bool { return lost == protocol.ReserveLedger } },
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := cast.New()
-			c.Succeed(protocol.TitleNet.Node(0))
+			c.Succeed(g.Node(0))
 			r := distantRegistrar(c, 0, config.Keys{}, nil)
-			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
-				if _, waits := r.unsteady(t.Context(), protocol.TitleNet); !waits {
-					t.Fatal("the next handover is released, though the newcomer has never answered")
-				}
+			if prepare(r); r.awaitsNewcomer(t.Context(), g) {
+				t.Errorf("it waits for %s", name)
 			}
 		})
+	}
+}
+
+func TestANewcomerThatNeverComesIsWaitedForUntilItsReplacementIsEnacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const g = protocol.TitleNet
+		c := cast.New()
+		seated := c.Succeed(g.Node(0)).Change
+		r := distantRegistrar(c, 0, config.Keys{}, nil)
+		for i, change := range []protocol.ReplaceNode{seated, c.Successor(g.Node(1)), c.Successor(g.Node(0))} {
+			a := protocol.Amendment{ConfigVersion: uint32(i + 1), Cycle: 2, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}}
+			for authority := range protocol.Council.Quorum() {
+				a.Approvals = append(a.Approvals, c.Approval(c.Net.MotionDigest(a.Motion), authority))
+			}
+			r.LearnConfigVersion(must(r.Net().Amend(a)))
+			if waits := r.awaitsNewcomer(t.Context(), g); waits != (i < 2) {
+				t.Errorf("after amendment %d, whether it waits is %v", i+1, waits)
+			}
+		}
 	})
 }

@@ -90,6 +90,7 @@ type Registrar struct {
 	evidence  *EvidenceFile
 	proposers *ProposerRecords
 	notices   enquirer
+	arrivals  arrivals
 	forgets   []func(peer int) // fixed before the node runs
 
 	consensusLog *resumedLog // nil at a node with a mirror
@@ -120,6 +121,7 @@ func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers
 	}))
 	n.Go(r.run)
 	n.Go(r.askAround)
+	n.Go(r.watchNewcomers)
 	return r
 }
 
@@ -468,7 +470,7 @@ func (r *Registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.
 			return other, true
 		}
 	}
-	return g, false
+	return g, r.awaitsNewcomer(ctx, g)
 }
 
 // HandOver signs the handover that this node's council has published, once the seat's group can
@@ -483,7 +485,7 @@ func (r *Registrar) HandOver(ctx context.Context, epoch uint32, transition proto
 		}
 		if !said[g] {
 			said[g] = true
-			r.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
+			r.Log.Info("a handover waits for a quorum and any newcomer to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
 		}
 	}
 	r.complete(ctx, transition.Claim(epoch), func(a protocol.Attestation) {

@@ -249,10 +249,14 @@ func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 
 		s.must(first.Seat(s.ctx, s.client))
 		s.Local.Heal()
+		s.settles()
+		if s.handoversAt(authorities[0]) > 1 {
+			s.failf("the second handover has not waited for the first newcomer")
+		}
+		s.start(dead)
 		s.must(second.Seat(s.ctx, s.client))
 		s.settles()
 		s.awaitRetired(outgoing, 1)
-		s.start(dead)
 	})
 }
 
