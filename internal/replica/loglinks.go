@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/replica/consensus"
@@ -43,7 +45,11 @@ func (l logLinks) serve(log *consensus.Log) func(int, []byte) ([]byte, error) {
 }
 
 func (l logLinks) Call(ctx context.Context, peer int, request []byte, progress func()) ([]byte, error) {
-	return l.Links.Call(transport.WithProgress(transport.WithMaxReply(ctx, consensus.MaxMessage), progress), l.address(peer), TopicLog, request)
+	reply, err := l.Links.Call(transport.WithProgress(transport.WithMaxReply(ctx, consensus.MaxMessage), progress), l.address(peer), TopicLog, request)
+	if _, declined := errors.AsType[transport.RemoteError](err); declined {
+		err = fmt.Errorf("%w: %w", consensus.ErrDeclined, err)
+	}
+	return reply, err
 }
 
 func (l logLinks) Alive(peer int) bool { return l.Links.Alive(l.address(peer)) }

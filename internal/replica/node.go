@@ -81,6 +81,8 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Handover:   n.Registrar.handover,
 		Premature:  n.Registrar.premature,
 		Retired:    n.Registrar.retiredKey,
+		Heirs:      n.Registrar.heirs,
+		VotedTwice: n.Proposers.votedTwice,
 		Replacing:  n.Registrar.Replacing,
 		Key:        o.Config.Keys.Vote,
 		Net:        links,

@@ -77,6 +77,7 @@ func (r *Registrar) openResumed(epoch uint32, c consensus.Config) (_ *resumedLog
 		c.Handover = func(later uint32, entry []byte) ([]ed25519.PublicKey, bool) {
 			return first.Handover(epoch+later, entry)
 		}
+		c.VotedTwice = func(node int, later uint64, proof []byte) { first.VotedTwice(node, l.height+later, proof) }
 		c.SignedIn = func(later uint32, entry []byte) bool { return first.SignedIn(epoch+later, entry) }
 	}
 	l.Log, err = consensus.Open(c)

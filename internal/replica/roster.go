@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/bits"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -229,6 +230,29 @@ func (r *Registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, b
 
 func (r *Registrar) retiredKey(node int, key ed25519.PublicKey) bool {
 	return r.Net().Node(r.Group.Node(node)).VoteKey != protocol.Key(key)
+}
+
+// heirs returns the vote keys that have had a seat after this one. Earlier releases count no heir's vote. They are gone once
+// ledgers countersign, which a node that is catching up can tell from the handovers.
+func (r *Registrar) heirs(node int, key ed25519.PublicKey) (heirs []ed25519.PublicKey) {
+	net, seat := r.Net(), r.Group.Node(node)
+	if !r.retiredKey(node, key) {
+		return nil
+	}
+	news := net.NewsAfter(0)
+	if !net.Countersigns() && news.Countersigned == nil {
+		return nil
+	}
+	for _, h := range slices.Backward(news.Handovers) {
+		if h.Recovery != nil || h.Change.Node != seat {
+			continue
+		}
+		if h.Change.Info.VoteKey == protocol.Key(key) {
+			break
+		}
+		heirs = append(heirs, h.Change.Info.VoteKey[:])
+	}
+	return heirs
 }
 
 // awaits reports whether the log has yet to order the handover to an epoch.

@@ -1,19 +1,18 @@
-# fork-after-pruning: a fork that has pruned its blocks is not found
-
-**This bug is open.**
+# fork-after-pruning: a fork that had pruned its blocks was not found
 
 ## How it showed
 
-The review of 0856bba found it by reading. A node that can compare no block takes the fork for its own history.
+The review of 0856bba found it by reading. A node that could compare no block took the fork for its own history, and the fork's nodes took a lost head for their own.
 
 ## Cause
 
-No block's hash is kept once it is pruned.
+No block's hash was kept once it was pruned.
 
 ## Fix
 
-Not tried.
+The log keeps eight bytes of each pruned block's hash, for 8 million blocks. That takes up to 100 MB, and lasts for days at the highest rate of blocks. To keep all would add up to 25 GB a year to the data folder.
+Heads and counterfoils are held against those. Before a node skips pruned blocks, it asks its peers about its own last one, heeds none that differs, and reports the fork.
 
 ## Tests
 
-`TestAForkIsFoundThoughTheHeadsBlockIsPruned` is expected to fail.
+consensus: `TestAForkIsFoundThoughItHasPrunedAllThatCouldBeCompared`. It replaces `TestAForkIsFoundThoughTheHeadsBlockIsPruned`, whose made-up log could not have the fix.

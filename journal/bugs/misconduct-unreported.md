@@ -1,7 +1,18 @@
-# misconduct-unreported: some forgeries and double votes are never reported
+# misconduct-unreported: some forgeries and double votes were never reported
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+## How it showed
 
-Entries behind a stream's first 32 MB in a block are put off unchecked, so their proposer is not named if they are forged. The engine keeps no evidence of two votes in one round. Neither has any effect within the fault budget.
+It was listed in the review of 0856bba.
 
-`TestAForgeryBehindAStreamsLimitIsReported` is expected to fail. The double vote has no test.
+## Cause
+
+Entries behind a stream's first 32 MB in a block were put off unchecked. The engine dropped CometBFT's reports of two votes at one step.
+
+## Fix
+
+Those entries are checked until the block's first fault is found. Two votes are reported as junk is, and the log line has both, with their signatures.
+A node is not reported for the two heights after it has said that it does not vote, since it may have [lost its disk](forgotten-votes.md), nor a seat that is changing hands. A liar can use the first excuse too.
+
+## Tests
+
+`TestAForgeryBehindAStreamsLimitIsReported` and `TestTwoVotesAtOneStepAreReported`.

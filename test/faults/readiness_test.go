@@ -56,29 +56,56 @@ func (s *story) wantText(text, prefix string, phrases ...string) {
 	}
 }
 
-// One replica is down, and another is stopped just after the motion to change its keys is enacted. The newcomer
-// starts on the same folder. The log cannot order the handover without the old key, which must not be destroyed now.
-func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
+// strandHandover leaves a ledger with a handover to order, its old holder stopped, and another replica down.
+func (s *story) strandHandover(seat, down protocol.NodeID, mayDestroyKey func(...string) string) *localnet.Successor {
+	s.kill(down)
+	// The handover waits for both ledgers, so TitleNet's absence holds open the moment in which the operator acts.
+	s.must(s.Local.Partition(titleNet...))
+	successor, err := s.Local.Nominate(seat)
+	s.must(err)
+	s.must(s.Local.Enact(s.ctx, s.client, successor.Change))
+	s.await("ReserveLedger's receipt for the amendment", func() bool { return s.answeredAmendment(protocol.ReserveLedger) })
+	s.kill(seat)
+	s.wantText(mayDestroyKey(), "3 NOT YET", "still hold the seat")
+
+	s.Local.Heal()
+	s.must(successor.Seat(s.ctx, s.client))
+	return successor
+}
+
+func TestANewcomerGetsItsLogPastTheHandoverWithoutTheOldKey(t *testing.T) {
 	t.Parallel()
 	program := harness.Korvane(t)
 	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
+		seat, down := reserve[1], reserve[2]
+		oldConfig := s.Local.ConfigPath(seat)
+		mayDestroyKey := func(flags ...string) string {
+			return s.operate(program, append([]string{"may-destroy", "key", "--config", oldConfig}, flags...)...)
+		}
+		s.strandHandover(seat, down, mayDestroyKey)
+		for _, id := range without(reserve, down, seat) {
+			s.awaitReadyz(id, "503 its log is not past the handover to epoch 1")
+		}
+		s.wantText(mayDestroyKey(), "3 NOT YET", "only 0 of ReserveLedger's nodes are past")
+		s.start(seat)
+		s.wantText(mayDestroyKey("--wait"), "0 YES")
+		s.settles()
+		s.start(down)
+	})
+}
+
+// One replica is down, and another is stopped just after the motion to change its keys is enacted. The newcomer
+// starts on the same folder. Before version 3 the log cannot order the handover without the old key, which must not be destroyed now.
+func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
+	t.Parallel()
+	program := harness.Korvane(t)
+	tell(t, cycles(t, generate.Margin, 10), func(g *protocol.Genesis, _ *localnet.Options) { g.Version = 2 }, func(s *story) {
 		seat, down := reserve[1], reserve[2]
 		oldConfig, oldFolder := s.Local.ConfigPath(seat), s.Local.DataDir(seat)
 		mayDestroyKey := func(flags ...string) string {
 			return s.operate(program, append([]string{"may-destroy", "key", "--config", oldConfig}, flags...)...)
 		}
-		s.kill(down)
-		// The handover waits for both ledgers, so TitleNet's absence holds open the moment in which the operator acts.
-		s.must(s.Local.Partition(titleNet...))
-		successor, err := s.Local.Nominate(seat)
-		s.must(err)
-		s.must(s.Local.Enact(s.ctx, s.client, successor.Change))
-		s.await("ReserveLedger's receipt for the amendment", func() bool { return s.answeredAmendment(protocol.ReserveLedger) })
-		s.kill(seat)
-		s.wantText(mayDestroyKey(), "3 NOT YET", "still hold the seat")
-
-		s.Local.Heal()
-		s.must(successor.Seat(s.ctx, s.client))
+		successor := s.strandHandover(seat, down, mayDestroyKey)
 		newFolder := s.Local.DataDir(seat)
 		s.must(os.Rename(oldFolder, newFolder))
 		s.start(seat)

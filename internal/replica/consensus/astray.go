@@ -14,6 +14,8 @@ type allegiance struct {
 	agrees     bool   // It has cleared itself, so only what it shows counts against it, and not what it once signed.
 	comparison *fetch // The open call for its block.
 	comparedAt time.Time
+	ancestry   *inquiry    // See ancestry.go.
+	print      fingerprint // The answer to that.
 }
 
 func (a *allegiance) astray() bool { return a.astrayAt != 0 }

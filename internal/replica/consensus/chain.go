@@ -21,6 +21,7 @@ type chain struct {
 	id                   string
 	genesis              sm.State
 	size, quorum, faults int
+	heirs                func(node int, key ed25519.PublicKey) []ed25519.PublicKey // See Config.Heirs.
 
 	periods atomic.Pointer[[]*period] // By epoch. The list only grows.
 	adding  sync.Mutex
@@ -46,6 +47,7 @@ func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
 		return nil, err
 	}
 	c := &chain{id: name, genesis: genesis, size: len(keys), quorum: len(keys)*2/3 + 1}
+	c.heirs = func(int, ed25519.PublicKey) []ed25519.PublicKey { return nil }
 	c.faults = c.size - c.quorum
 	c.periods.Store(&[]*period{first})
 	return c, nil
@@ -91,7 +93,7 @@ func emptyResults(n int) []*abci.ExecTxResult {
 // over which CometBFT would panic when it next starts.
 func (c *chain) verifyCommit(id types.BlockID, height int64, commit *types.Commit) error {
 	set := c.at(height).set
-	if err := set.VerifyCommit(c.id, id, height, commit); err != nil {
+	if err := c.verifySignatures(id, height, commit); err != nil {
 		return err
 	}
 	for i, sig := range commit.Signatures {

@@ -46,6 +46,8 @@ type cluster struct {
 	slow func(judge, node int) bool
 	// backed, if it is set before any node starts, is as in Config.
 	backed func(took time.Duration)
+	// votedTwice is as in Config.
+	votedTwice func(node int, height uint64, proof []byte)
 	// maxBacklog is as in Config.
 	maxBacklog int64
 	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
@@ -261,7 +263,7 @@ func (n *node) open() *Log {
 	c, fatal := n.c, n.fatal
 	l, err := Open(Config{
 		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: n.key, Net: n, Admit: admit,
-		Handover: c.handover, Retired: c.retired, MaxBacklog: c.maxBacklog, Founding: !n.founded, Backed: c.backed,
+		Handover: c.handover, Retired: c.retired, Heirs: c.heirs, VotedTwice: c.votedTwice, MaxBacklog: c.maxBacklog, Founding: !n.founded, Backed: c.backed,
 		Slow: func(node int) bool { return c.slow != nil && c.slow(n.index, node) },
 		Fatal: func(err error) {
 			if fatal != nil {

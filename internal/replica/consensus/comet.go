@@ -70,6 +70,7 @@ func (s cometStates) Save(state sm.State) error {
 		}
 		*state.NextValidators = *inTurn
 	}
+	s.chain.admitHeirs(state.LastBlockHeight, state.LastValidators)
 	rememberVotes(s.chain.id, state.LastValidators, s.blocks.last.commit)
 	return nil
 }

@@ -51,6 +51,8 @@ type peer struct {
 
 	allegiance // See astray.go.
 
+	recall *inquiry // See recall.go.
+
 	lacking position  // The last round whose block it lacked.
 	copies  int       // How often it has been sent that block.
 	copyAt  time.Time // When it may next be.
@@ -88,9 +90,14 @@ type driver struct {
 	announcedAt time.Time
 	helpUntil   time.Time
 
-	at    position // The height and round for which messages were last released.
-	given map[given]bool
+	at      position // The height and round for which messages were last released.
+	atSince time.Time
+	given   map[given]bool
+	support map[candidate]*support
+	replies chan reply
 	guardian
+	recaller
+	genealogist
 	fetcher
 	earlier backfiller
 }
@@ -98,6 +105,10 @@ type driver struct {
 func newDriver(l *Log) *driver {
 	d := &driver{Log: l, nonce: rand.Uint64() | 1, known: make([]peer, len(l.peers)), given: map[given]bool{}}
 	d.answers = make(chan answer)
+	d.replies = make(chan reply)
+	d.support = map[candidate]*support{}
+	d.openedAt = l.top()
+	d.sure = l.cfg.Founding && d.openedAt == 0
 	return d
 }
 
@@ -145,6 +156,8 @@ func (d *driver) run() {
 			} else if !d.onProbe(a) && !d.onComparison(a) {
 				d.onAnswer(a)
 			}
+		case r := <-d.replies:
+			d.onReply(r)
 		case <-timer.C:
 			ticked = true
 			d.tick()
@@ -184,6 +197,7 @@ func (d *driver) review() {
 	}
 	d.reviewFork()
 	d.compareHistories()
+	d.recall()
 	d.guard()
 	d.backfill()
 	if d.full.Load() {
@@ -193,7 +207,7 @@ func (d *driver) review() {
 		d.fetch()
 		if d.abstains.Load() {
 			d.stopEngine()
-		} else if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
+		} else if d.engine == nil && d.mayVote.Load() && !d.farBehind() && d.sureOfItsVotes() {
 			d.startEngine()
 		}
 	}
@@ -209,6 +223,8 @@ func (d *driver) tick() {
 	}
 	if d.engine != nil {
 		d.engine.timer.review() // The proposer may have died meanwhile.
+		d.reviewWithheld()
+		d.reviewStandIn()
 	}
 	d.ticks++
 	if d.ticks%statusEvery == 0 || !d.announcedAt.Truncate(idle.RestPeriod).Equal(time.Now().Truncate(idle.RestPeriod)) {
@@ -276,6 +292,9 @@ func (d *driver) handle(m message) {
 	default:
 		p := &d.known[m.from]
 		p.height = max(p.height, uint64(m.height()-1))
+		if votes, _ := body.(ballot); len(votes) == 1 && d.chain.voter(votes[0]) == m.from && !p.astray() {
+			d.heardVotes.note(m.from, votes[0])
+		}
 		d.release()
 		if d.deliver(m) {
 			return
@@ -310,7 +329,9 @@ func (d *driver) release() {
 	}
 	if at.Height != d.at.Height {
 		clear(d.given)
+		clear(d.support)
 	}
+	d.atSince = time.Now()
 	d.at = at
 	for i := range d.known {
 		p := &d.known[i]
@@ -374,7 +395,7 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 			if d.isQuorum(from, votes) {
 				d.given[key] = true
 				for _, vote := range votes {
-					d.engine.addVote(vote, key.from == fromMajority)
+					d.give(from, vote, key.from == fromMajority)
 				}
 			}
 			return true
@@ -385,7 +406,7 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 	}
 	for _, vote := range votes {
 		if d.once(given{from: from, round: round, kind: kind, index: vote.ValidatorIndex}) {
-			d.engine.addVote(vote, false)
+			d.give(from, vote, false)
 		}
 	}
 	return true
@@ -398,15 +419,11 @@ func (d *driver) isQuorum(from int, votes ballot) bool {
 	if p.forgedAt == height {
 		return false
 	}
-	if slices.ContainsFunc(votes, d.forged) {
+	if slices.ContainsFunc(votes, d.chain.forged) {
 		p.forgedAt = height
 		return false
 	}
 	return true
-}
-
-func (d *driver) forged(vote *types.Vote) bool {
-	return vote.Verify(d.chain.id, d.chain.at(vote.Height).set.Validators[vote.ValidatorIndex].PubKey) != nil
 }
 
 func (d *driver) once(key given) bool {

@@ -311,7 +311,9 @@ func TestOtherFormOfBlock(t *testing.T) {
 	l.Receive(a, other.message())
 	l.StartVoting()
 	n.sent(0, stepPrevote)
-	l.Receive(b, c.votes(0, cmtproto.PrecommitType, real.proposal.BlockID, a, b, d))
+	for _, signer := range []int{a, b, d} {
+		l.Receive(signer, c.votes(0, cmtproto.PrecommitType, real.proposal.BlockID, signer))
+	}
 	n.sent(0, stepPrecommit)
 	c.eventually("the real block decided", func() bool {
 		l.Receive(b, real.message())

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,7 +64,7 @@ type answer struct {
 	blocks fetched
 }
 
-// Serve answers a peer's call for decided blocks, with none if the nearest is not here.
+// Serve answers a peer's call. One for decided blocks gets none if the nearest is not here.
 func (l *Log) Serve(request []byte) ([]byte, error) {
 	kind, height, err := decodeRequest(request)
 	if err != nil {
@@ -71,6 +72,14 @@ func (l *Log) Serve(request []byte) ([]byte, error) {
 	}
 	if l.ctx.Err() != nil {
 		return nil, ErrClosed
+	}
+	switch {
+	case kind == kindPrint:
+		return frame(kind, binary.BigEndian.AppendUint64(nil, uint64(l.store.fingerprint(height)))), nil
+	case kind == kindRecall && height < uint64(l.chain.size):
+		return l.serveRecall(int(height)), nil
+	case kind == kindRecall:
+		return nil, errMalformed
 	}
 	var records [][]byte
 	size := 0
@@ -163,11 +172,11 @@ func (d *driver) fetch() {
 		return
 	}
 	wanted := max(next, d.doubted, d.prunedUpTo())
-	if d.forkedAt != 0 {
+	if wanted > next && !d.maySkip() {
 		wanted = next
 	}
 	source, from := d.source(wanted)
-	if source < 0 {
+	if source < 0 || from > next && !d.maySkip() {
 		if doubt := time.Since(d.doubtedAt); d.doubted != 0 && (doubt > fetchTimeout && len(d.open) == 0 || doubt > maxDoubt) {
 			d.forgetDoubts()
 		}
@@ -270,7 +279,7 @@ func (d *driver) onAnswer(a answer) {
 	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
 		return
 	}
-	if blocks[0].Height > next && d.forkedAt != 0 || blocks[0].Height <= next && !d.continues(a.Peer, blocks, next) {
+	if blocks[0].Height > next && !d.maySkip() || blocks[0].Height <= next && !d.continues(a.Peer, blocks, next) {
 		d.known[a.Peer].failedAt = time.Now()
 		a.Failed()
 		return

@@ -18,7 +18,7 @@ import (
 
 // A quorum that has lost its past can decide a second history, whose commits are as good as those of the first.
 // So a node takes a block only if it names the node's own last block as its parent. Once it has seen one that does
-// not, it also skips no pruned blocks, across which nothing can be checked, until its own history goes on.
+// not, it also skips pruned blocks only if an honest peer has gone on from its own last one (ancestry.go).
 
 // forkFile is in the log's folder from then on. It holds the height, and the words for the operator.
 const forkFile = "fork"
@@ -76,7 +76,7 @@ func (d *driver) follows(from int, block *types.Block, commit *types.Commit) boo
 		return true
 	}
 	heeded := d.known[from].suspect(height)
-	// A proposal's last commit has been checked only as far as a quorum.
+	// The addresses in a proposal's last commit have not been checked.
 	if d.chain.verifyCommit(commit.BlockID, commit.Height, commit) != nil || d.doubtful(commit) {
 		return false
 	}
@@ -84,6 +84,7 @@ func (d *driver) follows(from int, block *types.Block, commit *types.Commit) boo
 	for i, sig := range commit.Signatures {
 		if p := &d.known[nodes[i]]; sig.BlockIDFlag == types.BlockIDFlagCommit && nodes[i] != d.cfg.Self && !p.agrees {
 			heeded = p.suspect(height) || heeded
+			d.heardVotes.forget(nodes[i])
 		}
 	}
 	if heeded {

@@ -180,6 +180,10 @@ func (d *driver) pass() {
 	for _, f := range d.probes {
 		f.cancel()
 	}
+	if d.empty.Load() || d.top() > d.openedAt {
+		d.unsureUpTo = d.top() + unsureHeights
+	}
+	d.guardedAt = time.Now()
 	d.empty.Store(false)
 	d.guarded = true
 	close(d.caughtUp)

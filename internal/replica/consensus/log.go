@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
+
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
 )
@@ -122,6 +124,10 @@ type Config struct {
 	// Retired, if set, reports whether a key is known to have lost its place, even
 	// by a handover that this node has not found in the log.
 	Retired func(node int, key ed25519.PublicKey) bool
+	// Heirs, if set, returns the keys that are known to have had a node's place after this one, and that may vote for it (standin.go).
+	Heirs func(node int, key ed25519.PublicKey) []ed25519.PublicKey
+	// VotedTwice, if set, is told of a peer that has cast two votes at one step. The proof has, for each, the length of what was signed, that, and the signature.
+	VotedTwice func(node int, height uint64, proof []byte)
 	// Replacing, if set, reports whether a member's messages may be those of a retired key, for which [Log.Replaced] is yet
 	// to be called. That member's word counts for nothing meanwhile.
 	Replacing func(node int) bool
@@ -153,7 +159,7 @@ type Status struct {
 	Base     uint64 // From this height on, the log is unbroken.
 	Round    int    // The round in which the next block is being decided.
 	Proposer int    // Who proposes in that round.
-	Voting   bool
+	Voting   bool   // Or ready to, as soon as its group needs it (recall.go).
 }
 
 // Log is one node's copy of the log. Its methods are safe for concurrent use.
@@ -179,6 +185,11 @@ type Log struct {
 	keptFrom  atomic.Uint64 // From this height on, an honest peer is known to have the blocks.
 	caughtUp  chan struct{}
 
+	heardVotes heardVotes
+	recalled   atomic.Pointer[[]recalledVote]
+	standingBy atomic.Bool // See recall.go.
+	standsIn   atomic.Bool // See standin.go.
+
 	empty          atomic.Bool // See guard.go.
 	forkedAt       uint64      // Unless zero, a height at which a quorum has another block. It is the driver's.
 	fork, obstacle concern     // See Trouble.
@@ -195,6 +206,8 @@ type link struct {
 	queued    atomic.Int64  // The weight of its messages in the inbox.
 	following atomic.Bool   // It says that it does not vote, so it will not propose.
 	tenure    atomic.Uint32 // How often Replaced has been called for it.
+
+	excusedUpTo atomic.Uint64 // The last height at which it is not reported for voting twice.
 }
 
 // Open starts a node. It follows the group, and signs nothing until StartVoting.
@@ -217,6 +230,9 @@ func Open(cfg Config) (*Log, error) {
 	chain, err := newChain(cfg.Chain, cfg.Validators)
 	if err != nil {
 		return nil, fmt.Errorf("consensus: %w", err)
+	}
+	if cfg.Heirs != nil {
+		chain.heirs = cfg.Heirs
 	}
 	blocks := filepath.Join(cfg.Dir, "blocks")
 	if err := errors.Join(vfs.MkdirAll(blocks, 0o700), vfs.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
@@ -242,6 +258,8 @@ func Open(cfg Config) (*Log, error) {
 		caughtUp: make(chan struct{}),
 		stopped:  make(chan struct{}),
 	}
+	l.heardVotes.byMember = map[int][]*types.Vote{}
+	l.recalled.Store(new([]recalledVote))
 	l.pool.canWait = cfg.CanWait
 	l.pool.isBatch = cfg.IsBatch
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
@@ -481,7 +499,7 @@ func (l *Log) StartVoting() {
 // Status reports where this node stands.
 func (l *Log) Status() Status {
 	base, top := l.store.span()
-	s := Status{Base: base, Height: l.Height()}
+	s := Status{Base: base, Height: l.Height(), Voting: l.standingBy.Load() && !l.abstains.Load() && !l.full.Load()}
 	if v := l.view.Load(); v != nil {
 		s.Voting = true
 		if uint64(v.height) == top+1 {

@@ -14,8 +14,6 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"korvane.example/korvane/test/knownbug"
 )
 
 func handoverEntry(epoch uint32) []byte { return fmt.Appendf(nil, "!handover %d", epoch) }
@@ -45,6 +43,13 @@ func (c *cluster) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, boo
 
 func (c *cluster) retired(node int, key ed25519.PublicKey) bool {
 	return c.rosters != nil && !c.rosters[c.announced.Load()][node].Equal(key)
+}
+
+func (c *cluster) heirs(node int, key ed25519.PublicKey) (heirs []ed25519.PublicKey) {
+	for epoch := c.announced.Load(); epoch > 0 && !c.rosters[epoch][node].Equal(key); epoch-- {
+		heirs = append(heirs, c.rosters[epoch][node])
+	}
+	return heirs
 }
 
 // calls returns the index by which a node knows another, or -1 if it has no link to it.
@@ -345,19 +350,60 @@ func TestALaterCopyOfAHandoverProvesNothing(t *testing.T) {
 }
 
 func TestANewcomerStandsInForAnOldHolderThatIsGone(t *testing.T) {
-	knownbug.Expect(t, "handover-stops-group", `has not passed the handover`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c := withHeirs(t, 4, 0)
-			c.announced.Add(1)
-			for _, n := range []*node{c.nodes[1], c.nodes[2], c.nodes[4]} {
-				n.open()
-				n.log.Load().StartVoting()
-				c.check(n.log.Load().Submit(handoverEntry(1), true))
-			}
-			time.Sleep(time.Minute)
-			if _, deciding := c.nodes[1].log.Load().Epochs(); deciding == 0 {
-				t.Error("the log has not passed the handover")
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		c := withHeirs(t, 4, 0)
+		c.announced.Add(1)
+		for _, n := range []*node{c.nodes[1], c.nodes[2], c.nodes[4]} {
+			n.open()
+			n.log.Load().StartVoting()
+			c.check(n.log.Load().Submit(handoverEntry(1), true))
+		}
+		time.Sleep(time.Minute)
+		if _, deciding := c.nodes[1].log.Load().Epochs(); deciding == 0 {
+			t.Error("the log has not passed the handover")
+		}
 	})
+}
+
+func TestBlocksThatAnHeirHelpedToDecideAreTakenByAll(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := withHeirs(t, 4, 0, 0)
+		old, down, heir, next := c.nodes[0], c.nodes[3], c.nodes[4], c.nodes[5]
+		c.start(c.nodes[:4]...)
+		old.order(2, 100)
+		c.converge()
+		old.stop()
+		down.stop()
+		c.announced.Add(1)
+		heir.start()
+		heir.awaitEpoch(1)
+		c.converge()
+		c.stopAll() // Each begins again from a commit that has the heir's vote.
+		c.start(c.nodes[1], c.nodes[2], heir)
+		heir.order(2, 100)
+		heir.handOver()
+		c.converge()
+		heir.stop()
+		c.nodes[1].stop()
+		c.start(down, next)
+		next.order(2, 100)
+		c.converge()
+	})
+}
+
+func TestOnlyASeatsOwnHeirVotesForIt(t *testing.T) {
+	c := withHeirs(t, 4, 0)
+	c.chain.heirs = c.heirs
+	forged := func(seat int) bool {
+		vote := c.vote(seat, 1, 0, cmtproto.PrevoteType, types.BlockID{})
+		vote.Signature = ed25519.Sign(c.nodes[4].key, types.VoteSignBytes(c.chain.id, vote.ToProto()))
+		return c.chain.forged(vote)
+	}
+	if !forged(0) {
+		t.Error("a newcomer's vote counts before its handover is known")
+	}
+	if c.announced.Add(1); forged(0) || !forged(1) {
+		t.Error("afterwards it does not count for just its own seat")
+	}
 }

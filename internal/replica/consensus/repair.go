@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -52,13 +51,16 @@ func (d *driver) onStatus(from int, s status) {
 	if s.Echo == d.nonce {
 		p.noteFresh(s)
 	}
+	if s.Nonce != before.Nonce || !s.Voting || d.engine == nil {
+		d.peers[from].excusedUpTo.Store(d.top() + unsureHeights)
+	}
 	if s.Nonce != before.Nonce {
 		p.forgive(false)
 		d.sendStatus(from) // It has just started, and its guard is waiting.
 	}
 	d.offerPeriod(from, before.Epoch)
 	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
-	if !s.Voting || stuck && (s.Height < d.top() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
+	if !s.Voting || stuck && (s.Height < d.top() || s.deciding()) {
 		d.helpUntil = time.Now().Add(helpFor)
 	}
 	if s.Voting && stuck && !p.astray() && time.Since(p.repairAt) >= repairEvery {

@@ -150,9 +150,14 @@ func (s *signer) advance(to position, vote *types.Vote) {
 
 // recall notes a vote found in the WAL, in case the signer's file lacks it.
 func (s *signer) recall(vote *types.Vote) {
-	if positionOf(vote).after(s.last) && vote.Verify(s.chain.id, s.public) == nil {
+	if positionOf(vote).after(s.last) && s.signed(vote) {
 		s.advance(positionOf(vote), vote)
 	}
+}
+
+// signed reports whether a vote has this node's signature, in its own name or its predecessor's.
+func (s *signer) signed(vote *types.Vote) bool {
+	return s.public.VerifySignature(types.VoteSignBytes(s.chain.id, vote.ToProto()), vote.Signature)
 }
 
 // note writes the state, and leaves it to the next save to sync. That save takes the

@@ -431,6 +431,9 @@ func (s *store) clear() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all := slices.Concat(s.stranded, s.segments)
+	if err := s.keepPrints(all); err != nil {
+		return err
+	}
 	s.arrange(nil)
 	s.recent = nil
 	s.recentWeight = 0

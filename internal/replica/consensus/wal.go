@@ -54,34 +54,43 @@ func openWAL(e *engine, after int64) (*wal, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	ended := int64(-1)
-	first, _ := unseal(data)
-	copy(w.salt[:], first)
-	for {
-		contents, _ := unseal(data)
-		encoded, ours := bytes.CutPrefix(contents, w.salt[:])
-		if !ours {
-			break // After the last record, or where a write was torn.
-		}
-		data = data[sealSize+len(contents):]
-		record, err := consensus.NewWALDecoder(bytes.NewReader(encoded)).Decode()
-		if err != nil && ended < 0 {
-			return nil, disk.UnknownFormat(w.path) // The first record is always this node's own marker.
-		}
-		if err != nil {
-			break
-		}
-		if end, ok := record.Msg.(consensus.EndHeightMessage); ok {
-			ended = end.Height
-		} else if ended == after {
-			w.replay = append(w.replay, record.Msg)
-			if vote := voteIn(peek(record.Msg)); vote != nil {
-				e.log.signer.recall(vote)
-			}
+	var known bool
+	w.replay, known = recordsAfter(after, data)
+	if !known {
+		return nil, disk.UnknownFormat(w.path)
+	}
+	for _, record := range w.replay {
+		if vote := voteIn(peek(record)); vote != nil {
+			e.log.signer.recall(vote)
 		}
 	}
 	e.log.signer.recalled = true
 	return w, w.rewrite(after, w.replay)
+}
+
+// recordsAfter returns the whole records in a WAL's file that follow the end of a height, unless its format is not known.
+func recordsAfter(height int64, data []byte) (records []consensus.WALMessage, known bool) {
+	ended := int64(-1)
+	var salt [8]byte
+	first, _ := unseal(data)
+	copy(salt[:], first)
+	for {
+		contents, _ := unseal(data)
+		encoded, ours := bytes.CutPrefix(contents, salt[:])
+		if !ours {
+			return records, true // After the last record, or where a write was torn.
+		}
+		data = data[sealSize+len(contents):]
+		record, err := consensus.NewWALDecoder(bytes.NewReader(encoded)).Decode()
+		if err != nil {
+			return records, ended >= 0 // The first record is always this node's own marker.
+		}
+		if end, ok := record.Msg.(consensus.EndHeightMessage); ok {
+			ended = end.Height
+		} else if ended == height {
+			records = append(records, record.Msg)
+		}
+	}
 }
 
 func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {

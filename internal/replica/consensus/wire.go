@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,6 +23,8 @@ const (
 	kindBlocks                   // Its reply: records of consecutive decided blocks.
 	kindPeriod                   // The record of a block that holds a handover.
 	kindEarlier                  // A call: the height before which decided blocks are wanted. The reply is of kindBlocks.
+	kindPrint                    // A call: a height. The reply has the fingerprint of that block.
+	kindRecall                   // A call: a member. The reply has its votes for blocks that are not decided.
 )
 
 // maxHeight keeps arithmetic on what a peer reports from overflowing.
@@ -45,6 +48,9 @@ type status struct {
 	Voting   bool
 	HasBlock bool // It has this round's proposal and block.
 }
+
+// deciding reports whether the sender has begun the next block.
+func (s status) deciding() bool { return s.Voting && begun(s.Round, cstypes.RoundStepType(s.Step)) }
 
 // proposed is a proposal with its whole block.
 type proposed struct {
@@ -187,7 +193,7 @@ func decodeRequest(msg []byte) (kind byte, height uint64, err error) {
 	}
 	kind = msg[0]
 	height = binary.BigEndian.Uint64(msg[len(msg)-8:])
-	if kind != kindRequest && kind != kindEarlier || height > maxHeight || !bytes.Equal(msg, encodeRequest(kind, height)) {
+	if !slices.Contains([]byte{kindRequest, kindEarlier, kindPrint, kindRecall}, kind) || height > maxHeight || !bytes.Equal(msg, encodeRequest(kind, height)) {
 		return 0, 0, errMalformed
 	}
 	return kind, height, nil
@@ -268,7 +274,7 @@ func (c *chain) decodeProposal(header, data []byte) (proposed, error) {
 		return proposed{}, errMalformed
 	}
 	if last := block.LastCommit; block.Height > 1 {
-		err = c.at(block.Height-1).set.VerifyCommitLight(c.id, block.LastBlockID, block.Height-1, last)
+		err = c.verifySignatures(block.LastBlockID, block.Height-1, last)
 	} else if last.Height != 0 || last.Round != 0 || !last.BlockID.IsZero() {
 		err = errMalformed
 	}
