@@ -120,6 +120,41 @@ func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protoc
 	return &renewed, nil
 }
 
+// Anchor is [Handle.Renew] for anybody who holds a proof that a known handover has followed. It needs no key.
+// Whatever retired keys have signed, the result holds only if the commits were true ones.
+func (c *Client) Anchor(ctx context.Context, old *protocol.OutcomeProof) (*protocol.OutcomeProof, error) {
+	anchored := *old
+	anchored.Commits = slices.Clone(old.Commits)
+	for i, commit := range old.Commits {
+		if !c.outdated(commit) {
+			continue
+		}
+		epoch, _, _ := c.Network().HandoverCovering(commit.Proposal.Cycle)
+		p := poll[*protocol.CommitProof]{
+			client: c, group: protocol.Council, pace: &c.readPace, rows: 1, need: 1, same: equal[*protocol.CommitProof],
+			ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*protocol.CommitProof], error) {
+				m, err := n.recovery.GetCommitPath(ctx, &pb.GetCommitPathRequest{Cycle: commit.Proposal.Cycle})
+				path, _ := wire.Parse(m.GetPath(), protocol.ReadHashes) // One that is malformed leads nowhere.
+				fresh := &protocol.CommitProof{Proposal: commit.Proposal, Handover: epoch, Path: path}
+				if c.Network().VerifyCommit(fresh) != nil { // The authority lies, or the proof does.
+					return []ballot[*protocol.CommitProof]{{need: believed(protocol.Council)}}, err
+				}
+				return []ballot[*protocol.CommitProof]{{value: fresh, need: 1}}, err
+			},
+		}
+		got, err := p.run(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if got[0] == nil {
+			return nil, &FalseProofError{Cause: fmt.Errorf("another proposal was committed in cycle %d", commit.Proposal.Cycle)}
+		}
+		anchored.Commits[i] = *got[0]
+	}
+	anchored.Handovers = c.Network().HandoversAfter(0)
+	return &anchored, nil
+}
+
 // renewCommit is ProveCommit for a proof that comes with handovers, of which the client and the authority that answers may not
 // have heard. They are learnt only after that answer, so that any which retired keys have forged do not come before the true ones.
 func (h *Handle) renewCommit(ctx context.Context, cycle uint64, handovers []protocol.Handover) (*protocol.CommitProof, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -56,6 +57,21 @@ func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (prove
 	return proven, err
 }
 
+// verifyAnchored is verifyProof for one whose signers have been replaced.
+func verifyAnchored(ctx context.Context, network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	connections := client.New(network, client.FailFast())
+	defer connections.Close()
+	anchored, err := connections.Anchor(ctx, proof)
+	if err != nil {
+		return provenOutcome{}, err
+	}
+	proven, err := verifyProof(network, anchored)
+	proven.Permanent = false // The file is as it was.
+	return proven, err
+}
+
 func (o provenOutcome) String() string {
 	ending := string(o.State)
 	if o.Reason != protocol.OK {
@@ -63,7 +79,7 @@ func (o provenOutcome) String() string {
 	}
 	life := "The proof is permanent."
 	if !o.Permanent {
-		life = "The proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
+		life = "Offline, the proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
 	}
 	return fmt.Sprintf("Trade %q%s of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
@@ -214,7 +230,8 @@ func verifyCommand() *cobra.Command {
 no network. Use a genesis that korvane roster --save has brought up to date: keys that
 were retired before that cannot make a false proof pass.
 
-It exits with 3 if the proof does not hold, or must first be renewed.`,
+If three of its signers have been replaced and it was never renewed, verify asks any authority
+for the hashes that tie it to a handover. It exits with 3 if the proof does not hold, or none answers.`,
 		Example: "  korvane verify --genesis genesis.json T1.proof",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -231,7 +248,10 @@ It exits with 3 if the proof does not hold, or must first be renewed.`,
 		}
 		proven, err := verifyProof(network, proof)
 		if errors.Is(err, protocol.ErrRetiredSigners) {
-			return exitError{error: fmt.Errorf("%s proves nothing until a member has run korvane renew on it: %w", args[0], err), code: exitNo}
+			proven, err = verifyAnchored(cmd.Context(), network, proof)
+		}
+		if _, unanswered := errors.AsType[*client.UnansweredError](err); unanswered {
+			return exitError{error: fmt.Errorf("%s proves nothing until an authority can be asked, or a member has run korvane renew on it: %w", args[0], protocol.ErrRetiredSigners), code: exitNo}
 		} else if err != nil {
 			return exitError{error: fmt.Errorf("%s proves nothing: %w", args[0], err), code: exitNo}
 		}

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -166,6 +167,16 @@ func TestThePastIsProvedAfterThreeSeatsHaveChanged(t *testing.T) {
 		p.must(sleeper.Network().VerifyCommit(commit))
 		if commit.Handover != 1 || commit.Proposal != old.Proposal {
 			p.failf("the commit of the first cycle is proved by %+v", commit)
+		}
+		kept := &protocol.OutcomeProof{Commits: []protocol.CommitProof{{Proposal: old.Proposal, Certificate: old.Certificate}}}
+		anchored, err := sleeper.Anchor(p.ctx, kept)
+		if p.must(err); !anchored.Permanent() || sleeper.Network().VerifyCommit(&anchored.Commits[0]) != nil {
+			p.failf("without a key, the old certificate leads to %+v", anchored.Commits[0])
+		}
+		kept.Commits[0].Proposal.Legs++
+		_, err = sleeper.Anchor(p.ctx, kept)
+		if _, forged := errors.AsType[*client.FalseProofError](err); !forged {
+			p.failf("a commit that never was gives %v", err)
 		}
 		p.must(p.genesis().VerifyCertificate(certificate, old.Certificate))
 		p.start(authorities[3], authorities[4], titleNet[2])

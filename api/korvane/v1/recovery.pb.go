@@ -210,6 +210,95 @@ func (x *CheckHistoryResponse) GetWhole() bool {
 	return false
 }
 
+type GetCommitPathRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCommitPathRequest) Reset() {
+	*x = GetCommitPathRequest{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCommitPathRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCommitPathRequest) ProtoMessage() {}
+
+func (x *GetCommitPathRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCommitPathRequest.ProtoReflect.Descriptor instead.
+func (*GetCommitPathRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetCommitPathRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+type GetCommitPathResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded hashes that lead to the accumulator of the first handover that has the commit.
+	Path          []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCommitPathResponse) Reset() {
+	*x = GetCommitPathResponse{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCommitPathResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCommitPathResponse) ProtoMessage() {}
+
+func (x *GetCommitPathResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCommitPathResponse.ProtoReflect.Descriptor instead.
+func (*GetCommitPathResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetCommitPathResponse) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type PutDecreeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Decree        []byte                 `protobuf:"bytes,1,opt,name=decree,proto3" json:"decree,omitempty"`
@@ -219,7 +308,7 @@ type PutDecreeRequest struct {
 
 func (x *PutDecreeRequest) Reset() {
 	*x = PutDecreeRequest{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +320,7 @@ func (x *PutDecreeRequest) String() string {
 func (*PutDecreeRequest) ProtoMessage() {}
 
 func (x *PutDecreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[4]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +333,7 @@ func (x *PutDecreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDecreeRequest.ProtoReflect.Descriptor instead.
 func (*PutDecreeRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutDecreeRequest) GetDecree() []byte {
@@ -266,7 +355,7 @@ type PutDecreeResponse struct {
 
 func (x *PutDecreeResponse) Reset() {
 	*x = PutDecreeResponse{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +367,7 @@ func (x *PutDecreeResponse) String() string {
 func (*PutDecreeResponse) ProtoMessage() {}
 
 func (x *PutDecreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[5]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +380,7 @@ func (x *PutDecreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDecreeResponse.ProtoReflect.Descriptor instead.
 func (*PutDecreeResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutDecreeResponse) GetObjection() string {
@@ -317,7 +406,7 @@ type PutHandoverRequest struct {
 
 func (x *PutHandoverRequest) Reset() {
 	*x = PutHandoverRequest{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +418,7 @@ func (x *PutHandoverRequest) String() string {
 func (*PutHandoverRequest) ProtoMessage() {}
 
 func (x *PutHandoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[6]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +431,7 @@ func (x *PutHandoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHandoverRequest.ProtoReflect.Descriptor instead.
 func (*PutHandoverRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutHandoverRequest) GetHandover() []byte {
@@ -360,7 +449,7 @@ type PutHandoverResponse struct {
 
 func (x *PutHandoverResponse) Reset() {
 	*x = PutHandoverResponse{}
-	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +461,7 @@ func (x *PutHandoverResponse) String() string {
 func (*PutHandoverResponse) ProtoMessage() {}
 
 func (x *PutHandoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_recovery_proto_msgTypes[7]
+	mi := &file_korvane_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +474,7 @@ func (x *PutHandoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHandoverResponse.ProtoReflect.Descriptor instead.
 func (*PutHandoverResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 var File_korvane_v1_recovery_proto protoreflect.FileDescriptor
@@ -403,7 +492,11 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\fasked_ms_ago\x18\x01 \x01(\rR\n" +
 	"askedMsAgo\",\n" +
 	"\x14CheckHistoryResponse\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\"*\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\",\n" +
+	"\x14GetCommitPathRequest\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"+\n" +
+	"\x15GetCommitPathResponse\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\"*\n" +
 	"\x10PutDecreeRequest\x12\x16\n" +
 	"\x06decree\x18\x01 \x01(\fR\x06decree\"O\n" +
 	"\x11PutDecreeResponse\x12\x1c\n" +
@@ -411,10 +504,11 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"0\n" +
 	"\x12PutHandoverRequest\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\fR\bhandover\"\x15\n" +
-	"\x13PutHandoverResponse2\xd1\x02\n" +
+	"\x13PutHandoverResponse2\xa7\x03\n" +
 	"\x0fRecoveryService\x12Q\n" +
 	"\fGetKeptHeads\x12\x1f.korvane.v1.GetKeptHeadsRequest\x1a .korvane.v1.GetKeptHeadsResponse\x12Q\n" +
-	"\fCheckHistory\x12\x1f.korvane.v1.CheckHistoryRequest\x1a .korvane.v1.CheckHistoryResponse\x12H\n" +
+	"\fCheckHistory\x12\x1f.korvane.v1.CheckHistoryRequest\x1a .korvane.v1.CheckHistoryResponse\x12T\n" +
+	"\rGetCommitPath\x12 .korvane.v1.GetCommitPathRequest\x1a!.korvane.v1.GetCommitPathResponse\x12H\n" +
 	"\tPutDecree\x12\x1c.korvane.v1.PutDecreeRequest\x1a\x1d.korvane.v1.PutDecreeResponse\x12N\n" +
 	"\vPutHandover\x12\x1e.korvane.v1.PutHandoverRequest\x1a\x1f.korvane.v1.PutHandoverResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
@@ -430,28 +524,32 @@ func file_korvane_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_recovery_proto_rawDescData
 }
 
-var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_korvane_v1_recovery_proto_goTypes = []any{
-	(*GetKeptHeadsRequest)(nil),  // 0: korvane.v1.GetKeptHeadsRequest
-	(*GetKeptHeadsResponse)(nil), // 1: korvane.v1.GetKeptHeadsResponse
-	(*CheckHistoryRequest)(nil),  // 2: korvane.v1.CheckHistoryRequest
-	(*CheckHistoryResponse)(nil), // 3: korvane.v1.CheckHistoryResponse
-	(*PutDecreeRequest)(nil),     // 4: korvane.v1.PutDecreeRequest
-	(*PutDecreeResponse)(nil),    // 5: korvane.v1.PutDecreeResponse
-	(*PutHandoverRequest)(nil),   // 6: korvane.v1.PutHandoverRequest
-	(*PutHandoverResponse)(nil),  // 7: korvane.v1.PutHandoverResponse
+	(*GetKeptHeadsRequest)(nil),   // 0: korvane.v1.GetKeptHeadsRequest
+	(*GetKeptHeadsResponse)(nil),  // 1: korvane.v1.GetKeptHeadsResponse
+	(*CheckHistoryRequest)(nil),   // 2: korvane.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),  // 3: korvane.v1.CheckHistoryResponse
+	(*GetCommitPathRequest)(nil),  // 4: korvane.v1.GetCommitPathRequest
+	(*GetCommitPathResponse)(nil), // 5: korvane.v1.GetCommitPathResponse
+	(*PutDecreeRequest)(nil),      // 6: korvane.v1.PutDecreeRequest
+	(*PutDecreeResponse)(nil),     // 7: korvane.v1.PutDecreeResponse
+	(*PutHandoverRequest)(nil),    // 8: korvane.v1.PutHandoverRequest
+	(*PutHandoverResponse)(nil),   // 9: korvane.v1.PutHandoverResponse
 }
 var file_korvane_v1_recovery_proto_depIdxs = []int32{
 	0, // 0: korvane.v1.RecoveryService.GetKeptHeads:input_type -> korvane.v1.GetKeptHeadsRequest
 	2, // 1: korvane.v1.RecoveryService.CheckHistory:input_type -> korvane.v1.CheckHistoryRequest
-	4, // 2: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
-	6, // 3: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
-	1, // 4: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
-	3, // 5: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
-	5, // 6: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
-	7, // 7: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	4, // 2: korvane.v1.RecoveryService.GetCommitPath:input_type -> korvane.v1.GetCommitPathRequest
+	6, // 3: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
+	8, // 4: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
+	1, // 5: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
+	3, // 6: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
+	5, // 7: korvane.v1.RecoveryService.GetCommitPath:output_type -> korvane.v1.GetCommitPathResponse
+	7, // 8: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
+	9, // 9: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -468,7 +566,7 @@ func file_korvane_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_recovery_proto_rawDesc), len(file_korvane_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

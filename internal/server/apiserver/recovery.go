@@ -34,3 +34,23 @@ func (k Keeper) CheckHistory(_ context.Context, request *pb.CheckHistoryRequest)
 	since := time.Now().Add(-time.Duration(request.AskedMsAgo) * time.Millisecond)
 	return &pb.CheckHistoryResponse{Whole: k.Node.Followers.ReadWholeSince(since)}, nil
 }
+
+// turnPause follows the start of each turn.
+const turnPause = 2 * time.Millisecond
+
+// Turns lets callers through in the order in which they came. It is for work that anybody may ask for, which so has only a small part of one core.
+type Turns chan struct{}
+
+// NewTurns returns some of which the first is free.
+func NewTurns() Turns { return make(Turns, 1) }
+
+// Await waits for the caller's.
+func (t Turns) Await(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		time.AfterFunc(turnPause, func() { <-t })
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -108,3 +108,26 @@ func (s *service) proveCommit(ctx context.Context, caller string, cycle uint64) 
 	certificate, err := api.ToProof(message)
 	return protocol.CommitProof{Proposal: committed.Proposal, Certificate: &certificate}, err
 }
+
+// commitPaths is an authority's recovery service. A path has only hashes of commits, so it is given to anybody.
+type commitPaths struct {
+	apiserver.Keeper
+	authority *authority
+	turns     apiserver.Turns
+}
+
+func (s commitPaths) GetCommitPath(ctx context.Context, request *pb.GetCommitPathRequest) (*pb.GetCommitPathResponse, error) {
+	if err := s.turns.Await(ctx); err != nil {
+		return nil, err
+	}
+	var settled uint64
+	s.authority.council.View(func(c *council.Council) { settled = c.Settled() })
+	_, commits, covered := s.Node.Net().HandoverCovering(request.Cycle)
+	response := new(pb.GetCommitPathResponse)
+	if !covered || settled < commits.Size || replica.AtHand(s.authority.council.History(), func(records machine.Records) {
+		response.Path = protocol.AppendHashes(nil, outcome.CommitsIn(records).Prove(request.Cycle-1, commits.Size).Path)
+	}) != nil {
+		return nil, api.Error(protocol.NotReady)
+	}
+	return response, nil
+}

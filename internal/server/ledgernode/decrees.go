@@ -3,7 +3,6 @@ package ledgernode
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -15,22 +14,18 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	// maxDecree is more bytes than any true decree or handover has.
-	maxDecree = 16 << 10
-	// checkPause follows each check of one. Anybody may ask for those, and so can have only a small part of one core.
-	checkPause = 2 * time.Millisecond
-)
+// maxDecree is more bytes than any true decree or handover has.
+const maxDecree = 16 << 10
 
 // decrees serves the recovery of the council.
 type decrees struct {
 	apiserver.Keeper
 	books    *follower
-	checking chan struct{}
+	checking apiserver.Turns
 }
 
 func newDecrees(n *replica.Node, books *follower) *decrees {
-	return &decrees{Keeper: apiserver.Keeper{Node: n}, books: books, checking: make(chan struct{}, 1)}
+	return &decrees{Keeper: apiserver.Keeper{Node: n}, books: books, checking: apiserver.NewTurns()}
 }
 
 func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
@@ -46,13 +41,7 @@ func (s *decrees) awaitTurn(ctx context.Context, request []byte) error {
 	if len(request) > maxDecree {
 		return api.Error(protocol.TooLarge)
 	}
-	select {
-	case s.checking <- struct{}{}:
-		time.AfterFunc(checkPause, func() { <-s.checking })
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return s.checking.Await(ctx)
 }
 
 func (s *decrees) PutDecree(ctx context.Context, request *pb.PutDecreeRequest) (*pb.PutDecreeResponse, error) {

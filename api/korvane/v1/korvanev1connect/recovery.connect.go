@@ -30,6 +30,9 @@ const (
 	// RecoveryServiceCheckHistoryProcedure is the procedure name of the RecoveryService's CheckHistory
 	// RPC.
 	RecoveryServiceCheckHistoryProcedure = "/korvane.v1.RecoveryService/CheckHistory"
+	// RecoveryServiceGetCommitPathProcedure is the procedure name of the RecoveryService's
+	// GetCommitPath RPC.
+	RecoveryServiceGetCommitPathProcedure = "/korvane.v1.RecoveryService/GetCommitPath"
 	// RecoveryServicePutDecreeProcedure is the procedure name of the RecoveryService's PutDecree RPC.
 	RecoveryServicePutDecreeProcedure = "/korvane.v1.RecoveryService/PutDecree"
 	// RecoveryServicePutHandoverProcedure is the procedure name of the RecoveryService's PutHandover
@@ -50,6 +53,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("CheckHistory"),
 			Procedure:  RecoveryServiceCheckHistoryProcedure,
+		}
+	})
+	recoveryServiceGetCommitPathSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("GetCommitPath"),
+			Procedure:  RecoveryServiceGetCommitPathProcedure,
 		}
 	})
 	recoveryServicePutDecreeSpec = sync.OnceValue(func() connect.Spec {
@@ -73,6 +83,8 @@ type RecoveryServiceClient interface {
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
 	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
 	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
+	// Only an authority serves this. It leads from a commit to the next handover, for a proof whose signers have been replaced.
+	GetCommitPath(context.Context, *v1.GetCommitPathRequest) (*v1.GetCommitPathResponse, error)
 	// Only a ledger's replica serves this. It answers once its log has ordered the decree.
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
@@ -90,6 +102,8 @@ type RecoveryServiceHandler interface {
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
 	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
 	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
+	// Only an authority serves this. It leads from a commit to the next handover, for a proof whose signers have been replaced.
+	GetCommitPath(context.Context, *v1.GetCommitPathRequest) (*v1.GetCommitPathResponse, error)
 	// Only a ledger's replica serves this. It answers once its log has ordered the decree.
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
@@ -103,6 +117,7 @@ func RegisterRecoveryServiceHandler(server *connect.Server, svc RecoveryServiceH
 	server.Register(
 		connect.Method{Spec: recoveryServiceGetKeptHeadsSpec(), Handler: adapter.getKeptHeads},
 		connect.Method{Spec: recoveryServiceCheckHistorySpec(), Handler: adapter.checkHistory},
+		connect.Method{Spec: recoveryServiceGetCommitPathSpec(), Handler: adapter.getCommitPath},
 		connect.Method{Spec: recoveryServicePutDecreeSpec(), Handler: adapter.putDecree},
 		connect.Method{Spec: recoveryServicePutHandoverSpec(), Handler: adapter.putHandover},
 	)
@@ -117,6 +132,10 @@ func (UnimplementedRecoveryServiceHandler) GetKeptHeads(context.Context, *v1.Get
 
 func (UnimplementedRecoveryServiceHandler) CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.CheckHistory is not implemented")
+}
+
+func (UnimplementedRecoveryServiceHandler) GetCommitPath(context.Context, *v1.GetCommitPathRequest) (*v1.GetCommitPathResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.GetCommitPath is not implemented")
 }
 
 func (UnimplementedRecoveryServiceHandler) PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error) {
@@ -142,6 +161,14 @@ func (c *recoveryServiceClient) GetKeptHeads(ctx context.Context, req *v1.GetKep
 func (c *recoveryServiceClient) CheckHistory(ctx context.Context, req *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
 	var res v1.CheckHistoryResponse
 	if err := c.client.CallUnary(ctx, recoveryServiceCheckHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recoveryServiceClient) GetCommitPath(ctx context.Context, req *v1.GetCommitPathRequest) (*v1.GetCommitPathResponse, error) {
+	var res v1.GetCommitPathResponse
+	if err := c.client.CallUnary(ctx, recoveryServiceGetCommitPathSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -183,6 +210,18 @@ func (h recoveryServiceHandler) checkHistory(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.CheckHistory(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recoveryServiceHandler) getCommitPath(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetCommitPathRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCommitPath(ctx, &req)
 	if err != nil {
 		return err
 	}
