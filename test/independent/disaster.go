@@ -154,6 +154,7 @@ func (d *rescue) salvage(ctx context.Context) error {
 	return err
 }
 
+// copyOut leaves out the files that a fault has made unreadable.
 func copyOut(from, to string) error {
 	entries, err := vfs.ReadDir(from)
 	err = errors.Join(err, os.MkdirAll(to, 0o700))
@@ -161,9 +162,8 @@ func copyOut(from, to string) error {
 		from, to := filepath.Join(from, e.Name()), filepath.Join(to, e.Name())
 		if e.IsDir() {
 			err = errors.Join(err, copyOut(from, to))
-		} else {
-			data, unread := vfs.ReadFile(from)
-			err = errors.Join(err, unread, os.WriteFile(to, data, 0o600))
+		} else if data, unreadable := vfs.ReadFile(from); unreadable == nil {
+			err = errors.Join(err, os.WriteFile(to, data, 0o600))
 		}
 	}
 	return err

@@ -423,8 +423,8 @@ func (w *world) noKeyIsInTwoFiles() {
 			}
 		}
 	}
-	// Two nodes and one operator have been replaced.
-	if want := 3*(protocol.Nodes+2) + len(w.operators) + 1 + len(w.members); keys != want {
+	// Two nodes and one operator have been replaced, and each issuer has a recovery key.
+	if want := 3*(protocol.Nodes+2) + len(w.operators) + 1 + len(protocol.Ledgers) + len(w.members); keys != want {
 		w.Errorf("there are %d private keys, and should be %d", keys, want)
 	}
 }
