@@ -102,10 +102,13 @@ func (c *cluster) mint(holdings []protocol.Leg) {
 
 // sign returns an obligation that both its parties have signed. It is safe for concurrent use.
 func (c *cluster) sign(id int, buyer, seller protocol.Member, security protocol.Asset, quantity, cash int64) protocol.Obligation {
-	o := protocol.Obligation{
+	return c.signed(protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: protocol.DateOf(c.net.Cutoff(0)), Buyer: c.net.MemberName(buyer), Seller: c.net.MemberName(seller), TradeID: fmt.Sprint(id)},
 		Terms:    protocol.Terms{ISIN: c.net.AssetName(security), Quantity: uint64(quantity), Cash: uint64(cash)},
-	}
+	}, buyer, seller)
+}
+
+func (c *cluster) signed(o protocol.Obligation, buyer, seller protocol.Member) protocol.Obligation {
 	digest := c.net.ObligationDigest(&o)
 	o.BuyerSignature, _ = c.keys[buyer].Sign(digest) // A key in memory does not fail.
 	o.SellerSignature, _ = c.keys[seller].Sign(digest)
