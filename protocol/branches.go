@@ -78,6 +78,10 @@ func (n *Network) MeasuresOutages() bool { return n.ProtocolVersion() >= 3 }
 // KeepsEachCallerAWholeRetry reports whether an authority's budget of rows that save nothing has a whole call's for each member and venue.
 func (n *Network) KeepsEachCallerAWholeRetry() bool { return n.ProtocolVersion() >= 3 }
 
+// BindsAuthTokens reports whether an auth token must name its node, so that a Byzantine one cannot replay it at the others.
+// It goes by the version at which the network began, since a switch must not lock out a member's running program.
+func (n *Network) BindsAuthTokens() bool { return n.Version >= 3 }
+
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 

@@ -180,7 +180,7 @@ var advice = map[Reason]string{
 	TooManyMotions: "This authority has too many motions open, or has lately proposed too many that were not enacted; wait, or have another authority propose it.",
 	BadLapse:       "A motion must lapse within 30 days, and may name no cycle or repair that is still to come; check your clock.",
 
-	BadPass:    "Sign a fresh auth token for this group with your member key, and check your clock.",
+	BadPass:    "Sign a fresh auth token for this group and this node with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",
 	NoSuchPart: "Each part of a shaped trade has a proof of its own; name a part from 1 to the trade's shape, and none for an unshaped trade.",
 	TooLarge:   "The request is too large; split it.",

@@ -220,6 +220,19 @@ func TestCheckTransactions(t *testing.T) {
 
 func TestCheckRequests(t *testing.T) { checkSamples(t, requestSamples(), home.CheckRequests) }
 
+func TestNoAuthTokenIsGoodAtTwoNodes(t *testing.T) {
+	n := networkWith(func(g *Genesis) { g.Version = Version })
+	for only := range uint8(Authorities + 2) {
+		p := AuthToken{Member: "alice", Group: Council, Only: only, Expires: uint64(passTime.Add(time.Minute).UnixMilli())}
+		p.Signature = sign("alice", n.AuthTokenDigest(&p))
+		for i := range Authorities {
+			if n.CheckAuthToken(&p, Council.Node(i), passTime) != (int(only) == i+1) {
+				t.Errorf("authority %d is wrong about an auth token whose only is %d", i, only)
+			}
+		}
+	}
+}
+
 func TestCheckAuthToken(t *testing.T) {
 	for _, s := range authTokenSamples() {
 		if home.CheckAuthToken(&s.value, TitleNet.Node(2), passTime) != (s.want == OK) {

@@ -311,7 +311,7 @@ func (n *Network) CheckWatchAuthToken(p *AuthToken, key *edsig.PublicKey, at Nod
 }
 
 func (n *Network) checkAuthToken(p *AuthToken, key *edsig.PublicKey, at NodeID, now time.Time) bool {
-	return key != nil && p.Group == at.Group() && (p.Only == 0 || int(p.Only) == at.Index()+1) &&
+	return key != nil && p.Group == at.Group() && (p.Only == 0 && !n.BindsAuthTokens() || int(p.Only) == at.Index()+1) &&
 		uint64(now.UnixMilli()) < p.Expires && p.Expires <= uint64(now.Add(MaxAuthTokenLife).UnixMilli()) &&
 		n.verified.all([]edsig.SignedDigest{{Key: key, Digest: n.AuthTokenDigest(p), Signature: p.Signature}})
 }

@@ -65,7 +65,7 @@ func TestOpenAmountsAreNotCountedFromAWrongShare(t *testing.T) {
 		must(worker.Kill())
 	}
 
-	token := protocol.AuthToken{Member: "ada", Group: protocol.Council, Expires: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
+	token := protocol.AuthToken{Member: "ada", Group: protocol.Council, Only: uint8(victim.Index() + 1), Expires: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
 	token.Signature, err = keys[0].Sign(c.Network().AuthTokenDigest(&token))
 	must(err)
 	node := c.Network().Node(victim)

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -24,7 +23,6 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/replay"
 	"korvane.example/korvane/internal/lab/workload"
-	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -46,7 +44,7 @@ func (s *story) hurt(action workload.Action, id protocol.NodeID, worker int) {
 // direct returns a client that knows nothing of workers.
 func (s *story) direct(id protocol.NodeID, address string) *connect.Client {
 	transport := &http.Transport{TLSClientConfig: tlspin.Client(s.Network.Node(id).LinkKey), DisableKeepAlives: true}
-	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address))
+	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address), s.signingFor(id))
 }
 
 func (s *story) listed(id protocol.NodeID) *connect.Client {
@@ -202,15 +200,6 @@ func TestAWorkerIsNotReadyWithoutItsCouncilProcess(t *testing.T) {
 		s.Local.Heal()
 		s.awaitReady(victim)
 	})
-}
-
-func (s *story) authToken(name, keyPath string) *pb.Pass {
-	key, err := config.ReadKey(keyPath)
-	s.must(err)
-	p := protocol.AuthToken{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
-	p.Signature, err = key.Sign(s.Network.AuthTokenDigest(&p))
-	s.must(err)
-	return api.FromAuthToken(p)
 }
 
 // insist repeats a call for as long as it is told to.

@@ -107,7 +107,10 @@ func badAuthTokens(t *testing.T, c *cluster, d dialect) {
 		good := protocol.AuthToken{Member: ada, Group: g, Expires: inMinutes(10)}
 		renamed, prolonged := c.authToken(mallory, g), c.signAuthToken(good, ada)
 		renamed.Member, prolonged.ExpiresMs = ada, inMinutes(20)
+		general := good
+		general.Signature = c.sign(ada, c.net.AuthTokenDigest(&general))
 		for name, authToken := range map[string]*pb.Pass{
+			"one that names no node":      api.FromAuthToken(general),
 			"no auth token":               nil,
 			"an empty auth token":         {},
 			"a forged auth token":         c.signAuthToken(good, mallory),

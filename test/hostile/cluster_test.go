@@ -115,7 +115,11 @@ func (c *cluster) sign(signer string, digest protocol.Hash) edsig.Signature {
 	return must(c.keys[signer].Sign(digest))
 }
 
+// signAuthToken names the last node of the group, which is the one that most tests call, unless another is named.
 func (c *cluster) signAuthToken(p protocol.AuthToken, signer string) *pb.Pass {
+	if p.Only == 0 {
+		p.Only = uint8(p.Group.Size())
+	}
 	p.Signature = c.sign(signer, c.net.AuthTokenDigest(&p))
 	return api.FromAuthToken(p)
 }
@@ -126,6 +130,10 @@ func inMinutes(minutes time.Duration) uint64 {
 
 func (c *cluster) authToken(member string, g protocol.Group) *pb.Pass {
 	return c.signAuthToken(protocol.AuthToken{Member: member, Group: g, Expires: inMinutes(50)}, member)
+}
+
+func (c *cluster) authTokenFor(member string, id protocol.NodeID) *pb.Pass {
+	return c.signAuthToken(protocol.AuthToken{Member: member, Group: id.Group(), Only: uint8(id.Index() + 1), Expires: inMinutes(50)}, member)
 }
 
 // trade returns an obligation for one bond at one cent, which nobody has signed.
@@ -217,13 +225,14 @@ type line struct {
 	dialect
 	http *http.Client
 	url  string
+	node protocol.NodeID
 }
 
 func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	info := c.net.Node(id)
 	transport := &http.Transport{TLSClientConfig: tlspin.Client(info.LinkKey), ForceAttemptHTTP2: !d.http1}
 	t.Cleanup(transport.CloseIdleConnections)
-	l := &line{dialect: d, http: &http.Client{Transport: transport}, url: "https://" + info.APIAddress}
+	l := &line{node: id, dialect: d, http: &http.Client{Transport: transport}, url: "https://" + info.APIAddress}
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)

@@ -37,7 +37,7 @@ type flood struct {
 	procedure string
 	groups    []protocol.Group
 	// request makes the call with this number. Calls are sent again once fresh ones are used up.
-	request func(c *cluster, g protocol.Group, number int) proto.Message
+	request func(c *cluster, number int) proto.Message
 	fresh   int
 	// small says that calls may be answered so fast that none has to be turned away.
 	small bool
@@ -46,9 +46,9 @@ type flood struct {
 var atCouncil = []protocol.Group{protocol.Council}
 
 // trades offset each other, so that they settle without funds and leave the workload's cycles as they were.
-func trades(spoil bool) func(*cluster, protocol.Group, int) proto.Message {
-	return func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.SubmitRequest{Pass: c.authToken(mallory, g)}
+func trades(spoil bool) func(*cluster, int) proto.Message {
+	return func(c *cluster, number int) proto.Message {
+		request := &pb.SubmitRequest{}
 		for i := range api.MaxRows {
 			buyer, seller := []string{mallory, trudy}[i%2], []string{trudy, mallory}[i%2]
 			o := c.signTrade(c.trade(buyer, seller, number*api.MaxRows+i), buyer, seller)
@@ -65,25 +65,25 @@ var floods = []flood{
 	{"good rows", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1 << 20, false},
 	{"bad signatures", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(true), 1, false},
 	{"retries", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1, false},
-	{"reads", rpc.ClearingServiceGetStatusProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
-		request := &pb.GetStatusRequest{Pass: c.authToken(mallory, g)}
+	{"reads", rpc.ClearingServiceGetStatusProcedure, atCouncil, func(c *cluster, _ int) proto.Message {
+		request := &pb.GetStatusRequest{}
 		for i := range api.MaxRows {
 			request.Identities = append(request.Identities, api.FromIdentity(c.trade(mallory, trudy, i).Identity))
 		}
 		return request
 	}, 1, false},
-	{"reads of a cycle", rpc.ClearingServiceGetCycleProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
-		return &pb.GetCycleRequest{Pass: c.authToken(mallory, g), Cycle: max(1, c.net.Due(time.Now()))}
+	{"reads of a cycle", rpc.ClearingServiceGetCycleProcedure, atCouncil, func(c *cluster, _ int) proto.Message {
+		return &pb.GetCycleRequest{Cycle: max(1, c.net.Due(time.Now()))}
 	}, 1, true},
-	{"reservations", rpc.ClearingServiceReserveProcedure, atCouncil, func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.ReserveRequest{Pass: c.authToken(mallory, g)}
+	{"reservations", rpc.ClearingServiceReserveProcedure, atCouncil, func(c *cluster, number int) proto.Message {
+		request := &pb.ReserveRequest{}
 		for i := range api.MaxRequests {
 			request.Requests = append(request.Requests, api.FromRequest(c.signRequest(margin(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
 		return request
 	}, 1 << 20, false},
-	{"transfers", rpc.LedgerServicePlaceOrdersProcedure, []protocol.Group{protocol.ReserveLedger}, func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.PlaceOrdersRequest{Pass: c.authToken(mallory, g)}
+	{"transfers", rpc.LedgerServicePlaceOrdersProcedure, []protocol.Group{protocol.ReserveLedger}, func(c *cluster, number int) proto.Message {
+		request := &pb.PlaceOrdersRequest{}
 		for i := range api.MaxRequests {
 			request.Orders = append(request.Orders, api.FromTransaction(c.signTransaction(transfer(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
@@ -100,7 +100,7 @@ func (f flood) run(ctx context.Context, t *testing.T, c *cluster, taken, retries
 	var made sync.Map
 	next := func(g protocol.Group) []byte {
 		number := int(numbers.Add(1)) % f.fresh
-		build := sync.OnceValue(func() []byte { return binary.encode(f.request(c, g, number)) })
+		build := sync.OnceValue(func() []byte { return binary.encode(f.request(c, number)) })
 		if f.fresh == 1 {
 			first, _ := made.LoadOrStore(g, build)
 			build = first.(func() []byte)
@@ -115,6 +115,7 @@ func (f flood) run(ctx context.Context, t *testing.T, c *cluster, taken, retries
 		}
 		l := c.dial(t, id, binary)
 		must(l.GetInfo(t.Context(), &pb.GetInfoRequest{}))
+		authToken := binary.encode(&pb.SubmitRequest{Pass: c.authTokenFor(mallory, id)}) // Every kind of request begins so.
 		var body atomic.Pointer[[]byte]
 		for range callsPerNode {
 			callers.Go(func() {
@@ -122,7 +123,7 @@ func (f flood) run(ctx context.Context, t *testing.T, c *cluster, taken, retries
 					// Fresh rows are signed as fast as a few cores can. Callers that cannot have any repeat the last.
 					select {
 					case signing <- struct{}{}:
-						body.Store(new(next(id.Group())))
+						body.Store(new(slices.Concat(authToken, next(id.Group()))))
 						<-signing
 					default:
 					}

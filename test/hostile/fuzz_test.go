@@ -99,7 +99,7 @@ func ward(f *testing.F) (*cluster, map[protocol.NodeID]*patient) {
 	patients := map[protocol.NodeID]*patient{authority: c.admit(f, authority), cashier: c.admit(f, cashier)}
 	trade := func(ctx context.Context, id protocol.NodeID, buyer, seller string) {
 		o := c.signTrade(c.trade(buyer, seller, id), buyer, seller)
-		must(c.dial(f, id, binary).Submit(ctx, &pb.SubmitRequest{Pass: c.authToken(buyer, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&o)}}))
+		must(c.dial(f, id, binary).Submit(ctx, &pb.SubmitRequest{Pass: c.authTokenFor(buyer, id), Obligations: []*pb.Obligation{api.FromObligation(&o)}}))
 	}
 	trade(f.Context(), protocol.Council.Node(0), ada, bob)
 	must(c.as(ada).Reserve(f.Context(), c.signRequest(margin(ada, bob, "held"), ada)))

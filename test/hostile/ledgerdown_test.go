@@ -42,7 +42,7 @@ func (c *cluster) leaveWaiting(t *testing.T, l *line, member, id string, assets 
 
 // takes reports whether an authority took a call for a ledger that is down. It hangs up once the first row awaits that ledger.
 func (c *cluster) takes(t *testing.T, l *line, caller string, rows []*pb.ReservationRequest) bool {
-	authToken := c.authToken(caller, protocol.Council)
+	authToken := c.authTokenFor(caller, l.node)
 	id, taken := rows[0].Id, pb.GetReservationResponse_STATE_LOCKING
 	if rows[0].Reservation != "" {
 		id, taken = rows[0].Reservation, pb.GetReservationResponse_STATE_ENDING
@@ -166,7 +166,7 @@ func TestABacklogThatOtherAuthoritiesOrderedKeepsNobodyOut(t *testing.T) {
 	}
 	awaitLocking := func(l *line, member string) {
 		for pause(t.Context(), 20*time.Millisecond) {
-			got, _ := l.GetReservation(t.Context(), &pb.GetReservationRequest{Pass: c.authToken(member, protocol.Council), Member: member, Id: "0"})
+			got, _ := l.GetReservation(t.Context(), &pb.GetReservationRequest{Pass: c.authTokenFor(member, l.node), Member: member, Id: "0"})
 			if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
 				return
 			}

@@ -74,7 +74,7 @@ func (c *cluster) submitUntilJudged(t *testing.T, council *line, obligations []*
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	for {
-		reply, err := council.Submit(ctx, &pb.SubmitRequest{Pass: c.authToken(mallory, protocol.Council), Obligations: obligations})
+		reply, err := council.Submit(ctx, &pb.SubmitRequest{Pass: c.authTokenFor(mallory, council.node), Obligations: obligations})
 		if err == nil && !slices.ContainsFunc(reply.Answers, func(a *pb.Answer) bool {
 			return a.Refusal != nil && a.Refusal.Reason != string(protocol.BadSignature)
 		}) {

@@ -98,10 +98,11 @@ func (c *cluster) awaitWithdrawal(t *testing.T, sender string, side protocol.Sid
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	request := &pb.GetSidesRequest{Pass: c.authToken(sender, protocol.Council), Sides: []*pb.SideId{api.FromSideID(side)}}
+	request := &pb.GetSidesRequest{Sides: []*pb.SideId{api.FromSideID(side)}}
 	for i := range protocol.Authorities {
 		id := protocol.Council.Node(i)
 		l := c.dial(t, id, binary)
+		request.Pass = c.authTokenFor(sender, id)
 		for {
 			response, err := l.GetSides(ctx, request)
 			if err == nil && response.Statuses[0].State == pb.SideStatus_STATE_WITHDRAWN {

@@ -41,6 +41,8 @@ type caller struct {
 	lying [nodeCount]atomic.Bool
 	// calls counts the calls that outlive whoever made them, so that late answers are recorded too.
 	calls sync.WaitGroup
+	// narrowers has, by the signature of an auth token that names no node, a function that returns the same for one node.
+	narrowers sync.Map
 }
 
 func (c *caller) known() *network { return c.current.Load() }
@@ -155,10 +157,26 @@ func (c *caller) call(ctx context.Context, node int, request proto.Message) prot
 	return e.response
 }
 
+// naming returns the request with an auth token for this node alone, if the network wants that.
+func naming[M proto.Message](c *caller, node int, request M) M {
+	type withPass interface{ GetPass() *pb.Pass }
+	general, ok := any(request).(withPass)
+	if !ok {
+		return request
+	}
+	if narrow, ok := c.narrowers.Load(string(general.GetPass().GetSignature())); ok {
+		request = proto.CloneOf(request)
+		p, narrowed := any(request).(withPass).GetPass(), narrow.(func(int) *pb.Pass)(node)
+		p.Only, p.Signature = narrowed.Only, narrowed.Signature
+	}
+	return request
+}
+
 // exchange asks one node once, and returns what it has recorded.
 func (c *caller) exchange(ctx context.Context, node int, request proto.Message) *entry {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	request = naming(c, node, request)
 	e := entry{Kind: methodOf(request), Node: node, Worker: c.worker(node, request), Request: toJSON(request), Sent: now()}
 	defer func() { c.record.add(e) }()
 
@@ -233,6 +251,7 @@ func (c *caller) insist(ctx context.Context, nodes []int, atOnce, enough int, re
 
 // watch follows one replica's verdicts until the stream breaks, or each returns false.
 func (c *caller) watch(ctx context.Context, node int, request *pb.WatchVerdictsRequest, each func(*pb.WatchVerdictsResponse) bool) {
+	request = naming(c, node, request)
 	e := entry{Kind: "WatchVerdicts", Node: node, Stream: c.streams.Add(1), Request: toJSON(request), Sent: now()}
 	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(e.Request))), e.Request...)
 	lied := c.lying[node].Load()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -76,13 +77,34 @@ func (r *run) sign(name string, group int, digest hash) []byte {
 	return ed25519.Sign(r.secret(r.known().latest(), name, group), digest[:])
 }
 
+// takesGeneralAuthTokens reports whether an auth token may name no node.
+func (n *network) takesGeneralAuthTokens() bool { return n.Version < 3 }
+
 func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires time.Time) *pb.Pass {
 	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
 	digest := r.net.authTokenDigest(p, group)
 	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
-	if life := expires.Sub(clock()); life > 0 && life <= time.Hour {
-		r.mayPassOn(p, group)
+	life := expires.Sub(clock())
+	note := func(p *pb.Pass) {
+		if life > 0 && life <= time.Hour {
+			r.mayPassOn(p, group)
+		}
 	}
+	if r.net.takesGeneralAuthTokens() {
+		note(p)
+		return p
+	}
+	var byNode [nodeCount]atomic.Pointer[pb.Pass]
+	r.narrowers.Store(string(p.Signature), func(node int) *pb.Pass {
+		if byNode[node].Load() == nil {
+			narrow := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Only: uint32(slices.Index(groups[groupOf(node)], node) + 1)}
+			digest := r.net.authTokenDigest(narrow, group)
+			narrow.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
+			note(narrow)
+			byNode[node].Store(narrow)
+		}
+		return byNode[node].Load()
+	})
 	return p
 }
 

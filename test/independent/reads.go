@@ -174,8 +174,13 @@ func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 	}
 	widened := narrow(node)
 	widened.Only = 0
+	general := r.authToken(victim, group)
+	if !r.net.takesGeneralAuthTokens() { // That one would be narrowed on its way.
+		general = &pb.Pass{Member: victim, ExpiresMs: general.ExpiresMs - 1, Edition: general.Edition}
+		general.Signature = r.sign(victim, group, r.net.authTokenDigest(general, group))
+	}
 	authToken := pick(dice, []*pb.Pass{
-		narrow(node), narrow(pick(dice, groups[group])), widened,
+		narrow(node), narrow(pick(dice, groups[group])), widened, general,
 		nil, forged, r.authToken(victim, (group+1)%3), r.authToken("", group),
 		r.authTokenUntil(r.net.latest(), victim, group, clock().Add(-time.Minute)), r.authTokenUntil(r.net.latest(), victim, group, clock().Add(2*time.Hour)),
 		r.authTokenUntil(r.net.latest(), pick(dice, wards), group, clock().Add(time.Minute)),

@@ -44,10 +44,10 @@ func (c *cluster) jamIntake() (mend func()) {
 	for _, member := range []string{ada, bob} {
 		key, err := config.ReadKey(c.MemberKeyPath(member))
 		check(c.t, err)
-		authToken := protocol.AuthToken{Member: member, Group: protocol.Council, Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
-		authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
-		check(c.t, err)
 		for i := range 4 {
+			authToken := protocol.AuthToken{Member: member, Group: protocol.Council, Only: uint8(i + 1), Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
+			authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
+			check(c.t, err)
 			node := c.Network().Node(protocol.Council.Node(i))
 			transport := &http.Transport{TLSClientConfig: tlspin.Client(node.LinkKey), ForceAttemptHTTP2: true}
 			authority := rpc.NewClearingServiceClient(connect.NewClient(

@@ -150,7 +150,7 @@ func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {
 	// An auth token that is good at the door opens only its own gates.
 	info := c.Network().Node(ours)
 	post := func(name string, key edsig.Signer, procedure string) string {
-		authToken := protocol.AuthToken{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(hung).UnixMilli())}
+		authToken := protocol.AuthToken{Member: name, Group: protocol.Council, Only: uint8(ours.Index() + 1), Expires: uint64(time.Now().Add(hung).UnixMilli())}
 		authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
 		check(t, err)
 		body := fmt.Sprintf(`{"pass":%s}`, protojson.Format(api.FromAuthToken(authToken)))

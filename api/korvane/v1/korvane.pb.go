@@ -498,7 +498,7 @@ type Pass struct {
 	ExpiresMs uint64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// One more than the position in its group of the only node that may take the auth token.
-	// With 0 any may, and a Byzantine one could then use up the caller's share at the others.
+	// Only a network that began at version 1 or 2 takes 0, and then at any node.
 	Only uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
 	// The latest configuration version that the caller knows. It is not signed. A node that has not reached it
 	// says NOT_READY rather than that a member, a security or a key is unknown.

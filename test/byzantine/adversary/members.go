@@ -42,8 +42,8 @@ func deceiveMembers(l *adversary) {
 			l.told("stolen-token")
 		}
 		if key, err := config.ReadKey(filepath.Join(clusterAbove(l.DataDir), "members", authToken.Member+".key")); err == nil {
-			p := protocol.AuthToken{Member: authToken.Member, Group: l.group, Expires: authToken.ExpiresMs}
-			authToken.Only, authToken.Signature = 0, new(must(key.Sign(l.net.AuthTokenDigest(&p))))[:]
+			p := protocol.AuthToken{Member: authToken.Member, Group: l.group, Only: uint8(l.group.Size()), Expires: authToken.ExpiresMs}
+			authToken.Only, authToken.Signature = uint32(p.Only), new(must(key.Sign(l.net.AuthTokenDigest(&p))))[:]
 		}
 	}
 	services, mux := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
