@@ -82,6 +82,9 @@ func (n *Network) KeepsEachCallerAWholeRetry() bool { return n.ProtocolVersion()
 // It goes by the version at which the network began, since a switch must not lock out a member's running program.
 func (n *Network) BindsAuthTokens() bool { return n.Version >= 3 }
 
+// BoundsNetting reports whether the priced search and the exchanges for urgent obligations stop at fixed numbers of steps, however large the book is.
+func (n *Network) BoundsNetting() bool { return n.ProtocolVersion() >= 3 }
+
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 

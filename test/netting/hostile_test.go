@@ -3,6 +3,7 @@
 package netting
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/internal/lab/generate"
@@ -186,6 +188,33 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	})
 	if got, want := fmt.Sprint(c.audit().BudgetBound), fmt.Sprintf("[{1 [mallory trudy] %d}]", cycle.Netting.Excluded); got != want {
 		t.Errorf("the audit finds that the budget bound in %s, want %s", got, want)
+	}
+}
+
+// A late cycle carries the hostile book on. It is then older than the next cycle's obligations, and has the rights of its age.
+func TestACarriedHostileBookCostsHonestMembersNothing(t *testing.T) {
+	a := newAttack(t, hostilebook.EightCents)
+	slices.SortFunc(a.holdings, func(a, b protocol.Leg) int { return cmp.Compare(a.Account, b.Account) })
+	request := netting.Request{Funds: netting.Funds(link.FundsOf(a.holdings)), Priced: true, Bounded: true}
+	honest := a.rows[:a.honest]
+	pointsLost := func(carried []netting.Obligation) float64 {
+		rows := netting.NewTally(netting.DefaultLimits(), carried)
+		rows.Add(honest)
+		book := rows.Open(nil)
+		fit := book.Fit(request)
+		if fit.Steps > book.Budget() || len(fit.Spenders) > 0 && fit.Spenders[0] < a.cast.Members[0] {
+			t.Errorf("it took %d steps of %d, and named %v", fit.Steps, book.Budget(), fit.Spenders)
+		}
+		var lost int64
+		for _, short := range fit.Excluded {
+			if short.Index >= len(carried) {
+				lost += rows.Terms(short.Index).Cash
+			}
+		}
+		return 100 * float64(lost) / float64(search.Open(honest).Value().Capped())
+	}
+	if more := pointsLost(a.rows[a.honest:]) - pointsLost(nil); more >= 0.1 {
+		t.Errorf("the honest obligations lose %.4f points of value", more)
 	}
 }
 

@@ -82,6 +82,7 @@ func (f *fitting) contest() (complete bool) {
 		Others:    f.size - count,
 		Purchases: purchases,
 		Rough:     true,
+		Bounded:   f.Bounded,
 	})
 	f.gaveUp = fit.Unsearched
 	f.panics = fit.Panic

@@ -49,6 +49,8 @@ type Request struct {
 	WithoutSearch bool
 	// Priced chooses as version 2 of the protocol does. That is quicker on a contested book, and counts age as well as value.
 	Priced bool
+	// Bounded chooses as version 3 does. The stages that only improve a choice then get no more steps in the largest books than in one of a million or so.
+	Bounded bool
 	// FromDraft repairs the tally's draft, if it has one. The funds must then be the same at each call.
 	FromDraft bool
 }
@@ -147,7 +149,7 @@ func (b Book) Fit(request Request) (fit Fit) {
 		fit = b.fitWithoutSearch(request)
 		fit.Panic = panics
 	}
-	return b.putBackTheForgotten(b.favourUrgent(fit, request.Funds), request.Funds)
+	return b.putBackTheForgotten(b.favourUrgent(fit, request), request.Funds)
 }
 
 // Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.

@@ -79,7 +79,7 @@ func (x *examiner) extend(r *register) {
 	if x.side == payment || len(fresh) == 0 {
 		return
 	}
-	// Millions may come at once, each of a class of its own, and a map of them all would be larger than the register.
+	// Millions may come at once, each of a class of its own, and a list of them all would be as large as the register.
 	for some := range slices.Chunk(fresh, max(1<<12, len(fresh)/16)) {
 		x.classify(r, some)
 	}
@@ -88,31 +88,51 @@ func (x *examiner) extend(r *register) {
 // classify takes the next deliveries that have been registered.
 func (x *examiner) classify(r *register, fresh []uint32) {
 	var o Obligation
-	var added []uint32
-	indexes := map[class]uint32{}
-	for _, position := range fresh {
+	deliveries := make([]indexedClass, len(fresh))
+	for i, position := range fresh {
 		x.unpack(x.at(position), &o)
-		c := class{quantity: o.Quantity, buyer: x.assets[o.Security].number(o.Buyer)}
-		index, seen := indexes[c]
-		if !seen {
-			at, found := slices.BinarySearchFunc(r.byBuyer, c, func(i uint32, c class) int { return r.classes[i].compare(c) })
-			if found {
-				index = r.byBuyer[at]
-			} else {
-				index = uint32(len(r.classes))
-				r.classes = append(r.classes, c)
-				added = append(added, index)
-			}
-			indexes[c] = index
+		deliveries[i] = indexedClass{quantity: o.Quantity, buyer: x.assets[o.Security].number(o.Buyer), index: uint32(len(r.classOf) + i)}
+	}
+	slices.SortFunc(deliveries, func(a, b indexedClass) int { return a.class().compare(b.class()) })
+	r.classOf = extended(r.classOf, len(r.classOf)+len(fresh))
+	added, at := deliveries[:0], 0
+	for _, d := range deliveries {
+		at = sorted.Gallop(at, len(r.byBuyer), func(i int) bool { return r.classes[r.byBuyer[i]].compare(d.class()) >= 0 })
+		if at < len(r.byBuyer) && r.classes[r.byBuyer[at]] == d.class() {
+			r.classOf[d.index] = r.byBuyer[at]
+			continue
 		}
-		r.classOf = append(r.classOf, index)
+		if len(added) == 0 || added[len(added)-1].class() != d.class() {
+			added = append(added, indexedClass{quantity: d.quantity, buyer: d.buyer, index: uint32(len(r.classes))})
+			r.classes = append(r.classes, d.class())
+		}
+		r.classOf[d.index] = uint32(len(r.classes) - 1)
 	}
-	byBuyer := func(i, j uint32) int { return r.classes[i].compare(r.classes[j]) }
-	byQuantity := func(i, j uint32) int {
-		return cmp.Or(cmp.Compare(r.classes[i].quantity, r.classes[j].quantity), cmp.Compare(i, j))
+	r.byBuyer = r.merged(r.byBuyer, added, class.compare)
+	slices.SortFunc(added, func(a, b indexedClass) int { return cmp.Compare(a.quantity, b.quantity) })
+	r.byQuantity = r.merged(r.byQuantity, added, func(a, b class) int { return cmp.Compare(a.quantity, b.quantity) })
+}
+
+// An indexedClass has the index of a debit of that class, or its own.
+type indexedClass struct {
+	quantity     int64
+	buyer, index uint32
+}
+
+func (c indexedClass) class() class { return class{quantity: c.quantity, buyer: c.buyer} }
+
+// merged returns an order of classes with some more, which are in that order too.
+func (r *register) merged(order []uint32, added []indexedClass, compare func(a, b class) int) []uint32 {
+	if len(added) == 0 {
+		return order
 	}
-	r.byBuyer = sorted.Overlay(r.byBuyer, slices.SortedFunc(slices.Values(added), byBuyer), byBuyer)
-	r.byQuantity = sorted.Overlay(r.byQuantity, slices.SortedFunc(slices.Values(added), byQuantity), byQuantity)
+	merged := make([]uint32, 0, len(order)+len(added))
+	for _, c := range added {
+		at := sorted.Gallop(0, len(order), func(i int) bool { return compare(r.classes[order[i]], c.class()) > 0 })
+		merged = append(append(merged, order[:at]...), c.index)
+		order = order[at:]
+	}
+	return append(merged, order...)
 }
 
 // gatherRegistered is gather, less the debits that can have no part in an exchange.

@@ -23,6 +23,8 @@ const (
 	// members whose urgent obligations were left out also divide urgentSpare steps equally.
 	urgentShare = 32
 	urgentSpare = 1 << 20
+	// From version 3, that is at most an equal part of mostUrgentSteps, or a part by how many obligations it has signed if that is more.
+	mostUrgentSteps = 1 << 26
 	// listingSteps is what it costs to list and sort one debit.
 	listingSteps = 8
 	// glancesPerStep is how many obligations can be passed over for one step, if no level has to be looked up for them.
@@ -134,6 +136,11 @@ type revision struct {
 	chains map[protocol.Account][]uint32
 
 	allowances map[protocol.Member]int64
+	// granted has what each member's debits have added to its allowance, and bounded says whether that has a limit.
+	granted map[protocol.Member]int64
+	bounded bool
+	// marked has, by side, the obligations that the party on that side has marked.
+	marked     [2]bitmap
 	claimants  []uint32
 	isClaimant bitmap
 	// displaced says, by side, which obligations have lost their places in that side's account.
@@ -144,7 +151,7 @@ type revision struct {
 }
 
 // favourUrgent makes the exchanges that the urgent obligations are due.
-func (b Book) favourUrgent(fit Fit, funds Funds) Fit {
+func (b Book) favourUrgent(fit Fit, request Request) Fit {
 	var claimants []uint32
 	next := 0
 	for _, u := range b.urgent {
@@ -157,7 +164,8 @@ func (b Book) favourUrgent(fit Fit, funds Funds) Fit {
 	if len(claimants) == 0 {
 		return fit
 	}
-	r := newRevision(b, fit, funds, claimants)
+	r := newRevision(b, fit, request.Funds, claimants)
+	r.bounded = request.Bounded
 	for exchanged := true; exchanged; {
 		exchanged = false
 		for i := 0; i < len(r.claimants); i++ { // The list grows by those that lose their places.
@@ -179,7 +187,15 @@ func newRevision(b Book, fit Fit, funds Funds, claimants []uint32) *revision {
 		out: newBitmap(length), isClaimant: newBitmap(length), waitsAt: [2]bitmap{newBitmap(length), newBitmap(length)},
 		displaced: [2]bitmap{newBitmap(length), newBitmap(length)},
 		levels:    map[protocol.Account]Sum{}, waiters: map[protocol.Account][]candidate{}, places: map[protocol.Account][]seat{},
-		allowances: map[protocol.Member]int64{}, spent: map[protocol.Member]bool{},
+		allowances: map[protocol.Member]int64{}, spent: map[protocol.Member]bool{}, granted: map[protocol.Member]int64{},
+	}
+	for side, party := range partyOnSide {
+		r.marked[side] = newBitmap(length)
+		for _, u := range b.urgent {
+			if u.By&party != 0 {
+				r.marked[side].add(u.Position)
+			}
+		}
 	}
 	for _, short := range fit.Excluded {
 		r.out.add(uint32(short.Index))
@@ -213,12 +229,13 @@ func (r *revision) retire(position uint32) bool {
 	return true
 }
 
-func (r *revision) urgentBy(position uint32) protocol.Party {
-	i, found := slices.BinarySearchFunc(r.urgent, position, func(u Urgency, position uint32) int { return cmp.Compare(u.Position, position) })
-	if !found {
-		return 0
+func (r *revision) urgentBy(position uint32) (by protocol.Party) {
+	for side, party := range partyOnSide {
+		if r.marked[side].has(position) {
+			by |= party
+		}
 	}
-	return r.urgent[i].By
+	return by
 }
 
 func (r *revision) rivalAt(position uint32) rival {
@@ -311,8 +328,17 @@ func (r *revision) placesIn(account protocol.Account) []seat {
 	}
 	r.places[account] = places
 	r.steps += listingSteps * int64(len(places))
-	r.allowances[account.Member()] += urgentShare * int64(len(places))
+	r.grant(account.Member(), urgentShare*int64(len(places)))
 	return places
+}
+
+func (r *revision) grant(member protocol.Member, steps int64) {
+	if r.bounded && r.small == nil {
+		most := max(mostUrgentSteps/int64(len(r.allowances)), mostUrgentSteps/2*r.tally.signed[member]/int64(r.tally.length))
+		steps = max(0, min(steps, most-r.granted[member]))
+	}
+	r.granted[member] += steps
+	r.allowances[member] += steps
 }
 
 // debitsOf returns the positions of an account's debits that are not struck.

@@ -9,6 +9,8 @@ const (
 	widestWindow = 8192
 	// drainShare is the most steps, for each entry, that draining takes. At most three entries count for each account.
 	drainShare = 128
+	// mostDrainSteps bounds that from version 3. In a large book each of these steps misses the cache several times.
+	mostDrainSteps = 1 << 26
 )
 
 // A drainer ends the lack that rounding has left, by an auction that opens at the prices of the fractional solution.
@@ -22,7 +24,7 @@ type drainer struct {
 }
 
 // drain is given the prices in 1/one of a cent for a unit. It reports whether it has mended every account, within its share and a loss of cash.
-func (s *solver) drain(prices, units []int64, impossible []bool, mostLoss Sum) (mended bool) {
+func (s *solver) drain(prices, units []int64, impossible []bool, mostLoss Sum, bounded bool) (mended bool) {
 	var short []int32
 	d := drainer{solver: s, spare: make([]int64, len(s.accounts)), units: units, turns: make([]uint8, len(s.entries))}
 	for a := range int32(len(s.accounts)) {
@@ -39,7 +41,11 @@ func (s *solver) drain(prices, units []int64, impossible []bool, mostLoss Sum) (
 		}
 	}
 	s.look(4*len(s.accounts) + len(s.excluded()))
-	for limit := s.steps() + leastSteps + drainShare*int64(min(len(s.entries), 3*len(s.accounts))); len(short) > 0; short = short[1:] {
+	share := drainShare * int64(min(len(s.entries), 3*len(s.accounts)))
+	if bounded {
+		share = min(share, mostDrainSteps)
+	}
+	for limit := s.steps() + leastSteps + share; len(short) > 0; short = short[1:] {
 		a := short[0]
 		s.queued[a] = false
 		if !s.short(a) {

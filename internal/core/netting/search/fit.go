@@ -63,6 +63,8 @@ type Request struct {
 	Rough bool
 	// Priced gives a contested book the priced search, at the Deep effort. Version 1 of the protocol does without it.
 	Priced bool
+	// Bounded limits the steps of the priced search's drain, whatever the book's size. Versions 1 and 2 do without that.
+	Bounded bool
 	// Crowded says that the caller has found much of the book to be contested.
 	Crowded bool
 	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.

@@ -35,7 +35,7 @@ func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 	}
 	s.worth = newSeniority(s.Book, p, carried)
 	rival := s.rival()
-	bound, mended := rival.searchByPrices(p)
+	bound, mended := rival.searchByPrices(p, request.Bounded)
 	s.meter = rival.meter
 	if !mended {
 		rival = s.rival()

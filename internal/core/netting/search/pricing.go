@@ -36,7 +36,7 @@ type pricer struct {
 
 // searchByPrices makes a choice that fits, and returns a true bound on what is lost. Nothing may have been left out yet.
 // If it cannot mend cheaply what rounding has left short, it says so, and the solver is of no further use.
-func (s *solver) searchByPrices(book *problem) (leastLost Sum, mended bool) {
+func (s *solver) searchByPrices(book *problem, bounded bool) (leastLost Sum, mended bool) {
 	p := s.newPricer(book.least.impossible)
 	p.rescale()
 	p.eachSection(func(c *section) { c.round(c.largest + 1) })
@@ -50,7 +50,7 @@ func (s *solver) searchByPrices(book *problem) (leastLost Sum, mended bool) {
 	rounded := s.lost()
 	tolerated := SumOf(rounded.Sub(book.least.struck).Capped() / mendingLossPart).Plus(book.turnover / likelyWorthwhile)
 	// Putting back wins some of the loss again, but seldom a half.
-	mended = s.drain(prices, units, book.least.impossible, tolerated.Add(tolerated))
+	mended = s.drain(prices, units, book.least.impossible, tolerated.Add(tolerated), bounded)
 	if mended {
 		s.putBack()
 		s.closeRings()
