@@ -2,21 +2,23 @@
 
 ## How it showed
 
-The review of 0856bba found it. Once a league left 512 MiB unread, the response that had stalled longest went, whoever's it was. **Part of this bug is open.**
+The review of 0856bba found it. Once a league left 512 MiB unread, the response that had stalled longest went, whoever's it was. A first fix spared only members with up to 256 KiB unread.
+Eight members could also leave 64 MiB unread, and so cost any member with 256 KiB on its way its next response.
 
 ## Cause
 
-The choice ignored how much each member held.
+The choice did not go by how much each member held beside the others.
 
 ## Fix
 
-A member with no more than 256 KiB unread loses nothing while any other has more.
+Both rules now go by equal parts among the members that have anything unread. A member within its part of 384 MiB loses nothing that it has, however long it pauses. That is 655 KiB if all 600 are in league, and 6 MiB against 60.
+Only a member over its part can lose a response, which no fixed memory can avoid. The last quarter is for long responses that are being read.
+
+## Cost
+
+None in ordinary use. A league can keep more than 64 MiB unread with fewer members, but never more than 512.
 
 ## Tests
 
-`TestAMemberWithinItsPartLosesNoResponseHoweverSlowlyItReads`.
-
-## What is still open
-
-A longer response can still go if it has stalled for longer than all the league's. 600 members' longest responses do not fit any fixed bound, and a node cannot tell a reader that has paused from one that never reads.
-To drop the largest holder's first would cut off long responses that are being read, which `TestUnreadResponsesAreBoundedHoweverLargeTheLeague` forbids. `TestALongResponseOutlastsItsReadersPause` is expected to fail.
+`TestALongResponseOutlastsItsReadersPause` was expected to fail. `TestASmallLeagueCostsNoMemberItsSecondResponse` is new.
+Equal parts of the whole 512 MiB failed `TestUnreadResponsesAreBoundedHoweverLargeTheLeague`, since a league just within its parts then had a long response dropped that was being read.

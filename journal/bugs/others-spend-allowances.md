@@ -1,9 +1,26 @@
-# others-spend-allowances: others can spend a member's or a node's allowance
+# others-spend-allowances: others could spend a member's allowance of retries
 
-**This bug is open.** The review of 0856bba found it in the documents and the journal.
+The review of 0856bba found it in the documents and the journal.
 
-A league can spend the common three quarters of an authority's budget for rows that save nothing. An honest member then has 863 retries there. A Byzantine authority's copies spend a member's allowance too, and a member can spend an honest node's for forwarding.
+## How it showed
 
-The budget is replicated, and is kept for each authority and not for each member. No fix was tried.
+A league could spend the common three quarters of an authority's budget for rows that save nothing. An honest member then had 863 retries there, which is less than one call.
+A Byzantine authority's copy of a cancellation or a hold also made the original count as its sender's retry.
 
-`TestAMemberCanRetryAFullCallBesideALeague` is expected to fail. It shows only the first of the three.
+## Fix
+
+From version 3 the budget is large enough to keep a whole call for each of up to 700 members, venues and operators, which nobody else can spend.
+Each cancellation or modification that another authority's batch saves now excuses one of ours that was on its way, as obligations and sides already did.
+
+## Cost
+
+With 600 members, a Byzantine authority can have 4.1 million old rows ordered again in one burst, where that was 2.1. The rate afterwards is the same.
+
+## What it leaves
+
+- Cancellations are excused by count, and not by identity. A Byzantine authority with a league beside it can still have one count as a retry.
+- A member can still spend an honest node's allowance for forwarding. That node's transactions then wait for its own turn to propose, and none is refused. Equal parts of that allowance would be 5 KB, which is less than one call.
+
+## Tests
+
+`TestAMemberCanRetryAFullCallBesideALeague` was expected to fail. `TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry` is new.

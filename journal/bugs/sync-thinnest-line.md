@@ -1,6 +1,6 @@
-# sync-thinnest-line: a node may never catch up over a line of 0.2 Mbit/s or less
+# sync-thinnest-line: a node might never catch up over a line of 0.2 Mbit/s or less
 
-**Part of this bug is open. Such a node stays behind, and nothing is lost. It has not been tried on whole nodes.**
+**The bug and its cure were both shown in a model, and not on whole nodes.**
 
 ## How it showed
 
@@ -29,9 +29,9 @@ if it is as long as the line needs for 2 MiB. Any byte ends the silence of the b
 A fifth was found later. A node that had just started took the wait for its first chunk for room, and began a further fetch every half second or so, each of which asked all six peers.
 Silence now makes room only once a long reply has come.
 
-## What is still open
+## The cause itself
 
-The cause itself. This is how many fetches of eight replies had not ended, in the model, after eight times what the line needs:
+After the first four, this is how many fetches of eight replies had not ended, in the model, after eight times what the line needs:
 
 | Mbit/s | history | batches | chunks that a cycle waits for |
 | --- | --- | --- | --- |
@@ -44,6 +44,10 @@ From 0.26 Mbit/s up, each took under twice what the line needs. The log's own fe
 That table is from before the fifth fix. With it, all of twelve fetches of four replies of history ended at each of 0.20, 0.10 and 0.087 Mbit/s, and none at 0.073 or below, where six first chunks need over 20 s.
 Before it, none ended at 0.15. It does nothing for what a cycle waits for, nor for a line that becomes thin after it has carried a long reply.
 
+The transport now tells each download of the bytes that its peer sends. Once more peers than can be Byzantine have each sent some, and no chunk for 10 s, an honest one has shown the line to be that thin.
+A call is then kept for as long as 4 KiB come in each 20 s, so nothing is given up to stand in the way of the next. Liars alone gain nothing, which is why an earlier form of this cure failed.
+In the model, history now comes at 0.022 Mbit/s, and batches and chunks at 0.044. A line must still carry more than the heartbeats and the log's own growth, or no node could catch up over it.
+
 ## Tests
 
 - `TestBatchesComeThoughEveryReplyIsLongSilent` printed `the batches had not come`, and `TestChunksComeThoughEveryReplyIsLongSilent` printed `the chunks had not come`.
@@ -53,7 +57,8 @@ Before it, none ended at 0.15. It does nothing for what a cycle waits for, nor f
 - `TestHistoryComesThoughSendBuffersHoldCancelledReplies` passes at 0.5 Mbit/s, as it did before.
 - `TestHistoryComesThoughTheLineBearsOnlyOneFetch` printed `history had not come`.
 - `TestHistoryComesThoughSendBuffersTakeAlmostAsLongAsACallWaits` is at 0.087 Mbit/s, where the open part showed before the fifth fix.
-- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` shows the open part, now at 0.044 Mbit/s, and prints `history had not come`.
+- `TestHistoryComesThoughSendBuffersTakeLongerThanACallWaits` printed `history had not come` at 0.044 Mbit/s, and was marked as failing.
+- `TestWhatACycleWaitsForComesThoughSendBuffersTakeLongerThanACallWaits`, `TestLiarsAloneCannotKeepTheirCallsOpenByTrickling` and `TestACallIsToldOfEveryByteAndWaitsWhileItsWatcherSaysSo` came with the last cure.
 
 ## Cost
 
