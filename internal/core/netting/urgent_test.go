@@ -155,12 +155,34 @@ func BenchmarkUrgent(b *testing.B) {
 			b.Run(fmt.Sprintf("%d rows, one in %d", rows, oneIn), func(b *testing.B) {
 				var fit Fit
 				for b.Loop() {
-					fit = marked.favourUrgent(plain, request.Funds)
+					fit = marked.favourUrgent(plain, request)
 				}
 				b.ReportMetric(float64(len(plain.Excluded)), "out-before")
 				b.ReportMetric(float64(len(fit.Excluded)), "out")
 				b.ReportMetric(float64(len(fit.Spenders)), "spenders")
 			})
 		}
+	}
+}
+
+// The largest member is party to a quarter of the book, and all have marked something.
+func TestUrgentStepsDoNotGrowWithTheLargestBooks(t *testing.T) {
+	const members, length = 600, 30_000_000
+	signed := slices.Repeat([]int64{length * 7 / 4 / (members - 1)}, members)
+	signed[0] = length / 4
+	r := revision{Book: Book{tally: &Tally{length: length, signed: signed}}, bounded: true, allowances: map[protocol.Member]int64{}, granted: map[protocol.Member]int64{}}
+	for member := range protocol.Member(members) {
+		r.allowances[member] = 0
+	}
+	var all int64
+	for member := range protocol.Member(members) {
+		if r.grant(member, urgentShare*1000); r.allowances[member] != urgentShare*1000 {
+			t.Fatalf("member %d has %d steps for an account of 1,000 debits", member, r.allowances[member])
+		}
+		r.grant(member, urgentShare*signed[member])
+		all += r.allowances[member]
+	}
+	if all > 2*mostUrgentSteps || r.allowances[0] < signed[0] {
+		t.Errorf("all have %d steps, and the largest has %d", all, r.allowances[0])
 	}
 }
