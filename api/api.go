@@ -216,6 +216,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		m.Hold = o.Side.Hold
 		m.Urgent = o.Side.Urgent
 		m.FirstCycle = o.Side.FirstCycle
+		m.Proviso = pb.Proviso(o.Side.Proviso)
 	}
 	if !o.FromVenue() && o.Side.From != protocol.SellerParty {
 		m.BuyerSignature = o.BuyerSignature[:]
@@ -233,6 +234,7 @@ func ToObligation(m *pb.Obligation) protocol.Obligation {
 		Side: protocol.Side{
 			From: ToParty(m.GetSender()), Reference: m.GetReference(), Tolerance: m.GetTolerance(), Withdraw: m.GetWithdraw(),
 			Modify: m.GetModify(), Replaces: m.GetReplaces(), Hold: m.GetHold(), Urgent: m.GetUrgent(), FirstCycle: m.GetFirstCycle(),
+			Proviso: protocol.Proviso(small(m.GetProviso())),
 		},
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}

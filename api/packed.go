@@ -49,7 +49,8 @@ func appendFields(b []byte, o *protocol.Obligation) []byte {
 	b = appendNumber(b, 22, o.Side.Replaces)
 	b = appendFlag(b, 23, o.Side.Hold)
 	b = appendFlag(b, 24, o.Side.Urgent)
-	return appendNumber(b, 25, o.Side.FirstCycle)
+	b = appendNumber(b, 25, o.Side.FirstCycle)
+	return appendNumber(b, 26, o.Side.Proviso)
 }
 
 func appendNumber[T ~uint8 | ~uint32 | ~uint64](b []byte, field protowire.Number, value T) []byte {

@@ -181,6 +181,10 @@ func (h *Handle) SignObligation(o *protocol.Obligation) error {
 		return h.sign(digest, &o.BuyerSignature)
 	case o.Seller:
 		return h.sign(digest, &o.SellerSignature)
+	case o.Venue:
+		if o.Side.Proviso != 0 {
+			return h.sign(digest, o.Signature(protocol.BothParties))
+		}
 	}
 	return fmt.Errorf("%q is neither the buyer, %q, nor the seller, %q", h.name, o.Buyer, o.Seller)
 }

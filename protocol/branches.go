@@ -56,6 +56,9 @@ func (n *Network) PutsOffStragglers() bool { return n.ProtocolVersion() >= 3 }
 // so that it can never settle afterwards.
 func (n *Network) CancelsRefusedTrades() bool { return n.ProtocolVersion() >= 3 }
 
+// TakesProvisos reports whether a signer can veto or hold a whole trade before it is saved, and withdraw a side before its trade date.
+func (n *Network) TakesProvisos() bool { return n.ProtocolVersion() >= 3 }
+
 // RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.
 func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 

@@ -196,6 +196,8 @@ func (n *Network) appendDigested(b []byte, o *Obligation) []byte {
 		label = labelCancelRequest
 	case o.Cancel:
 		label = labelCancel
+	case o.Side.Proviso != 0:
+		label = labelProviso
 	case o.Side.Modify:
 		label = labelModification
 	case o.Side.Withdraw:
@@ -232,8 +234,7 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 		}
 		digest := digests[i]
 		if o.OneSided() {
-			sender, _ := n.Member(o.Name(o.Side.From))
-			return append(signedDigests, edsig.SignedDigest{Key: n.MemberKeyAt(sender, configVersion), Digest: digest, Signature: *o.Signature(o.Side.From)}), OK
+			return append(signedDigests, edsig.SignedDigest{Key: n.SenderKeyAt(o, configVersion), Digest: digest, Signature: *o.Signature(o.Side.From)}), OK
 		}
 		buyer, _ := n.Member(o.Buyer)
 		seller, _ := n.Member(o.Seller)

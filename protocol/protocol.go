@@ -43,6 +43,7 @@ const (
 	labelCancelRequest = "korvane/1/cancellation-request"
 	labelModification  = "korvane/1/modification"
 	labelMarkedSide    = "korvane/1/marked-side"
+	labelProviso       = "korvane/1/proviso"
 	labelTransaction   = "korvane/1/order"
 	labelRequest       = "korvane/1/reservation"
 	labelReservation   = "korvane/1/signed-reservation"

@@ -51,6 +51,8 @@ const (
 	FutureVersion     Reason = "FUTURE_VERSION"
 	ModificationLimit Reason = "MODIFICATION_LIMIT"
 	Held              Reason = "HELD"
+	Vetoed            Reason = "VETOED"
+	AlreadySaved      Reason = "ALREADY_SAVED"
 
 	// These two are no answer to a row. They say why it has none yet.
 	ObligationLimit Reason = "OBLIGATION_LIMIT"
@@ -140,12 +142,14 @@ var advice = map[Reason]string{
 	AlreadyMatched: "The side has been matched, and cannot be withdrawn; each party must ask to cancel the trade.",
 	NotSaved:       "No trade is saved under this identity, or none for the first cycle that a request names; withdraw your side if it is unmatched, or ask again once it is matched.",
 
-	BadModification:   "A modification has a sender, a reference and the version that it replaces, and has no terms or tolerance; no other row has replaces or urgent, and only a side, from version 2 on, has hold.",
+	BadModification:   "A modification has a sender, a reference and the version that it replaces, and has no terms or tolerance; no other row has replaces or urgent, and only a side, from version 2 on, has hold. A proviso needs version 3, and for a hold terms with may_hold.",
 	NotHoldable:       "Only a trade that was matched from sides, or whose signed terms have may_hold, can be held; ask the counterparty to cancel it instead.",
 	StaleVersion:      "Another modification has replaced the version that this one names; read your version from the trade's status, and sign a new one.",
 	FutureVersion:     "Your conditions of the trade have not reached the version that this names; read your version from the trade's status, and sign a new one.",
-	ModificationLimit: "You have held, released or marked as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
+	ModificationLimit: "You have held, released, marked or barred ahead as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
 	Held:              "A party was still holding it when its carries or its days ran out." + rebooking,
+	Vetoed:            "One who signed the trade has vetoed it before it was saved, and can let it in again; ask them." + revivable,
+	AlreadySaved:      "The trade is saved, so no proviso applies; hold it, or have both parties cancel it.",
 
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations or cancellations for this cycle, or its share of a total; send it again after the cut-off. If a dated trade is put off again, it lacks a place: those come free at midnight UTC, and by cancellation.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
@@ -200,7 +204,7 @@ func (r Reason) Advice() string { return advice[r] }
 // The ends of a side last too, and so do two refusals of a modification.
 func (r Reason) Lasting() bool {
 	switch r {
-	case OK, Conflict, Forgotten, SideChanged, SideWithdrawn, SideExpired, AlreadyMatched, NotHoldable, StaleVersion:
+	case OK, Conflict, Forgotten, SideChanged, SideWithdrawn, SideExpired, AlreadyMatched, NotHoldable, StaleVersion, AlreadySaved:
 		return true
 	}
 	return false
@@ -218,7 +222,7 @@ func (r Reason) Kept() bool { return r == Unmatched || r == CancellationRequeste
 func (r Reason) Provisional() bool {
 	switch r {
 	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved,
-		FutureVersion, ModificationLimit:
+		FutureVersion, ModificationLimit, Vetoed:
 		return true
 	}
 	return r.Dated()

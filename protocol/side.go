@@ -69,12 +69,13 @@ func (id *Identity) PartyOf(member string) Party {
 	return 0
 }
 
-// A Side makes an [Obligation] a row that one party signs alone. There are four kinds of such row, and each has its own label:
+// A Side makes an [Obligation] a row that one party signs alone. There are five kinds of such row, and each has its own label:
 //
 //   - A side is one party's half of a trade. It needs no trade id. The service matches it with the other party's side.
 //   - A withdrawal ends a side for good, unless it has been matched. See [SideID.Withdrawal].
 //   - A cancellation request is one party's half of a cancellation. See [Identity.CancellationRequest].
 //   - A modification holds a saved trade, releases it, or marks it urgent. See [Identity.Modification].
+//   - A proviso vetoes or holds a signed trade that is not yet saved. See [Obligation.WithProviso].
 type Side struct {
 	// Reference is the sender's own name for the side. It has the form of a trade id.
 	Reference string
@@ -88,6 +89,7 @@ type Side struct {
 	From                 Party
 	Withdraw             bool
 	Modify, Hold, Urgent bool
+	Proviso              Proviso
 }
 
 // The byte after the tolerance adds up these flags. The encoding has every field that is set, even in a row
@@ -98,6 +100,8 @@ const (
 	// flagStrayConditions says that they follow though the row is no modification.
 	flagStrayConditions
 	flagFirstCycle // The first cycle follows.
+	// flagProviso is multiplied by the proviso.
+	flagProviso
 )
 
 func (s Side) hasConditions() bool { return s.Replaces != 0 || s.Hold || s.Urgent }
@@ -120,7 +124,7 @@ func (s Side) flags() (flags byte) {
 	if s.FirstCycle != 0 {
 		flags |= flagFirstCycle
 	}
-	return flags
+	return flags + flagProviso*byte(s.Proviso)
 }
 
 // AppendSide appends the side's encoding.
@@ -146,6 +150,7 @@ func ReadSide(r *wire.Reader) Side {
 	flags := r.Byte()
 	s.Withdraw = flags&flagWithdraw != 0
 	s.Modify = flags&flagModify != 0
+	s.Proviso = Proviso(flags/flagProviso) & Veto
 	if flags&(flagModify|flagStrayConditions) != 0 {
 		s.Replaces = r.Uint()
 		s.Hold = r.Bool()
@@ -155,7 +160,7 @@ func ReadSide(r *wire.Reader) Side {
 		s.FirstCycle = r.Uint()
 	}
 	r.Require(flags == s.flags())
-	r.Require(s.From == BuyerParty || s.From == SellerParty)
+	r.Require(s.From == BuyerParty || s.From == SellerParty || s.From == BothParties && s.Proviso != 0)
 	return s
 }
 
@@ -334,6 +339,9 @@ func (n *Network) CheckSideID(id *SideID) Reason { return n.CheckOneSided(new(id
 // CheckOneSided makes the checks of CheckObligations, but for the signature, on a row that one party signs.
 func (n *Network) CheckOneSided(o *Obligation) Reason {
 	side := o.Side
+	if side.Proviso != 0 {
+		return n.checkProviso(o)
+	}
 	if side.Marked() && !o.Cancel && o.Terms != (Terms{}) && n.TakesMarkedSides() {
 		side.Hold = false
 	}

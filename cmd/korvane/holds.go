@@ -25,7 +25,10 @@ func holdCommand() *cobra.Command {
 		Long: `Hold holds the trades in FILE or standard input, or the one that the flags name. Each must have been
 matched from sides, or have may_hold in its terms. The hold applies from the cycle that is printed, so
 an earlier cycle that is being settled may still settle the trade. The counterparty sees the hold.
-A held trade uses up its carries or its days, and is then rejected.`,
+A held trade uses up its carries or its days, and is then rejected.
+
+A signed trade with may_hold can be held from its file before it is saved. It is then saved on hold,
+whoever submits it, and can be released from then on.`,
 		Example: `  korvane hold --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 	}, func(c *protocol.Conditions) { c.Hold = true })
 }
@@ -81,6 +84,8 @@ func lineOfModified(tradeID string, m client.Modified) modifiedLine {
 
 func (m modifiedLine) text(w io.Writer) {
 	switch {
+	case m.Saved && m.Cycle == 0:
+		fmt.Fprintf(w, "trade %q: not saved yet; this signed trade will be on hold from its first cycle\n", m.TradeID)
 	case m.Saved:
 		fmt.Fprintf(w, "trade %q: from cycle %d you have it %s (version %d)\n", m.TradeID, m.Cycle, describeOwn(m.Conditions), m.Version)
 	case m.Overtaken:
@@ -138,6 +143,9 @@ another computer, give them as --replaces.`
 			var results []client.Modified
 			err := c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
 				results, err = c.ModifyUpTo(ctx, edit, versions[first:end], some...)
+				if err == nil && wanted.Hold {
+					err = c.holdAhead(ctx, f.Rows[first:end], versions[first:end], results)
+				}
 				return err
 			})
 			for i, result := range results {
@@ -160,6 +168,41 @@ another computer, give them as --replaces.`
 		}
 		return cmp.Or(out.flush(), forgotten, refusal)
 	})
+}
+
+// holdAhead holds those signed trades that were found not to be saved, and corrects their results.
+// It takes only the first version of a proviso, so that no repeat undoes anything.
+func (c *caller) holdAhead(ctx context.Context, rows []tradefile.Row, versions []uint64, results []client.Modified) error {
+	var places []int
+	var trades []protocol.Obligation
+	signatureHolds := c.signatureChecker(ctx)
+	for i := range rows {
+		if o := &rows[i].Obligation; results[i].Before.State == client.Unknown && o.MayHold && rows[i].Signed() && signatureHolds(o) {
+			places = append(places, i)
+			trades = append(trades, *o)
+		}
+	}
+	if trades == nil {
+		return nil
+	}
+	if err := c.refresh(ctx); err != nil || !c.network.TakesProvisos() {
+		return client.AfterSending(protocol.Council, err)
+	}
+	answers, err := c.SetProviso(ctx, protocol.HoldOnArrival, "hold", 0, trades...)
+	for j, i := range places {
+		switch a := answers[j]; {
+		case a.Saved():
+			results[i].Answer = a
+			results[i].Conditions = protocol.Conditions{Version: 1, Hold: true}
+		case a.Reason == protocol.AlreadySaved && err == nil:
+			var late []client.Modified
+			late, err = c.ModifyUpTo(ctx, func(c *protocol.Conditions) { c.Hold = true }, versions[i:i+1], rows[i].Identity)
+			results[i] = late[0]
+		case a.Reason == protocol.ModificationLimit:
+			results[i].Answer = a
+		}
+	}
+	return client.AfterSending(protocol.Council, err)
 }
 
 // versionsToReplace returns the latest version of each trade's conditions that the command may alter.

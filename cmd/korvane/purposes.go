@@ -112,7 +112,7 @@ func (c *caller) faultOf(f *tradefile.File, row *tradefile.Row, p purpose, marks
 		return f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
 	case side.From != 0 && side.From != own:
 		return f.Errorf(row, tradefile.Reference, "%s is the %s, and the row names another sender", c.member, own)
-	case side.Modify || side.Urgent || side.Replaces != 0:
+	case side.Modify || side.Proviso != 0 || side.Urgent || side.Replaces != 0:
 		return f.Errorf(row, tradefile.Reference, "this is a modification, and no side: use 'korvane hold' or 'korvane urgent'")
 	case side.FirstCycle != 0:
 		return f.Errorf(row, tradefile.Reference, "only a request to cancel has a first_cycle: use 'korvane request-cancel'")

@@ -6,6 +6,8 @@
 
 **Cause.** A side's records are archived a few days after they are written, so none may have a later date.
 
-**Still open.** It needs a record that lasts, as an early cancellation has. If the side has a trade id, both parties can cancel that trade now.
+**Fix.** In version 3 such a withdrawal is acknowledged, and has a record that is never archived, with the marks of an early cancellation.
 
-**Tests.** `TestASideThatIsRefusedForAFutureDateCanBeWithdrawn` is expected to fail.
+**Cost.** Three small records for each, within the limits of provisos. Sides of such a date are screened twice.
+
+**Tests.** `TestASideThatIsRefusedForAFutureDateCanBeWithdrawn`.

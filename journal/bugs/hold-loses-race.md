@@ -6,8 +6,8 @@
 
 **Cause.** Only JSON could send a side on hold, and no help said so.
 
-**Fix.** `match` takes `--hold`, and the column `hold`. A trade that both parties sign still needs a later settlement date to be sure of its hold.
+**Fix.** `match` takes `--hold`, and the column `hold`. In version 3 `hold` also takes a signed trade that is not yet saved, by a [proviso](../89-vetoes-and-repeats.md), and the shard then saves it on hold.
 
 **Cost.** None.
 
-**Tests.** `TestEveryCommandHonoursOrRefusesEveryColumn` and `TestScripts/repeats`.
+**Tests.** `TestEveryCommandHonoursOrRefusesEveryColumn`, `TestATradeCanBeHeldBeforeItIsSaved` and `TestScripts/repeats`.

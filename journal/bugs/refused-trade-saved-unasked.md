@@ -10,7 +10,8 @@
 
 Two other cures were passed over. To call the row unanswered while any copy is would let one silent authority keep every refusal from being told. To drop a batch whose callers have gone would let members fill an honest authority's quota of unordered batches.
 
-**What is left.** A copy that is held up before an authority has read it counts as new. So does one that was refused for the sender's own earlier rows, as with `SIDE_EXISTS`. Those refusals are still called provisional, and a cancellation or a withdrawal makes them final.
+**What is left.** A copy that is held up before an authority has read it counts as new. So does one that was refused for the sender's own earlier rows, as with `SIDE_EXISTS`. Those refusals are still called provisional, and a cancellation, a withdrawal or a [veto](../89-vetoes-and-repeats.md) makes them final. The last two need only one signer.
+No more is possible: a copy that a line or a Byzantine authority holds up has the same bytes as a retry, which must be taken.
 
 **Cost.** A few bytes in each batch, a comparison for each new row, and a record in each shard for each mandate. A row that is sent just after such a change, to an authority that lags, takes a second try.
 

@@ -31,13 +31,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Proviso int32
+
+const (
+	Proviso_PROVISO_UNSPECIFIED Proviso = 0
+	// Ends an earlier proviso.
+	Proviso_PROVISO_LET_IN Proviso = 1
+	// The trade is saved on hold. Its terms must have may_hold.
+	Proviso_PROVISO_HOLD Proviso = 2
+	// The trade is refused.
+	Proviso_PROVISO_VETO Proviso = 3
+)
+
+// Enum value maps for Proviso.
+var (
+	Proviso_name = map[int32]string{
+		0: "PROVISO_UNSPECIFIED",
+		1: "PROVISO_LET_IN",
+		2: "PROVISO_HOLD",
+		3: "PROVISO_VETO",
+	}
+	Proviso_value = map[string]int32{
+		"PROVISO_UNSPECIFIED": 0,
+		"PROVISO_LET_IN":      1,
+		"PROVISO_HOLD":        2,
+		"PROVISO_VETO":        3,
+	}
+)
+
+func (x Proviso) Enum() *Proviso {
+	p := new(Proviso)
+	*p = x
+	return p
+}
+
+func (x Proviso) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Proviso) Descriptor() protoreflect.EnumDescriptor {
+	return file_korvane_v1_korvane_proto_enumTypes[0].Descriptor()
+}
+
+func (Proviso) Type() protoreflect.EnumType {
+	return &file_korvane_v1_korvane_proto_enumTypes[0]
+}
+
+func (x Proviso) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Proviso.Descriptor instead.
+func (Proviso) EnumDescriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{0}
+}
+
 type Party int32
 
 const (
 	Party_PARTY_UNSPECIFIED Party = 0
 	Party_PARTY_BUYER       Party = 1
 	Party_PARTY_SELLER      Party = 2
-	// Only in a status.
+	// Only in a status, and in a venue's proviso.
 	Party_PARTY_BOTH Party = 3
 )
 
@@ -68,11 +123,11 @@ func (x Party) String() string {
 }
 
 func (Party) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[0].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[1].Descriptor()
 }
 
 func (Party) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[0]
+	return &file_korvane_v1_korvane_proto_enumTypes[1]
 }
 
 func (x Party) Number() protoreflect.EnumNumber {
@@ -81,7 +136,7 @@ func (x Party) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Party.Descriptor instead.
 func (Party) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{1}
 }
 
 type Verdict int32
@@ -117,11 +172,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[1].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[2].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[1]
+	return &file_korvane_v1_korvane_proto_enumTypes[2]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -130,7 +185,7 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{1}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{2}
 }
 
 type Status_State int32
@@ -191,11 +246,11 @@ func (x Status_State) String() string {
 }
 
 func (Status_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[2].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[3].Descriptor()
 }
 
 func (Status_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[2]
+	return &file_korvane_v1_korvane_proto_enumTypes[3]
 }
 
 func (x Status_State) Number() protoreflect.EnumNumber {
@@ -246,11 +301,11 @@ func (x GetCycleResponse_State) String() string {
 }
 
 func (GetCycleResponse_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[3].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[4].Descriptor()
 }
 
 func (GetCycleResponse_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[3]
+	return &file_korvane_v1_korvane_proto_enumTypes[4]
 }
 
 func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
@@ -301,11 +356,11 @@ func (x ReservationRequest_Action) String() string {
 }
 
 func (ReservationRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[4].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[5].Descriptor()
 }
 
 func (ReservationRequest_Action) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[4]
+	return &file_korvane_v1_korvane_proto_enumTypes[5]
 }
 
 func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
@@ -367,11 +422,11 @@ func (x GetReservationResponse_State) String() string {
 }
 
 func (GetReservationResponse_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[5].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[6].Descriptor()
 }
 
 func (GetReservationResponse_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[5]
+	return &file_korvane_v1_korvane_proto_enumTypes[6]
 }
 
 func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
@@ -419,11 +474,11 @@ func (x Order_Kind) String() string {
 }
 
 func (Order_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[6].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[7].Descriptor()
 }
 
 func (Order_Kind) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[6]
+	return &file_korvane_v1_korvane_proto_enumTypes[7]
 }
 
 func (x Order_Kind) Number() protoreflect.EnumNumber {
@@ -474,11 +529,11 @@ func (x OrderStatus_State) String() string {
 }
 
 func (OrderStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[7].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[8].Descriptor()
 }
 
 func (OrderStatus_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[7]
+	return &file_korvane_v1_korvane_proto_enumTypes[8]
 }
 
 func (x OrderStatus_State) Number() protoreflect.EnumNumber {
@@ -673,7 +728,9 @@ type Obligation struct {
 	Hold     bool   `protobuf:"varint,23,opt,name=hold,proto3" json:"hold,omitempty"`
 	Urgent   bool   `protobuf:"varint,24,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// In a request to cancel, the cycle for which the trade was saved. Take it from the trade's acknowledgement or status.
-	FirstCycle    uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
+	FirstCycle uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
+	// Beside modify, makes this the sender's proviso for a signed trade that is not yet saved. It has that trade's terms. Version 3.
+	Proviso       Proviso `protobuf:"varint,26,opt,name=proviso,proto3,enum=korvane.v1.Proviso" json:"proviso,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +938,13 @@ func (x *Obligation) GetFirstCycle() uint64 {
 		return x.FirstCycle
 	}
 	return 0
+}
+
+func (x *Obligation) GetProviso() Proviso {
+	if x != nil {
+		return x.Proviso
+	}
+	return Proviso_PROVISO_UNSPECIFIED
 }
 
 // Says which trade a side has become. Two sides without a trade id are saved under the id that
@@ -4318,7 +4382,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd5\x05\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x84\x06\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -4349,7 +4413,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04hold\x18\x17 \x01(\bR\x04hold\x12\x16\n" +
 	"\x06urgent\x18\x18 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfirst_cycle\x18\x19 \x01(\x04R\n" +
-	"firstCycle\"M\n" +
+	"firstCycle\x12-\n" +
+	"\aproviso\x18\x1a \x01(\x0e2\x13.korvane.v1.ProvisoR\aproviso\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +
@@ -4663,7 +4728,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\bEvidence\x12\x14\n" +
 	"\x05liars\x18\x01 \x03(\tR\x05liars\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\tR\x04slot\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof*Q\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof*Z\n" +
+	"\aProviso\x12\x17\n" +
+	"\x13PROVISO_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0ePROVISO_LET_IN\x10\x01\x12\x10\n" +
+	"\fPROVISO_HOLD\x10\x02\x12\x10\n" +
+	"\fPROVISO_VETO\x10\x03*Q\n" +
 	"\x05Party\x12\x15\n" +
 	"\x11PARTY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vPARTY_BUYER\x10\x01\x12\x10\n" +
@@ -4702,150 +4772,152 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_korvane_proto_rawDescData
 }
 
-var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
 var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_korvane_v1_korvane_proto_goTypes = []any{
-	(Party)(0),                        // 0: korvane.v1.Party
-	(Verdict)(0),                      // 1: korvane.v1.Verdict
-	(Status_State)(0),                 // 2: korvane.v1.Status.State
-	(GetCycleResponse_State)(0),       // 3: korvane.v1.GetCycleResponse.State
-	(ReservationRequest_Action)(0),    // 4: korvane.v1.ReservationRequest.Action
-	(GetReservationResponse_State)(0), // 5: korvane.v1.GetReservationResponse.State
-	(Order_Kind)(0),                   // 6: korvane.v1.Order.Kind
-	(OrderStatus_State)(0),            // 7: korvane.v1.OrderStatus.State
-	(*Pass)(nil),                      // 8: korvane.v1.Pass
-	(*Refusal)(nil),                   // 9: korvane.v1.Refusal
-	(*Obligation)(nil),                // 10: korvane.v1.Obligation
-	(*Match)(nil),                     // 11: korvane.v1.Match
-	(*Bundle)(nil),                    // 12: korvane.v1.Bundle
-	(*SubmitRequest)(nil),             // 13: korvane.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 14: korvane.v1.SubmitResponse
-	(*Answer)(nil),                    // 15: korvane.v1.Answer
-	(*Identity)(nil),                  // 16: korvane.v1.Identity
-	(*GetStatusRequest)(nil),          // 17: korvane.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 18: korvane.v1.GetStatusResponse
-	(*Status)(nil),                    // 19: korvane.v1.Status
-	(*Conditions)(nil),                // 20: korvane.v1.Conditions
-	(*PartStatus)(nil),                // 21: korvane.v1.PartStatus
-	(*Shortfall)(nil),                 // 22: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 23: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 24: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 25: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 26: korvane.v1.Netting
-	(*Attempt)(nil),                   // 27: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 28: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 29: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 30: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 31: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 32: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 33: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 34: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 35: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 36: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 37: korvane.v1.Order
-	(*Posting)(nil),                   // 38: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 39: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 40: korvane.v1.PlaceOrdersResponse
-	(*GetOrdersRequest)(nil),          // 41: korvane.v1.GetOrdersRequest
-	(*GetOrdersResponse)(nil),         // 42: korvane.v1.GetOrdersResponse
-	(*OrderStatus)(nil),               // 43: korvane.v1.OrderStatus
-	(*GetPositionsRequest)(nil),       // 44: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 45: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 46: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 47: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 48: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 49: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 50: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 51: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 52: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 53: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 54: korvane.v1.Evidence
+	(Proviso)(0),                      // 0: korvane.v1.Proviso
+	(Party)(0),                        // 1: korvane.v1.Party
+	(Verdict)(0),                      // 2: korvane.v1.Verdict
+	(Status_State)(0),                 // 3: korvane.v1.Status.State
+	(GetCycleResponse_State)(0),       // 4: korvane.v1.GetCycleResponse.State
+	(ReservationRequest_Action)(0),    // 5: korvane.v1.ReservationRequest.Action
+	(GetReservationResponse_State)(0), // 6: korvane.v1.GetReservationResponse.State
+	(Order_Kind)(0),                   // 7: korvane.v1.Order.Kind
+	(OrderStatus_State)(0),            // 8: korvane.v1.OrderStatus.State
+	(*Pass)(nil),                      // 9: korvane.v1.Pass
+	(*Refusal)(nil),                   // 10: korvane.v1.Refusal
+	(*Obligation)(nil),                // 11: korvane.v1.Obligation
+	(*Match)(nil),                     // 12: korvane.v1.Match
+	(*Bundle)(nil),                    // 13: korvane.v1.Bundle
+	(*SubmitRequest)(nil),             // 14: korvane.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 15: korvane.v1.SubmitResponse
+	(*Answer)(nil),                    // 16: korvane.v1.Answer
+	(*Identity)(nil),                  // 17: korvane.v1.Identity
+	(*GetStatusRequest)(nil),          // 18: korvane.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 19: korvane.v1.GetStatusResponse
+	(*Status)(nil),                    // 20: korvane.v1.Status
+	(*Conditions)(nil),                // 21: korvane.v1.Conditions
+	(*PartStatus)(nil),                // 22: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 23: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 24: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 25: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 26: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 27: korvane.v1.Netting
+	(*Attempt)(nil),                   // 28: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 29: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 30: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 31: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 32: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 33: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 34: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 35: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 36: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 37: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 38: korvane.v1.Order
+	(*Posting)(nil),                   // 39: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 40: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 41: korvane.v1.PlaceOrdersResponse
+	(*GetOrdersRequest)(nil),          // 42: korvane.v1.GetOrdersRequest
+	(*GetOrdersResponse)(nil),         // 43: korvane.v1.GetOrdersResponse
+	(*OrderStatus)(nil),               // 44: korvane.v1.OrderStatus
+	(*GetPositionsRequest)(nil),       // 45: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 46: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 47: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 48: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 49: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 50: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 51: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 52: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 53: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 54: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 55: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
-	0,  // 0: korvane.v1.Obligation.sender:type_name -> korvane.v1.Party
-	8,  // 1: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
-	10, // 2: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
-	12, // 3: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
-	15, // 4: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
-	9,  // 5: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
-	11, // 6: korvane.v1.Answer.match:type_name -> korvane.v1.Match
-	9,  // 7: korvane.v1.Answer.kept:type_name -> korvane.v1.Refusal
-	8,  // 8: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
-	16, // 9: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
-	19, // 10: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
-	2,  // 11: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	22, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
-	9,  // 13: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	21, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
-	0,  // 15: korvane.v1.Status.unmatched_sides:type_name -> korvane.v1.Party
-	0,  // 16: korvane.v1.Status.cancellation_requested_by:type_name -> korvane.v1.Party
-	0,  // 17: korvane.v1.Status.held_by:type_name -> korvane.v1.Party
-	0,  // 18: korvane.v1.Status.on_hold_by:type_name -> korvane.v1.Party
-	20, // 19: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
-	10, // 20: korvane.v1.Status.terms:type_name -> korvane.v1.Obligation
-	19, // 21: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	8,  // 22: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	3,  // 23: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	27, // 24: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	26, // 25: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	1,  // 26: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	23, // 27: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	4,  // 28: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	8,  // 29: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	28, // 30: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	31, // 31: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	9,  // 32: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	8,  // 33: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	5,  // 34: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	28, // 35: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	1,  // 36: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	23, // 37: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	8,  // 38: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	36, // 39: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	6,  // 40: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	38, // 41: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	8,  // 42: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	37, // 43: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	31, // 44: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	8,  // 45: korvane.v1.GetOrdersRequest.pass:type_name -> korvane.v1.Pass
-	43, // 46: korvane.v1.GetOrdersResponse.statuses:type_name -> korvane.v1.OrderStatus
-	7,  // 47: korvane.v1.OrderStatus.state:type_name -> korvane.v1.OrderStatus.State
-	31, // 48: korvane.v1.OrderStatus.result:type_name -> korvane.v1.Result
-	8,  // 49: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	46, // 50: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	8,  // 51: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 52: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	51, // 53: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	54, // 54: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	13, // 55: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	17, // 56: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	24, // 57: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	29, // 58: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	32, // 59: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	34, // 60: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	39, // 61: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	41, // 62: korvane.v1.LedgerService.GetOrders:input_type -> korvane.v1.GetOrdersRequest
-	44, // 63: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	47, // 64: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	49, // 65: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	52, // 66: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	14, // 67: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	18, // 68: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	25, // 69: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	30, // 70: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	33, // 71: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	35, // 72: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	40, // 73: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	42, // 74: korvane.v1.LedgerService.GetOrders:output_type -> korvane.v1.GetOrdersResponse
-	45, // 75: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	48, // 76: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	50, // 77: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	53, // 78: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	67, // [67:79] is the sub-list for method output_type
-	55, // [55:67] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	1,  // 0: korvane.v1.Obligation.sender:type_name -> korvane.v1.Party
+	0,  // 1: korvane.v1.Obligation.proviso:type_name -> korvane.v1.Proviso
+	9,  // 2: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
+	11, // 3: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
+	13, // 4: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
+	16, // 5: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
+	10, // 6: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
+	12, // 7: korvane.v1.Answer.match:type_name -> korvane.v1.Match
+	10, // 8: korvane.v1.Answer.kept:type_name -> korvane.v1.Refusal
+	9,  // 9: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
+	17, // 10: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
+	20, // 11: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
+	3,  // 12: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
+	23, // 13: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	10, // 14: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
+	22, // 15: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	1,  // 16: korvane.v1.Status.unmatched_sides:type_name -> korvane.v1.Party
+	1,  // 17: korvane.v1.Status.cancellation_requested_by:type_name -> korvane.v1.Party
+	1,  // 18: korvane.v1.Status.held_by:type_name -> korvane.v1.Party
+	1,  // 19: korvane.v1.Status.on_hold_by:type_name -> korvane.v1.Party
+	21, // 20: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
+	11, // 21: korvane.v1.Status.terms:type_name -> korvane.v1.Obligation
+	20, // 22: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	9,  // 23: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 24: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	28, // 25: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	27, // 26: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	2,  // 27: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	24, // 28: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	5,  // 29: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	9,  // 30: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	29, // 31: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	32, // 32: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	10, // 33: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	9,  // 34: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	6,  // 35: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	29, // 36: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	2,  // 37: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	24, // 38: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	9,  // 39: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	37, // 40: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	7,  // 41: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	39, // 42: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	9,  // 43: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	38, // 44: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	32, // 45: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	9,  // 46: korvane.v1.GetOrdersRequest.pass:type_name -> korvane.v1.Pass
+	44, // 47: korvane.v1.GetOrdersResponse.statuses:type_name -> korvane.v1.OrderStatus
+	8,  // 48: korvane.v1.OrderStatus.state:type_name -> korvane.v1.OrderStatus.State
+	32, // 49: korvane.v1.OrderStatus.result:type_name -> korvane.v1.Result
+	9,  // 50: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	47, // 51: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	9,  // 52: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 53: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	52, // 54: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	55, // 55: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	14, // 56: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	18, // 57: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	25, // 58: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	30, // 59: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	33, // 60: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	35, // 61: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	40, // 62: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	42, // 63: korvane.v1.LedgerService.GetOrders:input_type -> korvane.v1.GetOrdersRequest
+	45, // 64: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	48, // 65: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	50, // 66: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	53, // 67: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	15, // 68: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	19, // 69: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	26, // 70: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	31, // 71: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	34, // 72: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	36, // 73: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	41, // 74: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	43, // 75: korvane.v1.LedgerService.GetOrders:output_type -> korvane.v1.GetOrdersResponse
+	46, // 76: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	49, // 77: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	51, // 78: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	54, // 79: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	68, // [68:80] is the sub-list for method output_type
+	56, // [56:68] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -4863,7 +4935,7 @@ func file_korvane_v1_korvane_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
-			NumEnums:      8,
+			NumEnums:      9,
 			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   3,

@@ -360,8 +360,10 @@ type MandateStatus struct {
 	// False if it is a revocation, or if the member's key has been replaced since.
 	Live bool `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
 	// What the limits bound: the sums over the obligations that are saved, were within the limits then, and have no outcome yet.
-	OpenCash      uint64 `protobuf:"varint,3,opt,name=open_cash,json=openCash,proto3" json:"open_cash,omitempty"`
-	OpenFace      uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
+	OpenCash uint64 `protobuf:"varint,3,opt,name=open_cash,json=openCash,proto3" json:"open_cash,omitempty"`
+	OpenFace uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
+	// So many milliseconds ago this authority did not yet have the mandate. It is 0 if the authority cannot tell.
+	YoungerThanMs uint64 `protobuf:"varint,5,opt,name=younger_than_ms,json=youngerThanMs,proto3" json:"younger_than_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *MandateStatus) GetOpenCash() uint64 {
 func (x *MandateStatus) GetOpenFace() uint64 {
 	if x != nil {
 		return x.OpenFace
+	}
+	return 0
+}
+
+func (x *MandateStatus) GetYoungerThanMs() uint64 {
+	if x != nil {
+		return x.YoungerThanMs
 	}
 	return 0
 }
@@ -628,12 +637,13 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\x8c\x01\n" +
+	"incomplete\"\xb4\x01\n" +
 	"\rMandateStatus\x12-\n" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +
 	"\topen_cash\x18\x03 \x01(\x04R\bopenCash\x12\x1b\n" +
-	"\topen_face\x18\x04 \x01(\x04R\bopenFace\"Y\n" +
+	"\topen_face\x18\x04 \x01(\x04R\bopenFace\x12&\n" +
+	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\"Y\n" +
 	"\x12GetOverrunsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +

@@ -72,9 +72,9 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	s.dropExpired(count)
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
-	maybeSaved := s.records.MayHave(a.batch.keys, shortKeySize)
-	s.screenEarly(a.batch, maybeSaved)
-	s.screenSides(a.batch.sides)
+	early := s.net.CancelsRefusedTrades() && s.hasEarlyDate(a.batch.Rows)
+	maybeSaved := s.screen(a.batch.keys, early)
+	s.screenSides(a.batch.sides, early)
 	for i := range count {
 		if a.batch.Rows[i].OneSided() {
 			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i, maybeSaved[i])
@@ -111,6 +111,7 @@ func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer 
 		ref = Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}
 		s.save(a, i, row, key, &earlier)
 		s.endOvertakenSides(row)
+		s.holdOnArrival(row, ref, &earlier, &a.filing)
 	}
 	if row.Cancel && answer.Reason == protocol.OK {
 		answer = s.cancel(ref, row, a.batch.ConfigVersion, &a.filing)

@@ -4,12 +4,14 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
 // A trade that is refused for a future date can be saved once that date has come, so its parties must be able to cancel
 // it before. The index of identities cannot have such an early cancellation, since it is archived a few days after it is
 // written. So the trade has only its lasting copy. Two marks spare other rows the search for one: of its date, and of its short key.
+// The early withdrawal of a side has a lasting record too, and the same marks.
 
 // cancelsEarly reports whether a row is a cancellation that may be saved although its trade date is after the latest.
 func (s *Shard) cancelsEarly(row *Row, latest protocol.Date) bool {
@@ -28,34 +30,52 @@ func (s *Shard) has(key []byte) bool {
 // saveEarly records an early cancellation's trade. It takes no place, since it is never open.
 func (s *Shard) saveEarly(row *Row, short []byte) {
 	s.keepLasting(row, row.TradeDate)
-	for _, mark := range [][]byte{earlyDateKey(row.TradeDate), earlyKey(short)} {
+	s.markEarly(row.TradeDate, short)
+}
+
+func (s *Shard) markEarly(date protocol.Date, short []byte) {
+	for _, mark := range [][]byte{earlyDateKey(date), earlyKey(short)} {
 		if !s.has(mark) {
 			s.records.Put(mark, nil)
 		}
 	}
 }
 
-// searchEarly looks for an identity among the early cancellations.
-func (s *Shard) searchEarly(row *Row, short []byte) (result search) {
-	if s.net.CancelsRefusedTrades() && s.has(earlyKey(short)) {
-		result = s.searchLasting(row)
-		result.early = result.found
-	}
-	return result
+func (s *Shard) markedEarly(short []byte) bool {
+	return s.net.CancelsRefusedTrades() && s.has(earlyKey(short))
 }
 
-// screenEarly also marks as maybe saved those rows of a batch that may have been cancelled early.
-func (s *Shard) screenEarly(batch *Prepared, maybeSaved []bool) {
-	if !s.net.CancelsRefusedTrades() || !s.hasEarlyDate(batch.Rows) {
-		return
+// withdrawEarly records the withdrawal of a side whose trade date is after the latest.
+func (s *Shard) withdrawEarly(row *Row, trail *sideTrail) {
+	s.records.Put(sideKeyOf(s.net, row).record(keyEarlySide), wire.AppendUint(nil, s.Open()))
+	s.markEarly(row.TradeDate, trail.short[:])
+	s.matching.screened.indexed.add(trail.short[:])
+	s.countAhead(row)
+}
+
+// withdrawnEarly returns the history of a side, if it has such a withdrawal.
+func (s *Shard) withdrawnEarly(key sideKey, trail *sideTrail) (h sideHistory, found bool) {
+	if !trail.unseen && s.net.TakesProvisos() {
+		h.endedIn, found = machine.Lookup(s.records, key.record(keyEarlySide), (*wire.Reader).Uint)
+		h.answer.Reason = protocol.SideWithdrawn
 	}
-	keys := slices.Clone(batch.keys)
-	for key := range slices.Chunk(keys, shortKeySize) {
-		key[0] = keyEarly
+	return h, found
+}
+
+// screen says of some short keys whether each may be in the index or, if some date has early marks, may have one.
+func (s *Shard) screen(keys []byte, early bool) []bool {
+	maybe := s.records.MayHave(keys, shortKeySize)
+	if !early {
+		return maybe
 	}
-	for i, maybe := range s.records.MayHave(keys, shortKeySize) {
-		maybeSaved[i] = maybeSaved[i] || maybe
+	marks := slices.Clone(keys)
+	for mark := range slices.Chunk(marks, shortKeySize) {
+		mark[0] = keyEarly
 	}
+	for i, marked := range s.records.MayHave(marks, shortKeySize) {
+		maybe[i] = maybe[i] || marked
+	}
+	return maybe
 }
 
 func (s *Shard) hasEarlyDate(rows []Row) bool {

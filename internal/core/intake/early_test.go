@@ -7,7 +7,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func futureTrade(id string, days int) protocol.Obligation {
@@ -57,8 +56,19 @@ func TestHowEarlyATradeCanBeCancelled(t *testing.T) {
 }
 
 func TestASideThatIsRefusedForAFutureDateCanBeWithdrawn(t *testing.T) {
-	knownbug.Expect(t, "future-side-matches-later", `FUTURE_TRADE_DATE`, func(t *testing.T) {
-		w := story.New(t)
-		story.Want(t, "its withdrawal", w.Submit(w.Withdrawal(w.Side(futureTrade("", 20), buyer, "A", 0)))[0].Reason, protocol.OK)
-	})
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() })
+	var rows []protocol.Obligation
+	for _, trade := range []protocol.Obligation{futureTrade("", 20), futureTrade("T", 20)} {
+		side := w.Side(trade, buyer, "A", 0)
+		wantReasons(t, "in one batch", w.Submit(side, w.Withdrawal(side), w.Withdrawal(side), side), protocol.FutureTradeDate, protocol.OK, protocol.OK, protocol.SideWithdrawn)
+		story.Want(t, "its status", w.Shards[w.Net.Shard(&side.Identity)].FindSide(new(side.SideID())).Reason, protocol.SideWithdrawn)
+		rows = append(rows, w.Side(trade, seller, "B", 0), side, w.Withdrawal(side), w.Side(trade, buyer, "C", 0))
+	}
+	w.SettleUntil(rows[0].TradeDate)
+	for _, some := range [][]protocol.Obligation{rows[:4], rows[4:]} {
+		wantReasons(t, "on its date", w.Submit(some...), protocol.Unmatched, protocol.SideWithdrawn, protocol.OK, protocol.OK)
+	}
+
+	old := story.New(t, func(g *protocol.Genesis) { g.Version = 2 })
+	wantReasons(t, "in version 2", old.Submit(old.Withdrawal(rows[1])), protocol.FutureTradeDate)
 }

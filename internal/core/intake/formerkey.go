@@ -46,6 +46,8 @@ func (s *Shard) answerFormerKey(row *Row, signedIn uint32) protocol.Answer {
 	switch {
 	case row.Cancel:
 		retry = s.retryOfRequest
+	case row.Side.Proviso != 0:
+		return s.refuseFormerKey(row) // It has ended with its key.
 	case row.Side.Modify:
 		retry = s.retryOfModification
 	}

@@ -65,6 +65,8 @@ type search struct {
 	crowded bool
 	// early says that a cancellation saved the trade before its date had come.
 	early bool
+	// marked says that an identity which is not saved may have a proviso.
+	marked bool
 }
 
 // search looks for a row's identity, given its short key.
@@ -77,8 +79,10 @@ func (s *Shard) search(row *Row, key []byte) (result search) {
 		result.crowded = true
 		result.trade, result.found = s.tradeUnder(longKey(key, row))
 	}
-	if !result.found {
-		if early := s.searchEarly(row, key); early.found {
+	result.marked = !result.found && s.markedEarly(key)
+	if result.marked {
+		if early := s.searchLasting(row); early.found {
+			early.early = true
 			return early
 		}
 	}

@@ -172,6 +172,10 @@ func (s *Shard) LimitReached() bool {
 // open cycle, or how many more they may cancel if the row cancels one that is saved. For a venue's
 // trade, both numbers are the venue's own headroom, and for a side both are the least that its sender has under any limit.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
+	if o.Side.Proviso != 0 {
+		row, _ := RowOf(s.net, o)
+		return [2]int64{s.roomAhead(&row), s.roomAhead(&row)}
+	}
 	if o.Side.Modify {
 		sender, _ := s.net.Member(o.Name(o.Side.From))
 		room := s.modificationsLeft(sender) / protocol.MaxParts // The row does not say how many parts its trade has.

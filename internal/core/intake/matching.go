@@ -190,14 +190,16 @@ func (s *Shard) endOvertakenSides(trade *Row) {
 type sideEffect uint8
 
 const (
-	noEffect         sideEffect = iota
-	keepSide                    // It is kept unmatched.
-	matchSide                   // It completes a pair, and saves its obligation.
-	attachSide                  // It is noted as a retry of a trade that is saved.
-	withdrawSide                // It ends a side, which may not have arrived.
-	keepRequest                 // It is the first request to cancel a trade.
-	completeRequests            // It is the second.
-	modifyTrade                 // It is the next version of a party's conditions.
+	noEffect          sideEffect = iota
+	keepSide                     // It is kept unmatched.
+	matchSide                    // It completes a pair, and saves its obligation.
+	attachSide                   // It is noted as a retry of a trade that is saved.
+	withdrawSide                 // It ends a side, which may not have arrived.
+	keepRequest                  // It is the first request to cancel a trade.
+	completeRequests             // It is the second.
+	modifyTrade                  // It is the next version of a party's conditions.
+	withdrawSideEarly            // It ends a side whose trade date has not come.
+	keepProviso                  // It is the next version of a signer's proviso.
 )
 
 // A sideRuling is what is to be done with a one-sided row.
@@ -220,6 +222,9 @@ func (s *Shard) judgeOneSided(row *Row, trail *sideTrail, signedIn uint32, earli
 	}
 	if row.Cancel {
 		return s.judgeRequest(row, signedIn)
+	}
+	if row.Side.Proviso != 0 {
+		return s.judgeProviso(row)
 	}
 	if row.Side.Modify {
 		return s.judgeModification(row)
@@ -318,8 +323,12 @@ func (s *Shard) judgeWithdrawal(row *Row, trail *sideTrail, history *sideHistory
 	case history.taken():
 	case row.TradeDate < earliest:
 		return refuseSide(protocol.StaleTradeDate)
-	case row.TradeDate > latest:
+	case row.TradeDate > latest && !s.net.TakesProvisos():
 		return refuseSide(protocol.FutureTradeDate)
+	case row.TradeDate > latest && s.roomAhead(row) <= 0:
+		return refuseSide(protocol.ModificationLimit)
+	case row.TradeDate > latest:
+		return sideRuling{effect: withdrawSideEarly}
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
 	}
@@ -383,6 +392,10 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 		s.matching.noteWritten(row.sender(), 1)
 	case withdrawSide:
 		s.withdraw(row, trail, s.numberOfRow(i))
+	case withdrawSideEarly:
+		s.withdrawEarly(row, trail)
+	case keepProviso:
+		s.keepProviso(row, a.key(i))
 	case keepRequest:
 		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
 	case completeRequests:

@@ -193,6 +193,9 @@ func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Re
 		row := &rows[signed[j]]
 		for _, party := range row.signers() {
 			key := net.MemberKeyAt(row.member(party), signedIn)
+			if row.Side.From == protocol.BothParties { // A venue signs in the seller's place.
+				key = net.SenderKeyAt(row.spell(net, &o), signedIn)
+			}
 			signedDigests = append(signedDigests, edsig.SignedDigest{Key: key, Digest: digest, Signature: edsig.Signature(row.Signatures.of(party))})
 			owners = append(owners, signed[j])
 		}

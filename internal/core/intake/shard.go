@@ -16,13 +16,13 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyEarlyDate   = 'a' // a trade date: some trade was cancelled before that came
+	keyEarlyDate   = 'a' // a trade date: some row of that date has an early mark
 	keyBatch       = 'b' // a batch's hash: it has been answered
 	keyCycle       = 'c' // a closed cycle: its span
 	keyLasting     = 'd' // the identity of a trade with a distant last day: its position and terms
 	keySideEnd     = 'e' // a side: the answer that it has for good
 	keyFiling      = 'f' // a batch's number: what became of its rows
-	keyEarly       = 'g' // an identity's short key: it may have been cancelled before its trade date came
+	keyEarly       = 'g' // a short key: it may have a proviso, or have been cancelled or withdrawn before its trade date came
 	keyModified    = 'h' // a Ref and a number: the trade's conditions after so many modifications
 	keyIdentity    = 'i' // an identity, short or whole: the row that saved it
 	keyCounterpart = 'j' // the number of a matched side without a trade id: that of the other
@@ -35,10 +35,12 @@ const (
 	keyRequest     = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout      = 'r' // a batch's number: where its rows are
 	keySide        = 's' // a side of version 1: its row
+	keyProviso     = 't' // a signed trade, a signer's key and a version: the proviso that replaced it
 	keySidePage    = 'u' // a number: a page of unmatched sides
 	keyVersion     = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
 	keyCarriedSide = 'w' // the number of a side that waited at the switch from version 1: its signed row
 	keyCancelled   = 'x' // a Ref: when its cancellation was saved
+	keyEarlySide   = 'z' // a side: when it was withdrawn, before its trade date came
 )
 
 // recentCycles is how many closed cycles keep their last batches in memory for the council to collect.
@@ -234,11 +236,17 @@ func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, late
 	if reason := s.refusal(row, signedIn, earliest, latest); reason != protocol.OK {
 		return protocol.Answer{Reason: reason}, false
 	}
+	if reason, _ := s.heedProvisos(row, earlier); reason != protocol.OK {
+		return protocol.Answer{Reason: reason}, false
+	}
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
 // keyReplaced reports whether a row that was signed in an earlier configuration version has lost a party's authority.
 func (s *Shard) keyReplaced(row *Row, signedIn uint32) bool {
+	if row.Side.From == protocol.BothParties {
+		return s.net.VenueKeyReplaced(row.Venue, signedIn)
+	}
 	if row.OneSided() {
 		return signedIn != s.net.ConfigVersion && s.net.KeyReplaced(row.sender(), signedIn)
 	}

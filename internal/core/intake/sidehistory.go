@@ -110,12 +110,12 @@ type screenedSides struct {
 }
 
 // screenSides asks the records about all of a batch's one-sided rows at once.
-func (s *Shard) screenSides(h sideHashes) {
+func (s *Shard) screenSides(h sideHashes, early bool) {
 	c := &s.matching.screened
 	*c = screenedSides{sideHashes: h, indexed: c.indexed, scratch: c.scratch}
 	if len(h.slots) > 0 {
 		clear(c.indexed[:])
-		c.maybeSeen = s.records.MayHave(h.keys, shortKeySize)
+		c.maybeSeen = s.screen(h.keys, early)
 	}
 }
 
@@ -153,6 +153,9 @@ func (s *Shard) historyOf(row *Row, trail *sideTrail) (h sideHistory, remembered
 	key := sideKeyOf(s.net, row)
 	if s.Forgotten(row.TradeDate) {
 		return s.lastingSide(key)
+	}
+	if early, found := s.withdrawnEarly(key, trail); found {
+		return early, true
 	}
 	if copied {
 		h.first, _ = machine.Lookup(s.records, key.record(keySide), func(r *wire.Reader) Row {

@@ -133,6 +133,8 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.Urgent = value != 0
 	case 25:
 		row.FirstCycle = value
+	case 26:
+		row.Proviso = pb.Proviso(value)
 	default:
 		return false
 	}

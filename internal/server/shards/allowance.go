@@ -141,7 +141,7 @@ func placeOf(o *protocol.Obligation) protocol.SideID {
 
 func exemptionOf(o *protocol.Obligation) exemption {
 	if o.OneSided() {
-		sender := o.Name(o.Side.From) // It must not take up the counterparty's places.
+		sender := o.Sender() // It must not take up the counterparty's places.
 		return exemption{parts: int64(o.PartCount()), limited: [2]string{sender, sender}}
 	}
 	if o.FromVenue() {

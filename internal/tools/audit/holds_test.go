@@ -73,3 +73,23 @@ func TestAMotionEndsAThiefsHolds(t *testing.T) {
 		t.Fatalf("FAILED: %v", report.Finding)
 	}
 }
+
+func TestAHistoryWithProvisosPasses(t *testing.T) {
+	const buyer, seller = protocol.BuyerParty, protocol.SellerParty
+	w := small(t)
+	vetoed, held := w.NewTrade("ada", "bob", "GILT", 1, 1), w.Reshape(w.NewDatedTrade(protocol.Timing{MayHold: true}, "ada", "bob", "GILT", 2, 2), 2)
+	veto := w.Proviso(vetoed, protocol.Veto, buyer, 0)
+	w.Submit(veto, veto, vetoed)
+	w.Submit(w.Proviso(held, protocol.HoldOnArrival, seller, 0), w.Proviso(held, protocol.HoldOnArrival, buyer, 0))
+	w.Settle()
+	w.Submit(w.Proviso(vetoed, protocol.LetIn, buyer, 1), veto, vetoed, veto)
+	w.Submit(held)
+	for range 4 {
+		w.Settle()
+	}
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	story.Want(t, "rejected", report.Figures.Rejected, uint64(2))
+}

@@ -42,6 +42,7 @@ type shardAudit struct {
 	mandates mandateBook
 	// givenIn has the configuration version in which each of those was given.
 	givenIn           map[mandateKey]uint32
+	provisos          map[provisoName]bookedProviso
 	open              openCycle
 	saved, signatures uint64
 }
@@ -168,6 +169,11 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 				t.cash = int64(part.Cash)
 				s.saved++
 				s.open.trades = append(s.open.trades, t)
+			}
+			if !matched {
+				if err := s.heedProvisos(o, ref); err != nil {
+					return err
+				}
 			}
 		}
 		for part := 0; o.Cancel && part < o.PartCount(); part++ {

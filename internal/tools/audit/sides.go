@@ -34,6 +34,8 @@ func (s *shardAudit) noteOnce(key, value []byte) {
 // to be taken, the audit relies on the state machine, which it runs again.
 func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
 	switch {
+	case o.Side.Proviso != 0 && answer.Reason == protocol.OK:
+		return nil, s.bookProviso(o)
 	case o.Side.Modify && answer.Reason == protocol.OK:
 		return nil, s.bookModification(o, answer)
 	case o.Cancel:

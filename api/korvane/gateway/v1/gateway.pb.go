@@ -790,7 +790,7 @@ type Result struct {
 	// unknown: send the same again.
 	// awaiting_approval, withheld: it is on the gateway's disk, and nothing is signed.
 	// declined, cancelled: it ended there, and the network has confirmed that it has not had it.
-	// noted: it changed an instruction that had not been sent.
+	// noted: it changed an instruction that the network had not had.
 	// signed: give the signature to the counterparty. Find shows it only to a caller who may instruct.
 	// forgotten: the network no longer remembers its trade date, so look in ListOutcomes.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`

@@ -4,7 +4,7 @@ import "korvane.example/korvane/protocol"
 
 // OneSided adds its sender's signature to a side, a withdrawal or a cancellation request.
 func (c *Cast) OneSided(o protocol.Obligation) protocol.Obligation {
-	*o.Signature(o.Side.From) = c.SignAs(o.Name(o.Side.From), c.Net.ObligationDigest(&o))
+	*o.Signature(o.Side.From) = c.SignAs(o.Sender(), c.Net.ObligationDigest(&o))
 	return o
 }
 
@@ -18,4 +18,9 @@ func (c *Cast) Side(trade protocol.Obligation, from protocol.Party, reference st
 // Withdrawal returns the signed withdrawal of a side.
 func (c *Cast) Withdrawal(side protocol.Obligation) protocol.Obligation {
 	return c.OneSided(new(side.SideID()).Withdrawal())
+}
+
+// Proviso returns a signer's signed proviso for a trade.
+func (c *Cast) Proviso(trade protocol.Obligation, p protocol.Proviso, from protocol.Party, replaces uint64) protocol.Obligation {
+	return c.OneSided(trade.WithProviso(p, from, "P", replaces))
 }
