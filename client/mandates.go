@@ -310,6 +310,8 @@ type mandateQuery struct {
 type mandatePage struct {
 	mandates []MandateStatus
 	more     bool
+	// firstLackedAt, unless it is zero, is a time at which an authority did not yet have the first of them.
+	firstLackedAt time.Time
 }
 
 func (p mandatePage) sameTerms(other mandatePage) bool {
@@ -324,6 +326,18 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 }
 
 func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (mandatePage, error) {
+	var mandates []MandateStatus
+	agreed, err := h.hearOfMandates(ctx, query, func(agreed mandatePage, said []mandatePage) bool {
+		// At least five have answered, so the third highest of all their figures lies between two honest ones.
+		mandates = withMiddleFigures(agreed.mandates, said)
+		// Two of five can call a whole count incomplete, but not two of seven.
+		return query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete })
+	})
+	return mandatePage{mandates: mandates, more: agreed.more}, err
+}
+
+// hearOfMandates returns the terms on which five authorities agree. Unless all that was said is enough, it asks the others too, and shows it again.
+func (h *Handle) hearOfMandates(ctx context.Context, query mandateQuery, enough func(agreed mandatePage, said []mandatePage) bool) (mandatePage, error) {
 	quorum := protocol.Council.Quorum()
 	ask := func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
 		page, err := h.mandatePageAt(ctx, n, query)
@@ -337,12 +351,9 @@ func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (manda
 	if err != nil {
 		return mandatePage{}, err
 	}
-	// At least five have answered, so the third highest of all their figures lies between two honest ones.
-	mandates := withMiddleFigures(got[0].mandates, p.said())
-	if query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete }) {
-		return mandatePage{mandates: mandates, more: got[0].more}, nil
+	if enough(got[0], p.said()) {
+		return got[0], nil
 	}
-	// Two of five can call a whole count incomplete, but not two of seven.
 	others := slices.DeleteFunc(h.client.ranked(protocol.Council), func(n *node) bool {
 		return slices.ContainsFunc(p.voters, func(v voter[mandatePage]) bool { return v.id == n.id && v.on(0) != nil })
 	})
@@ -351,9 +362,9 @@ func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (manda
 		defer cancel()
 		rest := poll[mandatePage]{client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: len(others), same: mandatePage.sameTerms, ask: ask, nodes: others, once: true}
 		_, _ = rest.gather(ctx) // They are too few to agree on anything, and only add their figures.
-		mandates = withMiddleFigures(got[0].mandates, append(p.said(), rest.said()...))
+		enough(got[0], append(p.said(), rest.said()...))
 	}
-	return mandatePage{mandates: mandates, more: got[0].more}, nil
+	return got[0], nil
 }
 
 // lastFiguresPatience is how long the last two authorities are given, if the first five leave a doubt.
@@ -415,6 +426,7 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	if err != nil {
 		return mandatePage{}, err
 	}
+	asked := time.Now()
 	response, err := n.mandates.GetMandates(ctx, &pb.GetMandatesRequest{
 		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly,
 	})
@@ -422,7 +434,10 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 		return mandatePage{}, err
 	}
 	page := mandatePage{more: response.More && len(response.Mandates) > 0}
-	for _, m := range response.Mandates {
+	for i, m := range response.Mandates {
+		if age := m.GetYoungerThanMs(); i == 0 && age > 0 {
+			page.firstLackedAt = asked.Add(-time.Duration(age) * time.Millisecond)
+		}
 		page.mandates = append(page.mandates, MandateStatus{
 			Mandate: api.ToMandate(m.GetMandate()), Live: m.GetLive(),
 			Open: protocol.Limits{Cash: m.GetOpenCash(), Face: m.GetOpenFace()}, Incomplete: response.Incomplete,

@@ -1,8 +1,9 @@
 # outage-revocation-ends-later-mandate: a revocation from an outage ends another desk's later mandate
 
-Open. Found by the attempt to break [the gateway's new order](../85-gateway-truth.md). A revocation is recorded while no authority answers. The firm then gives a mandate on the command line, and the repeat ends that.
+Found by the attempt to break [the gateway's new order](../85-gateway-truth.md). A revocation is recorded while no authority answers. The firm then gives a mandate on the command line, and the repeat ends that.
 A mandate that a restored folder has forgotten fares the same.
 
 - **Cause.** A mandate has no time, and the gateway could not read the last number. So it sees the same whether that mandate came before the outage or after.
-- **Why it stays.** To spare it would leave live a mandate that the firm had revoked. A cure needs the network to tell when each came into force.
-- **Test.** `TestARevocationFromAnOutageSparesAnotherDesksLaterMandate`, which is expected to fail.
+- **Fix.** Each authority says how long ago it first saw a mandate, or else when the mandate's cycle opened. If five lacked it when the revocation was recorded, it had not been acknowledged then, and the revocation is `OVERTAKEN`. See [the design](../89-vetoes-and-repeats.md).
+- **Cost.** One read in such a repeat. Without that evidence the revocation still goes ahead: if both came in one cycle, and three authorities have been restarted or are away since the mandate.
+- **Test.** `TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate`.

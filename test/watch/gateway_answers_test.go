@@ -4,6 +4,7 @@ package watch
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,12 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func countersigned(terms string, signed *gw.Result) string {
@@ -170,10 +171,32 @@ func messagesTellThePresent(m market) {
 	})
 	buyer.answers("POST", "iso20022", message("I1-anew"), 422, "TRADE_REPEATED")
 
+	stranger := m.sese023("I2")
+	m.admin(ada, "party", bob, "7002EU99")
+	buyer.answers("POST", "iso20022", stranger, 422, "Rjctd")
+	m.admin(ada, "party", bob, "7002EU01", "BOBBFRP0", "TEST00000000000BOB00")
+	buyer.answers("POST", "iso20022", stranger, 422, "refused before")
+
 	// The first is how 0856bba read the second.
 	misdeclared := m.sese023("MÜ-1", "UTF-8", "ISO-8859-1")
 	buyer.answers("POST", "iso20022", misdeclared, 200, "MÃ")
 	buyer.answers("POST", "iso20022", "\ufeff"+misdeclared, 200, "MÃ")
+}
+
+func TestARequestToCancelTheRestOfATradeIsListed(t *testing.T) {
+	t.Parallel()
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.CarryCycles = 1000 })
+	c.start(0)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 2_00) // That pays for the first part alone.
+	c.mint(protocol.TitleNet, bob, bond, 4)
+	m := plainMarket(c)
+	buyer, seller, terms := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung), m.terms(ada, 4, "4.00", `"shape": 2`)
+	buyer.instruct("REST", "side", terms, "saved UNMATCHED")
+	seller.instruct("REST", "side", terms, "saved")
+	await(m.t, "the first part", func() bool { return buyer.find("REST").Status.Parts[0].State == "settled" })
+	seller.instruct("REST-end", "cancel", named("REST"), "saved CANCELLATION_REQUESTED")
+	await(m.t, "the request", func() bool { return len(call[gw.ListCancellationRequestsResponse](buyer, "{}").Trades) == 1 })
+	buyer.instruct("REST-end", "cancel", named("REST"), "saved ALREADY_ENDED")
 }
 
 func anOlderFolderAndOtherKinds(m market) {
@@ -219,6 +242,8 @@ func TestAGatewayAfterANewKey(t *testing.T) {
 	seller.instruct("S", "side", side, "saved")
 	buyer.instruct("END", "cancel", named("S"), "saved CANCELLATION_REQUESTED")
 	buyer.instruct("W", "trade", side, "signed")
+	buyer.instruct("X", "trade", side, "signed")
+	buyer.instruct("X-END", "cancel", named("X"), "noted CANCELLED")
 	buyer.comesToHealth("SERVING")
 
 	m.tool(harness.Korvane(t), "keygen", "--dir", "new", "--member", ada)
@@ -233,6 +258,7 @@ func TestAGatewayAfterANewKey(t *testing.T) {
 	})
 	buyer.instruct("END", "cancel", named("S"), "saved CANCELLATION_REQUESTED")
 	seller.instruct("END", "cancel", named("S"), "saved CANCELLED")
+	buyer.instruct("X", "trade", side, "cancelled")
 	seller.instruct("W", "trade", countersigned(side, buyer.instruct("W", "trade", side, "signed")), "saved")
 }
 
@@ -255,31 +281,74 @@ func TestATradeThatIsPutOffStarvesNoHold(t *testing.T) {
 	await(t, "the hold", func() bool { return buyer.find("FITS").Status.OnHoldBy == "buyer" })
 }
 
-func TestAnOlderFolderCancelsNoTradeThatItHasSigned(t *testing.T) {
+func TestAnOlderFolderCancelsNothingThatCanStillArrive(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "restored-gateway-cancels-signed-trade", "is saved after all", func(t *testing.T) {
-		c := create(t, localnet.Options{})
-		c.start(0)
-		m := plainMarket(c)
-		buyer, terms := m.gatewayWith(ada, hung), m.terms(ada, 1, "1.00")
-		buyer.instruct("W", "trade", onHold(terms), "withheld HELD")
-		buyer = buyer.forgetting(func(g gateway) { terms = countersigned(terms, g.instruct("GO", "release", named("W"), "signed")) })
-		cancelled := call[gw.InstructResponse](buyer, "%s", instruction("END", "cancel", named("W"))).Results[0].Outcome == "noted"
-		if call[gw.InstructResponse](m.gatewayWith(bob, hung), "%s", instruction("W", "trade", terms)).Results[0].Outcome == "saved" && cancelled {
-			t.Error("a cancelled trade is saved after all")
-		}
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+	c.start(0)
+	m := plainMarket(c)
+	buyer, seller, terms := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung), m.terms(ada, 1, "1.00", `"tradeId": "W"`)
+	buyer.instruct("W", "trade", onHold(terms), "withheld HELD")
+	for reference, cash := range map[string]string{"M": "5.00", "N": "7.00", "O": "9.00"} {
+		buyer.instruct(reference, "mandate", fmt.Sprintf(`{"venue": "XAMS", "cash": %q, "face": "0.00"}`, cash), "awaiting_approval SECOND_PERSON")
+	}
+	var agreed string
+	buyer = buyer.forgetting(func(g gateway) { agreed = countersigned(terms, g.instruct("GO", "release", named("W"), "signed")) })
+	buyer.instruct("END", "cancel", named("W"), "noted CANCELLED")
+	seller.instruct("W", "trade", agreed, "provisional VETOED")
+	buyer.instruct("W-anew", "trade", terms, "signed")
+	buyer.instruct("END", "cancel", named("W"), "noted CANCELLED")
+	seller.instruct("W", "trade", agreed, "saved")
+
+	// The first mandate is on its way when it is declined. No decline ends another, whether that awaits approval or is in force.
+	buyer.is(call[gw.DeclineResponse](buyer.by("chief"), "%s", named("M")).Result, "declined")
+	late := protocol.Mandate{Member: ada, Venue: exchange, Number: 1, Limits: protocol.Limits{Cash: 5_00}}
+	if err := c.as(ada).GiveMandate(t.Context(), &late); !errors.Is(err, client.ErrOvertaken) {
+		t.Errorf("a declined mandate arrives: %v", err)
+	}
+	buyer.approve("N", "saved")
+	buyer.is(call[gw.DeclineResponse](buyer.by("chief"), "%s", named("O")).Result, "declined")
+	if all, err := c.as(ada).Mandates(t.Context(), exchange); err != nil || !all[0].Live || all[0].Cash != 7_00 {
+		t.Errorf("after a decline the mandate is %+v: %v", all, err)
+	}
+
+	_, err := c.as(bob).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 7_00, Face: 7_00})
+	check(t, err)
+	m.addCallers(exchange)
+	venue := m.gatewayWith(exchange, hung)
+	m.admin(exchange, "sums", "--cash", "0", "--face", "0")
+	venue.instruct("X", "trade", terms, "awaiting_approval OVER_DAILY_SUM")
+	venue.instruct("END", "cancel", named("X"), "noted CANCELLED")
+	day, _ := time.Parse(time.DateOnly, m.today)
+	key, err := config.ReadKey(filepath.Join(filepath.Dir(c.GenesisPath()), "venues", exchange+".key"))
+	check(t, err)
+	answers, err := c.sdk.As(exchange, key).Submit(t.Context(), protocol.Obligation{
+		Identity: protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: ada, Seller: bob, TradeID: "W", Venue: exchange},
+		Terms:    protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1_00},
 	})
+	if err != nil || answers[0].Reason != protocol.Vetoed {
+		t.Errorf("a venue's cancelled trade arrives: %q, %v", answers[0].Reason, err)
+	}
 }
 
-func TestARevocationFromAnOutageSparesAnotherDesksLaterMandate(t *testing.T) {
+func TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "outage-revocation-ends-later-mandate", "want refused OVERTAKEN", func(t *testing.T) {
-		c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
-		c.start(0)
-		g := plainMarket(c).gatewayWith(ada, hung)
-		g.plant(&gw.Instruction{Reference: "STOP", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}}, store.NoBasis)
-		_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
-		check(t, err)
-		g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
+		g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}}
+		g.CycleMS = time.Hour.Milliseconds()
 	})
+	c.start(0)
+	g := plainMarket(c).gatewayWith(ada, hung)
+	revokeUnheard := func(reference string, at time.Time) {
+		body, err := proto.Marshal(&gw.Instruction{Reference: reference, Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})
+		check(t, err)
+		g.edit(func(tx *store.Tx) {
+			tx.Add(&store.Entry{Reference: reference, Body: body, At: at, Basis: store.NoBasis, Outcome: store.Unknown})
+		})
+	}
+	revokeUnheard("BEFORE", time.Now().Add(-time.Minute))
+	_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
+	check(t, err)
+	revokeUnheard("AFTER", time.Now())
+	g.instruct("BEFORE", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
+	g.instruct("AFTER", "revokeMandate", `"XAMS"`, "saved")
 }

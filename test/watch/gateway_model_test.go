@@ -42,8 +42,10 @@ type word struct {
 	told []string
 	// restored says that the folder has been restored since it was first said.
 	restored bool
-	// blind says that it got no answer from the network at first, in a folder that had been restored.
-	blind bool
+	// unplaced says that a restored folder cannot tell whether it came before a change that the folder has forgotten.
+	unplaced bool
+	// replayed says that the restored folder lacks it, and that it has yet to be said again.
+	replayed bool
 }
 
 func (w *word) wasTold(prefix string) bool {
@@ -58,8 +60,15 @@ type desk struct {
 	words  []*word
 	copied int // how many of them the folder's copy has
 	diary  []string
-	// restored says that the folder has ever been, and hasty that the gateway now gives up soon.
-	restored, hasty bool
+	// hasty says that the gateway now gives up soon.
+	hasty bool
+	// known is how many words had been said when the folder was copied, and sinceCopy has those that were said after that.
+	known     int
+	sinceCopy []*word
+	// amnesic says that a restore has forgotten a change, and that the folder has made none since by which to date that.
+	amnesic bool
+	// unsure says that such a change was unanswered, and so may arrive late.
+	unsure bool
 }
 
 func (d *desk) desk() *desk { return d }
@@ -82,11 +91,35 @@ func (d *desk) decide(method string, on *word) *word {
 func (d *desk) add(w *word) *word {
 	d.words = append(d.words, w)
 	d.say(w)
-	w.blind = d.restored && (w.result == nil || w.result.Outcome == "unknown" || w.kind == "mandate" && d.hasty)
+	w.unplaced = d.amnesic && d.unheard(w)
+	if r := w.result; w.changes() && w.method == "Instruct" && r.GetOutcome() == "saved" && r.Reason == "" && r.TradeId == "" {
+		d.amnesic = false
+	}
 	return w
 }
 
+// unheard reports whether the gateway may have recorded a word without an answer from the network.
+func (d *desk) unheard(w *word) bool {
+	return w.result == nil || w.result.Outcome == "unknown" || w.kind == "mandate" && d.hasty
+}
+
+// changes reports whether a word can sign a version of a trade's conditions, or a mandate.
+func (w *word) changes() bool {
+	return slices.Contains([]string{"hold", "release", "urgent", "notUrgent", "mandate", "revokeMandate"}, w.kind) || w.kind == "Approve" && w.reference[0] == 'V'
+}
+
 func (d *desk) say(w *word) {
+	if w.changes() && !slices.Contains([]string{"saved", "refused"}, w.result.GetOutcome()) {
+		d.sinceCopy = append(d.sinceCopy, w)
+	}
+	d.hear(w)
+	if w.replayed {
+		w.replayed = false
+		w.unplaced = d.amnesic && (d.unheard(w) || w.result.Outcome == "noted" || w.kind == "mandate" && d.unsure)
+	}
+}
+
+func (d *desk) hear(w *word) {
 	r, err := d.call(w)
 	if err != nil && strings.Contains(err.Error(), "NOT_AWAITING_APPROVAL") {
 		r = &gw.Result{Outcome: "too late"}
@@ -160,7 +193,7 @@ func (d *desk) toldEnded() bool {
 
 // excused reports whether a last word was openly refused, by a restored folder that takes what it has forgotten for another desk's.
 func (w *word) excused() bool {
-	return (w.restored || w.blind) && w.result.GetReason() == "OVERTAKEN" && !strings.Contains(w.result.Advice, "later instruction")
+	return w.unplaced && w.result.GetReason() == "OVERTAKEN" && !strings.Contains(w.result.Advice, "later instruction")
 }
 
 func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
@@ -260,6 +293,8 @@ func (d *desk) suffer(fault string) {
 	d.diary = append(d.diary, "fault: "+fault)
 	d.hasty = fault == "outage"
 	if fault == "copy" {
+		d.sinceCopy = nil
+		d.known = len(d.words)
 		d.copied = len(d.words)
 		if i := slices.IndexFunc(d.words, func(w *word) bool { return w.result == nil }); i >= 0 {
 			d.copied = i
@@ -268,9 +303,14 @@ func (d *desk) suffer(fault string) {
 	if fault != "restore" {
 		return
 	}
-	d.restored = true
+	for _, w := range d.sinceCopy {
+		d.unsure = d.unsure || w.result == nil || w.result.Outcome == "unknown"
+		d.amnesic = d.amnesic || !slices.Contains([]string{"provisional", "noted", "awaiting_approval"}, w.result.GetOutcome())
+	}
 	for i, w := range d.words {
 		w.restored = true
+		w.replayed = i >= d.known
+		w.unplaced = d.amnesic && !w.replayed && !w.wasTold("refused")
 		// The back office replays its instructions. People do not, so they may now decline what they have approved.
 		if i >= d.copied && (w.method != "Approve" || d.words[0].kind == "mandate") {
 			w.result = nil

@@ -68,6 +68,25 @@ func (m *Mandates) To(venue protocol.Venue, first protocol.Member) iter.Seq2[pro
 	}
 }
 
+// ChangedSince visits the venue and the member of each standing that an earlier value lacks. It passes over the pages that both share.
+func (m *Mandates) ChangedSince(earlier *Mandates) iter.Seq2[protocol.Venue, protocol.Member] {
+	return func(yield func(protocol.Venue, protocol.Member) bool) {
+		for v, pages := range m.byVenue {
+			for i := range pages {
+				venue, first := protocol.Venue(v), protocol.Member(i*pageMembers)
+				if m.Of(venue, first) == earlier.Of(venue, first) {
+					continue
+				}
+				for member := first; member < first+pageMembers; member++ {
+					if m.Of(venue, member).Number != earlier.Of(venue, member).Number && !yield(venue, member) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
 // set replaces one standing. Other copies of the value do not see that.
 func (m *Mandates) set(venue protocol.Venue, member protocol.Member, s Standing) {
 	m.byVenue = copyWithRoom(m.byVenue, int(venue))

@@ -39,6 +39,7 @@ type authority struct {
 	scheduler  *scheduler
 	watch      *watch
 	mandates   atomic.Pointer[mandatesInForce]
+	ages       mandateAges
 	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
@@ -73,6 +74,7 @@ func (a *authority) serveAPI() error {
 	}
 	s := newService(a)
 	mandates := newMandateService(s, feeds)
+	s.node.Go(mandates.beginAges)
 	apiserver.API(a.shards.Scheduler, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterMandateServiceHandler(server, mandates)
@@ -156,7 +158,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.receipts[ledger].Taken(c.Received(ledger))
 	}
 	a.gatherer.follow(c)
-	a.mandates.Store(mandatesOf(c.Governance()))
+	a.mandates.Store(a.ages.see(mandatesOf(c.Governance())))
 	newlySettled := a.shards.LearnCycles(c.Closed(), c.Settled())
 	if newlySettled {
 		a.scheduler.announce()

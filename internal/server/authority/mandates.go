@@ -65,7 +65,11 @@ func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService
 }
 
 func (s *mandateService) latest(ctx context.Context) (now *mandatesInForce, at apiserver.Counts, _ error) {
-	height, err := s.lookahead.view(ctx, func(c *council.Lookahead) { now = mandatesOf(c.Governance()) })
+	ready := s.node.Ready()
+	height, err := s.lookahead.view(ctx, func(c *council.Lookahead) { now = s.ages.see(mandatesOf(c.Governance())) })
+	if ready && err == nil {
+		s.ages.begin(now)
+	}
 	return now, apiserver.Counts{api.LogMark: height}, err
 }
 
@@ -152,7 +156,7 @@ func (s *mandateService) order(ctx context.Context, call *mandateCall, now *mand
 	}
 	_ = apiserver.Insist(ctx, submit, func(ctx context.Context) error { // It fails only with its context, which never ends.
 		return s.lookahead.await(ctx, func(c *council.Lookahead) bool {
-			latest := mandatesOf(c.Governance())
+			latest := s.ages.see(mandatesOf(c.Governance()))
 			if latest.Changes() != now.Changes() || latest.open != now.open {
 				now = latest
 				open = call.decide(now)
@@ -199,6 +203,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
+			m.YoungerThanMs = uint64(s.ages.youngerThan(now, p, s.node.Now()).Milliseconds())
 			response.Mandates = append(response.Mandates, m)
 		}
 	}

@@ -27,7 +27,7 @@ func TestACallerWhoIsRemovedDuringItsCallDoesNothing(t *testing.T) {
 			t.Errorf("its calls end with %v, %v and %v", approving, instructing, reading)
 		}
 	}
-	f.signatures(0)
+	f.signatures(0, 0)
 }
 
 func TestALoginThatIsNotLoggedOpensNoSession(t *testing.T) {

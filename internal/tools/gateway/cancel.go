@@ -61,9 +61,9 @@ func (n *names) recallable(o *order) bool {
 		return false
 	case o.target != nil:
 		why := protocol.Reason(resultOf(e).Reason)
-		return e.Outcome == provisional && (why == protocol.NotSaved || why == unknownReference) // Nothing of it was signed.
+		return e.Outcome == provisional && (why == protocol.NotSaved || why == unknownReference) && n.Tries(carriedBySide(e)) == nil // Nothing of it was signed.
 	}
-	return e.Outcome == store.Unknown || e.Outcome == provisional || n.mayBeLost(o)
+	return e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == signed || n.mayBeLost(o)
 }
 
 // finishMeant finishes the instructions that some cancellations have stopped.
@@ -80,7 +80,6 @@ func (g *Gateway) finishMeant(ctx context.Context, orders []*order) error {
 		return distinct(stopped)
 	})
 	if err == nil {
-		g.refresh(ctx, stopped)
 		g.finish(ctx, stopped)
 	}
 	return err
@@ -94,6 +93,7 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 	}
 	var withdrawing, asking []*order
 	var sides []protocol.SideID
+	var signedToo []bool
 	var trades []protocol.Identity
 	for i, o := range orders {
 		f := found[i]
@@ -106,11 +106,14 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 		default:
 			withdrawing = append(withdrawing, o)
 			sides = append(sides, f.side.SideID)
+			signedToo = append(signedToo, slices.ContainsFunc(f.meant, isUnbarred))
 		}
 	}
 	answers, err := g.withdraw(ctx, sides)
 	for i, o := range withdrawing {
-		if answers[i].Saved() {
+		if answers[i].Saved() && signedToo[i] {
+			o.result = notTakenBack()
+		} else if answers[i].Saved() {
 			o.result = result(saved, protocol.SideWithdrawn, "The side can never match.")
 		} else if answers[i].Reason != protocol.AlreadyMatched {
 			o.result = ofAnswer(answers[i], err)
@@ -134,8 +137,8 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 		}
 	}
 	byID := f.target.reference() == ""
-	// A signed whole trade cannot be taken back, and nor can a side whose reference is not known.
-	loose := slices.ContainsFunc(f.meant, func(m *order) bool { return m.entry.Outcome == signed || stopReason(&m.entry) != protocol.OK }) ||
+	// Before version 3 a signed whole trade cannot be taken back. Nor can a side whose reference is not known.
+	loose := slices.ContainsFunc(f.meant, isUnbarred) ||
 		byID && f.side.State != client.Unmatched && f.trade.UnmatchedSides&f.name.From != 0
 	allEnded := f.meant != nil && !slices.ContainsFunc(f.meant, func(m *order) bool { return !ended(&m.entry) })
 	switch {
@@ -146,13 +149,21 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 	case f.saved():
 		return nil
 	case loose && f.taken == nil && f.side.State != client.Unmatched && !f.forgotten():
-		return result(provisional, protocol.NotSaved, "No trade is saved, but what was signed for it cannot be taken back. Send this again if it is saved. Name a side by its reference.")
+		return notTakenBack()
 	case allEnded && (o.entry.Local || f.side.State != client.Withdrawn):
 		return result(noted, protocol.Cancelled, strings.TrimSpace("The network has not had it, and the gateway will not send it. "+resultOf(&f.maker.entry).Advice))
 	case !f.forgotten() && (f.arrived() || f.maker != nil && f.side.State != ""):
 		return nil
 	}
 	return ofError(f.whyNoTrade())
+}
+
+func isUnbarred(m *order) bool {
+	return m.entry.Outcome == signed || stopReason(&m.entry) != protocol.OK
+}
+
+func notTakenBack() *gw.Result {
+	return result(provisional, protocol.NotSaved, "No trade is saved, but what was signed for it cannot be taken back. Send this again if it is saved. Name a side by its reference.")
 }
 
 func ofCancellation(c client.Cancellation, err error) *gw.Result {

@@ -36,14 +36,23 @@ func (g *Gateway) carryOut(ctx context.Context, orders []*order) {
 	}
 	// Nothing waits for what it does not need, since that may wait for a cut-off, or for a group that is away.
 	var running stages
-	running.start(ctx, stopped, g.finish)
+	running.start(ctx, those(stopped, func(o *order) bool { return !o.amended }), g.finish) // Its cancellation finishes each of the others.
 	running.start(ctx, changes, g.change)
-	send := func(ctx context.Context, orders []*order) { each(ctx, orders, func(o *order) sender { return o.send }) }
+	send := func(ctx context.Context, orders []*order) { each(ctx, orders, senderOf) }
 	running.split(ctx, others, func(o *order) bool { return o.atLedger }, send, send)
 	fail(rows, g.sendRows(ctx, rows))
 	running.start(ctx, waiting, g.change)
 	running.Wait()
+	moved := movedBy(orders)
+	g.finish(ctx, those(stopped, func(o *order) bool { return o.amended && moved[o.entry.Number] == nil }))
 	g.conclude(ctx, those(sent, isAnswered), epochs)
+}
+
+func senderOf(o *order) sender {
+	if o.resend != nil && !o.fresh {
+		return o.resend
+	}
+	return o.send
 }
 
 // stages runs steps side by side, each on its own orders.

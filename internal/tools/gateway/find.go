@@ -37,6 +37,8 @@ type finding struct {
 	taken error
 	// duplicate is the refusal of one whose very trade is saved or signed under another reference.
 	duplicate error
+	// signedAway says that another instruction has signed a trade that the target means, which the gateway cannot then keep back.
+	signedAway bool
 }
 
 func (f *finding) forgotten() bool {
@@ -187,6 +189,7 @@ func (f *finding) attribute(claimants []*order, sides map[protocol.SideID]client
 		owner = ownerOf(f.trade, claimants, sides)
 	}
 	if f.target.reference() == "" {
+		f.signedAway = slices.ContainsFunc(claimants, mayBeAbout)
 		for _, m := range f.meant {
 			if sides[m.row.SideID()].State == client.Unmatched {
 				f.maker = m
@@ -210,7 +213,8 @@ func (f *finding) attribute(claimants []*order, sides map[protocol.SideID]client
 		f.taken = repeats(owner)
 		f.duplicate = f.taken
 	case !m.row.IsSide():
-		f.duplicate = signedAway(m, claimants)
+		f.duplicate = signedAway(m, those(claimants, isSigned))
+		f.signedAway = signedAway(m, those(claimants, mayBeAbout)) != nil
 	}
 	if f.taken != nil {
 		f.side = client.SideStatus{}

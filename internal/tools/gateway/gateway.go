@@ -64,6 +64,7 @@ type network interface {
 	SideStatus(context.Context, ...protocol.SideID) ([]client.SideStatus, error)
 	Trades(context.Context, ...protocol.Identity) ([]client.Trade, error)
 	WithdrawSides(context.Context, ...protocol.SideID) ([]client.Answer, error)
+	SetProviso(ctx context.Context, p protocol.Proviso, reference string, replaces uint64, trades ...protocol.Obligation) ([]client.Answer, error)
 	Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error)
 	SignTransaction(*protocol.Transaction) error
 	SubmitTransactions(context.Context, protocol.Group, ...protocol.Transaction) ([]client.Result, error)

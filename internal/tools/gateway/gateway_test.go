@@ -31,7 +31,7 @@ import (
 )
 
 // A jammedKey counts what it is asked to sign, and signs nothing. test/watch has gateways on a network that runs.
-type jammedKey struct{ asked atomic.Int64 }
+type jammedKey struct{ asked, askedForBars atomic.Int64 }
 
 func (*jammedKey) Public() [32]byte { return [32]byte{} }
 func (k *jammedKey) Sign([32]byte) (edsig.Signature, error) {
@@ -39,8 +39,12 @@ func (k *jammedKey) Sign([32]byte) (edsig.Signature, error) {
 	return edsig.Signature{}, errors.New("jammed")
 }
 
-// An emptyNetwork confirms that it has had nothing, and bars whatever it is asked to. All else goes to the jammed key.
-type emptyNetwork struct{ *client.Handle }
+// An emptyNetwork confirms that it has had nothing, and bars whatever it is asked to. It counts what it would have signed for that.
+// All else goes to the jammed key.
+type emptyNetwork struct {
+	*client.Handle
+	key *jammedKey
+}
 
 func (emptyNetwork) SideStatus(_ context.Context, ids ...protocol.SideID) (all []client.SideStatus, _ error) {
 	for _, id := range ids {
@@ -53,8 +57,14 @@ func (emptyNetwork) Trades(_ context.Context, ids ...protocol.Identity) ([]clien
 	return slices.Repeat([]client.Trade{{Status: client.Status{State: client.Unknown}}}, len(ids)), nil
 }
 
-func (emptyNetwork) WithdrawSides(_ context.Context, ids ...protocol.SideID) ([]client.Answer, error) {
+func (n emptyNetwork) WithdrawSides(_ context.Context, ids ...protocol.SideID) ([]client.Answer, error) {
+	n.key.askedForBars.Add(int64(len(ids)))
 	return slices.Repeat([]client.Answer{{Answered: true}}, len(ids)), nil
+}
+
+func (n emptyNetwork) SetProviso(_ context.Context, _ protocol.Proviso, _ string, _ uint64, trades ...protocol.Obligation) ([]client.Answer, error) {
+	n.key.askedForBars.Add(int64(len(trades)))
+	return slices.Repeat([]client.Answer{{Answered: true}}, len(trades)), nil
 }
 
 func (emptyNetwork) Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error) {
@@ -62,7 +72,8 @@ func (emptyNetwork) Transactions(context.Context, protocol.Group, ...string) ([]
 }
 
 func (n emptyNetwork) SignTransaction(o *protocol.Transaction) error {
-	if len(o.Postings) == 2 && o.Postings[0].Amount == math.MaxInt64 {
+	if len(o.Postings) == 2 && o.Postings[0].Amount == math.MaxInt64 && o.Postings[1] == o.Postings[0] {
+		n.key.askedForBars.Add(1)
 		return nil
 	}
 	return n.Handle.SignTransaction(o)
@@ -111,7 +122,7 @@ func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
 	c := client.New(cluster.Network(), client.FailFast())
 	f.Gateway, err = New(t.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
-	f.network = emptyNetwork{f.firm}
+	f.network = emptyNetwork{f.firm, f.key}
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
 	urls, ended := make(chan string), make(chan error)
 	go func() { ended <- f.Serve(t.Context(), "127.0.0.1:0", nil, func(url string) { urls <- url }) }()
@@ -156,9 +167,10 @@ func (f *fixture) give(reference, kind string, phrases ...string) {
 	f.ask("all", "Instruct", fmt.Sprintf(`{"instructions": [{"reference": %q, %s}]}`, reference, kind), 200, phrases...)
 }
 
-func (f *fixture) signatures(want int64) {
+// signatures wants so many on what was instructed, and so many on withdrawals, provisos and void transfers.
+func (f *fixture) signatures(instructed, bars int64) {
 	f.Helper()
-	if got := f.key.asked.Load(); got != want {
+	if got, want := [2]int64{f.key.asked.Load(), f.key.askedForBars.Load()}, [2]int64{instructed, bars}; got != want {
 		f.Errorf("the key was asked for %d signatures, and not %d", got, want)
 	}
 }
@@ -220,7 +232,7 @@ func TestNothingOverADailySumIsSignedWithoutASecondPerson(t *testing.T) {
 	f := start(t)
 	f.give("fits", side(60, "60.00"), `"unknown"`)
 	f.give("fits", side(60, "60.00"), `"unknown"`)
-	f.signatures(2)
+	f.signatures(2, 0)
 	f.give("fits", side(60, "6000.00"), "REFERENCE_REUSED")
 	f.give("cash", side(1, "40.01"), "OVER_DAILY_SUM")
 	f.give("face", side(41, "1.00"), "OVER_DAILY_SUM")
@@ -240,12 +252,12 @@ func TestNothingOverADailySumIsSignedWithoutASecondPerson(t *testing.T) {
 	for _, reference := range []string{"face", "bonds", "fits"} {
 		f.ask(Approve, "Approve", fmt.Sprintf(`{"reference": %q}`, reference), 400, "NOT_AWAITING_APPROVAL")
 	}
-	f.signatures(2)
+	f.signatures(2, 2)
 
 	f.ask(Approve, "Approve", `{"reference": "cash"}`, 200, `"unknown"`)
 	f.ask("all", "Decline", `{"reference": "cash"}`, 400, "NOT_AWAITING_APPROVAL")
 	f.give("rest", side(40, "40.00"), `"unknown"`)
-	f.signatures(4)
+	f.signatures(4, 2)
 	f.ask(Read, "GetLog", "{}", 200, "approved", "declined", "SAME_PERSON", "REFERENCE_REUSED", "40.01")
 }
 
@@ -256,9 +268,9 @@ func TestAnOldReleaseDoesNotEndALaterHold(t *testing.T) {
 	f.give("hold", `"hold": {"reference": "T"}`, "noted")
 	f.ask(Approve, "Approve", `{"reference": "T"}`, 200, "withheld")
 	f.give("release", `"release": {"reference": "T"}`, "noted")
-	f.signatures(0)
+	f.signatures(0, 0)
 	f.give("release again", `"release": {"reference": "T"}`, `"unknown"`)
-	f.signatures(1)
+	f.signatures(1, 0)
 }
 
 // A side's holds and releases are provisional until it has matched, and a back office repeats them oldest first.
@@ -285,9 +297,9 @@ func TestVersionOneInYen(t *testing.T) {
 	f.give("hold", `"hold": {"reference": "much"}`, "noted")
 	f.ask(Approve, "Approve", `{"reference": "much"}`, 200, "withheld")
 	f.give("held", strings.Replace(side(1, "10000"), "{", `{"hold": true,`, 1), "withheld")
-	f.signatures(0)
+	f.signatures(0, 0)
 	f.give("release", `"release": {"reference": "held"}`, `"unknown"`)
-	f.signatures(1)
+	f.signatures(1, 0)
 }
 
 func TestRequestsUnderWayHaveABound(t *testing.T) {
@@ -384,7 +396,7 @@ func TestAnOlderFolderDeclinesNoTransferThatMayBeSent(t *testing.T) {
 	f.ask(Approve, "Decline", `{"reference": "P"}`, 200, `"unknown"`, "DECLINING")
 	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, "DECLINING")
 	f.ask(Approve, "Approve", `{"reference": "P"}`, 400, "NOT_AWAITING_APPROVAL")
-	f.network = emptyNetwork{f.firm}
+	f.network = emptyNetwork{f.firm, f.key}
 	f.ask(Approve, "Decline", `{"reference": "P"}`, 200, `"declined"`)
 }
 
@@ -408,7 +420,7 @@ func TestBadInputIsRefusedAndUsesUpNothing(t *testing.T) {
 	later.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	f.post(procedures+"Instruct", string(encode(&gw.InstructRequest{Instructions: []*gw.Instruction{{Kind: &gw.Instruction_Side{Side: later}}}})), 400,
 		"Content-Type", "application/proto", "Authorization", "Bearer "+f.tokens["all"])
-	f.signatures(0)
+	f.signatures(0, 0)
 	f.give("R", side(100, "100.00"), `"unknown"`)
 }
 

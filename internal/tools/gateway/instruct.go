@@ -90,14 +90,20 @@ func stopsNothing(in *gw.Instruction) bool {
 	return in.GetHold() == nil && in.GetCancel() == nil && in.GetRevokeMandate() == ""
 }
 
-// resultsOf gives an instruction that another of the call has moved on the result of that.
-func resultsOf(ctx context.Context, orders []*order) []*gw.Result {
+// movedBy returns the instructions that some others have sent or ended, by number.
+func movedBy(orders []*order) map[uint64]*order {
 	moved := map[uint64]*order{}
 	for _, o := range orders {
 		for _, m := range o.moved {
 			moved[m.entry.Number] = m
 		}
 	}
+	return moved
+}
+
+// resultsOf gives an instruction that another of the call has moved on the result of that.
+func resultsOf(ctx context.Context, orders []*order) []*gw.Result {
+	moved := movedBy(orders)
 	results := make([]*gw.Result, len(orders))
 	for i, o := range orders {
 		if m := moved[o.entry.Number]; m != nil && m.result != nil && (o.entry.Unsent() || !isAnswered(o)) {
@@ -173,6 +179,7 @@ func (n *names) take(orders []*order) {
 		amend(o, func(o *order) []*order { return n.holdUnsent(o, lastWords) })
 	}
 	for _, o := range those(orders, func(o *order) bool { return changed[o.entry.Number] }) {
+		o.amended = true
 		n.reload(o)
 		n.resume(o)
 	}
@@ -327,10 +334,14 @@ func (n *names) resume(o *order) {
 		n.Save(e)
 	}
 	// If the network lacks the row, it must not get it without the hold that has come since.
-	if e.Outcome == store.Unknown && o.row != nil && !e.Hold && n.lastHoldWord(o, e.Number) {
-		o.heldBack = !e.Markable
-		e.Hold = e.Markable
-		n.Save(e)
+	if e.Outcome == store.Unknown && o.row != nil && !e.Hold {
+		hold := n.lastHold(o, e.Number)
+		o.heldBack = hold != nil && !e.Markable
+		if hold != nil && e.Markable {
+			e.Hold = true
+			n.Save(e)
+			n.AddTry(carriedBySide(&hold.entry), store.Try{Entry: hold.entry.Number})
+		}
 	}
 	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -128,8 +130,12 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	if read.MessageID != "" {
 		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
 	}
+	key := keyOfMessage(message)
+	if err == nil {
+		err = g.refusedBefore(ctx, key, read.Side.Side.Reference)
+	}
 	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok {
-		return http.StatusUnprocessableEntity, g.refuseMessage(ctx, w, s, fault)
+		return http.StatusUnprocessableEntity, g.refuseMessage(ctx, w, s, key, fault)
 	} else if err != nil {
 		return 0, err
 	}
@@ -193,8 +199,16 @@ func (f *finding) standing() client.Status {
 
 // refuseMessage calls it a duplicate if its reference is in use. It may be a repeat of one that was good before the parties' ids
 // changed, and a plain rejection would have the sender book again what is going to settle.
-func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.Statement, fault *iso20022.Refusal) error {
-	old, err := g.entry(ctx, fault.Reference)
+func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.Statement, key []byte, fault *iso20022.Refusal) error {
+	reference, why := fault.Reference, encode(&gw.Result{Reason: fault.Code, Advice: fault.Error()})
+	lasting := fault.Path != "" && reference != ""
+	old, err := store.Update(ctx, g.store, func(tx *store.Tx) *store.Entry {
+		old := tx.Entry(reference)
+		if old == nil && lasting {
+			tx.Refuse(key, why) // The cause can pass, and by then the firm may have booked it anew.
+		}
+		return old
+	})
 	if err != nil {
 		return err
 	}
@@ -204,6 +218,33 @@ func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.S
 	}
 	g.store.Later(ctx, func(tx *store.Tx) { tx.Log(callerOf(ctx).Name, turnedAway, fault.Reference, fault.Error()) })
 	return s.AdviseRefusal(w, fault)
+}
+
+var documentElement = regexp.MustCompile(`(?s)<([\w.-]+:)?Document[\s>].*</([\w.-]+:)?Document\s*>`)
+
+// keyOfMessage names a message among the refusals. It leaves out the header, which may differ in each delivery.
+func keyOfMessage(message []byte) []byte {
+	text := textfile.Decode(message)
+	if document := documentElement.Find(text); document != nil {
+		text = document
+	}
+	hash := sha256.Sum256(text)
+	return append([]byte("message "), hash[:]...)
+}
+
+// refusedBefore returns the refusal that a message has had, unless an instruction has its reference by now.
+func (g *Gateway) refusedBefore(ctx context.Context, key []byte, reference string) error {
+	earlier, err := store.View(ctx, g.store, func(tx *store.Tx) []byte {
+		if tx.Entry(reference) != nil {
+			return nil
+		}
+		return tx.Refusal(key)
+	})
+	if earlier == nil {
+		return err
+	}
+	r := resultOf(&store.Entry{Result: earlier})
+	return &iso20022.Refusal{Reference: reference, Code: r.Reason, Why: "The same was refused before, so it needs a new TxId. " + r.Advice}
 }
 
 const duplicateCode = "REFE"

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 )
@@ -18,14 +22,29 @@ func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1}
 	m.Limits = protocol.Limits{Cash: f.limit("cash", given.Cash), Face: f.limit("face", given.Face)}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{approval: true, mandate: &m, send: g.giveMandate(m), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
+	return plan{approval: true, mandate: &m, send: g.giveMandate(m, false), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
 }
 
 // planRevocation needs no approval, since it is the member's stop button.
 func (g *Gateway) planRevocation(f *form, venue string) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: 1, Revoke: true}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{mandate: &m, send: g.giveMandate(m)}
+	return plan{mandate: &m, send: g.giveMandate(m, false), resend: g.repeatRevocation(m)}
+}
+
+// repeatRevocation first places one that was taken in an outage, and so has no number, before or after the last mandate.
+func (g *Gateway) repeatRevocation(m protocol.Mandate) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		var lastIsLater bool
+		var err error
+		if e.Basis == store.NoBasis {
+			lastIsLater, err = g.firm.MandateCameAfter(ctx, m.Venue, e.At.Add(time.Millisecond)) // The folder rounds times down.
+		}
+		if err != nil {
+			return ofError(err)
+		}
+		return g.giveMandate(m, lastIsLater)(ctx, e)
+	}
 }
 
 func awaitsNumber(o *order) bool {
@@ -81,10 +100,18 @@ func triesFor(venue string) string { return "mandates " + venue }
 
 func sameTerms(a, b *protocol.Mandate) bool { return a.Revoke == b.Revoke && a.Limits == b.Limits }
 
+func encodeTerms(m *protocol.Mandate) []byte { return wire.AppendBool(m.Limits.Append(nil), m.Revoke) }
+
 func (n *names) standing(e *store.Entry, venue string, last *protocol.Mandate) (s standing) {
 	numbers, tried := map[uint64][]uint64{}, map[uint64]bool{}
-	for _, t := range n.Tries(triesFor(venue)) {
+	// The last mandate was given under this number, and has only been restated since.
+	given := last.Number
+	for _, t := range slices.Backward(n.Tries(triesFor(venue))) {
 		numbers[t.Entry] = append(numbers[t.Entry], t.Version)
+		tried[t.Version] = true
+		if t.Entry == 0 && t.Version == given && bytes.Equal(t.Row, encodeTerms(last)) {
+			given--
+		}
 	}
 	for _, other := range n.About(store.MandatesFor(venue), 0) {
 		o := n.order(other)
@@ -99,23 +126,23 @@ func (n *names) standing(e *store.Entry, venue string, last *protocol.Mandate) (
 			tried[number] = true
 			s.pending = s.pending || number > last.Number && other.Number == e.Number
 			s.earlierPending = s.earlierPending || number == last.Number+1 && other.Number < e.Number
-			if number == last.Number && o.mandate != nil && sameTerms(o.mandate, last) {
+			if given <= number && number <= last.Number && o.mandate != nil && sameTerms(o.mandate, last) {
 				s.author = o
 			}
 		}
 	}
-	s.foreign = s.author == nil && last.Number > 0 && (e.Basis == store.NoBasis || e.Basis <= last.Number)
-	for number := e.Basis; number < last.Number && !s.foreign; number++ {
+	s.foreign = s.author == nil && given > 0 && (e.Basis == store.NoBasis || e.Basis <= given)
+	for number := e.Basis; number < given && !s.foreign; number++ {
 		s.foreign = !tried[number]
 	}
 	return s
 }
 
 // giveMandate sends a mandate or a revocation under the next number, until it is in force or something later is.
-func (g *Gateway) giveMandate(terms protocol.Mandate) sender {
+func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
-		// A revocation that has never been tried ends whatever it meets, unless the folder knows that to be later.
-		firstTry := e.Basis == store.NoBasis
+		// A revocation that has never been tried ends whatever it meets, unless that is known to be later.
+		firstTry := e.Basis == store.NoBasis && !lastIsLater
 		for {
 			last, err := g.lastMandate(ctx, terms.Venue)
 			if err != nil {
@@ -180,7 +207,7 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 	return mandateStep{number: last.Number + 1}
 }
 
-// readMandate is for a mandate that the folder takes for unsent. Only another mandate or a revocation could bar it, and nobody has asked for either.
+// readMandate is for a mandate that the folder takes for unsent. If that is stopped, it also bars it.
 func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		if !stopped && !e.Unsent() {
@@ -198,7 +225,13 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 			return ofMandate(nil)
 		case !stopped:
 			return nil
-		case s.foreign && e.Basis != store.NoBasis:
+		}
+		if err := g.restate(ctx, m.Venue, last); errors.Is(err, client.ErrOvertaken) {
+			return g.readMandate(m, stopped)(ctx, e)
+		} else if err != nil {
+			return ofError(err)
+		}
+		if s.foreign && e.Basis != store.NoBasis {
 			return ofMandate(client.ErrOvertaken)
 		}
 		r := barred(e)
@@ -207,6 +240,22 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		}
 		return r
 	}
+}
+
+// restate uses up the next number, which a mandate that is on its way must have, and leaves the venue's authority as it is.
+func (g *Gateway) restate(ctx context.Context, venue string, last client.MandateStatus) error {
+	same := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: last.Number + 1, Revoke: !last.Live}
+	if last.Live {
+		same.Limits = last.Limits
+	}
+	_, err := store.Update(ctx, g.store, func(tx *store.Tx) bool {
+		tx.AddTry(triesFor(venue), store.Try{Version: same.Number, Row: encodeTerms(&same)})
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return g.firm.GiveMandate(ctx, &same)
 }
 
 func ofMandate(err error) *gw.Result {

@@ -57,7 +57,7 @@ func TestAChangeMayComeBeforeItsTarget(t *testing.T) {
 	f.give("R", largePayment, "awaiting_approval")
 	f.give("early", `"cancel": {"reference": "R"}`, "noted")
 	f.recorded("R", cancelled)
-	f.signatures(0)
+	f.signatures(0, 2)
 }
 
 func TestEveryNameReachesAnUnsentSide(t *testing.T) {
@@ -86,9 +86,20 @@ func TestAProvisionalChangeCanBeCancelled(t *testing.T) {
 func TestACancelledTradeIsNotSentByItsRepeat(t *testing.T) {
 	f := start(t)
 	f.give("W", row("trade", "1.00"), `"unknown"`)
-	f.give("end", `"cancel": {"reference": "W"}`, "provisional")
-	f.give("W", row("trade", "1.00"), "provisional", "RECALLING")
-	f.signatures(1)
+	f.give("end", `"cancel": {"reference": "W"}`, "noted")
+	f.give("W", row("trade", "1.00"), "cancelled")
+	f.signatures(1, 1)
+}
+
+// A gateway starts from the genesis, which lacks a payee that a motion has admitted.
+func TestNoNameIsBelievedUnknownBeforeTheAmendmentsAreRead(t *testing.T) {
+	f := start(t)
+	f.give("P", `"transfer": {"to": "Newco", "asset": "CASH", "amount": "1.00"}`, `"unknown"`)
+	f.give("end", `"cancel": {"reference": "P"}`, `"unknown"`)
+	e, err := f.entry(t.Context(), "P")
+	f.must(err)
+	f.finish(withPoints(context.WithValue(t.Context(), callerKey{}, unasked)), []*order{f.orderOf(e)})
+	f.recorded("P", store.Stopped)
 }
 
 func TestARefusalOutlastsItsCause(t *testing.T) {
@@ -182,7 +193,7 @@ func TestAHoldAppliesToWhatItsCallWouldSend(t *testing.T) {
 	f.giveAll("hold", `"hold": {"reference": "P"}`, "P", strings.Replace(largePayment, "500", "5", 1), "W", row("trade", "1.00"), "end", `"cancel": {"reference": "W"}`)
 	f.recorded("P", store.Withheld)
 	f.recorded("W", cancelled)
-	f.signatures(0)
+	f.signatures(0, 1)
 }
 
 func TestASideIsSentAgainWithTheHoldThatHasComeSince(t *testing.T) {
@@ -195,10 +206,10 @@ func TestASideIsSentAgainWithTheHoldThatHasComeSince(t *testing.T) {
 	f.give("W", row("trade", "1.00"), `"unknown"`)
 	f.give("hold W", `"hold": {"reference": "W"}`, "provisional")
 	f.give("W", row("trade", "1.00"), "provisional", "HELD")
-	f.signatures(3)
+	f.signatures(3, 0)
 	f.give("release W", `"release": {"reference": "W"}`, "provisional")
 	f.give("W", row("trade", "1.00"), `"unknown"`)
-	f.signatures(4)
+	f.signatures(4, 0)
 }
 
 func TestEntriesKeepTheKeysThatAnEarlierReleaseGoesBy(t *testing.T) {
@@ -299,4 +310,32 @@ func TestAStalledSignerDoesNotOutlastTheCall(t *testing.T) {
 			t.Errorf("%s is %v", o.Reference, o.result)
 		}
 	}
+}
+
+func TestAHoldThatASideHasCarriedCannotBeCancelled(t *testing.T) {
+	f := start(t)
+	f.give("S", side(1, "1.00"), `"unknown"`)
+	f.give("hold", `"hold": {"reference": "S"}`, "provisional")
+	f.give("S", side(1, "1.00"), `"unknown"`)
+	f.give("never mind", `"cancel": {"reference": "hold"}`, "refused")
+}
+
+func TestAHoldByTradeIDIsNotNotedWhileASignatureIsAbout(t *testing.T) {
+	f := start(t)
+	f.give("W", row("trade", "1.00"), `"unknown"`)
+	f.give("S", row("side", "500.00"), "awaiting_approval")
+	f.give("hold", `"hold": {"tradeId": "T", `+parties+`}`, "provisional")
+}
+
+func TestAHoldFromAnOutageYieldsToALaterRelease(t *testing.T) {
+	f := start(t)
+	f.give("S", side(1, "500.00"), "awaiting_approval")
+	answering := f.network
+	f.network = f.firm
+	f.give("hold", `"hold": {"reference": "S"}`, `"unknown"`)
+	f.give("release", `"release": {"reference": "S"}`, `"unknown"`)
+	f.network = answering
+	f.give("hold", `"hold": {"reference": "S"}`, "OVERTAKEN")
+	f.give("again", `"hold": {"reference": "S"}`, "noted")
+	f.give("release", `"release": {"reference": "S"}`, "OVERTAKEN")
 }

@@ -22,7 +22,7 @@ func (n *names) checkRepeated(o *order) error {
 		return refuse(tradeRepeated, "%d instructions have the same date, parties and trade id.", len(makers))
 	}
 	if o.hold {
-		if err := signedAway(o, makers); err != nil {
+		if err := signedAway(o, those(makers, mayBeAbout)); err != nil {
 			return err
 		}
 	}
@@ -39,10 +39,17 @@ func (n *names) checkRepeated(o *order) error {
 	return nil
 }
 
-// signedAway fails if another instruction has given out the firm's signature on the same trade. Nothing at the gateway can then keep it back.
+func isSigned(m *order) bool { return m.entry.Outcome == signed }
+
+// mayBeAbout reports whether the firm's signature on a whole trade may have left the gateway, and has no veto.
+func mayBeAbout(m *order) bool {
+	return !m.row.IsSide() && (underWay(&m.entry) || stopReason(&m.entry) == recalling)
+}
+
+// signedAway fails if another of some instructions that have given out the firm's signature has the same trade. Nothing at the gateway can then keep it back.
 func signedAway(o *order, makers []*order) error {
 	for _, m := range makers {
-		if m.entry.Outcome == signed && !m.is(o) && m.row.Terms == o.row.Terms {
+		if !m.is(o) && m.row.Terms == o.row.Terms {
 			return refuse(tradeRepeated, "The instruction %q has signed the same trade, which can settle under that reference.", m.entry.Reference)
 		}
 	}

@@ -31,6 +31,8 @@ type plan struct {
 	on      bool
 	// or it is carried out by send, which must be safe to repeat.
 	send sender
+	// resend, unless it is nil, takes the place of send in every call but the one that has recorded the instruction.
+	resend sender
 	// mandate has the terms of a mandate or a revocation.
 	mandate *protocol.Mandate
 

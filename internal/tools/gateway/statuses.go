@@ -200,6 +200,7 @@ func (g *Gateway) ListCancellationRequests(ctx context.Context, request *gw.List
 	}
 	response := new(gw.ListCancellationRequestsResponse)
 	var page []*finding
+	shaped := map[protocol.Identity]bool{} // Any of its parts may be the first that is open.
 	// Only a trade's own status tells of a request.
 	ask := func() error {
 		err := g.look(ctx, page)
@@ -221,7 +222,10 @@ func (g *Gateway) ListCancellationRequests(ctx context.Context, request *gw.List
 		if len(response.Trades) > limit {
 			break
 		}
-		if o.PartOf.Part <= 1 {
+		if !shaped[o.Identity] {
+			if o.PartOf.Part != 0 {
+				shaped[o.Identity] = true
+			}
 			own, _ := g.referencesOf(&o)
 			page = append(page, &finding{target: target{id: protocol.SideID{Identity: o.Identity}}, number: math.MaxUint64, listedAs: *own})
 		}

@@ -49,7 +49,7 @@ func barred(e *store.Entry) *gw.Result {
 	return &gw.Result{Outcome: cancelled}
 }
 
-// unbarred is the same for one that the network cannot bar.
+// unbarred is the same for one that the network cannot bar, because its date is too old or the protocol version is.
 func unbarred(e *store.Entry) *gw.Result {
 	if stopReason(e) == recalling {
 		return result(provisional, recalling, "It is not saved, and the gateway will not send it again. But it was signed, so whoever has seen it may yet have it saved.")
@@ -61,6 +61,7 @@ func unbarred(e *store.Entry) *gw.Result {
 
 // finish has the network bar some stopped instructions. One that it has had after all gets the result of that.
 func (g *Gateway) finish(ctx context.Context, orders []*order) {
+	g.refresh(ctx, orders)
 	for _, o := range orders {
 		if o.neverGood() {
 			o.result = barred(&o.entry)
@@ -79,13 +80,14 @@ func (g *Gateway) finish(ctx context.Context, orders []*order) {
 	}
 }
 
-// barRows withdraws sides, which also holds for one that has yet to arrive. No party can bar a whole trade alone.
+// barRows withdraws sides and vetoes whole trades. Both also hold for one that has yet to arrive.
 func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 	found, err := g.findEach(ctx, orders, itself)
 	if err != nil {
 		return err
 	}
 	var sides []protocol.SideID
+	var trades []*order
 	for i, o := range orders {
 		o.result = found[i].shows()
 		switch {
@@ -97,9 +99,10 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 		case o.row.IsSide():
 			sides = append(sides, o.row.SideID())
 		default:
-			o.result = unbarred(&o.entry)
+			trades = append(trades, o)
 		}
 	}
+	fail(trades, g.vetoTrades(ctx, trades))
 	answers, err := g.withdraw(ctx, sides)
 	for i, o := range unanswered(orders) {
 		switch a := answers[i]; {

@@ -53,6 +53,7 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	rivalled := those(orders, func(o *order) bool { return o.rivalled || o.heldBack })
 	fail(rivalled, g.claimTrades(ctx, rivalled))
+	fail(rivalled, g.liftVetoes(ctx, unanswered(rivalled)))
 	orders = unanswered(orders)
 	rows := make([]protocol.Obligation, len(orders))
 	for i, o := range orders {

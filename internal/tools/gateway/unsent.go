@@ -18,7 +18,7 @@ func (n *names) holdUnsent(o *order, lastWords map[uint64]bool) (changed []*orde
 			continue
 		}
 		if _, known := lastWords[e.Number]; !known {
-			lastWords[e.Number] = n.lastHoldWord(m, o.entry.Number)
+			lastWords[e.Number] = n.lastHold(m, o.entry.Number) != nil
 		}
 		if lastWords[e.Number] != o.on {
 			continue
@@ -33,15 +33,21 @@ func (n *names) holdUnsent(o *order, lastWords map[uint64]bool) (changed []*orde
 	return changed
 }
 
-// lastHoldWord reports whether the last of an instruction's holds and releases, from a number on, is a hold.
-func (n *names) lastHoldWord(m *order, from uint64) (hold bool) {
+// lastHold returns the last of an instruction's holds and releases from a number on, if that is a hold.
+func (n *names) lastHold(m *order, from uint64) (hold *order) {
 	for _, c := range n.changesOf(m, from) {
 		if c.mark == holdMark && stands(n.reload(c)) {
-			hold = c.on
+			hold = c
 		}
+	}
+	if hold == nil || !hold.on {
+		return nil
 	}
 	return hold
 }
+
+// carriedBySide is the subject of a hold's try, once a side has been signed with it. The hold can then only be released.
+func carriedBySide(hold *store.Entry) string { return fmt.Sprint("carried ", hold.Number) }
 
 // amended saves an unsent entry that an order has changed.
 func (n *names) amended(by *order, e *store.Entry) {
@@ -60,6 +66,10 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	overruled, err := g.overruled(ctx, orders, found)
+	if err != nil {
+		return err
+	}
 	var unsent, released []*order
 	for i, o := range orders {
 		// To send a transfer or a request a second time does no harm, so its release need not ask.
@@ -68,7 +78,7 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	g.recheck(ctx, distinct(unsent))
 	err = g.update(ctx, orders, func(n *names, orders []*order) {
 		for i, o := range orders {
-			n.confirmHold(o, found[i])
+			n.confirmHold(o, found[i], overruled[i])
 		}
 	})
 	if err != nil {
@@ -87,12 +97,18 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	return nil
 }
 
-func (n *names) confirmHold(o *order, f *finding) {
+func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 	if i := slices.IndexFunc(f.meant, func(m *order) bool { return m.result.GetOutcome() == store.Unknown }); i >= 0 {
 		o.result = copyOf(f.meant[i].result)
 		return
 	}
-	if !n.reload(o).Local || f.forgotten() || f.duplicate != nil {
+	if !n.reload(o).Local || f.forgotten() || f.duplicate != nil || o.on && f.signedAway {
+		return
+	}
+	// A release that has let its target go is not undone by a hold that came too late.
+	held := f.trade.Own.Hold || slices.ContainsFunc(f.meant, func(m *order) bool { return m.entry.Unsent() && m.entry.Hold })
+	if overruled && (o.on || held) {
+		o.result = laterWord()
 		return
 	}
 	advice := "It cannot settle until it is released."

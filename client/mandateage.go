@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// MandateCameAfter reports whether the member's last mandate for a venue is sure not to have been acknowledged by a time
+// on this host's clock. That takes five authorities who lacked it then. It does not depend on how their clocks are set.
+func (h *Handle) MandateCameAfter(ctx context.Context, venue string, t time.Time) (bool, error) {
+	if venue == "" || !carriable(venue) {
+		return false, &RefusedError{Reason: protocol.UnknownVenue}
+	}
+	return inOneEpoch(h.client, func() (later bool, _ error) {
+		_, err := h.hearOfMandates(ctx, mandateQuery{counterparty: venue, termsOnly: true}, func(agreed mandatePage, said []mandatePage) bool {
+			lacked := 0
+			for _, page := range said {
+				if page.sameTerms(agreed) && page.firstLackedAt.After(t) {
+					lacked++
+				}
+			}
+			later = lacked >= protocol.Council.Quorum()
+			return later || lacked+protocol.Authorities-len(said) < protocol.Council.Quorum()
+		})
+		return later, err
+	})
+}
