@@ -1,7 +1,8 @@
 # frozen-gateway-blocks-its-twin: a gateway that is frozen while it writes blocks the other
 
-Open. Found by reading. The other gateway's writes end with 503 until the first runs again or is killed. Nothing is lost or answered wrongly, and its health now says so.
+Found by reading. The other gateway's writes ended with 503 until the first ran again or was killed.
 
 - **Cause.** SQLite's lock on writing belongs to a process, and has no lease. Its holder writes to shared memory, so it cannot be fenced off while it lives.
-- **Not built.** A store on a server, such as PostgreSQL, would cure it. For one gateway to kill the other would also fire on a slow disk, and does not reach across containers.
-- **Test.** `TestAFrozenWriterDoesNotBlockItsTwin`, which is expected to fail.
+- **Fix.** A writer shows itself by a lock whose holder the kernel names. One that waits kills a holder that a signal, a debugger or its control group has kept frozen for 5 s. A slow disk freezes nobody, so it does not fire on that.
+- **Cost.** Two system calls for each commit. The frozen gateway must be started again. It does not reach into another process namespace; only a store on a server would.
+- **Test.** `TestAFrozenWriterDoesNotBlockItsTwin`, with a signal. A frozen control group has not been tried.

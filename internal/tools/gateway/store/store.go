@@ -53,6 +53,7 @@ type Store struct {
 	finder *finder
 	// turnstile is locked while waiting to write. A busy process must so let another have its turn.
 	turnstile *os.File
+	lease     lease
 	readers   chan *Tx
 	changes   chan change
 	closing   chan struct{}
@@ -95,6 +96,10 @@ func Open(dir string) (_ *Store, err error) {
 		}
 	}()
 	s.turnstile, err = os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	s.lease, err = openLease(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +176,9 @@ func (s *Store) release() (err error) {
 	}
 	if s.writer != nil {
 		err = errors.Join(err, s.writer.close())
+	}
+	if s.lease.file != nil {
+		err = errors.Join(err, s.lease.file.Close())
 	}
 	if s.turnstile != nil {
 		err = errors.Join(err, s.turnstile.Close())
@@ -274,10 +282,14 @@ func (s *Store) write() {
 }
 
 func (s *Store) commit(batch []change) error {
-	// The turnstile only makes waiting fair, so a failure to lock it does no harm.
-	_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_EX)
-	s.writer.run("BEGIN IMMEDIATE")
-	_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_UN)
+	s.lease.set(syscall.F_RDLCK)
+	defer s.lease.set(syscall.F_UNLCK)
+	s.lease.fenceWhile(func() {
+		// The turnstile only makes waiting fair, so a failure to lock it does no harm.
+		_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_EX)
+		s.writer.run("BEGIN IMMEDIATE")
+		_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_UN)
+	})
 	for _, c := range batch {
 		c.apply(s.writer)
 	}

@@ -2,19 +2,22 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -182,19 +185,43 @@ func TestWhatIsGivenUpBehindABlockedWriterIsDropped(t *testing.T) {
 	}
 }
 
+// The twin is this test's program again, which waits in the middle of a commit.
 func TestAFrozenWriterDoesNotBlockItsTwin(t *testing.T) {
-	knownbug.Expect(t, "frozen-gateway-blocks-its-twin", "the twin cannot write", func(t *testing.T) {
-		dir := filepath.Join(t.TempDir(), "g")
-		one, twin := open(t, dir), open(t, dir)
-		defer one.Close()
-		defer twin.Close()
-		defer freeze(t, one)()
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	const variable = "KORVANE_TWINS_FOLDER"
+	if dir := os.Getenv(variable); dir != "" {
+		_, _ = Update(t.Context(), open(t, dir), func(tx *Tx) error {
+			tx.Add(&Entry{Reference: "half done"})
+			fmt.Println("writing")
+			_, err := io.ReadAll(os.Stdin)
+			return err
+		})
+		return
+	}
+	dir := filepath.Join(t.TempDir(), "g")
+	s := open(t, dir)
+	defer s.Close()
+	s.lease.term = 50 * time.Millisecond
+	twin := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	twin.Env = append(os.Environ(), variable+"="+dir)
+	_, noInput := twin.StdinPipe()
+	said, noOutput := twin.StdoutPipe()
+	check(t, errors.Join(noInput, noOutput, twin.Start()))
+	_, err := said.Read(make([]byte, 1))
+	check(t, err)
+
+	write := func(patience time.Duration) (*Entry, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		if _, err := Update(ctx, twin, func(*Tx) bool { return true }); err != nil {
-			t.Errorf("the twin cannot write: %v", err)
-		}
-	})
+		return Update(ctx, s, func(tx *Tx) *Entry { return tx.Entry("half done") })
+	}
+	if _, err := write(5 * s.lease.term); err == nil {
+		t.Fatal("a writer that is only slow has lost its turn")
+	}
+	check(t, twin.Process.Signal(syscall.SIGSTOP))
+	if e, err := write(time.Minute); e != nil || err != nil {
+		t.Fatalf("beside a frozen twin it finds %v: %v", e, err)
+	}
+	_ = twin.Wait() // It was killed.
 }
 
 // freeze stops a store in the middle of a commit.
