@@ -59,6 +59,12 @@ func (n *Network) CancelsRefusedTrades() bool { return n.ProtocolVersion() >= 3 
 // TakesProvisos reports whether a signer can veto or hold a whole trade before it is saved, and withdraw a side before its trade date.
 func (n *Network) TakesProvisos() bool { return n.ProtocolVersion() >= 3 }
 
+// BriefsOfCommits reports whether an authority tells its workers of a commit ahead of its outcomes. Nothing replicated depends on that.
+func (n *Network) BriefsOfCommits() bool { return n.ProtocolVersion() >= 3 }
+
+// TellsOwnReferences reports whether the status of a pair names its reader's own side. Nothing replicated depends on that.
+func (n *Network) TellsOwnReferences() bool { return n.ProtocolVersion() >= 3 }
+
 // RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.
 func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 

@@ -6,6 +6,8 @@
 
 **Cause.** A request is decoded whole.
 
-**Still open.** Not tried. Each service would need to answer for a row that it never saw.
+**Fix.** If that fails, its rows are decoded one by one. The service gets an empty row in place of a bad one, and the answer to that becomes `MALFORMED`. One place does so for all six calls that answer row by row.
 
-**Tests.** `TestARowThatJSONCannotExpressSparesItsNeighbours` is expected to fail.
+**Cost.** Such a request is decoded three times.
+
+**Tests.** `TestARowThatJSONCannotExpressSparesItsNeighbours`.

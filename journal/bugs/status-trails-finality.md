@@ -6,6 +6,9 @@
 
 **Cause.** Outcomes are recorded [after the certificate](../78-behind-the-certificate.md).
 
-**Still open.** Not tried. Shards would have to hear of the certificate, and hold statuses until the outcomes follow.
+**Fix.** An authority tells its shards of a commit before it signs it. `GetStatus` then waits for the outcomes, and says `NOT_READY` after 2 s. The ledgers need five signatures, so too few honest authorities are left to agree on pending.
+Workers are told in version 3, by a briefing that leaves before the signature does.
 
-**Tests.** `TestATradeIsNotPendingOnceTheLedgersHaveSettledIt` is expected to fail. It reads the council's state machine, so a fix in the shards' service must move it there.
+**Cost.** Statuses wait for the conclusion. Workers get one more briefing in each cycle.
+
+**Tests.** `TestNoStatusIsGivenBetweenACommitAndItsOutcomes`.

@@ -1608,7 +1608,9 @@ type Status struct {
 	OnHoldBy Party       `protobuf:"varint,25,opt,name=on_hold_by,json=onHoldBy,proto3,enum=korvane.v1.Party" json:"on_hold_by,omitempty"`
 	Own      *Conditions `protobuf:"bytes,26,opt,name=own,proto3" json:"own,omitempty"`
 	// The saved trade's terms alone, if the request asked for them. A row with other terms is not this trade.
-	Terms         *Obligation `protobuf:"bytes,27,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Obligation `protobuf:"bytes,27,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Beside the terms of a trade that was matched without a trade id, the reference of the caller's own side. Version 3.
+	OwnReference  string `protobuf:"bytes,28,opt,name=own_reference,json=ownReference,proto3" json:"own_reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1748,13 @@ func (x *Status) GetTerms() *Obligation {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Status) GetOwnReference() string {
+	if x != nil {
+		return x.OwnReference
+	}
+	return ""
 }
 
 // What one party has last asked of a saved trade.
@@ -4470,7 +4479,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"with_terms\x18\x03 \x01(\bR\twithTerms\"h\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\x12#\n" +
-	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\"\xd4\x06\n" +
+	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\"\xf9\x06\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -4488,7 +4497,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"on_hold_by\x18\x19 \x01(\x0e2\x11.korvane.v1.PartyR\bonHoldBy\x12(\n" +
 	"\x03own\x18\x1a \x01(\v2\x16.korvane.v1.ConditionsR\x03own\x12,\n" +
-	"\x05terms\x18\x1b \x01(\v2\x16.korvane.v1.ObligationR\x05terms\"\xb8\x01\n" +
+	"\x05terms\x18\x1b \x01(\v2\x16.korvane.v1.ObligationR\x05terms\x12#\n" +
+	"\rown_reference\x18\x1c \x01(\tR\fownReference\"\xb8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +

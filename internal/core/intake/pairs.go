@@ -167,3 +167,13 @@ func (s *Shard) match(a *answering, i int, trail *sideTrail, ruling *sideRuling)
 	}
 	return answer
 }
+
+// ReferenceIn returns the reference of one party's side of a matched trade, if that is remembered.
+func (s *Shard) ReferenceIn(id *protocol.Identity, party protocol.Party) string {
+	row, _ := rowOfIdentity(s.net, id)
+	later := s.searchFor(&row).trade
+	if later.Side.From == party {
+		return later.Side.Reference
+	}
+	return later.pair.Reference
+}

@@ -182,6 +182,36 @@ func (s *Shard) WaitingUnder(id *protocol.Identity) (from protocol.Party, differ
 	return 0, 0
 }
 
+// A Witness is the part of a status that can change and change back: which sides wait under its trade id, and whose keys count.
+type Witness struct {
+	configVersion uint32
+	spots         [2]spot
+	waiting       [2]rowNumber
+}
+
+// Witness returns that of an identity.
+func (s *Shard) Witness(id *protocol.Identity) Witness {
+	var spots [2]spot
+	if row, known := rowOfIdentity(s.net, id); known && row.TradeID != "" {
+		slot := slotOf(&row)
+		spots = [2]spot{spotOf(&row, protocol.BuyerParty, slot), spotOf(&row, protocol.SellerParty, slot)}
+	}
+	return s.witnessAt(spots)
+}
+
+func (s *Shard) witnessAt(spots [2]spot) Witness {
+	w := Witness{configVersion: s.net.ConfigVersion, spots: spots}
+	for i, spot := range spots {
+		if h := s.matching.unmatched.inSlot(spot); s.waits(h) {
+			w.waiting[i] = s.matching.unmatched.at(h).number
+		}
+	}
+	return w
+}
+
+// Holds reports whether a witness is true now. It reads no record.
+func (s *Shard) Holds(w Witness) bool { return w == s.witnessAt(w.spots) }
+
 // CancellationRequests says which parties have asked to cancel the trade that is saved under an identity, at a position.
 // It names both once either has completed the other's request.
 func (s *Shard) CancellationRequests(id *protocol.Identity, first Ref) protocol.Party {

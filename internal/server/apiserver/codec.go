@@ -41,7 +41,7 @@ func codecs(cores *Cores) []connect.Codec {
 	// JSON is written by hand, and a misspelt name that was passed over could drop a guard.
 	json := connectproto.NewJSONCodec()
 	json.UnmarshalOptions.DiscardUnknown = false
-	return []connect.Codec{codec{Codec: binaryCodec{Codec: binary}, parts: binaryParts, cores: cores}, codec{Codec: json, parts: jsonParts, cores: cores}}
+	return []connect.Codec{codec{Codec: binaryCodec{Codec: binary}, parts: binaryParts, cores: cores}, codec{Codec: jsonCodec{Codec: json}, parts: jsonParts, cores: cores}}
 }
 
 // UnmarshalRead implements connect.Codec.
@@ -74,6 +74,25 @@ func (c binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, message a
 		return nil
 	}
 	return c.Codec.UnmarshalRead(ctx, src, message)
+}
+
+// A jsonCodec fails with [badRows] if it has decoded all of a request but those.
+type jsonCodec struct{ connect.Codec }
+
+// UnmarshalRead implements connect.Codec.
+func (c jsonCodec) UnmarshalRead(ctx context.Context, src io.Reader, message any) error {
+	data, buffered := src.(*bytes.Buffer)
+	if !buffered {
+		return c.Codec.UnmarshalRead(ctx, src, message)
+	}
+	text := data.Bytes()
+	err := c.Codec.UnmarshalRead(ctx, data, message)
+	if err != nil {
+		if bad := decodeGoodRows(text, message); bad != nil {
+			return bad
+		}
+	}
+	return err
 }
 
 // binaryParts counts the fields of a request, and the postings of its ledger transactions. It stops at
@@ -136,17 +155,26 @@ func jsonParts(data []byte, _ any) int {
 // withReasons gives a request that cannot be read a reason code, like any other refusal.
 func withReasons(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		return next(ctx, spec, reasoned{ServerStream: stream})
+		return next(ctx, spec, &reasoned{ServerStream: stream})
 	}
 }
 
-type reasoned struct{ connect.ServerStream }
+type reasoned struct {
+	connect.ServerStream
+	bad badRows
+}
 
-func (s reasoned) Receive(message any) error {
+func (s *reasoned) Send(message any) error {
+	s.bad.refuse(message)
+	return s.ServerStream.Send(message)
+}
+
+func (s *reasoned) Receive(message any) error {
 	err := s.ServerStream.Receive(message)
+	s.bad, _ = errors.AsType[badRows](err)
 	_, overlong := errors.AsType[*http.MaxBytesError](err)
 	switch {
-	case err == nil:
+	case err == nil || s.bad != nil:
 		return nil
 	case overlong || errors.Is(err, errTooManyParts) || connect.CodeOf(err) == connect.CodeResourceExhausted:
 		return api.Error(protocol.TooLarge)

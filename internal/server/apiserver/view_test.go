@@ -38,7 +38,7 @@ func TestRowsAreOfOneBlockThoughBlocksComeMeanwhile(t *testing.T) {
 		got, err := ViewRows(t.Context(), &newProcessor(4).classes[Reading], "ada", view, numbers, func(b block, row int) bool {
 			*b.reads++
 			return b.height >= test.changesAt(row)
-		}, func(_ block, height uint64) { marked = height })
+		}, func(block, *bool) bool { return true }, func(_ block, height uint64) { marked = height })
 		if err != nil || longest.Load() != test.longest {
 			t.Fatalf("%s: a block waited for %d rows: %v", name, longest.Load(), err)
 		}

@@ -193,8 +193,12 @@ func (a *authority) runJob(ctx context.Context, c *council.Council) (resume func
 	if job == nil {
 		return nil, nil
 	}
-	a.send(job.Issued())
 	a.sentAhead = len(job.Issued()) > 0
+	if a.sentAhead {
+		a.shards.LearnOfCommit(c.Settled() + 1)
+		a.scheduler.announce()
+	}
+	a.send(job.Issued())
 	a.lookahead.councilBusy.Store(true)
 	defer a.lookahead.councilBusy.Store(false)
 	resume = func() []machine.Bulletin { return c.Resume(job) }
@@ -206,7 +210,7 @@ func (a *authority) runJob(ctx context.Context, c *council.Council) (resume func
 		job.Stage(draft)
 		return resume, nil
 	}
-	// Readers hear of a cut at once. They hear of a commit when its cycle is concluded.
+	// Readers hear of a cut at once. They hear of a commit's outcomes when its cycle is concluded.
 	a.shards.LearnCycles(c.Closed(), 0)
 	var tally *council.Tally
 	if job.NeedsTally() {

@@ -170,6 +170,9 @@ func (f *scheduler) brief(request []byte) ([]byte, error) {
 	f.mu.Unlock()
 	briefing.Height, _, _ = f.node.Followers.Progress()
 	briefing.Closed, briefing.Settled = f.shards.Cycles()
+	if f.node.Net().BriefsOfCommits() {
+		briefing.Certified = f.shards.Certified()
+	}
 	briefing.Ready = f.node.Health.Readiness() == nil
 	return briefing.Append(nil), nil
 }

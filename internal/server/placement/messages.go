@@ -121,6 +121,8 @@ type Briefing struct {
 	// Ready says that the council process has caught up, and is past every handover.
 	Ready bool
 	Map   Map
+	// Certified, unless it is 0, is the last cycle whose commit was signed ahead of its outcomes.
+	Certified uint64
 }
 
 // Append appends the briefing's encoding.
@@ -129,6 +131,9 @@ func (f Briefing) Append(b []byte) []byte {
 	b = wire.AppendBool(b, f.Ready)
 	for _, routes := range f.Map {
 		b = routes.Append(b)
+	}
+	if f.Certified != 0 {
+		b = wire.AppendUint(b, f.Certified)
 	}
 	return b
 }
@@ -144,6 +149,10 @@ func ReadBriefing(r *wire.Reader) Briefing {
 	}
 	for i := range f.Map {
 		f.Map[i] = ReadRoutes(r)
+	}
+	if r.Len() > 0 {
+		f.Certified = r.Uint()
+		r.Require(f.Certified != 0)
 	}
 	return f
 }

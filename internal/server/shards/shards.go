@@ -121,6 +121,12 @@ func (set *Set) Ordered(shard int, batch protocol.Hash) bool {
 // second is news. It must have one caller at a time.
 func (set *Set) LearnCycles(closed, settled uint64) bool { return set.verdicts.learn(closed, settled) }
 
+// LearnOfCommit takes a cycle whose commit is about to be signed. No status is given until it has its outcomes.
+func (set *Set) LearnOfCommit(cycle uint64) { set.verdicts.certifiedCycle.Store(cycle) }
+
+// Certified returns what LearnOfCommit was last given.
+func (set *Set) Certified() uint64 { return set.verdicts.certifiedCycle.Load() }
+
 // Cycles returns the last cycles that are known to be cut and settled.
 func (set *Set) Cycles() (closed, settled uint64) { return set.verdicts.cycles() }
 

@@ -60,8 +60,11 @@ func (s sideService) GetSides(ctx context.Context, request *pb.GetSidesRequest) 
 	}
 	v := &view{shard: d.index}
 	found, err := apiserver.ViewRows(ctx, s.ReadCores, request.Pass.Member, d.shard.ViewAt, request.Sides, func(shard *intake.Shard, m *pb.SideId) foundSide {
-		return findSide(shard, request, api.ToSideID(m))
-	}, v.mark)
+		id := api.ToSideID(m)
+		f := findSide(shard, request, id)
+		f.witness = shard.Witness(&id.Identity)
+		return f
+	}, func(shard *intake.Shard, f *foundSide) bool { return shard.Holds(f.witness) }, v.mark)
 	if err := cmp.Or(err, apiserver.AnswerFrom(ctx, v.counts())); err != nil {
 		return nil, err
 	}
@@ -84,6 +87,7 @@ type foundSide struct {
 	toSender    bool
 	refusal     protocol.Reason
 	particulars string
+	witness     intake.Witness
 }
 
 // findSide returns what one party may know of a side. A seller who knew the buyer's tolerance would ask for all of it.

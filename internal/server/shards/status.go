@@ -27,6 +27,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer leave()
+	if err := s.set.verdicts.awaitCertified(ctx); err != nil {
+		return nil, err
+	}
 	identities := make([]protocol.Identity, len(request.Identities))
 	for i, id := range request.Identities {
 		identities[i] = api.ToIdentity(id)
@@ -92,6 +95,8 @@ type savedTrade struct {
 	first   intake.Ref
 	terms   protocol.Terms
 	matched bool // from sides
+	// reference is that of the reader's side of a pair.
+	reference string
 }
 
 // A finding is what a shard has under one identity at one moment.
@@ -104,6 +109,7 @@ type finding struct {
 	differ protocol.TermSet
 	// cancelledBy says who has asked to cancel the trade.
 	cancelledBy protocol.Party
+	witness     intake.Witness
 }
 
 // lookUp fills in the statuses of some rows, all of one shard. They are as of one block of the shard and one settled cycle.
@@ -145,8 +151,9 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, settled uint64, reques
 		if f.saved {
 			f.cancelledBy = shard.CancellationRequests(id, f.first)
 		}
+		f.witness = shard.Witness(id)
 		return f
-	}, v.mark)
+	}, func(shard *intake.Shard, f *finding) bool { return shard.Holds(f.witness) }, v.mark)
 	if err := cmp.Or(err, apiserver.AnswerFrom(ctx, v.counts()), apiserver.AnswerFrom(ctx, apiserver.Counts{api.CycleMark: settled})); err != nil {
 		return err
 	}
@@ -231,6 +238,7 @@ func (f *finding) message(net *protocol.Network, request *pb.GetStatusRequest, p
 	m.Matched = f.matched
 	if request.WithTerms {
 		m.Terms = termsMessage(f.terms)
+		m.OwnReference = f.reference
 	}
 	return m
 }
@@ -269,7 +277,11 @@ func find(shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) findin
 		sides, differ := shard.WaitingUnder(id)
 		return finding{sides: sides, differ: differ}
 	}
-	return finding{saved: true, savedTrade: savedTrade{first: first, terms: row.Terms(net), matched: row.OneSided()}}
+	trade := savedTrade{first: first, terms: row.Terms(net), matched: row.OneSided()}
+	if reader := id.PartyOf(authToken.Member); reader != 0 && protocol.IsPairID(id.TradeID) && net.TellsOwnReferences() {
+		trade.reference = shard.ReferenceIn(id, reader)
+	}
+	return finding{saved: true, savedTrade: trade}
 }
 
 // statusMessage returns what one party to an obligation may know of its status. Every

@@ -3,9 +3,12 @@ package shards
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
@@ -40,4 +43,19 @@ func TestOnlyTheShortMemberIsToldTheAmount(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoStatusIsGivenBetweenACommitAndItsOutcomes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := &Set{verdicts: newVerdicts(nil, nil)}
+		set.LearnCycles(5, 4)
+		set.LearnOfCommit(5)
+		if err := set.verdicts.awaitCertified(t.Context()); api.ReasonOf(err) != protocol.NotReady {
+			t.Errorf("while the outcomes do not come: %v", err)
+		}
+		time.AfterFunc(time.Second, func() { set.LearnCycles(5, 5) })
+		if err := set.verdicts.awaitCertified(t.Context()); err != nil || set.verdicts.settled() != 5 {
+			t.Errorf("it answers from cycle %d: %v", set.verdicts.settled(), err)
+		}
+	})
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
@@ -32,6 +34,8 @@ type verdicts struct {
 	process                   Process
 	net                       func() *protocol.Network
 	closedCycle, settledCycle atomic.Uint64
+	// certifiedCycle is the last whose commit the authority has signed ahead of its outcomes.
+	certifiedCycle atomic.Uint64
 	// fetching lets one list be fetched at a time, however members ask.
 	fetching chan struct{}
 	// recalling does the same for archived lists, which may be slow or out of reach.
@@ -63,6 +67,17 @@ func (v *verdicts) learn(closed, settled uint64) bool {
 }
 
 func (v *verdicts) settled() uint64 { return v.settledCycle.Load() }
+
+// awaitCertified waits for the outcomes of a cycle that the ledgers may have settled already.
+func (v *verdicts) awaitCertified(ctx context.Context) error {
+	cycle, giveUp := v.certifiedCycle.Load(), time.Now().Add(catchUpTimeout)
+	for pause := time.Millisecond; v.settled() < cycle; pause += pause / 4 {
+		if time.Now().After(giveUp) || idle.For(ctx, pause) != nil {
+			return api.Error(protocol.NotReady)
+		}
+	}
+	return nil
+}
 
 func (v *verdicts) cycles() (closed, settled uint64) {
 	settled = v.settled()

@@ -105,6 +105,7 @@ func (w *worker) report(ctx context.Context) error {
 		}
 		report.Seen = briefing.Version
 		w.councilReady.Store(briefing.Ready)
+		w.shards.LearnOfCommit(briefing.Certified)
 		w.shards.LearnCycles(briefing.Closed, briefing.Settled)
 		w.shards.Scheduler.Settled(briefing.Settled)
 		if !w.Trusted() {
