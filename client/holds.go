@@ -46,16 +46,20 @@ func (h *Handle) SetUrgent(ctx context.Context, urgent bool, identities ...proto
 // meanwhile, it begins again, so edit must depend only on what it is given. To replace one version and no other, sign and submit a [protocol.Identity.Modification].
 //
 // After an [UnansweredError], the same edit of a trade on this handle is a repeat: it leaves alone whatever another desk has
-// changed meanwhile, and is then Overtaken. Once a call has ended without an error, the next is a new change.
+// changed meanwhile, and is then Overtaken. Once a call has ended without an error, or this handle has made another edit, the next is a new change.
 // A caller who may be stopped meanwhile uses [Handle.ModifyUpTo].
 func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), identities ...protocol.Identity) ([]Modified, error) {
 	effect := effectOf(edit)
 	versions := slices.Repeat([]uint64{math.MaxUint64}, len(identities))
+	anew := map[protocol.Identity]bool{}
 	for i, id := range identities {
 		if version, again := h.unansweredEdits.recall(tradeEdit{trade: id, effect: effect}); again {
 			versions[i] = version
+		} else {
+			anew[id] = true
 		}
 	}
+	h.unansweredEdits.forgetAll(func(e tradeEdit) bool { return anew[e.trade] })
 	results, err := h.ModifyUpTo(ctx, edit, versions, identities...)
 	for i, id := range identities {
 		if key := (tradeEdit{trade: id, effect: effect}); err == nil {

@@ -65,6 +65,7 @@ func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func
 	m = terms
 	m.Number = number
 	if !again {
+		h.unansweredMandates.forgetAll(func(earlier protocol.Mandate) bool { return earlier.Venue == terms.Venue })
 		m, err = h.numbered(ctx, terms)
 		if err != nil {
 			return m, err
@@ -98,7 +99,8 @@ func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Man
 // If another mandate overtakes the revocation, it goes on until none is live, and returns the revocation that is then in force.
 //
 // After an [UnansweredError] the same call on this handle sends that very revocation again. So it does not end
-// a mandate that has been given meanwhile, but fails with [ErrOvertaken]. The call after that is a new revocation.
+// a mandate that has been given meanwhile, but fails with [ErrOvertaken]. The call after that is a new revocation,
+// and so is one that follows this handle's own [Handle.SetMandate].
 func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
 	return h.giveOnce(ctx, protocol.Mandate{Member: h.name, Venue: venue, Revoke: true}, func(m protocol.Mandate, first bool) (protocol.Mandate, error) {
 		return h.GiveRevocation(ctx, m, first)
@@ -287,11 +289,20 @@ func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.M
 // each. If a counterparty is named, it lists only the mandate with that venue or member, if there is one.
 //
 // Five authorities agree on the terms. Each open amount is the third highest of theirs, and so lies between two honest ones.
-func (h *Handle) Mandates(ctx context.Context, counterparty string) (all []MandateStatus, _ error) {
-	if !carriable(counterparty) {
+// It asks again until three give the same amounts, which are then of one moment. While trades flow, it gives that up after a second.
+func (h *Handle) Mandates(ctx context.Context, counterparty string) ([]MandateStatus, error) {
+	return h.listMandates(ctx, mandateQuery{counterparty: counterparty})
+}
+
+// MandateTerms is Mandates without the open amounts, which take the authorities longer.
+func (h *Handle) MandateTerms(ctx context.Context, counterparty string) ([]MandateStatus, error) {
+	return h.listMandates(ctx, mandateQuery{counterparty: counterparty, termsOnly: true})
+}
+
+func (h *Handle) listMandates(ctx context.Context, query mandateQuery) (all []MandateStatus, _ error) {
+	if !carriable(query.counterparty) {
 		return nil, &RefusedError{Reason: protocol.Malformed}
 	}
-	query := mandateQuery{counterparty: counterparty}
 	for {
 		page, more, err := h.mandatePage(ctx, query)
 		all = append(all, page...)
@@ -310,6 +321,8 @@ type mandateQuery struct {
 type mandatePage struct {
 	mandates []MandateStatus
 	more     bool
+	// blended says that some open amounts are put together from answers that differ.
+	blended bool
 	// firstLackedAt, unless it is zero, is a time at which an authority did not yet have the first of them.
 	firstLackedAt time.Time
 }
@@ -321,19 +334,48 @@ func (p mandatePage) sameTerms(other mandatePage) bool {
 }
 
 func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []MandateStatus, more bool, _ error) {
-	page, err := inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
+	read := func(ctx context.Context) (mandatePage, error) {
+		return inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
+	}
+	page, err := read(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(lastFiguresPatience, cancel).Stop()
+	for tries := 0; err == nil && page.blended && idle.For(ctx, backoff(tries)) == nil; tries++ {
+		if later, err := read(ctx); err == nil && !later.blended {
+			page = later
+		}
+	}
 	return page.mandates, page.more, err
 }
 
 func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (mandatePage, error) {
 	var mandates []MandateStatus
+	var blended bool
 	agreed, err := h.hearOfMandates(ctx, query, func(agreed mandatePage, said []mandatePage) bool {
 		// At least five have answered, so the third highest of all their figures lies between two honest ones.
 		mandates = withMiddleFigures(agreed.mandates, said)
+		blended = !saidByThree(mandates, said)
 		// Two of five can call a whole count incomplete, but not two of seven.
 		return query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete })
 	})
-	return mandatePage{mandates: mandates, more: agreed.more}, err
+	return mandatePage{mandates: mandates, more: agreed.more, blended: blended}, err
+}
+
+// saidByThree reports whether three authorities gave both open amounts of each mandate just so.
+func saidByThree(mandates []MandateStatus, said []mandatePage) bool {
+	for i, m := range mandates {
+		count := 0
+		for _, page := range said {
+			if i < len(page.mandates) && page.mandates[i].Mandate == m.Mandate && page.mandates[i].Open == m.Open {
+				count++
+			}
+		}
+		if count < believed(protocol.Council) {
+			return false
+		}
+	}
+	return true
 }
 
 // hearOfMandates returns the terms on which five authorities agree. Unless all that was said is enough, it asks the others too, and shows it again.

@@ -83,16 +83,17 @@ type poll[V any] struct {
 	// settled, unless it is nil, is told after each answer which rows now have their results for good.
 	settled func(rows []int, results []V)
 
-	locator locator
-	voters  []voter[V]
-	open    []int // the rows still unsettled; replaced and never changed, as calls share it
-	results []V
-	dated   []int // the rows that dated ballots have settled
-	hedges  int
-	busy    int
-	resume  time.Time // no call starts before this, as the group is busy
-	last    error
-	sent    atomic.Bool
+	locator  locator
+	voters   []voter[V]
+	open     []int // the rows still unsettled; replaced and never changed, as calls share it
+	results  []V
+	dated    []int       // the rows that dated ballots have settled
+	recounts map[int]int // by row
+	hedges   int
+	busy     int
+	resume   time.Time // no call starts before this, as the group is busy
+	last     error
+	sent     atomic.Bool
 }
 
 // A voter is one node's part in a poll.
@@ -109,6 +110,8 @@ type voter[V any] struct {
 	unreachable bool
 	faulty      bool      // Its last call failed, and not because it was busy.
 	rest        time.Time // it is not asked again before this
+	// These say when the call began that gave its ballots, and the last that may have reached it and has no answer.
+	answeredCall, unaccounted time.Time
 }
 
 type reply[V any] struct {
@@ -140,6 +143,7 @@ func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	if err := readersIn(ctx).heedRecoveries(p.client.Network(), !p.write); err != nil {
 		return p.results, err
 	}
+	p.recounts = map[int]int{}
 	p.locator = p.locatorFor(ctx)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -172,6 +176,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			}
 			// As many as may be faulty get the same timeout. Beyond that the whole group is slow.
 			v.calls++
+			v.unaccounted = now
 			v.due = p.overdueAt(now, p.pace.timeout()<<min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
 				p.client.refresh(p.client.seat(v.id), routesEvery)
@@ -295,6 +300,12 @@ func (p *poll[V]) record(r reply[V]) error {
 	v.rest = now.Add(backoff(v.calls))
 	v.unreachable = r.err != nil && !r.connected
 	v.faulty = false
+	if r.err == nil {
+		v.answeredCall = v.unaccounted
+	}
+	if r.err == nil || v.unreachable || api.ReasonOf(r.err) == protocol.RetryLater {
+		v.unaccounted = time.Time{}
+	}
 	v.refusal = protocol.OK
 	speaker := v.node // From here on, v may be its heir.
 	p.forgetRetired()
@@ -390,6 +401,9 @@ func (p *poll[V]) tally(answered bool) (wanted int) {
 	var open, settled []int
 	for _, row := range p.open {
 		winner, lacking := p.count(row)
+		if winner != nil && p.dropOutrun(row, winner) {
+			winner, lacking = p.count(row)
+		}
 		if winner == nil {
 			open = append(open, row)
 			wanted = max(wanted, lacking)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"sync"
 )
 
@@ -32,6 +33,13 @@ func (m *memo[K]) forget(write K) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.numbers, write)
+}
+
+// forgetAll ends the entries of some writes, which a later word of this handle has replaced.
+func (m *memo[K]) forgetAll(replaced func(write K) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.numbers, func(write K, _ uint64) bool { return replaced(write) })
 }
 
 // maybeSaved reports whether a write that ended with this error may have taken effect, or may yet.

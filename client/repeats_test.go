@@ -90,6 +90,30 @@ func TestAReleaseThatIsRepeatedAfterNoAnswerLeavesALaterHold(t *testing.T) {
 	}
 }
 
+func TestAHoldAfterTheHandlesOwnReleaseIsNoRepeat(t *testing.T) {
+	t.Parallel()
+	w, id := newWorld(t), identity("held")
+	trade := w.heldTrade(0, protocol.Side{})
+	lost, lose := context.WithCancel(w.ctx)
+	defer lose()
+	for _, f := range w.fakes[:protocol.Authorities] {
+		order := f.submit
+		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			defer lose()
+			return order(r)
+		}
+	}
+	if _, err := w.alice.Hold(lost, id); !maybeSaved(err) {
+		t.Fatalf("the first try ends with %v", err)
+	}
+	_, err := w.alice.Release(w.ctx, id)
+	w.must(err)
+	results, err := w.alice.Hold(w.ctx, id)
+	if w.must(err); !results[0].Saved() || !trade.shown().Hold {
+		t.Errorf("the last word is lost: %+v", results[0])
+	}
+}
+
 func TestOneReplicaCanNeitherHideNorChangeATransactionsResult(t *testing.T) {
 	t.Parallel()
 	for name, lie := range map[string]func(*pb.OrderStatus){

@@ -145,6 +145,8 @@ type Trade struct {
 	Status
 	// Terms are zero if nothing is saved, or if the authorities run a release that does not tell them.
 	Terms protocol.Terms
+	// OwnReference is that of the member's side, if the trade was matched without a trade id. It needs protocol version 3.
+	OwnReference string
 }
 
 // Trades is [Handle.Status] with the terms that are saved. A row with other terms is not that trade, and never will be.
@@ -164,7 +166,7 @@ type statusAfter struct {
 }
 
 func (s statusAfter) equal(other statusAfter) bool {
-	return s.heeds == other.heeds && s.Terms == other.Terms && s.Equal(other.Status)
+	return s.heeds == other.heeds && s.Terms == other.Terms && s.OwnReference == other.OwnReference && s.Equal(other.Status)
 }
 
 // statusesAfter is Status, and also says of each obligation whether its status heeds the cycle that is given for it.
@@ -226,7 +228,7 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
 		}
 		if !passing(s.Reason) {
-			value := statusAfter{Trade: Trade{Status: s, Terms: api.ToTerms(m.GetTerms())}, heeds: response.SettledCycle >= cycles[i]}
+			value := statusAfter{Trade: Trade{Status: s, Terms: api.ToTerms(m.GetTerms()), OwnReference: m.GetOwnReference()}, heeds: response.SettledCycle >= cycles[i]}
 			ballots[i] = ballot[statusAfter]{value: value, need: needFor(s.State), dated: s.Reason.Dated()}
 		}
 	}
