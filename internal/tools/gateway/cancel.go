@@ -93,7 +93,7 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 	}
 	var withdrawing, asking []*order
 	var sides []protocol.SideID
-	var signedToo []bool
+	var theirs []*finding
 	var trades []protocol.Identity
 	for i, o := range orders {
 		f := found[i]
@@ -106,15 +106,13 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 		default:
 			withdrawing = append(withdrawing, o)
 			sides = append(sides, f.side.SideID)
-			signedToo = append(signedToo, slices.ContainsFunc(f.meant, isUnbarred))
+			theirs = append(theirs, f)
 		}
 	}
 	answers, err := g.withdraw(ctx, sides)
 	for i, o := range withdrawing {
-		if answers[i].Saved() && signedToo[i] {
-			o.result = notTakenBack()
-		} else if answers[i].Saved() {
-			o.result = result(saved, protocol.SideWithdrawn, "The side can never match.")
+		if answers[i].Saved() {
+			o.result = theirs[i].withdrawn()
 		} else if answers[i].Reason != protocol.AlreadyMatched {
 			o.result = ofAnswer(answers[i], err)
 		}
@@ -156,6 +154,18 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 		return nil
 	}
 	return ofError(f.whyNoTrade())
+}
+
+// withdrawn is the result of a cancellation whose side has been withdrawn.
+func (f *finding) withdrawn() *gw.Result {
+	if slices.ContainsFunc(f.meant, isUnbarred) {
+		return notTakenBack()
+	}
+	r := result(saved, protocol.SideWithdrawn, "The side can never match.")
+	if f.namesake != nil {
+		r.Advice += fmt.Sprintf(" That is the one with no trade id, and not the one with %q.", f.namesake.row.TradeID)
+	}
+	return r
 }
 
 func isUnbarred(m *order) bool {

@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
 )
 
 // carryOut signs and sends the orders that have no result yet, and notes what the network says.
@@ -72,6 +73,8 @@ func (s *stages) split(ctx context.Context, orders []*order, wanted func(*order)
 
 // change carries out cancellations, holds, releases and marks.
 func (g *Gateway) change(ctx context.Context, orders []*order) {
+	ofPairs := those(orders, func(o *order) bool { return protocol.IsPairID(o.target.id.TradeID) })
+	fail(ofPairs, g.noteSidesOfPairs(ctx, ofPairs))
 	var running stages
 	running.split(ctx, orders, func(o *order) bool { return o.cancels }, func(ctx context.Context, orders []*order) {
 		fail(orders, g.finishMeant(ctx, orders))

@@ -37,6 +37,8 @@ type finding struct {
 	taken error
 	// duplicate is the refusal of one whose very trade is saved or signed under another reference.
 	duplicate error
+	// namesake has the target's reference and a trade id, while the network has a side with that reference and none.
+	namesake *order
 	// signedAway says that another instruction has signed a trade that the target means, which the gateway cannot then keep back.
 	signedAway bool
 }
@@ -123,12 +125,18 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 		if f.name.Reference != "" {
 			sides[f.name] = client.SideStatus{}
 		}
+		if f.target.id.Reference != "" {
+			sides[f.target.id] = client.SideStatus{}
+		}
 	}
 	if err := fill(ctx, sides, g.network.SideStatus); err != nil {
 		return err
 	}
 	trades := map[protocol.Identity]client.Trade{}
 	for _, f := range findings {
+		if exact := f.target.id; exact != f.name && sides[exact].Terms != (protocol.Terms{}) {
+			*f = finding{target: f.target, number: f.number, listedAs: f.listedAs, name: exact, namesake: f.maker}
+		}
 		f.side = sides[f.name]
 		f.id = cmp.Or(f.side.Trade, f.name.Identity)
 		if f.namesTrade() {

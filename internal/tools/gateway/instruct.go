@@ -157,12 +157,14 @@ func (n *names) take(orders []*order) {
 			}
 		}
 	}
+	var earlier []*order
 	for _, o := range orders {
 		o.entry.At = now
 		if old := n.Entry(o.Reference); old != nil {
 			n.repeat(o, old)
 		} else {
 			n.admit(o, &day)
+			earlier = append(earlier, n.awaiting(o)...)
 		}
 		if o.cancels { // What comes next may take the trade id.
 			amend(o, n.stopMeant)
@@ -171,11 +173,12 @@ func (n *names) take(orders []*order) {
 	if day.used != before {
 		n.SetUsed(now, day.used)
 	}
-	for _, o := range those(orders, func(o *order) bool { return o.cancels }) {
+	words := append(earlier, orders...)
+	for _, o := range those(words, func(o *order) bool { return o.cancels }) {
 		amend(o, n.stopMeant)
 	}
 	lastWords := map[uint64]bool{}
-	for _, o := range those(orders, func(o *order) bool { return o.mark == holdMark }) {
+	for _, o := range those(words, func(o *order) bool { return o.mark == holdMark }) {
 		amend(o, func(o *order) []*order { return n.holdUnsent(o, lastWords) })
 	}
 	for _, o := range those(orders, func(o *order) bool { return changed[o.entry.Number] }) {
@@ -188,6 +191,19 @@ func (n *names) take(orders []*order) {
 			return n.reload(m).Outcome == store.Unknown || isStopped(m)
 		})
 	}
+}
+
+// awaiting returns the open changes of earlier calls that name a new instruction. The firm may have given that before them, in a call that was lost.
+func (n *names) awaiting(o *order) (changes []*order) {
+	if !o.fresh {
+		return nil
+	}
+	for _, e := range n.About(store.ChangesNaming(o.Reference), 0) {
+		if e.Number < n.firstAdded && (e.Outcome == provisional || e.Outcome == store.Unknown) {
+			changes = append(changes, n.order(e))
+		}
+	}
+	return changes
 }
 
 // An allowance is the daily sums, and what has been used of them today.

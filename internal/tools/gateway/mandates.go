@@ -56,7 +56,7 @@ func awaitsNumber(o *order) bool {
 func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
 	defer cancel()
-	all, err := g.firm.Mandates(ctx, "")
+	all, err := g.firm.MandateTerms(ctx, "")
 	if err != nil {
 		return
 	}
@@ -77,7 +77,7 @@ func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 }
 
 func (g *Gateway) lastMandate(ctx context.Context, venue string) (client.MandateStatus, error) {
-	all, err := g.firm.Mandates(ctx, venue)
+	all, err := g.firm.MandateTerms(ctx, venue)
 	if len(all) == 0 {
 		return client.MandateStatus{}, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -139,8 +140,32 @@ func (n *names) changesOf(m *order, from uint64) (changes []*order) {
 			changes = append(changes, c)
 		}
 	}
+	for _, t := range n.Tries(pairOf(m.entry.Reference)) {
+		if e := n.Numbered(t.Entry); e != nil && e.Number >= from {
+			changes = append(changes, n.order(e))
+		}
+	}
 	slices.SortFunc(changes, byNumber)
 	return slices.Compact(changes)
+}
+
+func pairOf(reference string) string { return "pair " + reference }
+
+// noteSidesOfPairs notes which side each change means that names a pair by its id. After a recovery, the network may no longer tell.
+func (g *Gateway) noteSidesOfPairs(ctx context.Context, orders []*order) error {
+	found, err := g.findEach(ctx, orders, itsTarget)
+	if err != nil {
+		return err
+	}
+	return g.update(ctx, orders, func(n *names, orders []*order) {
+		for i, f := range found {
+			side := f.id
+			side.TradeID = ""
+			if e := n.Entry(f.trade.OwnReference); e != nil && n.order(e).row != nil && n.order(e).row.Identity == side {
+				n.AddTry(pairOf(e.Reference), store.Try{Entry: orders[i].entry.Number})
+			}
+		}
+	})
 }
 
 // keyOf returns the [store.Entry.Key] of a new instruction: its place among the whole trades with its identity, or what it sets.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,7 +56,9 @@ func TestAChangeMayComeBeforeItsTarget(t *testing.T) {
 	f.ask(Approve, "Approve", `{"reference": "Q"}`, 200, "withheld")
 
 	f.give("early", `"cancel": {"reference": "R"}`, "provisional")
-	f.give("R", largePayment, "awaiting_approval")
+	f.give("R", strings.Replace(largePayment, "500", "5", 1), "cancelled")
+	f.give("wait", `"hold": {"reference": "S"}`, "provisional")
+	f.give("S", strings.Replace(largePayment, "500", "5", 1), "withheld")
 	f.give("early", `"cancel": {"reference": "R"}`, "noted")
 	f.recorded("R", cancelled)
 	f.signatures(0, 2)
@@ -338,4 +342,71 @@ func TestAHoldFromAnOutageYieldsToALaterRelease(t *testing.T) {
 	f.give("hold", `"hold": {"reference": "S"}`, "OVERTAKEN")
 	f.give("again", `"hold": {"reference": "S"}`, "noted")
 	f.give("release", `"release": {"reference": "S"}`, "OVERTAKEN")
+}
+
+// A namesakeNetwork has an unmatched side under every name without a trade id, and notes what is withdrawn.
+type namesakeNetwork struct {
+	emptyNetwork
+	withdrawn sync.Map
+}
+
+func (n *namesakeNetwork) SideStatus(ctx context.Context, ids ...protocol.SideID) ([]client.SideStatus, error) {
+	all, err := n.emptyNetwork.SideStatus(ctx, ids...)
+	for i := range all {
+		if ids[i].TradeID == "" {
+			all[i] = client.SideStatus{SideID: ids[i], State: client.Unmatched, Terms: protocol.Terms{Quantity: 14}}
+		}
+	}
+	return all, err
+}
+
+func (n *namesakeNetwork) WithdrawSides(ctx context.Context, ids ...protocol.SideID) ([]client.Answer, error) {
+	n.withdrawn.Store(ids[0].TradeID, true)
+	return n.emptyNetwork.WithdrawSides(ctx, ids...)
+}
+
+func TestANameWithoutATradeIDMeansASideThatHasNoneFirst(t *testing.T) {
+	f := start(t)
+	network := &namesakeNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
+	f.network = network
+	f.give("N", row("side", "1.00"), `"unknown"`)
+	f.give("end", `"cancel": {"reference": "N", `+parties+`}`, "saved", "with no trade id")
+	if _, ok := network.withdrawn.Load(""); !ok {
+		t.Error("the side that was named is still live")
+	}
+}
+
+type firstRelease struct{ emptyNetwork }
+
+func (firstRelease) Trades(_ context.Context, ids ...protocol.Identity) ([]client.Trade, error) {
+	return slices.Repeat([]client.Trade{{Status: client.Status{State: client.Pending, FirstCycle: 1}}}, len(ids)), nil
+}
+
+func TestACancelledTradeIsSentAgainToLearnTermsThatAreNotTold(t *testing.T) {
+	f := start(t)
+	f.network = firstRelease{}
+	f.give("W", row("trade", "1.00"), `"unknown"`)
+	f.give("end", `"cancel": {"reference": "W"}`, "jammed")
+}
+
+type pairedNetwork struct{ emptyNetwork }
+
+func (pairedNetwork) Trades(context.Context, ...protocol.Identity) ([]client.Trade, error) {
+	return []client.Trade{{Status: client.Status{State: client.Pending, FirstCycle: 1}, OwnReference: "S"}}, nil
+}
+
+func TestACancellationByAPairsIDOutlastsARecovery(t *testing.T) {
+	f := start(t)
+	f.give("S", side(1, "1.00"), `"unknown"`)
+	f.store.Later(t.Context(), func(tx *store.Tx) {
+		e := tx.Entry("S")
+		setResult(e, &gw.Result{Outcome: saved})
+		tx.Save(e)
+	})
+	empty := emptyNetwork{f.firm, f.key}
+	f.network = pairedNetwork{empty}
+	f.give("end", fmt.Sprintf(`"cancel": {"tradeId": %q, %s}`, protocol.PairID("S", "theirs"), parties))
+	f.network = empty
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	f.give("S", side(1, "1.00"), "cancelled")
 }

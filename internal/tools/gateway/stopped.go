@@ -87,7 +87,7 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 		return err
 	}
 	var sides []protocol.SideID
-	var trades []*order
+	var trades, untold []*order
 	for i, o := range orders {
 		o.result = found[i].shows()
 		switch {
@@ -95,6 +95,9 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 			o.result = ofError(found[i].duplicate)
 		case found[i].taken != nil:
 			o.result = barred(&o.entry)
+		case found[i].saved() && o.result.Outcome == store.Unknown && stopReason(&o.entry) == recalling:
+			o.result = nil // The authorities do not tell the trade's terms. To send it again can do nothing except get its answer.
+			untold = append(untold, o)
 		case o.result != nil:
 		case o.row.IsSide():
 			sides = append(sides, o.row.SideID())
@@ -102,6 +105,7 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 			trades = append(trades, o)
 		}
 	}
+	fail(untold, g.sendRows(ctx, untold))
 	fail(trades, g.vetoTrades(ctx, trades))
 	answers, err := g.withdraw(ctx, sides)
 	for i, o := range unanswered(orders) {

@@ -102,7 +102,7 @@ func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 		o.result = copyOf(f.meant[i].result)
 		return
 	}
-	if !n.reload(o).Local || f.forgotten() || f.duplicate != nil || o.on && f.signedAway {
+	if !n.reload(o).Local || f.forgotten() || f.duplicate != nil || f.namesake != nil || o.on && f.signedAway {
 		return
 	}
 	// A release that has let its target go is not undone by a hold that came too late.
