@@ -21,7 +21,7 @@ type changeForm struct {
 
 var changeForms = []changeForm{
 	{usage: "admit MEMBER KEY", help: "admit a member, with its public key", parse: func(args []string) (protocol.Change, error) {
-		key, err := parseKey(args[1])
+		key, err := parseKey(args[1], deploy.Description{Member: args[0]})
 		return protocol.Admit{Member: args[0], Key: key}, err
 	}},
 	{usage: "suspend MEMBER", help: "refuse its new business, and reject its unsettled obligations", parse: func(args []string) (protocol.Change, error) {
@@ -31,11 +31,11 @@ var changeForms = []changeForm{
 		return protocol.Reinstate{Member: args[0]}, nil
 	}},
 	{usage: "replace-key MEMBER KEY", help: "give a member a new key", parse: func(args []string) (protocol.Change, error) {
-		key, err := parseKey(args[1])
+		key, err := parseKey(args[1], deploy.Description{Member: args[0]})
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err
 	}},
 	{usage: "admit-venue VENUE KEY LIMIT", help: "admit a trading venue, which may save LIMIT obligations in a cycle", parse: func(args []string) (protocol.Change, error) {
-		key, badKey := parseKey(args[1])
+		key, badKey := parseKey(args[1], deploy.Description{Venue: args[0]})
 		limit, badLimit := strconv.ParseInt(args[2], 10, 64)
 		return protocol.AdmitVenue{Venue: args[0], Key: key, Limit: limit}, errors.Join(badKey, badLimit)
 	}},
@@ -46,7 +46,7 @@ var changeForms = []changeForm{
 		return protocol.ReinstateVenue{Venue: args[0]}, nil
 	}},
 	{usage: "replace-venue-key VENUE KEY", help: "give a venue a new key", parse: func(args []string) (protocol.Change, error) {
-		key, err := parseKey(args[1])
+		key, err := parseKey(args[1], deploy.Description{Venue: args[0]})
 		return protocol.ReplaceVenueKey{Venue: args[0], Key: key}, err
 	}},
 	{usage: "venue-limit VENUE LIMIT", help: "change how many obligations a venue can save in a cycle", parse: func(args []string) (protocol.Change, error) {
@@ -124,7 +124,7 @@ var changeForms = []changeForm{
 	}},
 	{usage: "replace-operator AUTHORITY KEY", help: "give an authority's vote to another key", parse: func(args []string) (protocol.Change, error) {
 		authority, badAuthority := parseAuthority(args[0])
-		key, badKey := parseKey(args[1])
+		key, badKey := parseKey(args[1], deploy.Description{Operator: protocol.Council.Node(authority).String()})
 		return protocol.ReplaceOperator{Authority: uint8(authority), Key: key}, errors.Join(badAuthority, badKey)
 	}},
 	{usage: "recover FILE", help: "give a ledger that is lost to new nodes, by the plan in FILE", parse: parseRecovery},
@@ -191,13 +191,16 @@ func parseChanges(args []string) (changes []protocol.Change, _ error) {
 }
 
 // parseKey reads a key in hexadecimal, or from the description that its owner has published.
-func parseKey(text string) (key protocol.Key, _ error) {
+func parseKey(text string, owner deploy.Description) (key protocol.Key, _ error) {
 	if key.UnmarshalText([]byte(text)) == nil {
 		return key, nil
 	}
 	d, err := deploy.Read(text)
 	if err != nil {
 		return key, fmt.Errorf("give 64 hexadecimal digits, or a public description: %w", err)
+	}
+	if d.Member != owner.Member || d.Venue != owner.Venue || d.Operator != owner.Operator {
+		return key, fmt.Errorf("%s was made for %q, and not for %q in this role: check the file, or give its key in hexadecimal", text, d.Name(), owner.Name())
 	}
 	return d.Key, nil
 }

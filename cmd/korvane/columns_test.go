@@ -169,7 +169,7 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 		"isin": "XS0000000017", "quantity": "81", "cash": "8001", "currency": "USD", "shape": "3", "tolerance": "5",
 		"settlement_date": later.Format("20060102"), "last_day": later.Format("20060102"), "accept_by": later.Format(time.RFC3339), "accept_by_ms": fmt.Sprint(later.UnixMilli()),
 		"may_hold": "false", "hold": "true", "cancel": "true", "buyer_signature": forged, "seller_signature": forged,
-		"parts": "2", "trade_quantity": "160", "trade_cash": "16000", "urgent": "true",
+		"part": "1", "parts": "2", "trade_quantity": "160", "trade_cash": "16000", "urgent": "true",
 	}) {
 		changes[name] = sheet{name: cell}
 	}
@@ -196,20 +196,20 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 	matched := sentBy("match"+buyer, "match"+seller)
 	uses := []use{
 		{line: "sign" + buyer, prepare: after(), same: "false buyer_signature"},
-		{line: "sign --cancel" + buyer, prepare: after(), same: "cancel part" + signatures},
+		{line: "sign --cancel" + buyer, prepare: after(), same: "cancel" + signatures},
 		{line: "countersign" + seller, prepare: after("sign" + buyer), same: "false seller_signature"},
-		{line: "countersign --cancel" + seller, prepare: after("sign --cancel" + buyer), same: "cancel part seller_signature"},
+		{line: "countersign --cancel" + seller, prepare: after("sign --cancel" + buyer), same: "cancel seller_signature"},
 		{line: "submit" + buyer, prepare: after("sign"+buyer, "countersign"+seller), sign: ": acknowledged", same: "false"},
 		{line: "submit" + venue, prepare: after(), probe: "obligation" + venue, sign: "shaped", same: "false"},
 		{line: "cancel" + buyer, prepare: after("sign --cancel"+buyer, "countersign --cancel"+seller), sign: ": cancelled", same: "cancel part"},
 		{line: "match" + buyer, prepare: sentBy(), probe: "side" + buyer, sign: ": unmatched", same: "false" + signatures},
 		{line: "side" + buyer, prepare: sentBy("match" + buyer), sign: ": unmatched", same: "false part" + signatures},
-		{line: "withdraw" + buyer, prepare: sentBy("match" + buyer), probe: "side" + buyer, sign: ": withdrawn", same: "cancel part" + signatures},
+		{line: "withdraw" + buyer, prepare: sentBy("match" + buyer), probe: "side" + buyer, sign: ": withdrawn", same: "cancel" + signatures},
 		{line: "obligation" + buyer, prepare: matched, sign: "shaped", same: "cancel false part" + signatures},
-		{line: "request-cancel" + buyer, prepare: matched, probe: "obligation" + buyer, sign: "has asked to cancel", same: "cancel part" + signatures},
-		{line: "hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
-		{line: "release-hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
-		{line: "urgent" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false part" + signatures},
+		{line: "request-cancel" + buyer, prepare: matched, probe: "obligation" + buyer, sign: "has asked to cancel", same: "cancel" + signatures},
+		{line: "hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false" + signatures},
+		{line: "release-hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false" + signatures},
+		{line: "urgent" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false" + signatures},
 	}
 	for _, cmd := range rootCommand().Commands() {
 		tested := slices.ContainsFunc(uses, func(u use) bool { return strings.HasPrefix(u.line, cmd.Name()+" ") })

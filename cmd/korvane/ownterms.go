@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -131,6 +132,41 @@ func (c *caller) requireOwnTerms(ctx context.Context, f *tradefile.File, kind tr
 		}
 	}
 	return beforeWriting(err)
+}
+
+// requireAllParts finds fault with the outcomes of parts, unless the file has every part of their trade that is still open.
+// Whatever is signed for one part acts on them all.
+func (c *caller) requireAllParts(ctx context.Context, f *tradefile.File) {
+	listed := map[protocol.Identity]uint32{} // a bit for each part, from the second bit on
+	var shaped []tradefile.Row
+	for _, row := range f.Rows {
+		if !row.OfPart || row.Fault != nil {
+			continue
+		}
+		if listed[row.Identity] == 0 {
+			shaped = append(shaped, row)
+		}
+		listed[row.Identity] |= 1 | 1<<row.Part
+	}
+	lacksPart := func(row *tradefile.Row) bool { return bits.TrailingZeros32(^listed[row.Identity]) <= int(row.Shape) }
+	shaped = slices.DeleteFunc(shaped, func(row tradefile.Row) bool { return !lacksPart(&row) })
+	trades, err := c.trades(ctx, shaped, false)
+	for i, trade := range trades {
+		for number, part := range trade.Parts {
+			if part.Final() {
+				listed[shaped[i].Identity] |= 2 << number
+			}
+		}
+	}
+	why := "are still open"
+	if err != nil {
+		why = "may be open, since the authorities could not be asked"
+	}
+	for i := range f.Rows {
+		if row := &f.Rows[i]; row.OfPart && row.Fault == nil && lacksPart(row) {
+			row.Fault = f.Errorf(row, tradefile.Quantity, "this is one part of a trade, and would act on others too that %s: list them all, or give the trade's own row", why)
+		}
+	}
 }
 
 // completeOutcomes gives the rows of a list of outcomes the terms that were signed, which their cancellations must have.

@@ -92,7 +92,7 @@ func (c *caller) saveProof(proof *protocol.OutcomeProof, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.WriteOutput(path, proof.Encode()); err != nil {
+	if err := disk.ReplaceOutput(path, proof.Encode(), "proof", readProof); err != nil {
 		return err
 	}
 	return c.print(proven, func(w io.Writer) { fmt.Fprintf(w, "%sWrote %s\n", proven, path) })

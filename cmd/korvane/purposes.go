@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
+	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/tools/tradefile"
 )
 
@@ -67,6 +70,13 @@ func (c *caller) vet(ctx context.Context, f *tradefile.File, p purpose) error {
 	if p.asVenue {
 		c.claimForVenue(f)
 	}
+	for _, title := range f.Titles {
+		if p.books && strings.HasPrefix(textfile.Fold(title), "cancel") {
+			return fmt.Errorf("%s has the title %.80q, and this command would book its rows: %s, or delete the title", f.Name, title, p.instead)
+		} else if p.books {
+			c.warn("%s: %.80q is taken for a title, and changes nothing", f.Name, title)
+		}
+	}
 	marksSome := slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return marked(&row) || row.MayBeMarked })
 	for i := range f.Rows {
 		if row := &f.Rows[i]; row.Fault == nil {
@@ -74,6 +84,7 @@ func (c *caller) vet(ctx context.Context, f *tradefile.File, p purpose) error {
 		}
 	}
 	if p.signs != nil {
+		c.requireAllParts(ctx, f)
 		if err := refuseRepeats(f, p.signs); err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func makeCluster(env *testscript.Env) error {
 	return nil
 }
 
-// controlCluster does "cluster start", "cluster kill NODE..." and "cluster outlive NODE...", which waits for those to retire.
+// controlCluster does "cluster start", "cluster kill|pause|resume NODE..." and "cluster outlive NODE...", which waits for those to retire.
 func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 	cluster := ts.Value(clusterKey{}).(*localnet.Cluster)
 	if args[0] == "start" {
@@ -67,6 +67,10 @@ func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[1:] {
 		id, err := protocol.ParseNodeID(name)
 		ts.Check(err)
+		if signal := map[string]func(protocol.NodeID) error{"pause": cluster.Pause, "resume": cluster.Resume}[args[0]]; signal != nil {
+			ts.Check(signal(id))
+			continue
+		}
 		for giveUp := time.Now().Add(2 * time.Minute); args[0] == "outlive" && !cluster.Retired(id); time.Sleep(50 * time.Millisecond) {
 			if time.Now().After(giveUp) {
 				ts.Fatalf("%s has not retired", id)

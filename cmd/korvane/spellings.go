@@ -62,8 +62,14 @@ func (c *caller) signedAsTrade(cancellation protocol.Obligation) bool {
 func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, p purpose) error {
 	var doubtful []*tradefile.Row
 	for i := range f.Rows {
-		if row := &f.Rows[i]; row.Written != nil && (c.isVenue() || row.PartyOf(c.member) != 0) {
+		row := &f.Rows[i]
+		if row.Untidy != "" {
+			row.Written = &tradefile.IDs{TradeID: row.Untidy, Reference: row.Side.Reference}
+		}
+		if row.Written != nil && (c.isVenue() && row.Untidy == "" || row.PartyOf(c.member) != 0) {
 			doubtful = append(doubtful, row)
+		} else if row.Untidy != "" && p.books && row.Fault == nil {
+			row.Fault = f.Errorf(row, tradefile.TradeID, "%+q is signed as %+q, and only a party can check that this is no second trade: have one submit it, or tidy the id", row.Untidy, row.TradeID)
 		}
 	}
 	if len(doubtful) > 0 && p.offline && !c.isOnline(ctx) {
@@ -83,26 +89,38 @@ func (c *caller) keepSavedIDs(ctx context.Context, f *tradefile.File, p purpose)
 			return beforeWriting(err)
 		}
 		for i, row := range rows {
-			if saved[i] {
+			if saved[i] && row.Untidy != "" && p.books {
+				row.Fault = f.Errorf(row, tradefile.TradeID, "%+q is saved, and this row is signed as %+q, which would be a second trade", row.Untidy, row.TradeID)
+			} else if saved[i] && row.Untidy == "" {
 				row.TradeID = ids[i].TradeID
 				row.Side.Reference = ids[i].Reference
 			}
+			row.Untidy = ""
 		}
 	}
 	return nil
 }
 
-// tidyUnchecked says which ids were tidied without a look at what is saved. It refuses them if the network began
-// at version 1, whose commands signed the ids of such a file just as they are written.
+// tidyUnchecked has ids that were tidied without a look at what is saved written out as they stood, so that whoever submits them looks.
+// It refuses those for which that cannot be done. The commands of version 1 would take such an id as it stands.
 func (c *caller) tidyUnchecked(f *tradefile.File, rows []*tradefile.Row) error {
-	var doubts []error
+	var faults, doubts []error
 	for _, row := range rows {
-		doubts = append(doubts, f.Errorf(row, tradefile.TradeID,
-			"%+q is read as %+q, and the authorities could not be asked whether it is saved as it is written, which would make this a second trade", row.Written.TradeID, row.TradeID))
+		written := row.Written.TradeID
+		doubt := f.Errorf(row, tradefile.TradeID,
+			"%+q is read as %+q, and the authorities could not be asked whether it is saved as it is written, which would make this a second trade", written, row.TradeID)
+		switch {
+		case written == textfile.Inert(row.TradeID):
+			doubts = append(doubts, doubt)
+		case c.json || c.network.Genesis.Version < 2 || textfile.Inert(row.TradeID) != row.TradeID:
+			faults = append(faults, doubt)
+		default:
+			row.Untidy = written
+			doubts = append(doubts, fmt.Errorf("%w: 'korvane submit' will check that", doubt))
+		}
 	}
-	untidy := func(row *tradefile.Row) bool { return row.Written.TradeID != textfile.Inert(row.TradeID) }
-	if c.network.Genesis.Version < 2 && slices.ContainsFunc(rows, untidy) {
-		return fmt.Errorf("%w\nTidy each such id, or put an apostrophe before it to keep it as it is", firstOf(doubts))
+	if faults != nil {
+		return fmt.Errorf("%w\nTidy each such id, or put an apostrophe before it to keep it as it is", firstOf(faults))
 	}
 	c.warn("%v", firstOf(doubts))
 	return nil

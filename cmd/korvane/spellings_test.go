@@ -8,7 +8,6 @@ import (
 
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestAnIDThatMayBeSavedUntidiedIsNotTidiedOffline(t *testing.T) {
@@ -29,11 +28,4 @@ func TestAnIDThatMayBeSavedUntidiedIsNotTidiedOffline(t *testing.T) {
 	if warning, err := tidy(3); err == nil && !strings.Contains(warning, `"T1 " is read as "T1"`) {
 		t.Errorf("it is tidied, and the command says %q", warning)
 	}
-	t.Run("version 3", func(t *testing.T) {
-		knownbug.Expect(t, "offline-sign-changes-id", `may be a second trade`, func(t *testing.T) {
-			if _, err := tidy(3); err == nil {
-				t.Error("the row is signed, and may be a second trade")
-			}
-		})
-	})
 }

@@ -11,3 +11,5 @@
 **Cost.** One more read, while cycles are early.
 
 **Tests.** `TestADayThatEndedOnTimeIsStatedWhileLaterCyclesAreEarly`.
+
+**What is left is no bug.** Early cycles belong to one day if the schedule is repaired, and to another if the clock catches up with it. Until one of those happens, no statement of that day could keep its bytes. Each cycle's own statement can be had meanwhile.

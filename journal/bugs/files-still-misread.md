@@ -6,6 +6,6 @@
 
 **Cause.** The same bytes are a good file.
 
-**Still open.** No reader can tell. To demand totals would refuse ordinary files. With totals, every cut is refused.
+**Still open.** No fix is possible. The first n lines of a good file are a good file, byte for byte, so a reader that refuses one refuses the other. To demand totals would refuse ordinary files. With totals, every cut is refused.
 
 **Tests.** `TestAFileThatHasLostItsLastRowsIsRefusedWithoutTotals` is expected to fail.

@@ -6,6 +6,9 @@
 
 **Cause.** Only the authorities know what is saved, and they were given an eighth of the timeout.
 
-**Still open.** In part. They now have the whole timeout. If they cannot be asked, the file is refused on a network that began at version 1, whose commands signed such ids as they stood. On a later one it is signed with a warning, since to refuse every stray space offline would refuse ordinary files. There an id that was saved untidied through flags, JSON or the SDK can still get a second identity.
+**Fix.** They have the whole timeout. If they cannot be asked, the tidy id is signed, and the cell is written out as it stood. Every reader since 0856bba takes that for the tidy id, by its signature. `submit` then refuses the row if the untidy id is saved.
+Where the cell cannot be kept, the file is refused: with `--json`, and on a network that began at version 1. To refuse always would refuse ordinary files. No shard could check it, since the two ids belong to different shards.
 
-**Tests.** `TestAnIDThatMayBeSavedUntidiedIsNotTidiedOffline`, whose case of version 3 is expected to fail.
+**Cost.** A read in `submit`, which only a party can make. An apostrophe before an id is a rule of the format, so offline it only gets a warning.
+
+**Tests.** `TestScripts/untidy` and `TestAnIDThatMayBeSavedUntidiedIsNotTidiedOffline`.

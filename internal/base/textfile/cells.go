@@ -49,18 +49,39 @@ func Expand(cell string, vouched bool) string {
 	return cell
 }
 
+// A spreadsheet that expects another separator begins a cell after each of these, whatever is quoted.
+var (
+	innerFormula = regexp.MustCompile(`([;\t\r\n])([\pZ"']*[=+@-])`)
+	innerInert   = regexp.MustCompile(`([;\t\r\n])'([\pZ"']*[=+@-])`)
+)
+
 // Inert returns a text as a cell. It puts an apostrophe before one that a spreadsheet would run, or that a reader
 // would tidy or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.
+// A formula after a semicolon gets an apostrophe as well.
 func Inert(text string) string {
-	if strings.IndexAny(text, "=+-@'") == 0 || Tidy(text) != text || Rounded(text) {
+	if strings.ContainsAny(text, ";\t\r\n") && innerFormula.MatchString(text) {
+		return "'" + innerFormula.ReplaceAllString(text, "$1'$2")
+	}
+	if needsApostrophe(text) {
 		return "'" + text
 	}
 	return text
 }
 
+func needsApostrophe(text string) bool {
+	return strings.IndexAny(text, "=+-@'") == 0 || Tidy(text) != text || Rounded(text)
+}
+
 // Literal undoes Inert, if the cell has an apostrophe that Inert would have put there.
 func Literal(cell string) (text string, ok bool) {
-	if text, ok := strings.CutPrefix(cell, "'"); ok && Inert(text) == cell {
+	text, ok = strings.CutPrefix(cell, "'")
+	if !ok {
+		return cell, false
+	}
+	if plain := innerInert.ReplaceAllString(text, "$1$2"); Inert(plain) == cell {
+		return plain, true
+	}
+	if needsApostrophe(text) {
 		return text, true
 	}
 	return cell, false

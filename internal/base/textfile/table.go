@@ -164,10 +164,27 @@ func (t *Table) Part(rows io.Reader) *Table {
 func (t *Table) Next() ([]string, error) {
 	for {
 		cells, err := t.reader.Read()
+		if i := slices.IndexFunc(cells, t.swallowsRow); i >= 0 && err == nil {
+			return cells[:i], &csv.ParseError{StartLine: t.Line(i), Line: t.Line(i), Err: errSwallowedRow}
+		}
 		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return !isEmpty(cell) }) {
 			return cells, err
 		}
 	}
+}
+
+var errSwallowedRow = errors.New("a quotation mark here runs on to a later line, and hides a row: write out what a ditto mark stands for")
+
+// swallowsRow reports whether a cell has a line's end, and as many separators as lie between a column and the same one a row later.
+func (t *Table) swallowsRow(cell string) bool {
+	if t.Header == nil || !strings.Contains(cell, "\n") {
+		return false
+	}
+	named := len(t.Header)
+	for named > 0 && t.Header[named-1] == "" {
+		named--
+	}
+	return strings.Count(cell, string(t.Separator)) >= max(named-1, 1)
 }
 
 // Line returns the line on which a cell of the last row begins.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,10 +75,27 @@ func TestNothingThatMattersIsPassedOverAsATitle(t *testing.T) {
 
 func TestAnInertCellRunsNothingAndGivesItsTextBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		text := rapid.StringOf(rapid.SampledFrom([]rune("'=+-@ \u00a0a1.E"))).Draw(t, "text")
+		text := rapid.StringOf(rapid.SampledFrom([]rune("'=+-@ \u00a0a1.E;"))).Draw(t, "text")
 		cell := Inert(text)
-		if back, _ := Literal(cell); back != text || strings.IndexAny(Trim(cell), "=+-@") == 0 {
+		runs := func(piece string) bool { return strings.IndexAny(strings.TrimLeft(piece, " \u00a0"), "=+-@") == 0 }
+		if back, _ := Literal(cell); back != text || slices.ContainsFunc(strings.Split(cell, ";"), runs) {
 			t.Fatalf("%q is written as %q, and read as %q", text, cell, back)
 		}
 	})
+}
+
+func TestDittoMarksHideNoRow(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"trade_id,note,cash\na,x,1\nb,\",2\nc,\",3\n":     true,
+		"trade_id,cash,note\na,1,x\nb,2,\"\nc,3,\"\n":     true,
+		"trade_id,note,cash\na,\"two,\nlines\",1\nb,,2\n": false,
+	} {
+		table, err := NewTable(strings.NewReader(text), known)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rows, err := rowsOf(table); errors.Is(err, errSwallowedRow) != refused {
+			t.Errorf("%q is read as %s, %v", text, rows, err)
+		}
+	}
 }

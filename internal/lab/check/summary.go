@@ -228,7 +228,7 @@ func (s *Summary) Save(path string) error {
 	if err := gob.NewEncoder(&data).Encode(s); err != nil {
 		return err
 	}
-	return disk.WriteOutput(path, data.Bytes())
+	return disk.ReplaceOutput(path, data.Bytes(), "summary", LoadSummary)
 }
 
 // LoadSummary reads what [Summary.Save] wrote. A summary is part of the check's own work, and is believed as such.

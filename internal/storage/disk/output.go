@@ -44,6 +44,16 @@ func WriteOutput(path string, data []byte) error {
 	return writeBeside(target, data)
 }
 
+// ReplaceOutput is WriteOutput that replaces only an empty file, or one of the same kind, which read can read.
+func ReplaceOutput[T any](path string, data []byte, kind string, read func(path string) (T, error)) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if _, err := read(path); err != nil {
+			return fmt.Errorf("%s is there already, and is no %s: move it aside, or name another file", path, kind)
+		}
+	}
+	return WriteOutput(path, data)
+}
+
 // WriteNew is WriteOutput for a file that must replace none, however many make it at once. It needs a file system with hard links.
 func WriteNew(path string, data []byte) error {
 	f, err := CreateBeside(path)

@@ -34,7 +34,8 @@ const (
 	Reference
 	Tolerance
 	Hold
-	// Only a list of outcomes has these three.
+	// Only a list of outcomes has these four.
+	part
 	parts
 	tradeQuantity
 	tradeCash
@@ -43,7 +44,7 @@ const (
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "hold", "parts", "trade_quantity", "trade_cash",
+	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "hold", "part", "parts", "trade_quantity", "trade_cash",
 }
 
 // ColumnNames lists every column that some file may have.
@@ -82,7 +83,7 @@ func (k Kind) required() []Column {
 }
 
 // outcomeNotes has the folded names under which a list of outcomes says what became of a trade, in CSV or JSON.
-var outcomeNotes = strings.Fields(`cycle state firstcycle reason shortmember shortasset lacked cause reference next part buyerreference sellerreference final
+var outcomeNotes = strings.Fields(`cycle state firstcycle reason shortmember shortasset lacked cause reference next buyerreference sellerreference final
 	shortfall trieduntil matched heldby`)
 
 // sideNotes is outcomeNotes for a list of sides, which is JSON.

@@ -31,6 +31,7 @@ func (f *File) parseCSV(text []byte) error {
 	if err := f.checkTitles(table.Titles); err != nil {
 		return err
 	}
+	f.Titles = table.Titles
 	var records []record
 	for {
 		cells, err := table.Next()
@@ -119,17 +120,28 @@ func isHeader(cells []string) bool {
 	return count > 3
 }
 
+const dayInTitle = `([0-9]+|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W*[0-9]+|(mon|tues|wednes|thurs|fri|satur|sun)day|tomorrow)`
+
 var (
 	// termInTitle finds a time of settlement, or a unit for the amounts.
-	termInTitle = regexp.MustCompile(`(?i)\b(T ?\+ ?[0-9]+|(settle|settles|settling|settlement|due)( on)?\W+[0-9]+|dollars|pounds|francs|yen|thousands|millions)\b`)
-	codeInTitle = regexp.MustCompile(`\b[A-Z]{3}\b`)
+	termInTitle = regexp.MustCompile(`(?i)\b(T ?\+ ?[0-9]+|(settle|settles|settling|settlement|due|value|valuta|SD|VD)( on)?\W+` + dayInTitle +
+		`|dollars|pounds|francs|yen|thousands|millions)\b|\B['’]000`)
+	codeInTitle = regexp.MustCompile(`\b([A-Z]{3})\b|\b(?i:in) ([A-Za-z]{3})\b`)
+	signInTitle = regexp.MustCompile(`\p{Sc}`)
 )
 
 // checkTitles refuses a title that gives all rows a term without naming its column.
 func (f *File) checkTitles(titles []string) error {
 	for _, title := range titles {
 		term := termInTitle.FindString(title)
-		for _, code := range codeInTitle.FindAllString(title, -1) {
+		own, _ := iso4217.ParseISO(f.options.Currency) // Without one, no sign is its own.
+		for _, sign := range signInTitle.FindAllString(title, -1) {
+			if sign != fmt.Sprint(iso4217.NarrowSymbol(own)) {
+				term = sign
+			}
+		}
+		for _, found := range codeInTitle.FindAllStringSubmatch(title, -1) {
+			code := strings.ToUpper(found[1] + found[2])
 			if _, notMoney := iso4217.ParseISO(code); notMoney == nil && code != f.options.Currency && code != "ALL" && code != "TOP" {
 				term = code
 			}
@@ -218,6 +230,9 @@ func (f *File) parseCells(row *Row, cells []string) {
 			r := f.readCells(cellReader{Row: *row, vouched: true, verbatim: verbatim}, cells)
 			if r.Fault == nil && f.options.SignatureHolds(&r.Obligation) {
 				*row = r.Row
+				if written := r.written.TradeID; written != row.TradeID && textfile.Tidy(written) == row.TradeID {
+					row.Untidy = written
+				}
 				return
 			}
 		}
@@ -292,6 +307,8 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		r.Side.Tolerance, err = parseAmount(orZero(text), minorUnits)
 	case Shape:
 		r.Shape, err = parseShape(text)
+	case part:
+		r.partOf.Part, err = parseShape(text)
 	case parts:
 		r.partOf.Parts, err = parseShape(text)
 	case MayHold:

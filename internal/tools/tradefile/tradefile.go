@@ -57,6 +57,8 @@ type File struct {
 	Name string
 	CSV  bool
 	Rows []Row
+	// Titles has the lines above the header, which are not read.
+	Titles []string
 
 	options Options
 	fields  [columns]int // where each column is, from 1, or 0 if it is absent
@@ -72,10 +74,15 @@ type Row struct {
 	// Outcome says that the row is from a list of outcomes, which has a trade once for each cycle and part, and lacks some terms.
 	// If it is OfPart, it has the amounts of the whole trade.
 	Outcome, OfPart bool
+	// Part is the number of that part, or 0 if the row does not say.
+	Part uint8
 	// MayBeMarked says that the row cannot be read, and may be one that the file marks to be cancelled.
 	MayBeMarked bool
 	// Written has the ids as they stand in the file, if they have been tidied and no signature says which was meant.
 	Written *IDs
+	// Untidy is the trade id as it stands in the file, if it is signed tidied, and nobody has checked that it is not saved as it stands.
+	// It is written out so, for whoever can check.
+	Untidy string
 
 	denied uint32 // a bit for each column in which the row says false
 	// aliases are the names that a row which cannot be read may have been meant to have. A date that cannot be read is 0.
@@ -97,6 +104,7 @@ func (r *Row) Denies(c Column) bool { return r.denied&(1<<c) != 0 }
 func (r *Row) takeWhole(p protocol.PartOf) {
 	if p.Parts != 0 {
 		r.OfPart = true
+		r.Part = p.Part
 		r.Shape = p.Parts
 		r.Quantity = p.TradeQuantity
 		r.Cash = p.TradeCash

@@ -1,6 +1,7 @@
 package tradefile
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
@@ -51,7 +52,8 @@ func (f *File) Write(out io.Writer) error {
 	for i := range f.Rows {
 		o, encode := &f.Rows[i], base64.StdEncoding.EncodeToString
 		_ = w.Write([]string{
-			fmt.Sprint(o.TradeDate), textfile.Inert(o.TradeID), textfile.Inert(o.Buyer), textfile.Inert(o.Seller), o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
+			fmt.Sprint(o.TradeDate), cmp.Or(o.Untidy, textfile.Inert(o.TradeID)), textfile.Inert(o.Buyer), textfile.Inert(o.Seller),
+			o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
 			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape), textfile.Inert(o.Venue),
 			fmt.Sprint(o.SettlementDate), fmt.Sprint(o.LastDay), formatTime(o.AcceptByMS), fmt.Sprint(o.MayHold),
 		}[:width])
