@@ -59,6 +59,24 @@ func TestAMandateThatIsRepeatedAfterNoAnswerKeepsItsNumber(t *testing.T) {
 }
 
 // A release is saved, but its answer is lost. Another desk then holds the trade again.
+// loseNextAnswer returns a context that ends once the next row has been ordered. That row's answer never comes.
+func (w *world) loseNextAnswer() context.Context {
+	lost, lose := context.WithCancel(w.ctx)
+	w.Cleanup(lose)
+	for _, f := range w.fakes[:protocol.Authorities] {
+		order := f.submit
+		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			if lost.Err() != nil {
+				return order(r)
+			}
+			order(r)
+			lose()
+			return new(pb.SubmitResponse)
+		}
+	}
+	return lost
+}
+
 func TestAReleaseThatIsRepeatedAfterNoAnswerLeavesALaterHold(t *testing.T) {
 	t.Parallel()
 	w, id := newWorld(t), identity("held")
@@ -66,15 +84,7 @@ func TestAReleaseThatIsRepeatedAfterNoAnswerLeavesALaterHold(t *testing.T) {
 		return id.Modification(protocol.BuyerParty, "other-desk", protocol.Conditions{Version: replaces, Hold: true}).Side
 	}
 	trade := w.heldTrade(0, hold(0))
-	lost, lose := context.WithCancel(w.ctx)
-	defer lose()
-	for _, f := range w.fakes[:protocol.Authorities] {
-		order := f.submit
-		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
-			defer lose()
-			return order(r)
-		}
-	}
+	lost := w.loseNextAnswer()
 	if _, err := w.alice.Release(lost, id); !maybeSaved(err) {
 		t.Fatalf("the first try ends with %v", err)
 	}
@@ -94,15 +104,7 @@ func TestAHoldAfterTheHandlesOwnReleaseIsNoRepeat(t *testing.T) {
 	t.Parallel()
 	w, id := newWorld(t), identity("held")
 	trade := w.heldTrade(0, protocol.Side{})
-	lost, lose := context.WithCancel(w.ctx)
-	defer lose()
-	for _, f := range w.fakes[:protocol.Authorities] {
-		order := f.submit
-		f.submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
-			defer lose()
-			return order(r)
-		}
-	}
+	lost := w.loseNextAnswer()
 	if _, err := w.alice.Hold(lost, id); !maybeSaved(err) {
 		t.Fatalf("the first try ends with %v", err)
 	}
