@@ -86,7 +86,7 @@ func distantRegistrar(c *cast.Cast, id protocol.NodeID, keys config.Keys, fatal 
 		}
 		return transport.Notice{Key: c.Net.Node(seat).LinkKey, Genesis: c.Net.ID, Body: protocol.News{}.Append(wire.AppendUint(nil, 1))}, nil
 	}
-	return newRegistrar(&Self{Options: Options{Config: conf, Enquire: read, Links: unlinked{}, Fatal: fatal}, ID: id, Group: id.Group()}, nil, nil, nil)
+	return newRegistrar(&Self{Options: Options{Config: conf, Enquire: read, Links: unlinked{}, Fatal: fatal}, ID: id, Group: id.Group()}, nil, nil)
 }
 
 type unlinked struct{ transport.Network }

@@ -34,7 +34,12 @@ func TestAPeerCannotFillThePoolWithOldTransactions(t *testing.T) {
 }
 
 func TestOnlyJunkIsHeldAgainstAProposer(t *testing.T) {
-	n := &ProposerRecords{Self: &Self{Options: Options{Log: slog.New(slog.DiscardHandler)}, Group: protocol.TitleNet}}
+	c, dir := cast.New(), t.TempDir()
+	open := func(dir string) *ProposerRecords {
+		o := Options{Config: &config.Node{Network: c.Net, DataDir: dir}, Log: slog.New(slog.DiscardHandler)}
+		return must(openProposerRecords(&Self{Options: o, Group: protocol.TitleNet}))
+	}
+	n := open(dir)
 	seat := protocol.TitleNet.Node(2)
 	n.judgeMaker(consensus.Block{Height: 1, Maker: 1}, "", 100)
 	n.judgeMaker(consensus.Block{Height: 2, Maker: consensus.NoMaker}, machine.Forged, 0)
@@ -42,7 +47,12 @@ func TestOnlyJunkIsHeldAgainstAProposer(t *testing.T) {
 		n.judgeMaker(consensus.Block{Height: 3, Maker: seat.Index()}, machine.Forged, 0)
 	}
 	story.Want(t, "the proposers of junk", n.OfJunk(), []protocol.NodeID{seat})
-	story.Want(t, "blocks", n.of(seat).junkBlocks, 1)
-	n.forgive(seat)
+	blocks, _ := n.of(seat)
+	story.Want(t, "blocks", blocks, 1)
+	story.Want(t, "after a restart", open(dir).OfJunk(), []protocol.NodeID{seat})
+	council := t.TempDir()
+	open(council).hearWorker(n.junk.encode())
+	story.Want(t, "by a worker's word", open(council).OfJunk(), []protocol.NodeID{seat})
+	c.Succeed(seat)
 	story.Want(t, "after a handover", n.OfJunk(), nil)
 }

@@ -156,14 +156,18 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Proposers = &ProposerRecords{Self: self}
+	n.Proposers, err = openProposerRecords(self)
+	if err != nil {
+		return nil, err
+	}
+	n.Proposers.listen()
 	n.forwarders = &forwarders{Self: self}
 	n.Orderer = &Orderer{logger: self.Log}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
 	self.Go(func(ctx context.Context) error { return n.Followers.watchArchivedFiles(ctx, n.Fetcher.coldStorage) })
 	n.Attester = newAttester(self, n.Orderer, n.Evidence, role)
-	n.Registrar = newRegistrar(self, n.Attester, n.Evidence, n.Proposers)
+	n.Registrar = newRegistrar(self, n.Attester, n.Evidence)
 	n.Health = newHealth(self, n.Followers, n.Registrar, role)
 	return n, n.followMoves()
 }

@@ -87,12 +87,11 @@ type Registrar struct {
 	// Offers has a handover that the council wants a ledger to countersign. It is offered again and again.
 	Offers chan protocol.Handover
 
-	attester  *Attester
-	evidence  *EvidenceFile
-	proposers *ProposerRecords
-	notices   enquirer
-	arrivals  arrivals
-	forgets   []func(peer int) // fixed before the node runs
+	attester *Attester
+	evidence *EvidenceFile
+	notices  enquirer
+	arrivals arrivals
+	forgets  []func(peer int) // fixed before the node runs
 
 	consensusLog *resumedLog // nil at a node with a mirror
 	news         chan struct{}
@@ -109,8 +108,8 @@ type Registrar struct {
 }
 
 // newRegistrar must come before the log is opened.
-func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers *ProposerRecords) *Registrar {
-	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1), Offers: make(chan protocol.Handover, 1)}
+func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile) *Registrar {
+	r := &Registrar{Self: n, attester: attester, evidence: evidence, news: make(chan struct{}, 1), Offers: make(chan protocol.Handover, 1)}
 	r.notices = enquirer{config: n.Config, read: n.Enquire, standsAlone: r.standsAlone}
 	r.roster, _ = n.Net().RosterOf(0)
 	r.forgotten.Store(r.roster)
@@ -307,7 +306,6 @@ func (r *Registrar) adopt(ctx context.Context) error {
 		r.attester.succeed(seats...)
 		for _, seat := range seats {
 			r.evidence.recount(seat)
-			r.proposers.forgive(seat)
 			r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
 		}
 	}

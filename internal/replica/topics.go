@@ -42,6 +42,7 @@ const (
 	TopicBlame    transport.Topic = 61 // a block, its maker, and how many of its bytes had no effect on a shard
 	TopicCover    transport.Topic = 72 // call: a height, answered once what the log has up to there may be confirmed, with its counterfoil
 	TopicExamine  transport.Topic = 73 // call: a member's counterfoil, for the reason to refuse that member, if there is one
+	TopicJunk     transport.Topic = 62 // how much junk a worker has found from each proposer
 	TopicReport   transport.Topic = 23 // a worker's report; as a call, it is answered by a briefing
 	TopicOutcomes transport.Topic = 25 // call: what a cycle did with a shard's obligations
 	TopicOwnBlobs transport.Topic = 26 // call: as TopicBlobs
