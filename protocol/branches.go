@@ -97,6 +97,10 @@ func (n *Network) BoundsNetting() bool { return n.ProtocolVersion() >= 3 }
 // PacksSnapshots reports whether the council's snapshot has its carried obligations as they are in memory, and leaves long lists of lots in the records.
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 
+// NetsMoreFairly reports whether a carried delivery may displace several newer debits, exchanges by age follow the urgent ones, and netting
+// knows which obligations are near their last tries. An audit then repeats the search for a choice that needs an excuse.
+func (n *Network) NetsMoreFairly() bool { return n.ProtocolVersion() >= 3 }
+
 // SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
 func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
 

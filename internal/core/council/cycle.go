@@ -123,7 +123,7 @@ func (c *Council) propose(chooser Chooser) {
 	c.fit(chooser)
 	c.drafts = drafts{}
 	s.carry = c.carrying()
-	s.netting.charge(s.round, d.book, s.fit, s.sweep.value)
+	s.netting.charge(c.rules, s.round, d.book, s.fit, s.sweep.value)
 	var cover []protocol.Leg
 	if s.round == preLocked {
 		cover = s.outflows()
@@ -190,6 +190,7 @@ func (c *Council) fit(chooser Chooser) {
 	s.sweep = c.due().sweep(funds)
 	left := s.sweep.leaves(funds)
 	request := requestUnder(c.rules, left)
+	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
 	request.WithoutSearch = c.withoutSearch
 	request.FromDraft = len(c.drafts.marks) > 0
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")

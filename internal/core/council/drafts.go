@@ -165,6 +165,7 @@ func (c *Council) ReadDraft(r *wire.Reader) (draft Draft) {
 // requestUnder returns how the rules ask for a book to be fitted to some funds.
 func requestUnder(rules *protocol.Network, funds link.Funds) netting.Request {
 	request := netting.Request{Rule: netting.ByObligation, Effort: effortOf(rules), Funds: netting.Funds(funds), Priced: rules.PricesContestedBooks(), Bounded: rules.BoundsNetting()}
+	request.Fairer = rules.NetsMoreFairly()
 	if rules.Exclusion == protocol.ExcludeMember {
 		request.Rule = netting.ByMember
 	}

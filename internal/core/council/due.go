@@ -3,6 +3,7 @@ package council
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
@@ -182,6 +183,11 @@ func (d *due) expired(n *note, savedFor uint64, carry carrying) bool {
 		return n.last < d.nextDay
 	}
 	return d.cycle-savedFor >= carry.cycles+uint64(n.spared)
+}
+
+// pressing returns how many carried obligations would have at most one more try, if none were dated or spared.
+func (d *due) pressing(carryCycles uint64) int {
+	return sort.Search(d.carried.len(), func(i int) bool { return d.carried.ref(i).Cycle+carryCycles > d.cycle+1 })
 }
 
 // notShort stands in for the index of a shortfall, in an exception that has none.

@@ -47,3 +47,54 @@ func TestTwoStrangersCannotTakeAwayACarriedObligationsPlace(t *testing.T) {
 		})
 	}
 }
+
+// Ada's urgent purchase pays Cyd enough to exchange a newer purchase of her own for a carried one.
+func TestAnExchangeByAgeFollowsAnUrgentOne(t *testing.T) {
+	w := story.New(t, hourly)
+	w.Deposit("bob", "GILT", 100)
+	w.Deposit("cyd", "BUND", 1)
+	carried := w.Trade("cyd", "bob", "GILT", 1, 70)
+	w.Settle()
+	w.Deposit("ada", cash, 100)
+	w.Deposit("cyd", cash, 60)
+	w.Trade("cyd", "bob", "GILT", 2, 60)
+	w.Trade("ada", "bob", "GILT", 3, 100)
+	marked := w.Trade("ada", "cyd", "BUND", 1, 10)
+	w.Modify(marked, buyer, urgent)
+	w.Settle()
+	wantStates(t, w, outcome.Settled, marked)
+	story.Want(t, "the carried purchase", w.Status(carried).State, outcome.Settled)
+}
+
+func TestASellerAndAFriendCannotPassOverAnOlderBuyer(t *testing.T) {
+	for name, scheme := range map[string]func(*story.World){
+		"in two pieces": func(w *story.World) {
+			w.Trade("cyd", "bob", "GILT", 50, 5000)
+			w.Trade("cyd", "bob", "GILT", 50, 5000)
+		},
+		"the friend sells on, unit by unit": func(w *story.World) {
+			w.Trade("cyd", "bob", "GILT", 100, 10_000)
+			for range 100 {
+				w.Trade("dee", "cyd", "GILT", 1, 100)
+			}
+		},
+		"the seller spends the price": func(w *story.World) {
+			w.Deposit("cyd", "BUND", 1)
+			w.Trade("cyd", "bob", "GILT", 100, 10_000)
+			w.Trade("bob", "cyd", "BUND", 1, 10_000)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := story.New(t)
+			w.Deposit("ada", cash, 100)
+			w.Deposit("cyd", cash, 10_000)
+			w.Deposit("dee", cash, 10_000)
+			older := w.Trade("ada", "bob", "GILT", 100, 100)
+			w.Settle()
+			w.Deposit("bob", "GILT", 100)
+			scheme(w)
+			w.Settle()
+			story.Want(t, "the older buyer's trade", w.Status(older).State, outcome.Settled)
+		})
+	}
+}

@@ -121,8 +121,10 @@ type Inline struct {
 	Fill func(*Tally)
 	// Chooser, unless it is nil, takes the place of the search in the cycles whose choices are recorded.
 	Chooser Chooser
-	// RecordedDraft does the same for a draft. It and the Chooser must be set if Fill is, since no draft is then fitted.
+	// RecordedDraft does the same for a draft. It and the Chooser must be set if Fill is, since drafts are then fitted only if Searches.
 	RecordedDraft func() Draft
+	// Searches, unless it is nil, reports whether the Chooser may repeat the search in the present block.
+	Searches func() bool
 	// Unsearched, unless it is nil, reports whether the nodes gave up the search for value in the present block.
 	Unsearched func() bool
 }
@@ -159,14 +161,16 @@ func (c Inline) runJob() []machine.Bulletin {
 // tallyAll tallies all that there is of the oldest cycle without a commit, and fits its drafts.
 func (c Inline) tallyAll() *Tally {
 	tally := c.NewTally()
+	if c.Fill == nil || c.Searches != nil && c.Searches() {
+		tally.Heed(c.Marks())
+	}
 	if c.Fill != nil {
 		c.Fill(tally)
-		return tally
-	}
-	tally.Heed(c.Marks())
-	for shard, contribution := range c.Contributions(tally.Cycle()) {
-		tally.Add(shard, contribution)
-		tally.Reached(shard, c.height)
+	} else {
+		for shard, contribution := range c.Contributions(tally.Cycle()) {
+			tally.Add(shard, contribution)
+			tally.Reached(shard, c.height)
+		}
 	}
 	for fit := tally.DraftDue(); fit != nil; fit = tally.DraftDue() {
 		tally.PassMark(fit())

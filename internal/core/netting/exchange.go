@@ -42,6 +42,7 @@ const (
 // An account that has spent its own steps is passed over. If it is still owed an exchange at the end, its member is a spender.
 func (r *waitingRoom) exchange() {
 	limit, ownShare := r.exchangeSteps()
+	reserve, claimPasses := r.newReserve(), 0
 	var passedOver []uint32
 	for exchanged := true; exchanged; {
 		queues := r.changed
@@ -63,7 +64,7 @@ func (r *waitingRoom) exchange() {
 		})
 		for _, found := range findings {
 			r.changed = append(r.changed, found.again...)
-			passedOver = append(passedOver, found.spent...)
+			passedOver = append(passedOver, r.reprieve(reserve, found.spent)...)
 		}
 		exchanged = false
 		for _, found := range findings {
@@ -73,19 +74,30 @@ func (r *waitingRoom) exchange() {
 		}
 		r.wake()
 		if !exchanged {
+			exchanged = r.honourClaims(claimPasses == maxClaimPasses)
+			claimPasses++
+		}
+		if !exchanged {
 			r.nameTheUnfair(findings)
 		}
 	}
 	r.nameTheUnfair(r.examineAll(passedOver, func(x *examiner, index uint32) { x.examine(r.queues.at(index)) }))
+	if len(passedOver) > 0 {
+		r.honourClaims(true)
+	}
 }
 
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
-	limit = r.steps + min(exchangeShare*int64(r.size)+exchangeSpare, maxExchangeSteps)
+	limit = r.steps + r.sharedExchangeSteps()
 	if r.Priced && r.length <= r.limits.Contested {
 		return limit, pricedOwnShare
 	}
-	return limit, min(exchangeShare, maxExchangeSteps/int64(max(1, r.size)))
+	return limit, min(exchangeShare, r.sharedExchangeSteps()/int64(max(1, r.size)))
+}
+
+func (r *waitingRoom) sharedExchangeSteps() int64 {
+	return min(exchangeShare*int64(r.size)+exchangeSpare, cmp.Or(r.limits.Exchanges, maxExchangeSteps))
 }
 
 // examineAll shares some queues among the cores.
@@ -129,14 +141,25 @@ func (r *waitingRoom) swap(p pair) bool {
 	if !canSwap(&older, &newer, r.has) {
 		return false
 	}
-	r.putBack(&older)
-	r.leaveOut(&newer)
-	r.noteKept(&older)
-	for _, t := range &newer.transfers {
-		r.noteCredit(t.from)
-	}
-	r.try(&newer, 0)
+	r.displace(&older, newer)
 	return true
+}
+
+// displace puts an obligation back, and has some newer ones wait.
+func (r *waitingRoom) displace(older *entry, newer ...entry) {
+	r.putBack(older)
+	for i := range newer {
+		r.leaveOut(&newer[i])
+	}
+	r.noteKept(older)
+	for i := range newer {
+		for _, t := range &newer[i].transfers {
+			r.noteCredit(t.from)
+		}
+	}
+	for i := range slices.Backward(newer) {
+		r.try(&newer[i], 0)
+	}
 }
 
 // canSwap reports whether one obligation could be put back and another left out, with no account
@@ -160,9 +183,10 @@ func canSwap(in, out *entry, has func(number uint32, amount int64) bool) bool {
 
 // A finding is what one core has found in a round.
 type finding struct {
-	pairs []pair
-	again []uint32 // the queues to look at in the next round
-	spent []uint32 // the queues whose accounts have spent their own steps
+	pairs  []pair
+	claims []uint32
+	again  []uint32 // the queues to look at in the next round
+	spent  []uint32 // the queues whose accounts have spent their own steps
 	// owed has the member of each account in which a pair was found, or the look for one was cut short.
 	owed []protocol.Member
 	// These are listed only for a draft. cutShort has the queues in which the look for a pair was.
@@ -249,6 +273,7 @@ func mix(n uint64) uint64 { return (n ^ n>>32) * 0x9e3779b97f4a7c15 }
 func (x *examiner) examine(q *queue) (contested bool) {
 	x.account = q.account
 	x.side = x.fitting.side(q.account)
+	q.mayClaim = x.side == delivery && int(q.oldest) < x.carried
 	if q.register == nil && x.touched != nil && x.busy(q.oldest) {
 		q.register = new(register)
 	}
@@ -323,6 +348,7 @@ func (x *examiner) list(position uint32, packed *row) {
 	d := debit{position: position}
 	x.unpack(packed, &d.Obligation)
 	switch {
+	case !x.out.has(position) && x.isUrgent(position):
 	case !x.out.has(position):
 		x.kept = append(x.kept, d)
 	case len(x.kept) > 0 && !x.aside.has(position) && !x.fitting.has(x.account, amountOf(&d.Obligation, x.side)):
@@ -362,11 +388,16 @@ func (x *examiner) listPlaces(waiting []debit, k kinship, sameAmount bool) {
 	x.sieve = append(x.sieve[:0], make(bitmap, 1<<width/64)...)
 	x.places = x.places[:0]
 	// Both lists are read from the oldest, so the sieve has only debits that are older than the one at hand.
-	unsifted := len(waiting)
+	// From version 3 it has only those that could enter, and a place that is too small for them all is not listed.
+	unsifted, least := len(waiting), int64(0)
+	if x.Fairer {
+		least = math.MaxInt64
+	}
 	for i := len(x.kept) - 1; i >= 0; i-- {
 		d := &x.kept[i]
 		for ; unsifted > 0 && waiting[unsifted-1].position < d.position; unsifted-- {
-			if w := &waiting[unsifted-1]; !w.paired {
+			if w := &waiting[unsifted-1]; !w.paired && (!x.Fairer || x.mayEnter(&w.Obligation, k)) {
+				least = min(least, amountOf(&w.Obligation, x.side)-x.standings[x.account].level.Capped())
 				var below, above int64
 				if banded {
 					below = x.standings[w.Buyer].level.Capped()
@@ -377,7 +408,7 @@ func (x *examiner) listPlaces(waiting []debit, k kinship, sameAmount bool) {
 				x.sieve.add(hash(&w.Obligation, above))
 			}
 		}
-		if !d.paired && x.sieve.has(hash(&d.Obligation, 0)) && x.mayYield(&d.Obligation, k) {
+		if !d.paired && amountOf(&d.Obligation, x.side) >= least && x.sieve.has(hash(&d.Obligation, 0)) && x.mayYield(&d.Obligation, k) {
 			x.places = append(x.places, place{amount: amountOf(&d.Obligation, x.side), key: k.key(&d.Obligation), kept: uint32(i)})
 			if x.side == delivery && x.leaps() {
 				x.places[len(x.places)-1].second = d.Cash / x.bandWidth(&d.Obligation, k)

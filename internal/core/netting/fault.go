@@ -18,19 +18,22 @@ func unlessItPanics(work func() Fit) (fit Fit) {
 
 // fitWithoutSearch takes a book of any size through the other stages of a large one. That settles less value, and keeps every promise.
 func (b Book) fitWithoutSearch(request Request) Fit {
-	large := b.large
-	if b.small != nil {
-		t := NewTally(Limits{Waits: b.tally.limits.Waits}, nil)
-		t.carried = b.tally.carried
-		for _, list := range b.tally.lists {
-			t.Add(list)
-		}
-		large = t.Open(b.small.struck).large
-	}
 	request.WithoutSearch = true
-	fit := large.fit(request)
+	fit := b.asLarge().fit(request)
 	fit.Unsearched = true
 	return fit
+}
+
+func (b Book) asLarge() largeBook {
+	if b.small == nil {
+		return b.large
+	}
+	t := NewTally(Limits{Waits: b.tally.limits.Waits}, nil)
+	t.carried = b.tally.carried
+	for _, list := range b.tally.lists {
+		t.Add(list)
+	}
+	return t.Open(b.small.struck).large
 }
 
 // putBackTheForgotten puts back each obligation that is left out though it fits, unless both its parties have spent their

@@ -21,7 +21,9 @@ type fitting struct {
 	// aside has those that need no thought: the struck, and the hopeless. An obligation is hopeless if
 	// one of its accounts could not cover it even with every credit and no other debit.
 	aside bitmap
-	steps int64
+	// urgent has those that may not give way, and is nil in a first choice.
+	urgent bitmap
+	steps  int64
 	// searched says that the search has chosen among the obligations that were opened, or some of them.
 	searched bool
 	// finished says that it had the whole book, and has left nothing to put back or to exchange.
@@ -52,10 +54,7 @@ func (b largeBook) fit(request Request) Fit {
 	if request.Rule != ByObligation && request.Rule != ByMember {
 		panic(fmt.Sprintf("netting: unknown rule %d", request.Rule))
 	}
-	if b.draft != nil {
-		b.renumber(0) // An authority that has restarted may have no draft, and must choose alike.
-	}
-	f := newFitting(b, request)
+	f := newFitting(b.undrafted(), request)
 	short, leastLost := f.stand()
 	fit := Fit{LeastLost: leastLost}
 	switch {
@@ -70,14 +69,29 @@ func (b largeBook) fit(request Request) Fit {
 	}
 	fit.Panic = f.panics
 	fit.Legs, fit.Wanting = f.movements()
-	for member, spent := range f.spent {
-		if spent {
-			fit.Spenders = append(fit.Spenders, protocol.Member(member))
-		}
-	}
+	fit.Spenders = f.spenders()
 	fit.Steps = f.steps + 2*int64(b.count)
 	return fit
 }
+
+// undrafted drops any draft's numbering. An authority that has restarted may have none, and must choose alike.
+func (b largeBook) undrafted() largeBook {
+	if b.draft != nil {
+		b.renumber(0)
+	}
+	return b
+}
+
+func (f *fitting) spenders() (members []protocol.Member) {
+	for member, spent := range f.spent {
+		if spent {
+			members = append(members, protocol.Member(member))
+		}
+	}
+	return members
+}
+
+func (f *fitting) isUrgent(position uint32) bool { return f.urgent != nil && f.urgent.has(position) }
 
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	newPeeler(f).peel(short)
@@ -86,7 +100,7 @@ func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	if f.gaveUp {
 		return nil, Sum{}
 	}
-	if f.finished {
+	if f.finished && (!f.Fairer || f.carried == 0) {
 		return f.blame(f.lackingAccount)
 	}
 	if !complete {

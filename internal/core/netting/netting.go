@@ -12,6 +12,7 @@
 //  4. Blame (blame.go). Each obligation that is left out is told which account lacked how much.
 //
 // In a book of either size, urgent obligations then take the places that are due to them (urgent.go).
+// From version 3, exchanges by age follow those (rounds.go), and a carried delivery may displace several debits (pieces.go).
 //
 // A large book may be fitted while it still grows (draft.go). Only what has changed since is then repaired after the cut-off.
 //
@@ -51,6 +52,10 @@ type Request struct {
 	Priced bool
 	// Bounded chooses as version 3 does. The stages that only improve a choice then get no more steps in the largest books than in one of a million or so.
 	Bounded bool
+	// Fairer chooses as version 3 does, with the claims of pieces.go, the turns of rounds.go and the search's pledges.
+	// Pressing is then how many of the carried obligations, from the oldest, have at most one more try after this.
+	Fairer   bool
+	Pressing int
 	// FromDraft repairs the tally's draft, if it has one. The funds must then be the same at each call.
 	FromDraft bool
 }
@@ -149,7 +154,7 @@ func (b Book) Fit(request Request) (fit Fit) {
 		fit = b.fitWithoutSearch(request)
 		fit.Panic = panics
 	}
-	return b.putBackTheForgotten(b.favourUrgent(fit, request), request.Funds)
+	return b.putBackTheForgotten(b.makeFair(fit, request), request.Funds)
 }
 
 // Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.
@@ -163,6 +168,8 @@ type Limits struct {
 	// Waits is divided among the members by how many obligations each has signed. It says how
 	// often those may be tried again in vain, and binds only in a book of millions of obligations.
 	Waits int64
+	// Exchanges is the most steps that all accounts share for the exchanges by age. Zero stands for the default.
+	Exchanges int64
 }
 
 // DefaultLimits returns the limits of a real network. journal/36-tally-and-peel.md has the figures behind them.

@@ -57,6 +57,8 @@ type queue struct {
 	inVain   uint32
 	changed  bool
 	credited bool
+	// mayClaim says that the next pass through the claims must look here.
+	mayClaim bool
 }
 
 type arrival struct {

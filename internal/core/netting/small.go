@@ -31,19 +31,25 @@ func openSmall(lists [][]Obligation, carried int, struck []uint32) *smallBook {
 		kept = append(kept, list)
 		position += len(list)
 	}
-	struckCarried := sort.Search(len(b.struck), func(i int) bool { return int(b.struck[i]) >= carried })
-	b.marks = slices.Repeat([]search.Mark{search.Carried}, carried-struckCarried)
+	b.marks = slices.Repeat([]search.Mark{search.Carried}, b.unstruck(carried))
 	b.Book = search.Open(kept...)
 	return b
 }
 
+// unstruck returns how many of so many of the oldest obligations are not struck.
+func (b *smallBook) unstruck(count int) int {
+	return count - sort.Search(len(b.struck), func(i int) bool { return int(b.struck[i]) >= count })
+}
+
 func (b *smallBook) fit(request Request) Fit {
 	fit := b.Book.Fit(search.Request{
-		Rule:   request.Rule,
-		Effort: request.Effort,
-		Priced: request.Priced,
-		Marks:  b.marks,
-		Funds:  func(a protocol.Account) Sum { return search.SumOf(request.Funds.Of(a)) },
+		Rule:     request.Rule,
+		Effort:   request.Effort,
+		Priced:   request.Priced,
+		Pledges:  request.Fairer,
+		Pressing: b.unstruck(request.Pressing),
+		Marks:    b.marks,
+		Funds:    func(a protocol.Account) Sum { return search.SumOf(request.Funds.Of(a)) },
 	})
 	// The search does not count the struck obligations, which have positions too.
 	skipped := 0

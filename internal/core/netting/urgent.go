@@ -148,10 +148,11 @@ type revision struct {
 	// flipped lists what the present exchange has changed, so that it can be undone.
 	flipped []uint32
 	spent   map[protocol.Member]bool
+	tooLate bool
 }
 
-// favourUrgent makes the exchanges that the urgent obligations are due.
-func (b Book) favourUrgent(fit Fit, request Request) Fit {
+// favourUrgent makes the exchanges that the urgent obligations are due. If it is too late for that, it only names those who are owed one.
+func (b Book) favourUrgent(fit Fit, request Request, tooLate bool) Fit {
 	var claimants []uint32
 	next := 0
 	for _, u := range b.urgent {
@@ -166,6 +167,7 @@ func (b Book) favourUrgent(fit Fit, request Request) Fit {
 	}
 	r := newRevision(b, fit, request.Funds, claimants)
 	r.bounded = request.Bounded
+	r.tooLate = tooLate
 	for exchanged := true; exchanged; {
 		exchanged = false
 		for i := 0; i < len(r.claimants); i++ { // The list grows by those that lose their places.
@@ -447,6 +449,10 @@ func (r *revision) canSwap(in, out *Obligation) bool {
 
 // swap makes an exchange, and puts back whatever fits after it. If the member's steps run out first, it undoes all that and reports false.
 func (r *revision) swap(in, out *rival, member protocol.Member) bool {
+	if r.tooLate {
+		r.spent[member] = true
+		return false
+	}
 	r.flipped = nil
 	r.flip(in.position)
 	r.flip(out.position)

@@ -155,7 +155,7 @@ func BenchmarkUrgent(b *testing.B) {
 			b.Run(fmt.Sprintf("%d rows, one in %d", rows, oneIn), func(b *testing.B) {
 				var fit Fit
 				for b.Loop() {
-					fit = marked.favourUrgent(plain, request)
+					fit = marked.favourUrgent(plain, request, false)
 				}
 				b.ReportMetric(float64(len(plain.Excluded)), "out-before")
 				b.ReportMetric(float64(len(fit.Excluded)), "out")

@@ -105,7 +105,15 @@ func (d *draft) exchangeWhereChanged() {
 	limit, ownShare := d.exchangeSteps()
 	d.renewOwnSteps()
 	doubtful := map[uint32]bool{}
-	d.followUp()
+	reserve, claimPasses := d.newReserve(), 0
+	followUp := func() {
+		d.followUp()
+		for len(d.changed) == 0 && d.honourClaims(claimPasses == maxClaimPasses) {
+			claimPasses++
+			d.followUp()
+		}
+	}
+	followUp()
 	for len(d.changed) > 0 {
 		queues, onOwnSteps := d.changed, d.steps >= limit
 		d.changed = nil
@@ -132,7 +140,7 @@ func (d *draft) exchangeWhereChanged() {
 			}
 		})
 		for _, found := range findings {
-			d.passedOver = append(d.passedOver, found.spent...)
+			d.passedOver = append(d.passedOver, d.reprieve(reserve, found.spent)...)
 			for _, index := range found.cutShort {
 				doubtful[index] = true
 			}
@@ -143,11 +151,14 @@ func (d *draft) exchangeWhereChanged() {
 				d.swap(p)
 			}
 		}
-		d.followUp()
+		followUp()
 	}
 	last := slices.AppendSeq(slices.Clone(d.passedOver), maps.Keys(doubtful))
 	slices.Sort(last)
 	d.nameTheUnfair(d.examineAndWatch(last, func(x *examiner, index uint32) { x.examine(d.queues.at(index)) }))
+	if len(d.passedOver) > 0 {
+		d.honourClaims(true)
+	}
 }
 
 // renewOwnSteps gives the accounts back what they used in the last draft, so that others cannot wear them down over several.

@@ -19,15 +19,19 @@ var (
 	eachCycle = flag.Bool("cycles", false, "have BenchmarkSteadyState print every cycle")
 )
 
-func version1(book netting.Book, funds netting.Funds) netting.Fit {
-	return book.Fit(netting.Request{Funds: funds})
+func version1(book netting.Book, request netting.Request) netting.Fit {
+	return book.Fit(netting.Request{Funds: request.Funds})
 }
 
-func version2(book netting.Book, funds netting.Funds) netting.Fit {
-	return book.Fit(netting.Request{Funds: funds, Priced: true, FromDraft: true})
+func version2(book netting.Book, request netting.Request) netting.Fit {
+	return book.Fit(netting.Request{Funds: request.Funds, Priced: true, FromDraft: true})
 }
 
-var clearers = map[string]Clearer{"v1": version1, "v2": version2, "drafts": version2, "greedy": Greedy}
+func version3(book netting.Book, request netting.Request) netting.Fit {
+	return book.Fit(netting.Request{Funds: request.Funds, Pressing: request.Pressing, Priced: true, Fairer: true, FromDraft: true})
+}
+
+var clearers = map[string]Clearer{"v1": version1, "v2": version2, "v3": version3, "drafts": version3, "greedy": Greedy}
 
 type size struct {
 	name                              string

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/netting"
-	"korvane.example/korvane/test/knownbug"
 )
 
 var small = size{rows: 8000, members: 150, securities: 600, cycles: 12}
@@ -15,10 +14,10 @@ func play(t *testing.T, name string, seed uint64, cycles int, clearer Clearer) S
 	if err != nil {
 		t.Fatal(err)
 	}
-	sum := Play(market, cycles, func(book netting.Book, funds netting.Funds) netting.Fit {
-		fit := clearer(book, funds)
+	sum := Play(market, cycles, func(book netting.Book, request netting.Request) netting.Fit {
+		fit := clearer(book, request)
 		for _, leg := range fit.Legs {
-			if funds.Of(leg.Account)+leg.Amount < 0 {
+			if request.Funds.Of(leg.Account)+leg.Amount < 0 {
 				t.Fatalf("account %x is left short", leg.Account)
 			}
 		}
@@ -28,15 +27,18 @@ func play(t *testing.T, name string, seed uint64, cycles int, clearer Clearer) S
 	return sum
 }
 
+func checkBesideGreedy(t *testing.T, seed uint64) {
+	t.Helper()
+	greedy, ours := play(t, "squeeze", seed, small.cycles, Greedy), play(t, "squeeze", seed, small.cycles, version3)
+	t.Logf("the greedy clearer has %+v, and version 3 %+v", greedy, ours)
+	if greedy.Rejected == 0 || ours.Rejected > greedy.Rejected || ours.End < greedy.End || ours.First < greedy.First || ours.Spenders > 0 {
+		t.Error("want no more rejections, no less value and no spender")
+	}
+}
+
 func TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "netting-behind-greedy", `want no more rejections`, func(t *testing.T) {
-		greedy, ours := play(t, "squeeze", 1, small.cycles, Greedy), play(t, "squeeze", 1, small.cycles, version2)
-		t.Logf("the greedy clearer has %+v, and version 2 %+v", greedy, ours)
-		if greedy.Rejected == 0 || ours.Rejected > greedy.Rejected || ours.End < greedy.End || ours.First < greedy.First || ours.Spenders > 0 {
-			t.Error("want no more rejections, no less value and no spender")
-		}
-	})
+	checkBesideGreedy(t, 1)
 }
 
 func TestFourShortagesTogetherCostLessThanUnderTheGreedyClearer(t *testing.T) {
@@ -58,8 +60,8 @@ func TestFourShortagesTogetherCostLessThanUnderTheGreedyClearer(t *testing.T) {
 func TestOrdinaryBooksSettleAsInVersion1(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"brief", "auction", "short"} {
-		if first, second := play(t, name, 1, 4, version1), play(t, name, 1, 4, version2); first != second {
-			t.Errorf("%s: version 1 has %+v, and version 2 %+v", name, first, second)
+		if first, second, third := play(t, name, 1, 4, version1), play(t, name, 1, 4, version2), play(t, name, 1, 4, version3); first != second || first != third {
+			t.Errorf("%s: version 1 has %+v, version 2 %+v, and version 3 %+v", name, first, second, third)
 		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 // Greedy is the yardstick for netting. It drops each short account's newest debits until nobody is short, and then puts
 // back whatever fits, oldest first. It shares no code with netting, and its fit has only the legs and the exclusions.
-func Greedy(book netting.Book, funds netting.Funds) (fit netting.Fit) {
-	g := greedy{funds: funds, byName: map[protocol.Account]*holding{}}
+func Greedy(book netting.Book, request netting.Request) (fit netting.Fit) {
+	g := greedy{funds: request.Funds, byName: map[protocol.Account]*holding{}}
 	for o := range book.Tried() {
 		t := trade{position: o.Position, moves: [2]move{
 			{from: g.holding(o.Buyer, protocol.Cash), to: g.holding(o.Seller, protocol.Cash), amount: o.Cash},
@@ -25,7 +25,7 @@ func Greedy(book netting.Book, funds netting.Funds) (fit netting.Fit) {
 		fit.Excluded = append(fit.Excluded, netting.Shortfall{Index: t.position})
 	}
 	for _, h := range g.holdings {
-		if amount := h.level - funds.Of(h.name); amount != 0 {
+		if amount := h.level - request.Funds.Of(h.name); amount != 0 {
 			fit.Legs = append(fit.Legs, protocol.Leg{Account: h.name, Amount: amount})
 		}
 	}

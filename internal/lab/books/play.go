@@ -3,6 +3,7 @@ package books
 import (
 	"runtime"
 	"slices"
+	"sort"
 	"time"
 
 	"korvane.example/korvane/internal/core/netting"
@@ -14,7 +15,7 @@ import (
 const carryCycles = 3
 
 // A Clearer chooses what a cycle leaves out.
-type Clearer func(netting.Book, netting.Funds) netting.Fit
+type Clearer func(netting.Book, netting.Request) netting.Fit
 
 // A Cycle says how one cycle went. Values are in cents.
 type Cycle struct {
@@ -43,7 +44,8 @@ func Play(market Market, cycles int, clearer Clearer, drafts *timetable.Timetabl
 		runtime.GC() // The market's garbage is not the clearer's to collect.
 		began := time.Now().Add(-overrun)
 		book := tally.Open(nil)
-		fit := clearer(book, funds)
+		pressing := sort.Search(len(tries), func(i int) bool { return tries[i] < carryCycles-1 })
+		fit := clearer(book, netting.Request{Funds: funds, Pressing: pressing})
 		c := Cycle{
 			Took: time.Since(began), Drafting: drafting, Carried: len(carried), Excluded: len(fit.Excluded), Spenders: len(fit.Spenders),
 			NewValue: float64(book.Value().Capped()), LeastLost: float64(fit.LeastLost.Capped()),
@@ -79,7 +81,7 @@ func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetabl
 		s.addTo(tally, added, s.before(left))
 		added = s.before(left)
 		began := time.Now()
-		tally.Draft(nil, netting.Request{Funds: funds, Priced: true}, mostMembers)
+		tally.Draft(nil, netting.Request{Funds: funds, Priced: true, Fairer: true}, mostMembers)
 		took := time.Since(began)
 		times.Note(made, left, took)
 		total += took

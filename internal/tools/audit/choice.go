@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A recordedChoice is a [council.Chooser] that never searches. It holds what the history says that an attempt
+// A recordedChoice is a [council.Chooser] that searches only to check an excuse. It holds what the history says that an attempt
 // excluded to the rules, by its own arithmetic. The proposal's digest then shows that this is what the nodes chose.
 type recordedChoice struct {
 	encoded []byte // from the audit record that is being played
@@ -27,12 +28,47 @@ func (r *recordedChoice) Choose(book netting.Book, request netting.Request) nett
 	if err != nil {
 		panic(blocked{error: errors.New("an attempt is made, and the history does not say what it excluded")})
 	}
-	c := newChoice(book, request.Funds, &fit)
-	if err := c.check(request.Rule); err != nil {
+	c := newChoice(book, request, &fit)
+	err = c.check()
+	if err == nil {
+		err = c.checkExcuses()
+	}
+	if err != nil {
 		panic(blocked{error: fmt.Errorf("an attempt's exclusions break the rules: %w", err)})
 	}
 	r.passesOver = c.passesOver
 	return fit
+}
+
+func hasExcuse(fit *netting.Fit) bool { return len(fit.Spenders) > 0 || fit.Mended }
+
+// maySearch reports whether the present block's choice has an excuse that can be checked.
+func (c *councilAudit) maySearch() bool {
+	if c.Marks().Len() == 0 || !c.Network().NetsMoreFairly() {
+		return false
+	}
+	fit, err := wire.Parse(c.recorded.encoded, council.ReadChoice)
+	return err == nil && hasExcuse(&fit)
+}
+
+// checkExcuses takes an excuse only if the search gives that very choice. Any other must keep the rules without one.
+func (c *choice) checkExcuses() error {
+	if !c.request.Fairer || !hasExcuse(c.Fit) {
+		return nil
+	}
+	request := c.request
+	request.WithoutSearch = c.Unsearched
+	if bytes.Equal(council.AppendChoice(nil, new(c.book.Fit(request))), council.AppendChoice(nil, c.Fit)) {
+		return nil
+	}
+	unexcused := *c.Fit
+	unexcused.Spenders = nil
+	unexcused.Mended = false
+	unexcused.Reordered = false
+	if err := newChoice(c.book, c.request, &unexcused).check(); err != nil {
+		return fmt.Errorf("%w, and the search does not bear out its excuse", err)
+	}
+	return nil
 }
 
 // recordedDraft returns the draft that the history says the present block staged. The ledgers' audit logs then show that they were sent just that.
@@ -47,8 +83,8 @@ func (c *councilAudit) recordedDraft() council.Draft {
 // A choice is a fit under examination.
 type choice struct {
 	*netting.Fit
-	book  netting.Book
-	funds netting.Funds
+	book    netting.Book
+	request netting.Request
 	// excluded has the obligation of each of the fit's shortfalls.
 	excluded []netting.Tried
 	// net has what each account gains from the obligations that are kept.
@@ -57,8 +93,8 @@ type choice struct {
 	passesOver bool
 }
 
-func newChoice(book netting.Book, funds netting.Funds, fit *netting.Fit) *choice {
-	return &choice{Fit: fit, book: book, funds: funds, net: netSums{}}
+func newChoice(book netting.Book, request netting.Request, fit *netting.Fit) *choice {
+	return &choice{Fit: fit, book: book, request: request, net: netSums{}}
 }
 
 type netSums map[protocol.Account]netting.Sum
@@ -90,7 +126,7 @@ func transfersOf(o *netting.Obligation) [2]transfer {
 }
 
 // check holds the fit to the rules, and gives it the legs and the loss that follow from its exclusions.
-func (c *choice) check(rule netting.Rule) error {
+func (c *choice) check() error {
 	fit := c.Fit
 	for o := range c.book.Tried() {
 		c.net.add(&o.Obligation, 1)
@@ -104,7 +140,7 @@ func (c *choice) check(rule netting.Rule) error {
 	if len(c.excluded) > 0 && len(c.shortAccounts()) == 0 {
 		return errors.New("obligations are excluded, though all would fit together")
 	}
-	if rule == netting.ByMember {
+	if c.request.Rule == netting.ByMember {
 		return cmp.Or(c.checkByMember(), c.addUp(), c.checkFigures())
 	}
 	for i := range c.excluded {
@@ -118,7 +154,7 @@ func (c *choice) check(rule netting.Rule) error {
 
 // level returns what an account has left, which is negative if it is short.
 func (c *choice) level(account protocol.Account) int64 {
-	return c.net[account].Plus(c.funds.Of(account)).Capped()
+	return c.net[account].Plus(c.request.Funds.Of(account)).Capped()
 }
 
 func (c *choice) shortAccounts() (short []protocol.Account) {

@@ -14,7 +14,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // An otherSearch is what seven authorities could run in place of the search. It excludes some positions, and
@@ -100,7 +99,7 @@ func TestAnyChoiceThatKeepsTheRulesPasses(t *testing.T) {
 	}
 }
 
-// Position 3 is owed the place of position 4. What excuses that cannot be checked without the search, so the auditor must be told.
+// Position 3 is owed the place of position 4. Version 2 does not check what excuses that, so the auditor must be told.
 func TestTheReportNamesEachExcuseThatItTakesOnTrust(t *testing.T) {
 	reordered := func(f *netting.Fit) { f.Reordered = true }
 	for says, search := range map[string]otherSearch{
@@ -109,7 +108,7 @@ func TestTheReportNamesEachExcuseThatItTakesOnTrust(t *testing.T) {
 		"cyd spent their share":                {[]int{1, 3}, func(f *netting.Fit) { f.Spenders = []protocol.Member{2} }},
 		"":                                     {[]int{1, 4}, reordered},
 	} {
-		w, trades := contested(t)
+		w, trades := contested(t, func(g *protocol.Genesis) { g.Version = 2 })
 		w.Modify(trades[5], protocol.BuyerParty, protocol.Conditions{Urgent: true})
 		w.CheckBalances()
 		w.Run()
@@ -271,14 +270,23 @@ func TestALongChoiceIsRecordedInPieces(t *testing.T) {
 }
 
 func TestAFalseExcuseFailsTheAudit(t *testing.T) {
-	knownbug.Expect(t, "audit-takes-netting-excuses", `passes an unfair choice`, func(t *testing.T) {
-		w, _ := contested(t)
+	for name, excuse := range map[string]func(*netting.Fit){
+		"a spender":       func(f *netting.Fit) { f.Spenders = []protocol.Member{2} },
+		"a bug":           func(f *netting.Fit) { f.Mended = true },
+		"an urgent trade": func(f *netting.Fit) { f.Reordered = true },
+		"a spender, and no search": func(f *netting.Fit) {
+			f.Spenders = []protocol.Member{2}
+			f.Unsearched = true
+		},
+	} {
+		w, trades := contested(t)
+		w.Modify(trades[5], protocol.BuyerParty, protocol.Conditions{Urgent: true})
 		w.CheckBalances()
 		w.Run()
-		w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: func(f *netting.Fit) { f.Spenders = []protocol.Member{2} }})
+		w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: excuse})
 		w.Settle()
-		if exportOf(t, w).audit().Passed {
-			t.Error("the audit passes an unfair choice, on the word that two trades have spent netting's budget")
+		if report := exportOf(t, w).audit(); report.Passed || !strings.Contains(report.String(), "is owed the place of position 4") {
+			t.Errorf("%s: %v", name, report)
 		}
-	})
+	}
 }

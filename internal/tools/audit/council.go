@@ -83,7 +83,7 @@ func newCouncil(r *replayedLog) *councilAudit {
 		replayedLog: r, limits: newLimitBook(), outages: newOutageBook(r.audit.genesis), own: vetter{governance: governance.New(r.audit.genesis)},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft}
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft, Searches: c.maySearch}
 	return c
 }
 

@@ -39,7 +39,7 @@ var precedences = []precedence{
 }
 
 // checkFairness makes sure that no exchange is still owed, unless the fit names a party to the claimant as having spent its steps.
-// Those by age are not promised after exchanges for urgent obligations, and none is after a bug was mended. The report lists each excuse.
+// Before version 3 those by age are not promised after urgent ones, and none ever is after a bug was mended. The report lists each excuse.
 func (c *choice) checkFairness() error {
 	divided := map[protocol.Account]bool{}
 	for i := range c.excluded {
@@ -66,7 +66,10 @@ func (c *choice) checkFairness() error {
 		return nil
 	}
 	for _, p := range precedences {
-		excused := p.byAge && c.Reordered
+		excused := p.byAge && c.Reordered && !c.request.Fairer
+		if p.byAge && c.request.Fairer {
+			p.yields = markedBy(0)
+		}
 		for k := kinship(0); k < kinships && (!excused || !c.passesOver); k++ {
 			claimant, other, owed := c.findExchange(p, k, kept)
 			if owed && !excused {
@@ -75,7 +78,7 @@ func (c *choice) checkFairness() error {
 			c.passesOver = c.passesOver || owed
 		}
 	}
-	return nil
+	return c.checkClaims()
 }
 
 // A kinship is what two obligations have in common. Where they share an account, one makes up for the other in an exchange.

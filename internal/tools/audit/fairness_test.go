@@ -62,7 +62,7 @@ func mustPass(t *testing.T, name any, book netting.Book, request netting.Request
 	fit := book.Fit(request)
 	recorded, err := wire.Parse(council.AppendChoice(nil, &fit), council.ReadChoice)
 	if err == nil {
-		err = newChoice(book, request.Funds, &recorded).check(request.Rule)
+		err = newChoice(book, request, &recorded).check()
 	}
 	if err != nil || !slices.Equal(recorded.Legs, fit.Legs) || recorded.Lost != fit.Lost || !slices.Equal(recorded.Excluded, fit.Excluded) {
 		t.Fatalf("book %v: %v\nnetting: %+v\naudit: %+v", name, err, fit, recorded)
@@ -81,6 +81,32 @@ func TestWhateverNettingChoosesKeepsTheRules(t *testing.T) {
 		mustPass(t, seed, book, request)
 		request.Priced = true
 		mustPass(t, seed, book, request)
+		request.Fairer = true
+		mustPass(t, seed, book, request)
+	}
+}
+
+func TestWhateverADraftIsRepairedToKeepsTheRules(t *testing.T) {
+	t.Parallel()
+	for seed := range *books {
+		r := rand.New(rand.NewPCG(seed, 3))
+		book, request := randomBook(r, []int{12, 30, 60, 200}[seed%4])
+		request.Priced, request.Fairer, request.FromDraft = true, true, true
+		var obligations []netting.Obligation
+		var urgent []netting.Urgency
+		for o := range book.Tried() {
+			if o.UrgentBy != 0 {
+				urgent = append(urgent, netting.Urgency{Position: uint32(len(obligations)), By: o.UrgentBy})
+			}
+			obligations = append(obligations, o.Obligation)
+		}
+		drafted := len(obligations) * 3 / 4
+		carried := r.IntN(drafted + 1)
+		tally := netting.NewTally(netting.Limits{Contested: r.IntN(200), Waits: 1 << 20}, obligations[:carried])
+		tally.Add(obligations[carried:drafted])
+		tally.Draft(nil, request, 8)
+		tally.Add(obligations[drafted:])
+		mustPass(t, seed, tally.Open(nil).WithUrgent(urgent), request)
 	}
 }
 
@@ -105,6 +131,7 @@ func TestABookThatSpendsItsBudgetKeepsTheRules(t *testing.T) {
 				tally.Add(obligations[carried:])
 				mustPass(t, pattern.Name, tally.Open(nil), netting.Request{Funds: funds})
 				mustPass(t, pattern.Name, tally.Open(nil), netting.Request{Funds: funds, Priced: true})
+				mustPass(t, pattern.Name, tally.Open(nil), netting.Request{Funds: funds, Priced: true, Fairer: true})
 			}
 		}
 	}
@@ -141,7 +168,7 @@ func TestAnExchangeIsFoundJustWhenOneIsOwed(t *testing.T) {
 	for seed := range *books {
 		r := rand.New(rand.NewPCG(seed, 2))
 		book, request := randomBook(r, 24)
-		c := &choice{Fit: &netting.Fit{}, book: book, funds: request.Funds, net: netSums{}, excluded: slices.Collect(book.Tried())}
+		c := &choice{Fit: &netting.Fit{}, book: book, request: request, net: netSums{}, excluded: slices.Collect(book.Tried())}
 		r.Shuffle(len(c.excluded), func(i, j int) { c.excluded[i], c.excluded[j] = c.excluded[j], c.excluded[i] })
 		for before := -1; before != len(c.excluded); {
 			before = len(c.excluded)

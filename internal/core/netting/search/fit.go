@@ -52,6 +52,10 @@ type Request struct {
 	Funds func(protocol.Account) Sum
 	// Marks is by position in what Open was given. Obligations beyond its end have no mark.
 	Marks []Mark
+	// Pledges has the priced search begin with some purchases kept, as version 3 does.
+	// Pressing is then how many of the oldest obligations have at most one more try after this.
+	Pledges  bool
+	Pressing int
 	// Purchases is, by member, the cash of all its purchases in the cycle, capped. It is the yardstick for
 	// whether there is value to win. It is needed only if the book is a part of the cycle.
 	Purchases []int64

@@ -19,7 +19,7 @@ const (
 // Any other gets the quick search, and the priced one too if that takes long, or leaves value to win, or starves carried entries.
 // The deep search is left for the books that the priced search cannot mend. journal/69-priced-netting.md has the figures.
 func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
-	carried := len(request.Marks)
+	carried, pledged := len(request.Marks), s.pledge(p, request)
 	leastLost = p.least.lost
 	chosen := len(p.contested) > 0 || !request.Crowded && !s.plainlyContested(p)
 	if chosen {
@@ -29,11 +29,11 @@ func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 		if isBest {
 			leastLost = s.lost()
 		}
-		if chosen && !s.starves(p, carried) && (isBest || !s.promising(p.least, p.turnover, p.buyers)) {
+		if chosen && !s.starves(p, carried, pledged) && (isBest || !s.promising(p.least, p.turnover, p.buyers)) {
 			return leastLost
 		}
 	}
-	s.worth = newSeniority(s.Book, p, carried)
+	s.worth = newSeniority(s.Book, p, carried, pledged)
 	rival := s.rival()
 	bound, mended := rival.searchByPrices(p, request.Bounded)
 	s.meter = rival.meter
@@ -91,12 +91,15 @@ func (s *solver) plainlyContested(p *problem) bool {
 	return total > p.turnover/plainPart
 }
 
-// starves reports whether more than a few carried entries lack only cash, and are not proved impossible.
-func (s *solver) starves(p *problem, carried int) bool {
+// starves reports whether carried entries that are not proved impossible lack only cash: more than a few, or one that is pledged.
+func (s *solver) starves(p *problem, carried int, pledged []bool) bool {
 	count := 0
 	for _, i := range s.excluded() {
 		if int(s.index[i]) < carried && !p.least.impossible[i] && s.covered(s.entries[i][delivery]) {
 			count++
+			if pledged != nil && pledged[i] {
+				count += len(s.entries)
+			}
 		}
 	}
 	s.look(len(s.excluded()))

@@ -39,7 +39,10 @@ type pricer struct {
 func (s *solver) searchByPrices(book *problem, bounded bool) (leastLost Sum, mended bool) {
 	p := s.newPricer(book.least.impossible)
 	p.rescale()
-	p.eachSection(func(c *section) { c.round(c.largest + 1) })
+	p.eachSection(func(c *section) {
+		c.keepPledged(s.worth)
+		c.round(c.largest + 1)
+	})
 	p.solve(firstSweeps)
 	prices, units := p.prices()
 	for largest := p.largest(); largest > 0; largest = p.largest() {

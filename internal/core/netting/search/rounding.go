@@ -27,10 +27,12 @@ const (
 	outFate
 )
 
+func (c *section) share() int64 { return leastSteps + roundingShare*int64(c.own.entries.len()) }
+
 // round decides the stakes of at least some size, and those whose fates are plain, and closes all that are decided.
 // A section that has spent its share rounds all its stakes, and follows no consequences.
 func (c *section) round(least int64) {
-	share := leastSteps + roundingShare*int64(c.own.entries.len())
+	share := c.share()
 	if c.steps() > share {
 		least = 0
 	}

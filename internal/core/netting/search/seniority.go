@@ -10,6 +10,7 @@ import "math/bits"
 type seniority struct {
 	*Book
 	carried uint32
+	pledged []bool // by entry, or nil
 	// modest is the cash of a small obligation. Each gains up to that much times its wait, since a rejection costs its parties work.
 	modest int64
 }
@@ -22,10 +23,12 @@ const (
 	discountPercent = 14
 	// mostWorth bounds an entry's worth over its cash, in 1/one.
 	mostWorth = 7 * one
+	// A pledged entry has that, and the cash of pledgeWorth small obligations.
+	pledgeWorth = 64
 )
 
-func newSeniority(b *Book, p *problem, carried int) seniority {
-	return seniority{Book: b, carried: uint32(carried), modest: 1 + min(maxAmount, p.turnover/int64(len(b.entries)))/2}
+func newSeniority(b *Book, p *problem, carried int, pledged []bool) seniority {
+	return seniority{Book: b, carried: uint32(carried), pledged: pledged, modest: 1 + min(maxAmount, p.turnover/int64(len(b.entries)))/2}
 }
 
 // factor returns an entry's worth over its cash, in 1/one.
@@ -44,6 +47,9 @@ func (y seniority) factor(i int32) int64 {
 
 // of returns an entry's worth. It stops at the ceiling.
 func (y seniority) of(i int32) int64 {
+	if y.isPledged(i) {
+		return min(ceiling, worth(mostWorth<<(parBits-oneBits), y.entries[i].value())+pledgeWorth*y.modest)
+	}
 	return worth(y.factor(i)<<(parBits-oneBits), y.entries[i].value())
 }
 
