@@ -377,6 +377,9 @@ func (c *Council) Undecided() (digest protocol.Hash, timeout time.Duration, ok b
 	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxTimeout)), true
 }
 
+// MissedDeadline reports whether an attempt at the cycle that is being settled has.
+func (c *Council) MissedDeadline() bool { return c.settling != nil && c.settling.deadlines > 0 }
+
 // Awaited returns the receipts that will decide the undecided proposal, if there is one.
 func (c *Council) Awaited() (receipts []protocol.Slot) {
 	if c.settling.undecided() != nil {

@@ -50,8 +50,7 @@ type clock struct {
 
 	mu                                  sync.Mutex
 	balanceChecked, closed              uint64
-	undecided                           protocol.Hash // zero if there is none
-	deadline                            time.Time
+	deadline                            deadline
 	retentionCutoff, dueRetentionCutoff protocol.Date
 	// retentionCutoffVote has the root of the state from which dueRetentionCutoff was worked out, since a repair changes both.
 	retentionCutoffVote protocol.Claim
@@ -123,7 +122,6 @@ func (c *clock) observe(state *council.Council) {
 	c.enterRound(state.Governance().Round())
 	c.closings.Expect(state.ExpectsClosing(), state.Received)
 	c.drafter.observe(state.NextDraftStep())
-	digest, timeout, _ := state.Undecided()
 	balanceChecked := state.BalanceChecked()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -144,10 +142,7 @@ func (c *clock) observe(state *council.Council) {
 	answered := !slices.ContainsFunc(protocol.Ledgers[:], func(ledger protocol.Group) bool { return !state.Answered(ledger, c.askedUpTo[ledger]) })
 	c.balanceChecked = balanceChecked
 	c.closed = state.Closed()
-	if digest != c.undecided {
-		c.undecided = digest
-		c.deadline = time.Now().Add(timeout)
-	}
+	c.deadline.observe(state, c.outages.now())
 	if !c.asked.IsZero() && (answered || c.closed >= balanceChecked) {
 		const remembered = 8
 		c.took = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked))
@@ -184,7 +179,7 @@ func (c *clock) spent(s protocol.Claim) bool {
 	case protocol.Enacted:
 		return s.Number <= uint64(c.configVersions)
 	}
-	return s.Root != c.undecided
+	return s.Root != c.deadline.undecided
 }
 
 func (c *clock) lead() time.Duration {
@@ -334,8 +329,8 @@ func (c *clock) readAt(net *protocol.Network, now time.Time, mayCut uint64) (say
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)
 	}
-	if c.undecided != (protocol.Hash{}) && time.Now().After(c.deadline) {
-		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.undecided})
+	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
+		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
 	}
 
 	next = net.Cutoff(due + 1)
