@@ -101,6 +101,9 @@ func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 // knows which obligations are near their last tries. An audit then repeats the search for a choice that needs an excuse.
 func (n *Network) NetsMoreFairly() bool { return n.ProtocolVersion() >= 3 }
 
+// EndsWaitsEarly reports whether a credit ends a ledger transaction's wait for a lock, and a void row takes back what waits.
+func (n *Network) EndsWaitsEarly() bool { return n.ProtocolVersion() >= 3 }
+
 // SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
 func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
 

@@ -67,6 +67,7 @@ const (
 	UnknownReservation  Reason = "UNKNOWN_RESERVATION"
 	NotHeld             Reason = "NOT_HELD"
 	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
+	TakenBack           Reason = "TAKEN_BACK"
 	TooManyAccounts     Reason = "TOO_MANY_ACCOUNTS"
 	QuotaSpent          Reason = "QUOTA_SPENT"      // no answer: it says why a ledger transaction or a request has none yet
 	WaitingForLock      Reason = "WAITING_FOR_LOCK" // no answer either
@@ -162,6 +163,7 @@ var advice = map[Reason]string{
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
+	TakenBack:           "Its signer took it back while it waited for a cycle's lock; to make it after all, use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
 	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off.",
 	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",

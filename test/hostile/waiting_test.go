@@ -72,6 +72,22 @@ func TestRowsWaitForALockThatAnOutageKeeps(t *testing.T) {
 		&pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(pledge)}}))
 	refusedRow(t, "the reservation", reserved.Results[0].Refusal, protocol.WaitingForLock)
 
+	mistake, needless := payment, pledge
+	mistake.ID, needless.ID = "mistake", "needless"
+	mistake, needless = c.signTransaction(mistake, ada), c.signRequest(needless, ada)
+	must(c.dial(t, cashier, binary).PlaceOrders(ctx,
+		&pb.PlaceOrdersRequest{Pass: c.authToken(ada, protocol.ReserveLedger), Orders: []*pb.Order{api.FromTransaction(mistake)}}))
+	must(c.dial(t, authority, binary).Reserve(ctx,
+		&pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(needless)}}))
+	for _, results := range [][]client.Result{
+		must(c.as(ada).SubmitTransactions(ctx, protocol.ReserveLedger, c.signTransaction(mistake.Void(), ada), mistake)),
+		must(c.as(ada).Reserve(ctx, c.signRequest(needless.Void(), ada), needless)),
+	} {
+		if results[1].Reason != protocol.TakenBack {
+			t.Errorf("a void row, and the one that it takes back, got %+v", results)
+		}
+	}
+
 	// Neither holds up what comes after it. The deposit is enough for both, once they are tried again.
 	deposit := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "more", Postings: []protocol.Posting{{Member: ada, Asset: cash, Amount: 2 * amount}}}
 	later := must(c.as(ada).SubmitTransactions(ctx, protocol.ReserveLedger, c.signTransaction(deposit, protocol.ReserveLedger.String())))

@@ -5,23 +5,8 @@ import (
 
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/lab/sim/story"
-	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
 )
-
-func TestADepositEndsTheWaitOfAPaymentBehindALock(t *testing.T) {
-	knownbug.Expect(t, "blocked-payment-cannot-end", `the withdrawal after the deposit`, func(t *testing.T) {
-		w := story.New(t)
-		w.Deposit("ada", cash, 100)
-		w.Trade("ada", "bob", "GILT", 1, 100)
-		w.Cut()
-		w.Instruct(protocol.ReserveLedger)
-		withdrawal := w.NewTransaction(protocol.Burn, "", "ada", cash, 50)
-		story.Want(t, "the first answer", w.Place(withdrawal), protocol.WaitingForLock)
-		w.Deposit("ada", cash, 50)
-		story.Want(t, "the withdrawal after the deposit", w.Answer(withdrawal), protocol.OK)
-	})
-}
 
 // Without the outage, Bob would have delivered in the first cycle, and the second trade would have had the room in the day's last.
 func TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay(t *testing.T) {

@@ -22,6 +22,8 @@ type books struct {
 	supply     []int64 // by asset
 	unreported unreported
 	past       past
+	// credited says that the present block has freed funds in some account, other than by a cycle.
+	credited bool
 }
 
 // A portfolio is one member's accounts. What is reserved or held is part of the total.
@@ -57,6 +59,7 @@ func newBooks(net *protocol.Network) books {
 func (b *books) begin(version uint64) {
 	b.posting = posting{}
 	b.version = version
+	b.credited = false
 	b.past.begin(undo{version: version, settled: b.settled, held: b.held})
 }
 
@@ -76,6 +79,7 @@ func (b *books) change(a protocol.Account, total, reserved int64) {
 	if r < 0 || free < b.held.amount(a) {
 		panic(fmt.Sprintf("account %x would have %d, with %d reserved and %d locked", a, free+r, r, b.held.amount(a)))
 	}
+	b.credited = b.credited || total > reserved
 	b.posting.mostAccounts++
 	b.staged.watch(a, free)
 	b.past.changed(a.Member(), change{version: b.version, asset: a.Asset(), total: total, reserved: reserved})

@@ -130,6 +130,7 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 			e.Ignore()
 		}
 	}
+	l.decideFunded()
 	l.past.end()
 	l.assertAfterBlock(pendingBefore, len(receipts))
 	return receipts

@@ -15,7 +15,7 @@ import (
 type Answer struct {
 	Reason  protocol.Reason
 	Version uint64 // of the ledger, that first reflects it
-	// Instruction is the one after whose verdict it was decided, if it had to wait for a cycle.
+	// Instruction is the one after whose verdict it was decided, if it had to wait for a cycle. See also [FundedIn].
 	Instruction uint64
 }
 
@@ -88,9 +88,11 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 		Read: protocol.ReadTransaction,
 		Answered: func(o *protocol.Transaction) bool {
 			_, used := l.records.Get(transactionKey(o))
-			return used || l.Waiting(o)
+			return used || l.Waiting(o) && !l.TakesBack(o)
 		},
-		Postponed: func(o *protocol.Transaction) bool { return l.Postponed(o) || l.CannotWait(o) || l.Outstanding(o) },
+		Postponed: func(o *protocol.Transaction) bool {
+			return !l.TakesBack(o) && (l.Postponed(o) || l.CannotWait(o) || l.Outstanding(o))
+		},
 		// An instruction earlier in the block may have changed the configuration version.
 		Check: func(transactions []protocol.Transaction) []protocol.Reason {
 			return l.net.CheckTransactions(l.group, transactions)
@@ -101,6 +103,10 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 
 // place takes a new ledger transaction that is good in itself.
 func (l *Ledger) place(o *protocol.Transaction) {
+	if l.TakesBack(o) {
+		l.takeBack(o)
+		return
+	}
 	l.charge(o)
 	l.decide(o, 0)
 }
@@ -112,6 +118,10 @@ func (l *Ledger) decide(o *protocol.Transaction, instruction uint64) {
 		l.waiting.add(o)
 		return
 	}
+	l.answer(o, reason, instruction)
+}
+
+func (l *Ledger) answer(o *protocol.Transaction, reason protocol.Reason, instruction uint64) {
 	d := decided{digest: l.net.TransactionDigest(o), signature: tagOf(o)}
 	d.Answer = Answer{Reason: reason, Version: l.version, Instruction: instruction}
 	l.records.Put(transactionKey(o), d.encode())

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -10,6 +11,7 @@ import (
 // A transfer or a burn that fails only because of a cycle's lock or cover is not refused. It waits, and is
 // tried again after each verdict on a cycle: straight after a commit, but after an abort only once the rest of that
 // instruction has been carried out. The next attempt's lock travels with the abort, and must find the cover still there.
+// From version 3 it is also carried out as soon as a credit covers it, and its signer can take it back.
 //
 // These limits count postings. They bound what the queue adds to an instruction, and leave every member some room
 // whatever the others do. A ledger transaction for which there is no room is postponed, and so is not refused either.
@@ -19,10 +21,16 @@ const (
 	waitingInAll     = 1 << 13 // above their floors, members share so many
 )
 
+// FundedPasses bounds how often one block goes through the queue, since each payment may fund an earlier one.
+const FundedPasses = 4
+
+// FundedIn returns the [Answer.Instruction] of what is carried out in one of those passes.
+func FundedIn(pass int) uint64 { return math.MaxUint64 - uint64(pass) }
+
 // A waitingQueue holds the ledger transactions that wait for a cycle's verdict, oldest first. Each has used its id.
 type waitingQueue struct {
 	transactions []protocol.Transaction
-	ids          map[transactionID]bool
+	ids          map[transactionID]*protocol.Transaction
 	postings     map[string]int // by the member whose room they take
 	total        int
 }
@@ -46,11 +54,11 @@ func (q *waitingQueue) hasRoomFor(o *protocol.Transaction) bool {
 
 func (q *waitingQueue) add(o *protocol.Transaction) {
 	if q.ids == nil {
-		q.ids = map[transactionID]bool{}
+		q.ids = map[transactionID]*protocol.Transaction{}
 		q.postings = map[string]int{}
 	}
 	q.transactions = append(q.transactions, *o)
-	q.ids[idOf(o)] = true
+	q.ids[idOf(o)] = new(*o)
 	q.postings[roomOwner(o)] += len(o.Postings)
 	q.total += len(o.Postings)
 }
@@ -62,8 +70,22 @@ func (q *waitingQueue) takeAll() []protocol.Transaction {
 	return transactions
 }
 
+// remove takes out the transaction at an index.
+func (q *waitingQueue) remove(index int) protocol.Transaction {
+	o := q.transactions[index]
+	q.transactions = slices.Delete(q.transactions, index, index+1)
+	q.forget(&o)
+	return o
+}
+
+func (q *waitingQueue) forget(o *protocol.Transaction) {
+	delete(q.ids, idOf(o))
+	q.postings[roomOwner(o)] -= len(o.Postings)
+	q.total -= len(o.Postings)
+}
+
 // Waiting reports whether a ledger transaction with this id is in the queue.
-func (l *Ledger) Waiting(o *protocol.Transaction) bool { return l.waiting.ids[idOf(o)] }
+func (l *Ledger) Waiting(o *protocol.Transaction) bool { return l.waiting.ids[idOf(o)] != nil }
 
 // CannotWait reports whether a new ledger transaction would have to wait for a cycle, and the queue has no room for it.
 // It then gets no answer, and does not use up its id. The transaction need not have been checked.
@@ -81,6 +103,33 @@ func (l *Ledger) decideWaiting() {
 			l.decide(&o, l.taken+1)
 		}
 	}
+}
+
+// decideFunded ends a block. If that has credited any account, it carries out what no longer needs to wait, and refuses nothing.
+// In a recovery the credits are meant for the locks that are still to be replayed.
+func (l *Ledger) decideFunded() {
+	for pass := 0; pass < FundedPasses && l.credited && l.net.EndsWaitsEarly() && !l.Recovering() && !l.replaying(); pass++ {
+		l.credited = false
+		l.waiting.transactions = slices.DeleteFunc(l.waiting.transactions, func(o protocol.Transaction) bool {
+			funded := l.judge(&o, l.postingsOf(&o)) == protocol.OK
+			if funded {
+				l.waiting.forget(&o)
+				l.decide(&o, FundedIn(pass))
+			}
+			return funded
+		})
+	}
+}
+
+// TakesBack reports whether a row would take back one that waits. One that lost replicas have carried out must be made again.
+func (l *Ledger) TakesBack(void *protocol.Transaction) bool {
+	o, waits := l.waiting.ids[idOf(void)]
+	return waits && void.IsVoid() && l.net.EndsWaitsEarly() && !l.Recovering() && !l.repays(o, l.postingsOf(o))
+}
+
+func (l *Ledger) takeBack(void *protocol.Transaction) {
+	o := l.waiting.remove(slices.IndexFunc(l.waiting.transactions, func(o protocol.Transaction) bool { return idOf(&o) == idOf(void) }))
+	l.answer(&o, protocol.TakenBack, 0)
 }
 
 // dropReplaced takes out of the queue what was signed with a key that is no longer its signer's since an earlier

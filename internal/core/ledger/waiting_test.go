@@ -66,3 +66,35 @@ func TestAFullQueueRefusesNothingAndHurtsNobodyElse(t *testing.T) {
 	story.Want(t, "the one that was postponed", w.Place(over), protocol.OK)
 	w.Holds("cyd", cash, protocol.MaxPostings+7, 0)
 }
+
+func TestADepositEndsTheWaitOfWhatItCovers(t *testing.T) {
+	w, _ := covered(t, "ada", "bob")
+	withdrawal := w.NewTransaction(protocol.Burn, "", "bob", cash, 50)
+	tooLarge, transfer := w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 51), w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 50)
+	for _, o := range []protocol.Transaction{withdrawal, tooLarge, transfer} {
+		story.Want(t, "the first answer", w.Place(o), protocol.WaitingForLock)
+	}
+	w.Deposit("ada", cash, 50)
+	story.Want(t, "after the deposit", []protocol.Reason{w.Answer(withdrawal), w.Answer(tooLarge), w.Answer(transfer)},
+		[]protocol.Reason{protocol.OK, protocol.WaitingForLock, protocol.OK})
+	w.Holds("ada", cash, 0, 10_000)
+	w.Holds("bob", cash, 0, 10_000)
+}
+
+func TestOnlyItsSignerTakesBackWhatWaits(t *testing.T) {
+	w, lock := covered(t, "ada")
+	transfer, other := w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 50), w.NewTransaction(protocol.Burn, "", "ada", cash, 7)
+	w.Place(transfer)
+	w.Place(other)
+	strangers := transfer.Void()
+	strangers.From = "cyd"
+	w.Block(reserve, cast.FromMembers(w.Transaction(strangers), transfer.Void()))
+	story.Want(t, "after a stranger's and an unsigned one", w.Answer(transfer), protocol.WaitingForLock)
+
+	story.Want(t, "the void row", w.Place(w.Transaction(transfer.Void())), protocol.IDReused)
+	tell(t, w, reserve, protocol.Aborted, certify(w, lock, protocol.Abort))
+	story.Want(t, "a copy", w.Place(transfer), protocol.TakenBack)
+	w.Place(w.Transaction(other.Void()))
+	story.Want(t, "one that is taken back too late", w.Answer(other), protocol.OK)
+	w.Holds("ada", cash, 9993, 0)
+}

@@ -26,6 +26,7 @@ type books struct {
 	lock          *lock
 	usedIDs       map[[2]string]bool
 	waiting       []protocol.Transaction // for a cycle's verdict
+	credited      bool                   // whether the present block has freed any funds, other than by a cycle
 	answers       []answer               // those that the present block must have given
 	reservations  map[protocol.Hash]protocol.Request
 	stages        map[protocol.Hash]reservation.Stage
@@ -77,6 +78,7 @@ func (b *books) follow(entries []machine.Entry) {
 			b.instruction(stepsOf(e.Items))
 		}
 	}
+	b.payFunded()
 	b.history = append(b.history, b.sheet)
 	b.compareAnswers(b.replicas[b.ledger].ledger)
 	b.compare(b.replicas[b.ledger].ledger)
@@ -106,11 +108,11 @@ func (b *books) knows(o protocol.Transaction, signer string) bool {
 	return l.key(o.From) == signer && !slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return !l.has(b.Account(p.Member, p.Asset)) })
 }
 
-func (b *books) transaction(o protocol.Transaction) {
-	b.usedIDs[[2]string{o.From, o.ID}] = true
-	after := b.sheet
-	supply := b.supply
-	ok, blocked := true, false
+// try returns the books as a ledger transaction would leave them, and says whether it is good and whether a lock is in its way.
+func (b *books) try(o protocol.Transaction) (after sheet, supply [assets]int64, ok, blocked bool) {
+	after = b.sheet
+	supply = b.supply
+	ok = true
 	for _, p := range o.Postings {
 		account, amount := b.Account(p.Member, p.Asset), int64(p.Amount)
 		switch o.Kind {
@@ -131,6 +133,12 @@ func (b *books) transaction(o protocol.Transaction) {
 			after.at(account).total += amount
 		}
 	}
+	return after, supply, ok, blocked
+}
+
+func (b *books) transaction(o protocol.Transaction) {
+	b.usedIDs[[2]string{o.From, o.ID}] = true
+	after, supply, ok, blocked := b.try(o)
 	if ok && blocked {
 		b.note("transaction waits", o.ID)
 		b.waiting = append(b.waiting, o)
@@ -139,6 +147,7 @@ func (b *books) transaction(o protocol.Transaction) {
 	if ok {
 		b.sheet = after
 		b.supply = supply
+		b.credited = b.credited || o.Kind != protocol.Burn
 		b.recordTransaction(o)
 	}
 	b.answers = append(b.answers, answer{Transaction: o, applied: ok})
@@ -166,6 +175,21 @@ func (b *books) retryWaiting() {
 	for _, o := range waiting {
 		b.transaction(o)
 	}
+}
+
+// payFunded carries out the waiting ledger transactions that the block's credits have covered.
+func (b *books) payFunded() {
+	for pass := 0; pass < ledger.FundedPasses && b.credited && b.replicas[b.ledger].ledger.Network().EndsWaitsEarly(); pass++ {
+		b.credited = false
+		b.waiting = slices.DeleteFunc(b.waiting, func(o protocol.Transaction) bool {
+			_, _, ok, blocked := b.try(o)
+			if ok && !blocked {
+				b.transaction(o)
+			}
+			return ok && !blocked
+		})
+	}
+	b.credited = false
 }
 
 // dropReplaced forgets the waiting ledger transactions whose keys have been replaced.
@@ -244,6 +268,7 @@ func (b *books) obey(c protocol.Certificate) {
 		delete(b.reservations, c.Digest)
 		from, amount := b.at(b.Account(q.Member, q.Asset)), int64(q.Amount)
 		from.reserved -= amount
+		b.credited = true
 		b.note("reservation ended by "+c.Verdict.String(), q.ID)
 		b.stages[c.Digest] = reservation.Released
 		if c.Verdict == protocol.Commit {

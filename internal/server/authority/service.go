@@ -133,7 +133,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 		if !ordered && c.Reservations().Postponed(q) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
 		}
-		if !final && c.Reservations().Blocked(q) {
+		if ordered && !final && c.Reservations().Blocked(q) {
 			return lockWait.Result(), true
 		}
 		if !final {

@@ -73,6 +73,8 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 		switch {
 		case ok:
 			return resultOf(answer), true
+		case l.TakesBack(o):
+			return nil, false
 		case l.Waiting(o):
 			return lockWait.Result(), true
 		case l.Postponed(o):

@@ -125,6 +125,13 @@ func (l *ledgerAudit) play(b *loaded) error {
 			}
 		}
 	}
+	for pass := range ledger.FundedPasses {
+		for i := range l.waiting {
+			if o := &l.waiting[i]; !l.Waiting(o) {
+				l.placeIfApplied(o, ledger.FundedIn(pass))
+			}
+		}
+	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(o protocol.Transaction) bool { return !l.Waiting(&o) })
 	if l.cycle > cycle {
 		l.noteBalances(cycle)

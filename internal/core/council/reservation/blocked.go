@@ -67,7 +67,7 @@ func (d Desk) askAgain(ledger protocol.Group) {
 			s.askedAgain++
 		}
 	}
-	s.queue = slices.DeleteFunc(s.queue, func(o *openRequest) bool { return !o.queued })
+	s.closeGaps()
 }
 
 // AskAgainAheadOfLock serves the reservations that an earlier block's verdict left waiting, before the present block
@@ -108,6 +108,24 @@ func (d Desk) unblock(o *openRequest) (stillOpen bool) {
 func (d Desk) Blocked(q *protocol.Request) bool {
 	o := d.open[keyOf(q)]
 	return o != nil && o.blocked
+}
+
+// TakesBack reports whether a request would take back such a reservation. One that is on its way to the ledger may yet be locked.
+func (d Desk) TakesBack(q *protocol.Request) bool {
+	return q.IsVoid() && d.Blocked(q) && d.net().EndsWaitsEarly()
+}
+
+func (d Desk) takeBack(o *openRequest) {
+	o.blocked = false
+	d.countOpen(o, 1)
+	d.answer(&o.request, protocol.TakenBack)
+	d.forget(o)
+	d.backlogs[d.ledgerOf(&o.request)].takenBack = true
+}
+
+func (s line) closeGaps() {
+	s.queue = slices.DeleteFunc(s.queue, func(o *openRequest) bool { return !o.queued })
+	s.takenBack = false
 }
 
 func (s line) appendQueue(b []byte) []byte {

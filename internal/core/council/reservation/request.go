@@ -67,7 +67,7 @@ func (d Desk) Rows() machine.Rows[protocol.Request] {
 		Read: protocol.ReadRequest,
 		Answered: func(q *protocol.Request) bool {
 			_, _, used := d.lookup(keyOf(q))
-			return used
+			return used && !d.TakesBack(q)
 		},
 		Postponed: d.Postponed,
 		// A cut earlier in the block may have changed the configuration version.
@@ -79,12 +79,19 @@ func (d Desk) Rows() machine.Rows[protocol.Request] {
 // Postponed reports whether a new request must wait for the next cut, because its signer has spent its
 // quota. Every answer is recorded for good, even a refusal, and the quota bounds how fast those records grow.
 func (d Desk) Postponed(q *protocol.Request) bool {
+	if d.TakesBack(q) {
+		return false
+	}
 	signer, isMember := d.net().Member(q.Signer())
 	return isMember && d.usage[signer] >= protocol.RequestQuota && (q.Action.Reserves() || d.refusal(q) != protocol.OK)
 }
 
 // request takes a new request that is good in itself. Of a draw and a release, whichever is first in the log stands.
 func (d Desk) request(q *protocol.Request) {
+	if d.TakesBack(q) {
+		d.takeBack(d.open[keyOf(q)])
+		return
+	}
 	reason := d.refusal(q)
 	if q.Action.Reserves() || reason != protocol.OK {
 		signer, _ := d.net().Member(q.Signer())
@@ -249,6 +256,9 @@ func (d Desk) forget(o *openRequest) {
 // Answer says whether a request's id has been ordered, and whether the request
 // has its answer. OK means that the ledger has applied it.
 func (d Desk) Answer(q *protocol.Request) (reason protocol.Reason, ordered, final bool) {
+	if d.TakesBack(q) {
+		return protocol.OK, false, false
+	}
 	a, open, ok := d.lookup(keyOf(q))
 	a.request.Signature = q.Signature
 	if ok && a.request != *q && !(open && d.mayBeDropped(d.open[keyOf(q)])) {

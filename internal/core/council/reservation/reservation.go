@@ -37,6 +37,8 @@ type backlog struct {
 	releases []queuedRelease // by motions, oldest first
 	// These count how many of each the present block's instruction has taken.
 	askedAgain, released int
+	// takenBack says that the present block has left gaps in the queue.
+	takenBack bool
 }
 
 // A line is a ledger's stream, with its backlog.
@@ -80,6 +82,9 @@ func (d Desk) line(ledger protocol.Group) line {
 func (d Desk) EndBlock(ledger protocol.Group) {
 	d.askAgain(ledger)
 	s := d.line(ledger)
+	if s.takenBack {
+		s.closeGaps()
+	}
 	// Queued releases go with any instruction, and a receipt calls for one.
 	if s.Heard || s.WillIssue() {
 		s.takeReleases()

@@ -1,0 +1,30 @@
+package protocol
+
+import "math"
+
+// A void row can only be refused, and so uses up an id to no effect. From version 3 it also takes back what waits for a lock under that id.
+
+// Void returns the unsigned row that takes back a transfer or a burn. No account can hold twice the largest amount.
+func (o Transaction) Void() Transaction {
+	void := Transaction{Ledger: o.Ledger, Kind: o.Kind, ID: o.ID, From: o.From}
+	if len(o.Postings) > 0 {
+		most := Posting{Member: o.Postings[0].Member, Asset: o.Postings[0].Asset, Amount: math.MaxInt64}
+		void.Postings = []Posting{most, most}
+	}
+	return void
+}
+
+// IsVoid reports whether it is such a row.
+func (o Transaction) IsVoid() bool {
+	return len(o.Postings) == 2 && o.Postings[0] == o.Postings[1] && o.Postings[0].Amount == math.MaxInt64
+}
+
+// Void returns the unsigned row that takes back a request. It releases the reservation that has its own id, and none can.
+func (q Request) Void() Request {
+	return Request{Action: Release, ID: q.ID, Member: q.Signer(), Beneficiary: q.Signer(), Asset: CashName, Amount: 1, Reservation: q.ID}
+}
+
+// IsVoid reports whether it is such a row.
+func (q Request) IsVoid() bool {
+	return q.Action == Release && q.Member == q.Beneficiary && q.Reservation == q.ID
+}
