@@ -283,6 +283,9 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
 	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
 	say, next = c.readAt(net, now, c.mayCut(net, net.Due(now), ahead))
+	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
+		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
+	}
 	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
 }
 
@@ -328,9 +331,6 @@ func (c *clock) readAt(net *protocol.Network, now time.Time, mayCut uint64) (say
 	}
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)
-	}
-	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
-		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
 	}
 
 	next = net.Cutoff(due + 1)
