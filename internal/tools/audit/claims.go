@@ -42,7 +42,9 @@ func (c *choice) keptAfter(position int) map[protocol.Account][]*netting.Tried {
 
 // displacedBy returns how many debits a claim leaves out, or zero if it does not stand.
 func (c *choice) displacedBy(claimant *netting.Tried, kept map[protocol.Account][]*netting.Tried) int {
-	moved, gone, yielding := netSums{}, map[int]bool{}, map[protocol.Member]bool{}
+	moved := netSums{}
+	gone := map[int]bool{}
+	yielding := map[protocol.Member]bool{}
 	passed := map[protocol.Account]int{}
 	moved.add(&claimant.Obligation, 1)
 	for suspects := []protocol.Account{protocol.AccountOf(claimant.Seller, claimant.Security)}; len(suspects) > 0; suspects = suspects[1:] {
