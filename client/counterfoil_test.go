@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"korvane.example/korvane/api"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/protocol"
+)
+
+func (w *world) counterfoilOfCash(height uint64) protocol.Counterfoil {
+	c := protocol.Counterfoil{Height: height}
+	for i := range cash.Quorum() {
+		signature, err := key("attest", int(cash.Node(i))).Sign(w.Network().ClaimDigest(c.Claim(cash, nil)))
+		w.must(err)
+		c.Stamps = append(c.Stamps, protocol.Stamp{SignatureShare: protocol.SignatureShare{Signer: uint8(i), Signature: signature}})
+	}
+	return c
+}
+
+// exchange has a replica answer a call with a counterfoil, and returns the height of the one that it was shown.
+func (w *world) exchange(c *Client, replica int, given protocol.Counterfoil) uint64 {
+	request := httptest.NewRequest(http.MethodPost, rpc.LedgerServicePlaceOrdersProcedure, nil)
+	response, err := c.exchangeCounterfoils(c.seat(cash.Node(replica)), request, func(*http.Request) (*http.Response, error) {
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{api.CounterfoilHeader: {api.FormatCounterfoil(given)}}, Body: http.NoBody}, nil
+	})
+	w.must(errors.Join(err, response.Body.Close()))
+	shown, _ := api.ParseCounterfoil(request.Header.Get(api.CounterfoilHeader))
+	return shown.Height
+}
+
+func TestTheLatestTrueCounterfoilIsShownUntilARecoveryEndsIt(t *testing.T) {
+	t.Parallel()
+	w, folder := newWorld(t), t.TempDir()
+	warnings := make(chan error, 8)
+	open := func() *Client {
+		return New(w.Network(), KeepCounterfoilsIn(folder), OnWarning(func(err error) { warnings <- err }))
+	}
+	c := open()
+	wantShown := func(when string, want uint64) {
+		t.Helper()
+		if got := w.exchange(c, 0, protocol.Counterfoil{}); got != want {
+			t.Errorf("%s, it shows block %d, and not %d", when, got, want)
+		}
+	}
+	forged := w.counterfoilOfCash(7)
+	forged.Height = 1000
+	w.exchange(c, 1, w.counterfoilOfCash(5))
+	w.exchange(c, 0, w.counterfoilOfCash(7))
+	w.exchange(c, 1, forged)
+	wantShown("on the same connection", 0)
+	c.foils[cash].breaks.Add(1)
+	wantShown("after a connection has ended", 7)
+	w.exchange(c, 0, w.counterfoilOfCash(8))
+	c.Close()
+	c = open()
+	wantShown("after a restart", 8)
+
+	w.must(w.Network().Learn(w.recoveryOfCashFromNothing()))
+	for range 2 {
+		c.Close()
+		c = open()
+		wantShown("after a recovery", 0)
+	}
+	if len(warnings) != 1 {
+		t.Fatalf("there are %d warnings", len(warnings))
+	}
+	if gap, ok := errors.AsType[*GapError](<-warnings); !ok || gap.Confirmed != 8 {
+		t.Errorf("the warning is %v", gap)
+	}
+}
