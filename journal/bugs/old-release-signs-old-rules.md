@@ -10,7 +10,7 @@ Its peers knew nothing of its release, and linked with it.
 
 ## Fix
 
-After a switch they end and refuse its links, and log why. That covers a newcomer too. It is known by its certificate, which has no subject. A version in the handshake lost, by reasoning: 0856bba would send none either, and must still link under version 2.
+After a switch they end and refuse its links, and log why. That covers a newcomer too. It is known by its certificate, whose subject does not name its key. A version in the handshake lost, by reasoning: 0856bba would send none either, and must still link under version 2.
 Peers that run 0856bba still link with it.
 
 ## Tests

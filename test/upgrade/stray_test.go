@@ -28,6 +28,10 @@ func TestTheFirstReleaseGetsNoLinksAfterASwitch(t *testing.T) {
 	defer sdk.Close()
 	must(t, local.Enact(ctx, sdk, protocol.SetVersion{Version: 2}))
 
+	for info := (client.Info{}); info.ProtocolVersion < 2; time.Sleep(50 * time.Millisecond) {
+		must(t, ctx.Err())
+		info, _ = sdk.UnconfirmedInfo(ctx, 0)
+	}
 	must(t, local.Wipe(straggler))
 	local.Configure(straggler, localnet.NodeOptions{Binary: old})
 	must(t, local.StartNode(straggler))
