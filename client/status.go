@@ -145,7 +145,7 @@ type Trade struct {
 	Status
 	// Terms are zero if nothing is saved, or if the authorities run a release that does not tell them.
 	Terms protocol.Terms
-	// OwnReference is that of the member's side, if the trade was matched without a trade id. It needs protocol version 3.
+	// OwnReference is that of the member's side, if the trade was matched from sides. It needs protocol version 3.
 	OwnReference string
 }
 

@@ -62,7 +62,7 @@ func (n *Network) TakesProvisos() bool { return n.ProtocolVersion() >= 3 }
 // BriefsOfCommits reports whether an authority tells its workers of a commit ahead of its outcomes. Nothing replicated depends on that.
 func (n *Network) BriefsOfCommits() bool { return n.ProtocolVersion() >= 3 }
 
-// TellsOwnReferences reports whether the status of a pair names its reader's own side. Nothing replicated depends on that.
+// TellsOwnReferences reports whether the status of a matched trade names its reader's own side. Nothing replicated depends on that.
 func (n *Network) TellsOwnReferences() bool { return n.ProtocolVersion() >= 3 }
 
 // RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.

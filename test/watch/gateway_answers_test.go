@@ -131,6 +131,22 @@ func changesKeepTheirOrder(m market) {
 	check(m.t, err)
 	buyer.instruct("C3-unheard", "release", named("C3"), "refused OVERTAKEN")
 
+	// So it is after a release that came before its trade, whichever desk sends the side.
+	early := id
+	early.TradeID = "C4"
+	byID := fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": "C4"}`, m.today)
+	buyer.instruct("C4-early", "release", byID, "provisional NOT_SAVED")
+	for _, firm := range []string{ada, bob} {
+		terms := protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1, Timing: protocol.Timing{SettlementDate: early.TradeDate.AddDays(7)}}
+		_, err = m.as(firm).SendSides(m.t.Context(), protocol.Obligation{Identity: early, Terms: terms, Side: protocol.Side{Reference: "C4-desk"}})
+		check(m.t, err)
+	}
+	await(m.t, "the other desk's hold", func() bool {
+		held, err := m.as(ada).Hold(m.t.Context(), early)
+		return err == nil && held[0].Saved()
+	})
+	buyer.instruct("C4-early", "release", byID, "refused OVERTAKEN")
+
 	// A release by 0856bba, which noted no tries, arrives after a hold was recorded.
 	buyer.plant(&gw.Instruction{Reference: "C3-old", Kind: release}, 1)
 	buyer.plant(&gw.Instruction{Reference: "C3-hold", Kind: &gw.Instruction_Hold{Hold: release.Release}}, 1)
@@ -251,6 +267,12 @@ func TestAGatewayAfterANewKey(t *testing.T) {
 	check(t, err)
 	check(t, c.Enact(t.Context(), c.sdk, protocol.ReplaceKey{Member: ada, Key: key.Public()}))
 	buyer.comesToHealth("NOT_SERVING")
+	t.Run("ThePage", func(t *testing.T) {
+		m.admin(ada, "caller", "olive", "--may", "read", "--person")
+		p := logIn(t, buyer, "olive")
+		p.submit("#find", "reference", "S")
+		p.shows("#found", "BAD_PASS")
+	})
 	buyer = m.gatewayWith(ada, hung, "--key", "new/member.key")
 	await(t, "the request to lapse", func() bool {
 		found, _ := try[gw.FindResponse](buyer, `{"target": {"reference": "END"}}`)

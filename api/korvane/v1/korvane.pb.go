@@ -1609,7 +1609,7 @@ type Status struct {
 	Own      *Conditions `protobuf:"bytes,26,opt,name=own,proto3" json:"own,omitempty"`
 	// The saved trade's terms alone, if the request asked for them. A row with other terms is not this trade.
 	Terms *Obligation `protobuf:"bytes,27,opt,name=terms,proto3" json:"terms,omitempty"`
-	// Beside the terms of a trade that was matched without a trade id, the reference of the caller's own side. Version 3.
+	// Beside the terms of a trade that was matched from sides, the reference of the caller's own side. Version 3.
 	OwnReference  string `protobuf:"bytes,28,opt,name=own_reference,json=ownReference,proto3" json:"own_reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

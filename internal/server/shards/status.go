@@ -278,7 +278,7 @@ func find(shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) findin
 		return finding{sides: sides, differ: differ}
 	}
 	trade := savedTrade{first: first, terms: row.Terms(net), matched: row.OneSided()}
-	if reader := id.PartyOf(authToken.Member); reader != 0 && protocol.IsPairID(id.TradeID) && net.TellsOwnReferences() {
+	if reader := id.PartyOf(authToken.Member); reader != 0 && trade.matched && net.TellsOwnReferences() {
 		trade.reference = shard.ReferenceIn(id, reader)
 	}
 	return finding{saved: true, savedTrade: trade}

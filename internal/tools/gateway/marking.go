@@ -52,6 +52,9 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 		return err
 	}
 	committed := pointsOf(ctx).committed()
+	if err := m.readOwnSides(ctx, orders, found); err != nil {
+		return err
+	}
 	overruled, err := m.overruled(ctx, orders, found)
 	if err != nil {
 		return err
@@ -106,6 +109,27 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	return err
 }
 
+// readOwnSides finds the firm's side of each trade that a repeat names by its id. Only that tells whether the first version is the side's own hold.
+func (m *marking) readOwnSides(ctx context.Context, orders []*order, found []*finding) error {
+	sides, ids := map[protocol.SideID]client.SideStatus{}, map[*finding]protocol.SideID{}
+	for i, f := range found {
+		if orders[i].fresh || f.arrived() || f.trade.OwnReference == "" {
+			continue
+		}
+		id := protocol.SideID{Identity: f.id, From: f.name.From, Reference: f.trade.OwnReference}
+		if protocol.IsPairID(id.TradeID) {
+			id.TradeID = ""
+		}
+		ids[f] = id
+		sides[id] = client.SideStatus{}
+	}
+	err := fill(ctx, sides, m.network.SideStatus)
+	for f, id := range ids {
+		f.side = sides[id]
+	}
+	return err
+}
+
 func byTrade(found []*finding) (trades []*tradeChanges) {
 	known := map[protocol.Identity]*tradeChanges{}
 	for i, f := range found {
@@ -137,7 +161,7 @@ func (n *names) changeNothing(o *order, f *finding, overruled bool) {
 	if overruled {
 		o.result = laterWord()
 	}
-	n.RaiseBasis(&o.entry, f.firstVersion())
+	n.RaiseBasis(&o.entry, 0)
 }
 
 // firstVersion returns 1 if the trade begins with the hold of its side, or may, and otherwise 0.
@@ -161,11 +185,11 @@ func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []stor
 	}
 	for _, i := range t.places {
 		o := orders[i]
-		if e := &o.entry; !o.fresh && !tried[e.Number] && e.Basis != store.NoBasis && t.past(e.Basis) {
+		if e, version := &o.entry, max(o.entry.Basis, t.first); !o.fresh && !tried[e.Number] && e.Basis != store.NoBasis && t.past(version) {
 			for _, other := range []bool{false, true} {
-				c := protocol.Conditions{Version: e.Basis, Hold: other, Urgent: other}
+				c := protocol.Conditions{Version: version, Hold: other, Urgent: other}
 				*o.mark.in(&c) = o.on
-				tries = append(tries, store.Try{Entry: e.Number, Version: e.Basis, Row: m.rowOf(t, e.Reference, c).side.AppendSide(nil)})
+				tries = append(tries, store.Try{Entry: e.Number, Version: version, Row: m.rowOf(t, e.Reference, c).side.AppendSide(nil)})
 			}
 		}
 	}
@@ -192,6 +216,8 @@ func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
 	case o.fresh: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
+	case o.entry.Basis == 0 && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Version == 0 }):
+		return t.first // It was given before the trade was saved.
 	case o.entry.Basis != store.NoBasis, o.mark == holdMark && o.on:
 		return o.entry.Basis
 	}

@@ -89,7 +89,7 @@ async function find({ text }, before) {
   try {
     return await call("Find", { target: { reference: text } });
   } catch (error) {
-    if (error.status !== 404 && error.status !== 400) throw error;
+    if (!/^(UNKNOWN_REFERENCE|BAD_FIELD):/.test(error.message)) throw error;
   }
   const rows = listed(feeds).filter(s => [s.reference, s.counterpartyReference, s.trade.tradeId].includes(text));
   const alleged = s => s.state === "unmatched" && !s.reference;
