@@ -124,6 +124,10 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 	cmd.Flags().StringVar(&p.Member, accountFlag, "", "the member whose account it is")
 	amountFlags(cmd, &p.Asset, &p.Amount)
 	id.flag(cmd)
+	var back bool
+	if kind != protocol.Mint {
+		takeBackFlag(cmd, &back)
+	}
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		if err := c.recall(nil); err != nil {
 			return err
@@ -133,6 +137,11 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 			return err
 		}
 		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
+		if back {
+			return takeBack(ctx, &c, o.Ledger, o.ID, o, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
+				return c.SubmitTransactions(ctx, o.Ledger, rows...)
+			})
+		}
 		err = c.settleMeaning(ctx, payment{id: chosen, asset: p.Asset, arrived: func(ctx context.Context) (bool, error) {
 			statuses, err := c.Transactions(ctx, o.Ledger, chosen)
 			return statuses[0].State != client.Unknown, err

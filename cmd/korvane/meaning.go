@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"time"
@@ -69,11 +68,12 @@ func (c *caller) settleMeaning(ctx context.Context, p payment) error {
 	return err
 }
 
-// markTold uses up an id with a transaction that can only be refused, since no account can hold twice the largest amount.
+// markTold uses up an id with a void transaction.
 func (c *caller) markTold(ctx context.Context, p payment) error {
 	other := c.network.Members[max(0, slices.IndexFunc(c.network.Members, func(m protocol.MemberInfo) bool { return m.Name != c.member }))]
-	most := protocol.Posting{Member: other.Name, Asset: p.asset, Amount: math.MaxInt64}
-	void := protocol.Transaction{Ledger: ledgerOf(p.asset), Kind: protocol.Transfer, ID: toldID(p.id), From: c.member, Postings: []protocol.Posting{most, most}}
+	void := protocol.Transaction{
+		Ledger: ledgerOf(p.asset), Kind: protocol.Transfer, ID: toldID(p.id), From: c.member, Postings: []protocol.Posting{{Member: other.Name, Asset: p.asset}},
+	}.Void()
 	if c.issues != nil {
 		void.Kind = protocol.Burn
 	}

@@ -18,7 +18,7 @@ func reserveCommand() *cobra.Command {
 	var c caller
 	var q protocol.Request
 	var id requestID
-	var guarantee bool
+	var guarantee, back bool
 	cmd := &cobra.Command{
 		Use:   "reserve",
 		Short: "Lock cash or bonds as margin or guarantee in favour of another member",
@@ -32,6 +32,7 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 	amountFlags(cmd, &q.Asset, &q.Amount)
 	cmd.Flags().BoolVar(&guarantee, "guarantee", false, "make it a guarantee, and not margin")
 	id.flag(cmd)
+	takeBackFlag(cmd, &back)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		if err := c.recall(nil); err != nil {
 			return err
@@ -40,6 +41,10 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 		q.Member = c.member
 		if guarantee {
 			q.Action = protocol.Guarantee
+		}
+		if back {
+			q.ID = string(id)
+			return takeBack(ctx, &c, protocol.Council, q.ID, q, c.SignRequest, c.Reserve)
 		}
 		return c.request(ctx, q, &id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
 	}, "beneficiary", "asset", "amount")

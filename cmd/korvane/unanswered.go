@@ -31,7 +31,7 @@ var (
 	// madeUpFlags are those whose values a command may make up.
 	madeUpFlags = []string{"id", "trade-date", "number", "replaces"}
 	// incidentalFlags may differ between an order and its repeat.
-	incidentalFlags = append([]string{"genesis", "key", "timeout", "json", "csv"}, fileFlagNames...)
+	incidentalFlags = append([]string{"genesis", "key", "timeout", "json", "csv", "take-back"}, fileFlagNames...)
 )
 
 const (

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -20,10 +19,7 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 		o.Ledger = protocol.ReserveLedger
 	}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
-	// No account can hold twice the largest amount.
-	void, most := o, protocol.Posting{Member: t.To, Asset: t.Asset, Amount: math.MaxInt64}
-	void.Postings = []protocol.Posting{most, most}
-	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(void), g.readTransfer(o, true))}
+	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(o.Void()), g.readTransfer(o, true))}
 }
 
 func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
@@ -75,13 +71,11 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	*signer = cmp.Or(*signer, g.firm.Name())
 	f.require(*signer == g.firm.Name(), field, "must be this firm")
 	f.check(f.CheckRequestTerms(&q))
-	// This names the reservation that was made under its own id, and there is none while that id is free.
-	void := protocol.Request{Action: protocol.Release, ID: reference, Member: *signer, Beneficiary: *signer, Asset: protocol.CashName, Amount: 1, Reservation: reference}
 	whose := g.readRequest(q)
 	if !action.Reserves() {
 		whose = g.request(q) // No read tells its id. But that is used, so to send it can do nothing except get its answer.
 	}
-	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(void), whose)}
+	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(q.Void()), whose)}
 }
 
 func (g *Gateway) request(unsigned protocol.Request) sender {
