@@ -16,6 +16,7 @@ func (c *StateMachine) voidLeftovers(enacted []protocol.Amendment) {
 	for _, a := range enacted {
 		for _, change := range a.Motion.Changes {
 			decided[matter(change)] = true
+			decided[relatedMatter(change)] = true
 		}
 	}
 	isDecided := func(change protocol.Change) bool { return decided[matter(change)] }
@@ -36,7 +37,7 @@ func (c *StateMachine) voidLeftovers(enacted []protocol.Amendment) {
 // key, seat or rule different values count as such, since either would undo the other.
 func matter(change protocol.Change) any {
 	switch c := change.(type) {
-	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.ReleaseHolds:
+	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.ReleaseHolds, protocol.RevokeIssuerKey:
 		return c
 	case protocol.Resume:
 		return protocol.Halt{}
@@ -64,8 +65,6 @@ func matter(change protocol.Change) any {
 		return protocol.ReplaceOperator{Authority: c.Authority}
 	case protocol.SetIssuerKey:
 		return protocol.SetIssuerKey{Ledger: c.Ledger}
-	case protocol.RevokeIssuerKey:
-		return protocol.SetIssuerKey{Ledger: c.Ledger}
 	case protocol.ShutOut:
 		return protocol.ShutOut{Ledger: c.Ledger}
 	case protocol.Recovery:
@@ -75,4 +74,17 @@ func matter(change protocol.Change) any {
 	}
 	// Every other change sets one rule of the whole network, which its tag names.
 	return change.Append(nil)[0]
+}
+
+// relatedMatter returns a second matter that a change decides, or nil. A recovery key stops no thief, and so leaves a revocation open.
+func relatedMatter(change protocol.Change) any {
+	switch c := change.(type) {
+	case protocol.RevokeIssuerKey:
+		return protocol.SetIssuerKey{Ledger: c.Ledger}
+	case protocol.SetIssuerKey:
+		if !c.ForRecovery {
+			return protocol.RevokeIssuerKey{Ledger: c.Ledger}
+		}
+	}
+	return nil
 }

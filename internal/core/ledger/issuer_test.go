@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -156,5 +157,14 @@ func TestEarlierVersionsRevokeNoIssuersKey(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.Version = 2 })
 	if w.Net.Allows(w.Motion(protocol.RevokeIssuerKey{Ledger: protocol.TitleNet})) == nil {
 		t.Error("an earlier release could not read that motion")
+	}
+}
+
+func TestOnlyANewIssuersKeyVoidsAnOpenRevocation(t *testing.T) {
+	for forRecovery, want := range map[bool]governance.State{true: governance.Open, false: governance.Void} {
+		w := story.New(t)
+		w.Approve(w.Motion(protocol.RevokeIssuerKey{Ledger: protocol.ReserveLedger}, protocol.Halt{}), 0, 1, 2, 3)
+		w.Enact(issuerKey(w, "next", forRecovery, firstIssuer))
+		story.Want(t, "the revocation", w.Council.Governance().MotionStatuses()[0].State, want)
 	}
 }
