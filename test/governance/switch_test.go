@@ -72,6 +72,9 @@ func TestTheVersionSwitchesOnlyOnceEveryNodeIsReadyOrLeftBehind(t *testing.T) {
 	c.restart(c.Kill, all[:protocol.Authorities]...)
 	c.cuts()
 	c.want(len(c.motion("show", "--authority", "6", everybody).Approvers), 4)
+	console, err := c.client.AsWatcher(0, config.WatchKeysBeside(c.GenesisPath())[0].Signer()).Exposure(c.ctx)
+	c.must(err)
+	c.want(len(console.Motions), 1)
 	c.want(c.formats("19", all...), processes)
 
 	// With five, a replica and a worker that are away hold it up.

@@ -135,7 +135,7 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 		held, response.ReservedCash = c.Reservations().Holdings(maxLookedAt)
 		net = c.Network()
 		locks = s.watch.Locks()
-		motionStatuses = c.Governance().MotionStatuses()
+		motionStatuses = slices.Concat(c.Governance().MotionStatuses(), s.canvasser.statuses(c.Governance()))
 		response.Sampled = len(held) < c.Overview().Reservations
 	})
 	apiserver.Name(ctx, at)

@@ -169,6 +169,10 @@ func (s *observations) judge() Report {
 	var awaited uint64
 	awaited, r.Due = s.awaited()
 	overview := r.addCouncil(s)
+	when := "Nothing can settle."
+	if r.State != Stalled {
+		when = "Not all obligations can be saved."
+	}
 	r.addShards(s)
 	r.addClocks(s)
 	ahead, tooEarly := s.scheduleAhead()
@@ -178,7 +182,6 @@ func (s *observations) judge() Report {
 
 	late := s.at.Sub(r.Due)
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)
-	when := "Nothing can settle."
 	if overdue {
 		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", awaited, late.Round(time.Second))
 	}
@@ -272,7 +275,8 @@ func (r *Report) addShards(s *observations) {
 		}
 	}
 	if len(stuck) > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v take no obligations, for fewer than five authorities run them.", stuck))
+		r.State = Stalled
+		r.WaitingFor = append(r.WaitingFor, fmt.Sprintf("Shards %v take no obligations, for fewer than five authorities run them.", stuck))
 	}
 	if len(bare) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v have no signer to spare, for only five authorities run them.", bare))

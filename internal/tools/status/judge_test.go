@@ -85,7 +85,7 @@ func TestJudge(t *testing.T) {
 		}, Late, 2, "gives members back the time to fund"},
 		"a shard lacks its quorum": {func(s *observations) {
 			s.edit(0, 2, func(i *client.Info) { i.UnservedShards = []uint32{0} })
-		}, Settling, 2, "Shards [0] take no obligations"},
+		}, Stalled, 2, "Shards [0] take no obligations"},
 		"a node knows that it is behind": {func(s *observations) { s.infos[4].Behind = true }, Settling, 1, "4 behind"},
 		"a node lacks archived history":  {func(s *observations) { s.infos[8].MissingArchiveDays = 3 }, Settling, 2, "! Archived history is missing at titlenet/1 (3 days)"},
 		"a node that is catching up lacks archived history": {func(s *observations) {

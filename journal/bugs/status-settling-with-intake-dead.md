@@ -1,0 +1,17 @@
+# status-settling-with-intake-dead: `status` said SETTLING while no obligation could be saved
+
+## How it showed
+
+The review of 761de822 stopped every worker. `status` warned of it, but said SETTLING and exited with 7.
+
+## Cause
+
+Only a group's lack of a quorum counted as a stall.
+
+## Fix
+
+A shard's does too. It costs nothing.
+
+## Test
+
+`TestJudge`, whose case for this had wanted SETTLING.
