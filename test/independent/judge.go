@@ -273,7 +273,7 @@ func (j *judge) calls() {
 		}
 		page, _ := e.request.(*pb.GetOutcomesRequest)
 		wholeFeed := page != nil && !page.ExceptionsOnly
-		here := authToken.GetOnly() == 0 && j.net.takesGeneralAuthTokens() || int(authToken.Only) == slices.Index(groups[group], e.Node)+1
+		here := authToken.GetOnly() == 0 && j.net.takesGeneralAuthTokens() || int(authToken.GetOnly()) == slices.Index(groups[group], e.Node)+1
 		switch expires := int64(authToken.GetExpiresMs()) * 1000; {
 		case !signed || !here || expires < e.Sent-slack || expires > e.Got+hour+slack:
 			j.hold(ownBusiness, "a bad auth token gets nothing", e.response == nil, e, authToken)
