@@ -41,7 +41,7 @@ func (r *run) readAuditLog(ctx context.Context, node int) (auditLog []byte) {
 		return nil
 	}
 	head := dec{rest: signed.Attestation}
-	request := toJSON(&pb.ReadTapeRequest{Pass: issuer, Frames: head.attestation().number})
+	request := toJSON(naming(r.caller, node, &pb.ReadTapeRequest{Pass: issuer, Frames: head.attestation().number}))
 	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
 	response, err := r.post(ctx, &entry{Kind: "ReadTape", Node: node}, "application/connect+json", envelope)
 	if err != nil {
