@@ -147,6 +147,9 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 	}
 	// The same line is a new order from now on, so the exit code must not ask for it again.
 	c.answered = true
+	if m.Revoke {
+		return m, exitError{error: errors.New("a later mandate has overtaken that revocation, and the venue still has it: run this again to revoke that too"), code: exitNo}
+	}
 	return m, exitError{error: client.ErrOvertaken, code: exitNo}
 }
 

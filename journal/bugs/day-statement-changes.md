@@ -6,7 +6,7 @@
 
 **Cause.** The command looked only at the latest cycle.
 
-**Fix.** A day is stated if the first cycle after it was on time. The day on which cycles ran ahead, and later ones, still wait for a cycle that is on time: a repair may move their cycles, so none is stated before that.
+**Fix.** The command and the gateway state a day if the first cycle after it was on time. The day on which cycles ran ahead, and later ones, still wait for a cycle that is on time: a repair may move their cycles, so none is stated before that.
 
 **Cost.** One more read, while cycles are early.
 

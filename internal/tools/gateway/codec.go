@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"regexp"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
@@ -10,6 +13,7 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/base/serving"
+	"korvane.example/korvane/protocol"
 )
 
 // A codec finds room for a request's instructions before it decodes them. No other request has a list.
@@ -22,7 +26,7 @@ func codecs() []connect.Codec {
 	// A misspelt field, such as a settlement date, must not vanish.
 	strictJSON := connectproto.NewJSONCodec()
 	strictJSON.UnmarshalOptions.DiscardUnknown = false
-	return []connect.Codec{codec{Codec: connectproto.NewBinaryCodec(), instructions: binaryInstructions}, codec{Codec: strictJSON, instructions: jsonInstructions}}
+	return []connect.Codec{codec{Codec: connectproto.NewBinaryCodec(), instructions: binaryInstructions}, codec{Codec: jsonCodec{Codec: strictJSON}, instructions: jsonInstructions}}
 }
 
 // undecoded carries a refusal past Connect, which would call the request malformed.
@@ -47,6 +51,20 @@ func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) er
 		return &undecoded{why: noRoom("instructions")}
 	}
 	return c.Codec.UnmarshalRead(ctx, data, message)
+}
+
+// A jsonCodec keeps the library from reading the quantity 1.000 as 1. It puts in one that no trade can have, so that only that instruction is refused.
+type jsonCodec struct{ connect.Codec }
+
+var quantityInThousands = regexp.MustCompile(`"quantity"\s*:\s*"?[0-9]{1,3}(\.[0-9]{3})+\b"?`)
+
+// UnmarshalRead implements connect.Codec.
+func (c jsonCodec) UnmarshalRead(ctx context.Context, src io.Reader, message any) error {
+	if data, whole := src.(*bytes.Buffer); whole && quantityInThousands.Match(data.Bytes()) {
+		src = bytes.NewBuffer(quantityInThousands.ReplaceAll(data.Bytes(), fmt.Append(nil, `"quantity":`, uint64(protocol.NoLimit))))
+		data.Reset()
+	}
+	return c.Codec.UnmarshalRead(ctx, src, message)
 }
 
 func binaryInstructions(data []byte) (count int) {

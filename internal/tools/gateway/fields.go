@@ -86,6 +86,7 @@ func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 		Identity: protocol.Identity{TradeDate: f.date("tradeDate", t.TradeDate), Buyer: t.Buyer, Seller: t.Seller, TradeID: t.TradeId},
 		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity, Cash: f.money("cash", t.Cash)},
 	}
+	f.require(t.Quantity != protocol.NoLimit, "quantity", "must be below 2^63, and have no point that may mark thousands")
 	o.SettlementDate = f.date("settlementDate", t.SettlementDate)
 	o.LastDay = f.date("lastDay", t.LastDay)
 	o.MayHold = t.MayHold

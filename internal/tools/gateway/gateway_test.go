@@ -408,6 +408,9 @@ func TestBadInputIsRefusedAndUsesUpNothing(t *testing.T) {
 	f.give("R", strings.Replace(side(1, "1.00"), "2027-01-04", "1/2/2027", 1), "tradeDate must be")
 	f.give("R", strings.Replace(side(1, "1.00"), "Ada", "Bob", 1), "must be this firm")
 	f.give("R", side(0, "1.00"), "BAD_AMOUNT")
+	for _, quantity := range []string{`"1.000"`, `12.000`, `"1.000.000"`} {
+		f.give("R", strings.Replace(side(77, "1.00"), "77", quantity, 1), "BAD_FIELD", "thousands")
+	}
 	f.give("R", strings.Replace(side(9, "0"), "{", `{"shape": 4,`, 1), "BAD_AMOUNT")
 	f.give("R", `"cancel": {}`, "BAD_FIELD")
 	for _, reference := range []string{"", "R ", "R\n", "R\u202e", strings.Repeat("R", 65)} {

@@ -149,14 +149,16 @@ func (g *Gateway) period(ctx context.Context, day protocol.Date, cycle uint64) (
 	net := g.client.Network()
 	ok := cycle <= max(committed, net.Due(time.Now()))
 	if day != 0 {
-		early, err := statement.CutEarly(ctx, g.firm, net, committed, time.Now())
+		period, ok = statement.Day(net, day, committed)
+	}
+	if day != 0 && ok {
+		early, err := period.MayMove(ctx, g.firm, net, committed, time.Now())
 		if err != nil {
 			return period, err
 		}
 		if early {
 			return period, refuse(notSettled, "A cycle was cut before its time, so cycles may yet move between days. Ask by cycle, or later.")
 		}
-		period, ok = statement.Day(net, day, committed)
 	}
 	if !ok {
 		return period, refuse(notSettled, "Nothing of that has settled. The last cycle that has is %d.", committed)

@@ -88,7 +88,7 @@ func TestNoDayIsStatedWhileCyclesAreEarly(t *testing.T) {
 		"real time has caught up":           {before, 2000, midnight, wrong, true},
 		"the repair has had its cycle":      {after, 2001, midnight, midnight, false},
 	} {
-		if early, err := CutEarly(t.Context(), appliedAt{time: c.applied}, c.net, c.settled, c.now); early != c.early || err != nil {
+		if early, err := cutEarly(t.Context(), appliedAt{time: c.applied}, c.net, c.settled, c.now); early != c.early || err != nil {
 			t.Errorf("%s: early is %v: %v", name, early, err)
 		}
 	}

@@ -56,3 +56,15 @@ func TestASidesLongReferenceIsInItsTradesMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAdviceOfAnUnmatchedSideHasItsHold(t *testing.T) {
+	s := &Statement{Source: history{}, Network: written(t).Network, Dir: t.TempDir()}
+	id := protocol.SideID{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob"}, From: protocol.BuyerParty, Reference: "R"}
+	if err := s.WriteUnmatched(client.SideStatus{SideID: id, State: client.Unmatched, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 100}, Hold: true}); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := filepath.Glob(filepath.Join(s.Dir, "sese.024", "unmatched", "*"))
+	if text, err := os.ReadFile(files[0]); !strings.Contains(string(text), "PREA") {
+		t.Errorf("it is %s: %v", text, err)
+	}
+}

@@ -49,9 +49,9 @@ func Day(net *protocol.Network, day protocol.Date, settled uint64) (Period, bool
 // clockTolerance is how far the reader's clock, or a ledger's, may be behind the authorities'.
 const clockTolerance = 10 * time.Second
 
-// CutEarly reports whether a settled cycle was cut ahead of the schedule, by the reader's clock or by a ledger's.
+// cutEarly reports whether a settled cycle was cut ahead of the schedule, by the reader's clock or by a ledger's.
 // No statement of its day or a later one can be relied on then, because a repair of the schedule will move cycles from one day to another.
-func CutEarly(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
+func cutEarly(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
 	if settled == 0 {
 		return false, nil
 	}
@@ -70,11 +70,11 @@ func CutEarly(ctx context.Context, source Source, net *protocol.Network, settled
 // MayMove reports whether a repair of the schedule could still change which cycles a day has.
 // It cannot once the latest cycle has been cut on time, or the first after that day.
 func (p Period) MayMove(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
-	early, err := CutEarly(ctx, source, net, settled, now)
+	early, err := cutEarly(ctx, source, net, settled, now)
 	if !early || p.Last >= settled {
 		return early, err
 	}
-	return CutEarly(ctx, source, net, p.Last+1, now)
+	return cutEarly(ctx, source, net, p.Last+1, now)
 }
 
 func midnight(d protocol.Date) time.Time {

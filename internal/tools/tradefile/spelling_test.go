@@ -55,6 +55,7 @@ func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
 		"Value date: 2027-01-28\n" + header:         "is above the header",
 		`{"cash": "1", "Cash": "2"}`:                "duplicate field",
 		`{"cash": "9950.00"}`:                       "has a point",
+		`{"cash": 2.03E+15}`:                        "rounded",
 		`{"cash": 9950.00}`:                         "has a point",
 		`{"quantity": "1.000"}`:                     "has a point",
 		twoTables:                                   "a second header",
