@@ -160,9 +160,9 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 
 	later, forged := now.AddDate(0, 0, 3), strings.Repeat("B", 85)+"A=="
 	changes := map[string]sheet{
-		"nothing": {},
-		"false":   {"cancel": "false"},
-		"part":    {"state": "rejected", "first_cycle": "1", "quantity": "40", "cash": "4000", "parts": "2", "trade_quantity": "80", "trade_cash": "8000"},
+		"nothing":  {},
+		"false":    {"cancel": "false"},
+		"one-part": {"state": "rejected", "first_cycle": "1", "quantity": "40", "cash": "4000", "parts": "2", "trade_quantity": "80", "trade_cash": "8000"},
 	}
 	for name, cell := range (sheet{
 		"trade_date": now.AddDate(0, 0, -1).Format("20060102"), "trade_id": "OTHER", "buyer": "M0003", "seller": "M0003", "venue": "XPAR", "reference": "OTHER",
@@ -201,11 +201,11 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 		{line: "countersign --cancel" + seller, prepare: after("sign --cancel" + buyer), same: "cancel seller_signature"},
 		{line: "submit" + buyer, prepare: after("sign"+buyer, "countersign"+seller), sign: ": acknowledged", same: "false"},
 		{line: "submit" + venue, prepare: after(), probe: "obligation" + venue, sign: "shaped", same: "false"},
-		{line: "cancel" + buyer, prepare: after("sign --cancel"+buyer, "countersign --cancel"+seller), sign: ": cancelled", same: "cancel part"},
+		{line: "cancel" + buyer, prepare: after("sign --cancel"+buyer, "countersign --cancel"+seller), sign: ": cancelled", same: "cancel one-part"},
 		{line: "match" + buyer, prepare: sentBy(), probe: "side" + buyer, sign: ": unmatched", same: "false" + signatures},
-		{line: "side" + buyer, prepare: sentBy("match" + buyer), sign: ": unmatched", same: "false part" + signatures},
+		{line: "side" + buyer, prepare: sentBy("match" + buyer), sign: ": unmatched", same: "false one-part" + signatures},
 		{line: "withdraw" + buyer, prepare: sentBy("match" + buyer), probe: "side" + buyer, sign: ": withdrawn", same: "cancel" + signatures},
-		{line: "obligation" + buyer, prepare: matched, sign: "shaped", same: "cancel false part" + signatures},
+		{line: "obligation" + buyer, prepare: matched, sign: "shaped", same: "cancel false one-part" + signatures},
 		{line: "request-cancel" + buyer, prepare: matched, probe: "obligation" + buyer, sign: "has asked to cancel", same: "cancel" + signatures},
 		{line: "hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false" + signatures},
 		{line: "release-hold" + buyer, prepare: matched, probe: "obligation --json" + buyer, sign: `"own":`, same: "false" + signatures},
@@ -228,7 +228,7 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 				if name == "trade_id" {
 					changed[name] += row[name]
 				}
-				if name == "part" && row["reference"] != "" { // A list of outcomes has a reference of its own.
+				if name == "one-part" && row["reference"] != "" { // A list of outcomes has a reference of its own.
 					changed["our_ref"] = row["reference"]
 				}
 				shown, all, _ := d.run(u.line, changed.String())

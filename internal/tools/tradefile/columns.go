@@ -71,7 +71,7 @@ func (k Kind) takes(c Column) bool {
 	case Hold:
 		return k.OfSides()
 	}
-	return c < parts
+	return c < part
 }
 
 // required lists the columns in which every row needs a value.

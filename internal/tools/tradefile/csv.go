@@ -159,7 +159,7 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		c, known := columnNamed[textfile.Fold(name)]
 		switch {
 		case name == "", f.options.ignores(name), f.options.ignoresNumber(i + 1), outcomes && slices.Contains(outcomeNotes, textfile.Fold(name)):
-		case !known, !f.options.Kind.takes(c) && (c < parts || !outcomes):
+		case !known, !f.options.Kind.takes(c) && (c < part || !outcomes):
 			unknown = append(unknown, fmt.Sprintf("column %d (%.80q)", i+1, name))
 		case f.fields[c] > 0, c == AcceptBy && f.fields[acceptByMS] > 0, c == acceptByMS && f.fields[AcceptBy] > 0:
 			return fmt.Errorf("%s, line %d, column %d: %s is there twice", f.Name, line, i+1, names[c])
