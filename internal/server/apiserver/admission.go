@@ -94,6 +94,8 @@ type visit struct {
 	admissions      []*admission
 	// yielded is how long it has given way to settlement.
 	yielded time.Duration
+	// furtherParts is how many more obligations than rows its shaped trades have.
+	furtherParts int
 	// ordered says that it has had rows ordered, and seen their results.
 	ordered atomic.Bool
 }

@@ -30,6 +30,7 @@ type schedule interface {
 
 // A brake slows intake while cycles take longer to settle than they last, until settlement has caught up.
 //
+// Its rows are obligations, so a shaped trade counts for each of its parts.
 // It delays no answer. It keeps the window closed until the rows that have come are paid for at
 // its rate, and so the fair queue shares that rate as it does any other. Light callers still go ahead, each once its last rows are paid for. It lets go if commits stop coming, since
 // that is an outage, which fewer rows would not shorten.

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
 )
 
@@ -171,6 +173,30 @@ func TestLightCallersCannotUseUpWhatTheBrakeLeaves(t *testing.T) {
 		go flood("light", lightRows)
 		if saved := flood("bulk", 1000); saved < 60*leastRate/2 {
 			t.Errorf("a bulk caller has had %d rows in a minute", saved)
+		}
+		time.Sleep(2 * maxHold)
+	})
+}
+
+func TestTheBrakeCountsEachPartOfAShapedTrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trades = 200
+		q, _ := braked()
+		ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer stop()
+		request := &pb.SubmitRequest{Pass: &pb.Pass{Member: "ada"}, Obligations: slices.Repeat([]*pb.Obligation{{Shape: protocol.MaxParts}}, trades)}
+		saved := 0
+		for idle.For(ctx, 10*time.Millisecond) == nil {
+			v := new(visit)
+			if turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
+				turn.Ordered = trades
+				turn.Leave()
+				saved += trades * protocol.MaxParts
+			}
+			v.responseSent()
+		}
+		if saved > 330*leastRate {
+			t.Errorf("%d obligations were let in, in 300 s", saved)
 		}
 		time.Sleep(2 * maxHold)
 	})

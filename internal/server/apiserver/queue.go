@@ -79,12 +79,12 @@ func (q *Queue) admit(ctx context.Context, v *visit, caller string, rows int, or
 	if c.retryAfter > 0 {
 		return nil, api.RetryLater(c.retryAfter)
 	}
-	return q.note(v, c.flow, rows, func() { q.finish(c, ordered()) }), nil
+	return q.note(v, c.flow, rows, func() { q.finish(c, ordered(), v.furtherParts) }), nil
 }
 
 // finish ends a call, and holds its rows for as long as the brake says. It needs q.mu.
-func (q *Queue) finish(c *queuedCall, ordered int) {
-	if hold := q.brake.pay(c, ordered); hold != nil {
+func (q *Queue) finish(c *queuedCall, ordered, furtherParts int) {
+	if hold := q.brake.pay(c, min(ordered+furtherParts, ordered*protocol.MaxParts)); hold != nil {
 		held := &q.fair.held
 		if c.wentAhead {
 			held = &c.flow.held

@@ -7,6 +7,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/protocol"
 )
 
 const (
@@ -91,8 +92,12 @@ func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, 
 	q.fair.weigh(member, isVenue)
 	spacing := q.crowd.called(member, now)
 	q.mu.Unlock()
+	v := visitOf(ctx)
+	for _, o := range request.Obligations {
+		v.furtherParts += int(min(max(o.GetShape(), 1), protocol.MaxParts)) - 1
+	}
 	turn := &Turn{Spacing: spacing}
-	stay, err := q.admit(ctx, visitOf(ctx), member, rows, func() int { return turn.Ordered })
+	stay, err := q.admit(ctx, v, member, rows, func() int { return turn.Ordered })
 	if err != nil {
 		q.meter.Refuse(member)
 		return nil, err
