@@ -4,4 +4,11 @@
 
 The records of trades with distant last days are never archived (intake/lasting.go). A Byzantine authority can also add 20 replayed rows a second to history. A node that cannot write stops.
 
-No fix was tried. `TestAForgottenTradeCanLeaveTheDataFolder` is expected to fail. The replayed rows have no such test.
+Two cures were weighed, and neither was built:
+
+- Records could be written anew before their day is archived, as lots are. But a lasting record is found by its identity alone, so nothing lists those that are still needed, and there can be 800 million.
+- A third kind of volume could be archived two months after its day. That changes the contents of every checkpoint, and so the rebuild, the scrub, the export and recovery.
+
+With either, the records of batches, cancellations, holds, transactions and certificates would still stay for good. Each of those needs a rule for when it is forgotten.
+
+`TestAForgottenTradeCanLeaveTheDataFolder` is expected to fail. The replayed rows have no such test.

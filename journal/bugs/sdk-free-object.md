@@ -59,7 +59,9 @@ These were tried later, on the code as it is now:
 Only Go can cure it. The helper keeps its argument alive, so that a failed test tells of its own failure. A node unwinds and goes on in a few places, such as a read of an archived day that is away.
 The compiler's listing of `korvane` (`-gcflags=-S`) was searched for functions that have a deferred call, and a stack object at the place of their first argument. Of 1,057 of ours with such a call, 14 have both.
 Five are in a node: `Network.LearnMove`, `Network.learn`, `Transport.Link`, `Router.Link` and the blob cache's `add`. By reading, none calls anything that raises a panic which a node outlives: a read of records, of an index, or netting's search.
-So a node should not meet the fault. Libraries' frames were not searched, and no test repeats the search.
+The linked program of 761de822 was then searched whole, by its tables of stack objects. Of 2,009 functions with a deferred call, 21 have both, and seven of those are in libraries:
+three of gogoproto's caches of types, two of gRPC's client, CometBFT's `SetPeerMaj23` and LevelDB's `cRange.ack`. None of them calls our code, and none is in the standard library, through which an aborted response unwinds.
+So a node should not meet the fault. No test repeats the search.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/narrow"
@@ -149,9 +150,15 @@ type packer struct {
 }
 
 type looseBlock struct {
-	entries []entry
+	entries [narrow.BlockRows]entry
 	filled  atomic.Int32
 }
+
+// These are used again, since they would otherwise make ten times as much garbage as a list takes.
+var (
+	looseBlocks = sync.Pool{New: func() any { return new(looseBlock) }}
+	numberLists = sync.Pool{New: func() any { return new([narrow.BlockRows * factColumns]uint64) }}
+)
 
 func newPacker(count int) *packer {
 	p := &packer{packed: carried{facts: narrow.New(count, factColumns), deals: narrow.New(count, termsColumns)}}
@@ -164,22 +171,30 @@ func (p *packer) set(position int, e *entry) {
 	block := position / narrow.BlockRows
 	loose := &p.loose[block]
 	if loose.Load() == nil {
-		loose.CompareAndSwap(nil, &looseBlock{entries: make([]entry, p.packed.facts.RowsIn(block))})
+		loose.CompareAndSwap(nil, looseBlocks.Get().(*looseBlock))
 	}
 	b := loose.Load()
-	b.entries[position%narrow.BlockRows] = *e
-	if int(b.filled.Add(1)) < len(b.entries) {
-		return
+	entries := b.entries[:p.packed.facts.RowsIn(block)]
+	entries[position%narrow.BlockRows] = *e
+	if int(b.filled.Add(1)) == len(entries) {
+		p.pack(block, entries)
+		loose.Store(nil)
+		b.filled.Store(0)
+		looseBlocks.Put(b)
 	}
-	loose.Store(nil)
-	numbers := make([]uint64, 0, len(b.entries)*factColumns)
-	for i := range b.entries {
-		numbers = appendFacts(numbers, &b.entries[i])
+}
+
+func (p *packer) pack(block int, entries []entry) {
+	list := numberLists.Get().(*[narrow.BlockRows * factColumns]uint64)
+	defer numberLists.Put(list)
+	numbers := list[:0]
+	for i := range entries {
+		numbers = appendFacts(numbers, &entries[i])
 	}
 	p.packed.facts.Pack(block, numbers)
-	numbers = numbers[:0]
-	for i := range b.entries {
-		o := &b.entries[i].terms
+	numbers = list[:0]
+	for i := range entries {
+		o := &entries[i].terms
 		numbers = append(numbers, uint64(o.Buyer), uint64(o.Seller), uint64(o.Security), uint64(o.Quantity), uint64(o.Cash))
 	}
 	p.packed.deals.Pack(block, numbers)

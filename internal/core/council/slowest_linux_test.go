@@ -43,11 +43,11 @@ func (trades trading) open(rows *netting.Tally) netting.Book {
 var parties = [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty, protocol.BothParties}
 
 // BenchmarkSlowestBooks times a draft and a later attempt, at each size up to which netting works in one way, and at the largest
-// that the default rules allow. A cycle has at most one draft's time left at its cut-off, and then three attempts. Give it -benchtime 1x.
+// that the default rules allow two members, or all. A cycle has at most one draft's time left at its cut-off, and then three attempts. Give it -benchtime 1x.
 func BenchmarkSlowestBooks(b *testing.B) {
 	limits := netting.DefaultLimits()
 	for _, trades := range allTradings() {
-		for _, count := range []int{limits.Crowded - 100, limits.Contested - 100, int(fullestBook(defaultNetwork()))} {
+		for _, count := range []int{limits.Crowded - 100, limits.Contested - 100, measuredPairBook, int(fullestBook(defaultNetwork()))} {
 			b.Run(fmt.Sprintf("%s/%dM", trades.name, count/1e6), func(b *testing.B) {
 				rows, request := trades.tallyOf(count)
 				measure := func(name string, fit func() netting.Fit) {

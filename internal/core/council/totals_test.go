@@ -122,7 +122,8 @@ func TestTwoMembersCannotHaveALargerUndatedBookThanTheHostileOnesThatAreMeasured
 	}
 }
 
-func TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
+// A hostile book of millions takes up to a minute, where one of 200,000 takes about one.
+func TestTwoMembersCannotHaveMillionsOfObligationsDue(t *testing.T) {
 	knownbug.Expect(t, "dated-pair-delays-finality", `obligations due in one cycle`, func(t *testing.T) {
 		g := protocol.DefaultGenesis("defaults")
 		if book := int64(g.CarryCycles+1)*g.ObligationLimit + min(g.DatedLimit, g.BookLimit()); book > 200_000 {
