@@ -84,7 +84,7 @@ func TestSimulatedSeeds(t *testing.T) {
 	harness.AwaitRoom(t)
 	s := buildSimulator(t)
 	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
-	seeds = append(seeds, seeds[0])
+	seeds = append(seeds, 1000048, 1000112, seeds[0]) // The first two lose the council and a ledger.
 	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {
 		_, trace, _ := strings.Cut(e.output, tracePrefix)
