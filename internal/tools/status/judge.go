@@ -205,6 +205,11 @@ func (s *observations) judge() Report {
 		r.State = Late
 		r.Headline = when
 		r.WaitingFor = append(s.brokenLinks(), s.step(&r, overview))
+		for _, g := range protocol.Ledgers {
+			if s.network.ShutsOut(g) {
+				r.WaitingFor = append(r.WaitingFor, fmt.Sprintf("Governance has shut out %s. Recover it, or approve: korvane motion propose let-in %s", titles[g], g))
+			}
+		}
 	case r.Intake.slow():
 		r.State = Overloaded
 		r.Headline = fmt.Sprintf("Cycles are on time, but intake has not kept up for %.0f s.", r.Intake.waitSeconds)

@@ -197,5 +197,9 @@ func ask(ctx context.Context, c *client.Client, timeout time.Duration, watchers 
 	}
 	calls.Wait()
 	s.took = time.Since(s.at)
+	if waiting := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.infos[id].ClosedCycle > s.infos[id].SettledCycle }); len(waiting) >= protocol.Council.Quorum() {
+		_ = c.Refresh(ctx) // An amendment may say why. If this fails, the report only lacks that.
+		s.network = c.Network()
+	}
 	return s
 }
