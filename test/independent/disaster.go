@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -213,11 +214,24 @@ func (d *rescue) decree(ctx context.Context, p *recovery.Plan) error {
 	return d.client.Decree(ctx, p.Decree)
 }
 
+// keepOperatorKeys gives the cluster those that the agenda has replaced.
+func (d *rescue) keepOperatorKeys() (err error) {
+	for authority, public := range d.client.Network().Operators {
+		d.secrets.Range(func(_, secret any) bool {
+			if key := secret.(ed25519.PrivateKey); protocol.Key(key[ed25519.SeedSize:]) == public {
+				err = errors.Join(err, os.WriteFile(d.cluster.OperatorKeyPath(authority), fmt.Appendf(nil, "seed = \"%x\"\n", key.Seed()), 0o600))
+			}
+			return true
+		})
+	}
+	return err
+}
+
 func (d *rescue) draft(ctx context.Context) (err error) {
+	sleep(ctx, 2*longestCycle()) // Any motion that has its approvals is then enacted.
 	if d.lost.IsLedger() {
-		err = errors.Join(d.client.Refresh(ctx), d.cluster.Enact(ctx, d.client, protocol.ShutOut{Ledger: d.lost}))
+		err = errors.Join(d.client.Refresh(ctx), d.keepOperatorKeys(), d.cluster.Enact(ctx, d.client, protocol.ShutOut{Ledger: d.lost}))
 	} else {
-		sleep(ctx, cycle)
 		err = d.dismiss(ctx)
 	}
 	if err != nil {
