@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -137,9 +138,12 @@ func (c *Client) putDecree(ctx context.Context, ledger protocol.Group, d protoco
 	return slices.DeleteFunc(slices.Clone(shares[:]), func(s protocol.SignatureShare) bool { return s.Signer == 0 }), err
 }
 
+// ErrLacksBlock means that a node's log ends before a block, or has another there.
+var ErrLacksBlock = errors.New("its history lacks this disk's last block")
+
 // UnconfirmedWholeSince has a node and its workers read all their history again, and reports whether they have found it intact since some time.
-// It does not wait for that. A release that cannot be asked counts as whole.
-func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, since time.Time) (whole bool, _ error) {
+// It does not wait for that. A release that cannot be asked counts as whole. If the node lacks a block, the error is [ErrLacksBlock].
+func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, since time.Time, block protocol.Mark) (whole bool, _ error) {
 	n, err := c.node(id)
 	if err != nil {
 		return false, err
@@ -157,7 +161,12 @@ func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, 
 		if process == nil || slices.Index(processes, process) < i {
 			continue
 		}
-		response, err := process.recovery.CheckHistory(ctx, &pb.CheckHistoryRequest{AskedMsAgo: uint32(min(time.Since(since).Milliseconds(), math.MaxUint32))})
+		response, err := process.recovery.CheckHistory(ctx, &pb.CheckHistoryRequest{
+			AskedMsAgo: uint32(min(time.Since(since).Milliseconds(), math.MaxUint32)), Height: block.Height, Hash: block.Hash[:],
+		})
+		if response.GetLacksBlock() {
+			return false, ErrLacksBlock
+		}
 		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
 			return false, fmt.Errorf("%s: %w", id, err)
 		}

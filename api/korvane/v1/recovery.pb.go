@@ -123,7 +123,10 @@ func (x *GetKeptHeadsResponse) GetTaken() uint64 {
 type CheckHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long ago the caller first asked.
-	AskedMsAgo    uint32 `protobuf:"varint,1,opt,name=asked_ms_ago,json=askedMsAgo,proto3" json:"asked_ms_ago,omitempty"`
+	AskedMsAgo uint32 `protobuf:"varint,1,opt,name=asked_ms_ago,json=askedMsAgo,proto3" json:"asked_ms_ago,omitempty"`
+	// The last block on that disk, if it has any.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,10 +168,26 @@ func (x *CheckHistoryRequest) GetAskedMsAgo() uint32 {
 	return 0
 }
 
+func (x *CheckHistoryRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CheckHistoryRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type CheckHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether it has read all its history since then, and has it intact. A reading that ended lately counts too, if it took long.
-	Whole         bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Whether its log ends before that block, or has another there.
+	LacksBlock    bool `protobuf:"varint,2,opt,name=lacks_block,json=lacksBlock,proto3" json:"lacks_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +225,13 @@ func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
 func (x *CheckHistoryResponse) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *CheckHistoryResponse) GetLacksBlock() bool {
+	if x != nil {
+		return x.LacksBlock
 	}
 	return false
 }
@@ -487,12 +513,16 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"B\n" +
 	"\x14GetKeptHeadsResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12\x14\n" +
-	"\x05taken\x18\x02 \x01(\x04R\x05taken\"7\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\"c\n" +
 	"\x13CheckHistoryRequest\x12 \n" +
 	"\fasked_ms_ago\x18\x01 \x01(\rR\n" +
-	"askedMsAgo\",\n" +
+	"askedMsAgo\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"M\n" +
 	"\x14CheckHistoryResponse\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\",\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1f\n" +
+	"\vlacks_block\x18\x02 \x01(\bR\n" +
+	"lacksBlock\",\n" +
 	"\x14GetCommitPathRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"+\n" +
 	"\x15GetCommitPathResponse\x12\x12\n" +

@@ -32,7 +32,9 @@ func (k Keeper) GetKeptHeads(_ context.Context, request *pb.GetKeptHeadsRequest)
 // CheckHistory implements the recovery service.
 func (k Keeper) CheckHistory(_ context.Context, request *pb.CheckHistoryRequest) (*pb.CheckHistoryResponse, error) {
 	since := time.Now().Add(-time.Duration(request.AskedMsAgo) * time.Millisecond)
-	return &pb.CheckHistoryResponse{Whole: k.Node.Followers.ReadWholeSince(since)}, nil
+	last := protocol.Mark{Height: request.Height}
+	copy(last.Hash[:], request.Hash)
+	return &pb.CheckHistoryResponse{Whole: k.Node.Followers.ReadWholeSince(since), LacksBlock: k.Node.LacksBlock(last)}, nil
 }
 
 // turnPause follows the start of each turn.

@@ -2,9 +2,11 @@ package status
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/client"
@@ -127,8 +129,9 @@ func (s *observations) clearKey(seat protocol.NodeID, retiredIn uint32) Clearanc
 }
 
 // MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
-// last vouched for a batch while a cycle was the last one closed. They must have read all their history since the question was first asked.
-func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time) Clearance {
+// last vouched for a batch while a cycle was the last one closed. They must have read all their history since the question was first asked,
+// and have the disk's last block, which is looked for once the roster is known.
+func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time, last func() protocol.Mark) Clearance {
 	// When an authority's batches expire depends on the schedule, which a motion may have changed.
 	var unconfirmed error
 	if seat.Group() == protocol.Council {
@@ -139,7 +142,10 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	s := look(ctx, c, timeout, nil)
 	answer := s.clearDisk(seat, vouchedAfter)
 	if answer.Yes {
-		answer = s.clearDiskAfresh(ctx, c, timeout, seat, vouchedAfter, asked)
+		block := last()
+		answer = s.clearDiskAfresh(ctx, timeout, seat, vouchedAfter, func(ctx context.Context, id protocol.NodeID) (bool, error) {
+			return c.UnconfirmedWholeSince(ctx, id, asked, block)
+		})
 	}
 	if answer.Yes && unconfirmed != nil {
 		return Clearance{Reasons: []string{fmt.Sprintf("The authorities do not confirm the present schedule: %v.", unconfirmed)}}
@@ -148,15 +154,20 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 }
 
 // clearDiskAfresh gives the other nodes some time to read their history again, since a file may have rotted since their last scrub.
-func (s *observations) clearDiskAfresh(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time) Clearance {
+func (s *observations) clearDiskAfresh(ctx context.Context, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, isWhole func(context.Context, protocol.NodeID) (bool, error)) Clearance {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	unread := nodesOf(seat.Group(), func(id protocol.NodeID) bool { return id != seat && s.answers(id) })
 	read := make(chan protocol.NodeID, len(unread))
+	var lacking atomic.Bool
 	for _, id := range unread {
 		go func() {
 			for ; ctx.Err() == nil; idle.For(ctx, 100*time.Millisecond) {
-				if whole, _ := c.UnconfirmedWholeSince(ctx, id, asked); whole {
+				whole, err := isWhole(ctx, id)
+				if errors.Is(err, client.ErrLacksBlock) {
+					lacking.Store(true)
+				}
+				if whole {
 					read <- id
 					return
 				}
@@ -165,6 +176,9 @@ func (s *observations) clearDiskAfresh(ctx context.Context, c *client.Client, ti
 	}
 	for {
 		if answer := s.clearDisk(seat, vouchedAfter, unread...); answer.Yes || ctx.Err() != nil {
+			if !answer.Yes && lacking.Load() {
+				answer.Reasons = []string{"Other nodes lack this disk's last block, so it may have the only copy of some history. Keep it, or at least what 'korvane export --disk' makes of it."}
+			}
 			return answer
 		}
 		select {
