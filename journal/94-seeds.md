@@ -24,6 +24,8 @@ It leaves the log when five do, so three honest ones can tell every latecomer. A
 A finished genesis could be copied too. So an authority may begin the council's log only if its own seed is among the seeds. That is kept in the mark `data/founding`, which the first start uses up.
 Any other authority starts as one with an empty disk.
 
+The attempt to break it killed all five founders just as the first had left. The other four then waited for a quorum before they read their own logs. They now read those at once, and `TestAFoundingEndsThoughAllDieAsTheFirstTakesItsSeeds` guards that.
+
 ## What stays
 
 - A copy of a running network's disks is that network. [Signed heads](60-signed-heads.md) are the guard there.

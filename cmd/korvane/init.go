@@ -48,7 +48,7 @@ Give each host genesis.json and, beside it, its process's whole folder, in which
 data/founding lets the first start begin the network. Run korvane node there, and
 run it again whenever it exits with code 75. A host that is to run
 korvane replay --cluster needs genesis.json, members/, issuers/ and venues/.
-Each copy of genesis.json gets the network's seeds when it is first used after that start.`,
+For another trial run init again: a copy of the folder is the same network.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s\n  korvane init --hosts hosts.txt --dir cluster --workload hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

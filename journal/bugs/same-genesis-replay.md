@@ -10,8 +10,9 @@ Every signature covered the hash of the genesis, and nothing that differs from o
 
 ## Fix
 
-`korvane genesis` and `korvane init` write a charter. The authorities add random seeds as they first start, and the network's id covers those. [The design](../94-seeds.md) has the options.
-Networks that began before keep their id. `korvane up` and `replay` draw new keys for each network that they start, and need no seeds.
+`korvane genesis` writes a charter. The authorities add random seeds as they first start, and the network's id covers those. [The design](../94-seeds.md) has the options.
+Networks that began before keep their id. The commands for trials, `up`, `replay` and `init`, draw new keys for each network, and give it no seeds. So two copies of one folder from `init` are still one network.
+`init` wrote a charter at 87ebc18b, but that broke trials that start a gateway and sign before any node runs.
 
 ## Cost
 

@@ -22,6 +22,7 @@ func TestARehearsalsTradeIsVoidOnTheRealNetwork(t *testing.T) {
 	harness.AwaitRoom(t)
 	w := &world{T: t, public: party{t, program, filepath.Join(harness.Dir(t), "laid-out")}}
 	g := protocol.DefaultGenesis("bonds")
+	g.Seeded = true
 	g.Origin = time.Now().UnixMilli()
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}
 	g.Securities = []string{"XS0000000009"}

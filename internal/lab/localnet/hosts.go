@@ -134,7 +134,6 @@ func LayOut(dir string, g protocol.Genesis, hosts Hosts) error {
 		return err
 	}
 	g.Origin = origin
-	g.Seeded = true
 	for _, id := range All() {
 		info := entry(&g, id)
 		info.PeerAddress = hosts[id][0].Peer

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,7 +42,9 @@ func newSite(t *testing.T) site {
 	must(t, err)
 	t.Cleanup(func() { ports.Close() })
 	s := site{t, t.TempDir()}
-	must(t, localnet.LayOut(s.dir, protocol.DefaultGenesis("bonds"), hosts))
+	g := protocol.DefaultGenesis("bonds")
+	g.Seeded = true
+	must(t, localnet.LayOut(s.dir, g, hosts))
 	return s
 }
 
@@ -149,6 +152,31 @@ func TestFiveAuthoritiesFoundANetworkAndFourDoNot(t *testing.T) {
 	must(t, os.WriteFile(path, kept, 0o600))
 	if !s.load(0)[0].Network.IsCharter() {
 		t.Error("it has taken damaged seeds")
+	}
+}
+
+func TestAFoundingEndsThoughAllDieAsTheFirstTakesItsSeeds(t *testing.T) {
+	s := newSite(t)
+	five := s.load(0, 1, 2, 3, 4)
+	charter, err := os.ReadFile(s.genesis())
+	must(t, err)
+	ctx, cutPower := context.WithCancel(t.Context())
+	defer cutPower()
+	var first sync.Once
+	var all sync.WaitGroup
+	for _, c := range five {
+		all.Go(func() {
+			seeds, _ := learn(ctx, c, quiet)
+			first.Do(func() {
+				cutPower()
+				err = c.TakeSeeds(seeds, quiet)
+			})
+		})
+	}
+	all.Wait()
+	must(t, errors.Join(err, os.WriteFile(s.genesis(), charter, 0o600)))
+	if _, founders := s.found(s.load(0, 1, 2, 3, 4)); founders != 5 {
+		t.Errorf("%d of the five are founders", founders)
 	}
 }
 
