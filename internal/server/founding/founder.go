@@ -74,10 +74,11 @@ func (f *founder) close() {
 
 // run reports the seeds once the log has settled them.
 func (f *founder) run(ctx context.Context, reports chan<- report) error {
-	if _, err := f.log.CaughtUp(ctx); err != nil {
-		return err
-	}
-	f.log.StartVoting()
+	go func() { // The blocks on disk may be enough, and a quorum may never be here again.
+		if _, err := f.log.CaughtUp(ctx); err == nil {
+			f.log.StartVoting()
+		}
+	}()
 	t, waitsUntil := newTally(f.config.Network), time.Now().Add(patience)
 	for height := uint64(1); !t.closed(); {
 		if err := f.offer(t, time.Now().After(waitsUntil)); err != nil {
