@@ -175,7 +175,11 @@ func (f *DataFolder) Raise(version int) error {
 	}
 	f.raising <- struct{}{}
 	defer func() { <-f.raising }()
-	if err := f.keep(closure{}); err != nil {
+	var rest closure // A motion for a later version may still lapse.
+	if c := f.closure.Load(); c.from != 0 && version < f.Version() {
+		rest = closure{from: max(version, c.from), lapses: c.lapses}
+	}
+	if err := f.keep(rest); err != nil {
 		return err
 	}
 	return f.raise(version)

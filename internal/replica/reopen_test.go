@@ -24,14 +24,15 @@ func TestAFolderIsReopenedOnlyIfNothingButLapsedMotionsClosedIt(t *testing.T) {
 		steps []step
 		want  int
 	}{
-		"a motion lapses":                     {[]step{closeUntil(10), raise(1), pass(11)}, 1},
-		"the process dies as it reopens":      {[]step{closeUntil(10), dieHalfway, pass(11)}, 1},
-		"another motion is still open":        {[]step{closeUntil(20), closeUntil(10), pass(11)}, 2},
-		"the switch has come":                 {[]step{closeUntil(10), raise(2), pass(11)}, 2},
-		"it had come before":                  {[]step{raise(2), closeUntil(10), pass(11)}, 2},
-		"a second motion follows the lapse":   {[]step{closeUntil(10), pass(11), closeUntil(20), pass(12)}, 2},
-		"a worker follows back":               {[]step{follow(2), follow(2), follow(1)}, 1},
-		"its council is wiped after a switch": {[]step{follow(2), raise(2), follow(1)}, 2},
+		"a motion lapses":                        {[]step{closeUntil(10), raise(1), pass(11)}, 1},
+		"the process dies as it reopens":         {[]step{closeUntil(10), dieHalfway, pass(11)}, 1},
+		"another motion is still open":           {[]step{closeUntil(20), closeUntil(10), pass(11)}, 2},
+		"the switch has come":                    {[]step{closeUntil(10), raise(2), pass(11)}, 2},
+		"it had come before":                     {[]step{raise(2), closeUntil(10), pass(11)}, 2},
+		"a second motion follows the lapse":      {[]step{closeUntil(10), pass(11), closeUntil(20), pass(12)}, 2},
+		"a worker follows back":                  {[]step{follow(2), follow(2), follow(1)}, 1},
+		"a new worker replays an earlier switch": {[]step{follow(3), raise(2), follow(1), follow(2)}, 2},
+		"its council is wiped after a switch":    {[]step{follow(2), raise(2), follow(1)}, 2},
 	} {
 		c := &config.Node{DataDir: t.TempDir(), Network: &protocol.Network{Genesis: protocol.Genesis{Version: protocol.FirstVersion}}}
 		for _, step := range append(test.steps, func(f *DataFolder) error {
