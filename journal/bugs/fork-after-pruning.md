@@ -13,6 +13,8 @@ No block's hash was kept once it was pruned.
 The log keeps eight bytes of each pruned block's hash, for 8 million blocks. That takes up to 100 MB, and lasts for days at the highest rate of blocks. To keep all would add up to 25 GB a year to the data folder.
 Heads and counterfoils are held against those. Before a node skips pruned blocks, it asks its peers about its own last one, heeds none that differs, and reports the fork.
 
+The first build wrote those files in place. The simulation's fault "disks rot" then made a node fail at every start, on one bad page. They are now replaced whole.
+
 ## Tests
 
 consensus: `TestAForkIsFoundThoughItHasPrunedAllThatCouldBeCompared`. It replaces `TestAForkIsFoundThoughTheHeadsBlockIsPruned`, whose made-up log could not have the fix.

@@ -118,10 +118,14 @@ func (s *store) keepPrints(segments []*segment) error {
 	return errors.Join(err, disk.SyncDir(s.printsDir()))
 }
 
+// writePrints replaces the file, since a write in place would fail for ever on a page that has gone bad.
 func (s *store) writePrints(first uint64, sealed []byte) error {
-	f, err := vfs.OpenFile(s.printsPath(first), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	path, offset := s.printsPath(first), int(first%printsInFile*printSize)
+	data, err := disk.ReadOrSalvage(path, s.log)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return errors.Join(writeSynced(f, sealed, int64(first%printsInFile*printSize)), f.Close())
+	data = append(data, make([]byte, max(0, offset+len(sealed)-len(data)))...)
+	copy(data[offset:], sealed)
+	return replaceSynced(path, data)
 }
