@@ -21,6 +21,8 @@ A history can part from another only at a start. Each node lists its starts, wit
 A node goes by its own stamp alone. It finds the last start that the stamp shares with its folder. If the stamp is of that run, or its history left that run first and no lower, the folder is an old copy.
 A quorum stamps each counterfoil, so enough nodes stop.
 
+That alone [let a drill stop a sound group](bugs/drill-counterfoil-stops-sound-group.md). So the other history must also have started while this folder was not running, and the folder's own next start must have been with its group.
+
 That asymmetry also lets a group deposit counterfoils [before a quorum of keepers has answered](bugs/few-keepers-no-cover.md).
 
 ## When it is shown

@@ -115,7 +115,8 @@ func (n *Network) RecoveryAfter(g Group, c Counterfoil) *Recovery {
 
 // Extends reports whether the stamp's history went on from a data folder with these starts, before that folder was started again.
 // The folder is then an old copy. That is not so for a rehearsal, which has other starts, nor for a fork, which started later.
-func (s Stamp) Extends(own []Start) bool {
+// Nor is it for a drill on a copy, which started while the folder or its group ran. For each start, ranUntil may say until when that was.
+func (s Stamp) Extends(own []Start, ranUntil ...int64) bool {
 	for i, start := range slices.Backward(s.Starts) {
 		switch shared := slices.Index(own, start); {
 		case shared < 0:
@@ -125,7 +126,7 @@ func (s Stamp) Extends(own []Start) bool {
 			return true
 		default:
 			theirs, ours := s.Starts[i+1], own[shared+1]
-			return theirs.At < ours.At && theirs.Height >= ours.Height
+			return theirs.At < ours.At && theirs.Height >= ours.Height && (len(ranUntil) == 0 || theirs.At > ranUntil[shared+1])
 		}
 	}
 	return false

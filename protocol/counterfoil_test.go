@@ -22,3 +22,11 @@ func TestWhichStampsExtendAFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestADrillThatBeganBesideAnIdleOriginalExtendsNothing(t *testing.T) {
+	own := []Start{{At: 1}, {At: 50, Height: 20}}
+	s := Stamp{Starts: []Start{own[0], {At: 30, Height: 20}}}
+	if s.Extends(own, 0, 49) || !s.Extends(own, 0, 29) {
+		t.Error("it does not go by whether the folder was running when the other started")
+	}
+}

@@ -40,15 +40,14 @@ func (n *Node) guardHeads(log *resumedLog) error {
 	if err != nil {
 		return err
 	}
-	starts, err := n.loadStarts(log.Height())
-	if err != nil {
+	if err := n.loadRuns(log.Height()); err != nil {
 		return err
 	}
 	n.forkedLog = log.Forked
 	n.compare = log.compare
 	n.history = &history{log: log, followers: n.Followers, reading: make(chan struct{}, 1)}
 	n.heads = heads.New(heads.Config{
-		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: starts,
+		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: n.runs.starts,
 		Sign: n.Attester.Sign, Hear: n.Registrar.hear, UntilCalm: n.untilCalm, Log: n.Log,
 		Stop: log.Abstain, Changed: n.Registrar.wake,
 		Save: func(data []byte) error { return writeSealed(path, data) },
@@ -56,6 +55,7 @@ func (n *Node) guardHeads(log *resumedLog) error {
 	n.Monitor.Gauge("signed_head_height", "The last block whose signed head this node has left with another group.", func() float64 { return float64(n.heads.Kept()) })
 	n.Go(n.heads.Run)
 	n.Go(n.heads.Keep)
+	n.Go(n.noteRunning)
 	return nil
 }
 

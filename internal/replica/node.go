@@ -176,9 +176,6 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 // exit. Nothing is closed or flushed: since a node has to survive being killed,
 // that is the only way in which it stops, and so the way that is always tested.
 func (n *Node) Run(ctx context.Context) error {
-	if err := n.saveStarts(); err != nil {
-		return err
-	}
 	if err := n.Links.Start(); err != nil {
 		return err
 	}
@@ -217,6 +214,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 		height = n.Orderer.log.Height()
 	}
 	if err != nil {
+		return err
+	}
+	if err := n.saveRuns(); err != nil {
 		return err
 	}
 	n.ready.Store(true)

@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,9 +21,9 @@ import (
 // becomeStranger makes the story's client one that has no counterfoil of a group's, and so can be served by a fork.
 func (s *story) becomeStranger(g protocol.Group) { s.must(s.client.AcceptLoss(g)) }
 
-func (s *story) awaitQuorumStopped(g protocol.Group, ids nodes) {
-	s.await("a quorum to stop for want of a member's block", func() bool {
-		return len(slices.DeleteFunc(s.infos(ids), func(i client.Info) bool { return i.Signing || i.LackedHeight == 0 })) >= g.Quorum()
+func (s *story) awaitGroupStopped(g protocol.Group, ids nodes) {
+	s.await("the group to stop for want of a member's block", func() bool {
+		return len(slices.DeleteFunc(s.infos(ids), func(i client.Info) bool { return i.Signing || i.LackedHeight == 0 })) > g.Faults()
 	})
 }
 
@@ -38,12 +39,12 @@ func TestAMemberStopsACouncilThatHasLostItsTrade(t *testing.T) {
 
 		putBack := s.restoreBackups(authorities)
 		s.start(authorities...)
-		s.await("a quorum to stop", func() bool {
+		s.await("the group to stop", func() bool {
 			s.wantNoAnswer(func(ctx context.Context) error {
 				_, err := s.as(next.Buyer).Submit(ctx, next)
 				return err
 			})
-			return len(slices.DeleteFunc(s.infos(authorities), func(i client.Info) bool { return i.LackedHeight == 0 })) >= protocol.Council.Quorum()
+			return len(slices.DeleteFunc(s.infos(authorities), func(i client.Info) bool { return i.LackedHeight == 0 })) > protocol.Council.Faults()
 		})
 		putBack(authorities...)
 		s.start(authorities...)
@@ -67,7 +68,7 @@ func TestALedgerConfirmsNoSecondHistoryToAnIssuersCommands(t *testing.T) {
 		s.restoreBackups(reserve)
 		s.start(reserve...)
 		s.wantText(mint("second", "--timeout", "3s"), "", "NOT_READY")
-		s.awaitQuorumStopped(protocol.ReserveLedger, reserve)
+		s.awaitGroupStopped(protocol.ReserveLedger, reserve)
 
 		// Folders from before the first start cannot be told from those of a new network beside a rehearsal's member.
 		s.kill(reserve...)
@@ -78,5 +79,36 @@ func TestALedgerConfirmsNoSecondHistoryToAnIssuersCommands(t *testing.T) {
 		s.start(reserve...)
 		s.wantText(mint("second"), "", "LOST_HISTORY")
 		s.mintCash("a stranger's", 1)
+	})
+}
+
+// The true replicas are later restored, one at a time, from the very backups on which the drill ran.
+func TestADrillsCounterfoilStopsNoReplicaThatJoinedARunningLedger(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("drill"), harness.Korvane(t)
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: program}, 0, func(s *story) {
+		mint := func(id string) string {
+			return s.operate(program, "mint", "--genesis", s.Local.GenesisPath(), "--to", outsider(1), "--asset", "CASH", "--amount", "5", "--id", id, "--timeout", "1m")
+		}
+		s.kill(authorities...)
+		s.each(s.Local.Backup, reserve...)
+		s.mintCash("true", 1)
+		putBack := s.restoreBackups(reserve)
+		s.start(reserve...)
+		s.wantText(mint("in the drill"), "0 ")
+		putBack(reserve...)
+		s.start(reserve...)
+		for _, id := range reserve {
+			s.awaitReady(reserve...)
+			for i := range 3 {
+				s.mintCash(fmt.Sprint(id.Index(), "-", i), 1)
+			}
+			s.restoreBackups(nodes{id})
+			s.start(id)
+		}
+		s.awaitReady(reserve...)
+		s.wantText(mint("afterwards"), "", "LOST_HISTORY")
+		s.mintCash("it goes on", 1)
 	})
 }

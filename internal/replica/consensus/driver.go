@@ -40,6 +40,7 @@ type peer struct {
 	height      uint64 // The last block that it seems to have.
 	heardAt     time.Time
 	fresh       bool   // It has answered since this node started.
+	wasVoting   bool   // In that first answer.
 	lowest      uint64 // The lowest height that it has reported since then.
 	empty       bool   // See guard.go.
 	probed      bool   // The guard has asked it for a block.

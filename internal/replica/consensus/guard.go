@@ -112,6 +112,9 @@ func (p *peer) noteFresh(s status) {
 	if !p.fresh || s.Height < p.lowest || p.empty && !s.empty() {
 		p.lowest = s.Height
 	}
+	if !p.fresh {
+		p.wasVoting = s.Voting
+	}
 	p.fresh = true
 	p.empty = s.empty()
 }
@@ -183,8 +186,18 @@ func (d *driver) pass() {
 	if d.empty.Load() || d.top() > d.openedAt {
 		d.unsureUpTo = d.top() + unsureHeights
 	}
+	running := 0
+	for _, p := range d.members() {
+		if p.wasVoting {
+			running++
+		}
+	}
+	d.joined.Store(running > d.chain.faults)
 	d.guardedAt = time.Now()
 	d.empty.Store(false)
 	d.guarded = true
 	close(d.caughtUp)
 }
+
+// Joined reports, after [Log.CaughtUp], whether an honest peer was voting before it had heard of this start. The group did then not start with it.
+func (l *Log) Joined() bool { return l.joined.Load() }

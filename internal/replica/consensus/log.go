@@ -191,6 +191,7 @@ type Log struct {
 	standsIn   atomic.Bool // See standin.go.
 
 	empty          atomic.Bool // See guard.go.
+	joined         atomic.Bool // See Joined.
 	forkedAt       uint64      // Unless zero, a height at which a quorum has another block. It is the driver's.
 	fork, obstacle concern     // See Trouble.
 

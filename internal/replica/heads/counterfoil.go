@@ -112,10 +112,10 @@ func (g *Guard) countStamp(peer int, c protocol.Counterfoil) {
 
 // binds reports whether this node stamped a genuine counterfoil in a history that went on from its disk. It must then have that block.
 // Its own stamp shows that the block was decided, so it does not matter how many of the other signers have been replaced.
-func (g *Guard) binds(c protocol.Counterfoil) bool {
+func (g *Guard) binds(c protocol.Counterfoil, ranUntil ...int64) bool {
 	net := g.Net()
 	if !slices.ContainsFunc(c.Stamps, func(s protocol.Stamp) bool {
-		return int(s.Signer) == g.Self.Index() && s.Epoch >= net.Roster().Since(g.Self) && s.Extends(g.Starts)
+		return int(s.Signer) == g.Self.Index() && s.Epoch >= net.Roster().Since(g.Self) && s.Extends(g.Starts, ranUntil...)
 	}) {
 		return false
 	}
@@ -124,8 +124,9 @@ func (g *Guard) binds(c protocol.Counterfoil) bool {
 }
 
 // Confront is for a counterfoil whose block this node lacks. If that shows its disk to be old, the node is stopped until it has the block.
-func (g *Guard) Confront(ctx context.Context, c protocol.Counterfoil) (stops bool) {
-	if !g.binds(c) {
+// Unlike a keeper, a member may have one from a drill: see [protocol.Stamp.Extends].
+func (g *Guard) Confront(ctx context.Context, c protocol.Counterfoil, ranUntil ...int64) (stops bool) {
+	if !g.binds(c, ranUntil...) {
 		return false
 	}
 	select {
