@@ -37,7 +37,8 @@ func KeepCounterfoilsIn(folders ...string) Option {
 // OnWarning has the client report what fails no call: a [GapError], or that it cannot save a counterfoil. The function must not call the client.
 func OnWarning(warn func(error)) Option { return func(c *Client) { c.warn = warn } }
 
-// A GapError says that a group has been recovered from a history that ends before one of this client's confirmations.
+// A GapError says that a group has been recovered from a history that may lack one of this client's confirmations. Even one below
+// the height that was kept may have been a fork's.
 type GapError struct {
 	Recovery protocol.Recovery
 	// Confirmed is the block at which that confirmation was given.
@@ -45,7 +46,10 @@ type GapError struct {
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("lost: send again. The %s nodes were recovered from block %d, and had confirmed a write of yours at block %d. To send the same again is safe",
+	if e.Confirmed <= e.Recovery.Kept.Height {
+		return fmt.Sprintf("may be lost: send again. The %s nodes have been recovered since they confirmed your last write. It is kept, unless nodes on old backups confirmed it. To send the same again, under the same id, is safe", e.Recovery.Group)
+	}
+	return fmt.Sprintf("lost: send again. The %s nodes were recovered from block %d, and had confirmed a write of yours at block %d. To send the same again, under the same id, is safe",
 		e.Recovery.Group, e.Recovery.Kept.Height, e.Confirmed)
 }
 
@@ -85,7 +89,7 @@ func (c *Client) counterfoil(g protocol.Group) protocol.Counterfoil {
 	var gap *GapError
 	outlived := func(foil protocol.Counterfoil) bool {
 		r := network.RecoveryAfter(g, foil)
-		if r != nil && foil.Height > r.Kept.Height {
+		if r != nil && (gap == nil || foil.Height > gap.Confirmed) {
 			gap = &GapError{Recovery: *r, Confirmed: foil.Height}
 		}
 		return r != nil

@@ -32,6 +32,23 @@ func (w *world) exchange(c *Client, replica int, given protocol.Counterfoil) uin
 	return shown.Height
 }
 
+// The counterfoil may be a fork's, and the recovery names no block's hash.
+func TestARecoveryOfALongerHistoryIsToldOfToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	warnings := make(chan error, 8)
+	c := New(w.Network(), OnWarning(func(err error) { warnings <- err }))
+	w.exchange(c, 0, w.counterfoilOfCash(5))
+	h := w.recoveryOfCashFromNothing()
+	h.Recovery.Kept = h.Recovery.Signed
+	h.Recovery.Consent, _ = key("cash").Sign(w.Network().RecoveryDigest(*h.Recovery))
+	h.Attestation = w.fakes[0].attest(h.Claim(1))
+	w.must(w.Network().Learn(h))
+	if c.Close(); len(warnings) != 1 {
+		t.Errorf("there are %d warnings", len(warnings))
+	}
+}
+
 func TestTheLatestTrueCounterfoilIsShownUntilARecoveryEndsIt(t *testing.T) {
 	t.Parallel()
 	w, folder := newWorld(t), t.TempDir()
