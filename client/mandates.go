@@ -114,7 +114,8 @@ func (h *Handle) NextRevocation(ctx context.Context, venue string) (protocol.Man
 }
 
 // GiveRevocation signs and sends a revocation, and returns it once it is in force, or else a later one that is.
-// If a live mandate has overtaken it, only its first try goes on to end that too. A repeat fails with [ErrOvertaken].
+// If a live mandate has overtaken it, only its first try goes on to end that too. A repeat fails with [ErrOvertaken],
+// unless that mandate only restates the one that it was to end.
 func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTry bool) (protocol.Mandate, error) {
 	if !m.Revoke {
 		return m, errors.New("this mandate is no revocation")
@@ -128,13 +129,13 @@ func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTr
 			return m, overtaken
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
-		last, err := h.lastMandate(ctx, m.Venue)
+		last, older, err := h.mandateFromBefore(ctx, m.Venue, m.Number)
 		switch {
 		case err != nil:
 			return m, AfterSending(protocol.Council, err)
 		case last.Revoke && last.Number >= m.Number:
 			return last, nil
-		case !firstTry:
+		case !firstTry && !older:
 			return m, overtaken
 		}
 		m.Number = last.Number + 1
@@ -325,6 +326,8 @@ type mandatePage struct {
 	blended bool
 	// firstLackedAt, unless it is zero, is a time at which an authority did not yet have the first of them.
 	firstLackedAt time.Time
+	// firstRestates, unless it is 0, is the number of an earlier mandate that the first only restates.
+	firstRestates uint64
 }
 
 func (p mandatePage) sameTerms(other mandatePage) bool {
@@ -477,6 +480,9 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	}
 	page := mandatePage{more: response.More && len(response.Mandates) > 0}
 	for i, m := range response.Mandates {
+		if i == 0 {
+			page.firstRestates = m.GetRestates()
+		}
 		if age := m.GetYoungerThanMs(); i == 0 && age > 0 {
 			page.firstLackedAt = asked.Add(-time.Duration(age) * time.Millisecond)
 		}

@@ -137,17 +137,17 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 			return err
 		}
 		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
-		if back {
-			return takeBack(ctx, &c, o.Ledger, o.ID, o, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
-				return c.SubmitTransactions(ctx, o.Ledger, rows...)
-			})
-		}
 		err = c.settleMeaning(ctx, payment{id: chosen, asset: p.Asset, arrived: func(ctx context.Context) (bool, error) {
 			statuses, err := c.Transactions(ctx, o.Ledger, chosen)
 			return statuses[0].State != client.Unknown, err
 		}})
 		if err != nil {
 			return err
+		}
+		if back {
+			return takeBack(ctx, &c, o.Ledger, o.ID, o, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
+				return c.SubmitTransactions(ctx, o.Ledger, rows...)
+			})
 		}
 		if err := c.SignTransaction(&o); err != nil {
 			return err

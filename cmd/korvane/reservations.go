@@ -44,6 +44,9 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 		}
 		if back {
 			q.ID = string(id)
+			if err := c.settleMeaning(ctx, payment{id: q.ID, asset: q.Asset}); err != nil {
+				return err
+			}
 			return takeBack(ctx, &c, protocol.Council, q.ID, q, c.SignRequest, c.Reserve)
 		}
 		return c.request(ctx, q, &id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))

@@ -371,6 +371,8 @@ func TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate(t *testing.T)
 	_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
 	check(t, err)
 	revokeUnheard("AFTER", time.Now())
+	g.instruct("MORE", "mandate", `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
+	g.instruct("NO MORE", "cancel", named("MORE"), "noted CANCELLED")
 	g.instruct("BEFORE", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("AFTER", "revokeMandate", `"XAMS"`, "saved")
 }

@@ -364,6 +364,9 @@ type MandateStatus struct {
 	OpenFace uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
 	// So many milliseconds ago this authority did not yet have the mandate. It is 0 if the authority cannot tell.
 	YoungerThanMs uint64 `protobuf:"varint,5,opt,name=younger_than_ms,json=youngerThanMs,proto3" json:"younger_than_ms,omitempty"`
+	// The number under which these terms came into force, if the authority has seen that later ones only restated them. Otherwise it is 0.
+	// The age is then that of the first.
+	Restates      uint64 `protobuf:"varint,6,opt,name=restates,proto3" json:"restates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,13 @@ func (x *MandateStatus) GetOpenFace() uint64 {
 func (x *MandateStatus) GetYoungerThanMs() uint64 {
 	if x != nil {
 		return x.YoungerThanMs
+	}
+	return 0
+}
+
+func (x *MandateStatus) GetRestates() uint64 {
+	if x != nil {
+		return x.Restates
 	}
 	return 0
 }
@@ -637,13 +647,14 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\xb4\x01\n" +
+	"incomplete\"\xd0\x01\n" +
 	"\rMandateStatus\x12-\n" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +
 	"\topen_cash\x18\x03 \x01(\x04R\bopenCash\x12\x1b\n" +
 	"\topen_face\x18\x04 \x01(\x04R\bopenFace\x12&\n" +
-	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\"Y\n" +
+	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\x12\x1a\n" +
+	"\brestates\x18\x06 \x01(\x04R\brestates\"Y\n" +
 	"\x12GetOverrunsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/replica"
 )
@@ -15,7 +16,13 @@ type mandateAges struct {
 	mu sync.Mutex
 	// last is nil until the whole log has been read once. What is in that may have been told by an earlier process.
 	last      *mandatesInForce
-	firstSeen map[mandatePair]time.Time
+	firstSeen map[mandatePair]sighting
+}
+
+// A sighting is of the first mandate that had the terms in force. Its time is zero if an earlier process may have seen that.
+type sighting struct {
+	number uint64
+	at     time.Time
 }
 
 func (a *mandateAges) begin(now *mandatesInForce) {
@@ -23,7 +30,7 @@ func (a *mandateAges) begin(now *mandatesInForce) {
 	defer a.mu.Unlock()
 	if a.last == nil {
 		a.last = now
-		a.firstSeen = map[mandatePair]time.Time{}
+		a.firstSeen = map[mandatePair]sighting{}
 	}
 }
 
@@ -35,24 +42,38 @@ func (a *mandateAges) see(now *mandatesInForce) *mandatesInForce {
 		return now
 	}
 	for venue, member := range now.ChangedSince(&a.last.Mandates) {
-		a.firstSeen[mandatePair{venue: venue, member: member}] = time.Now()
+		p := mandatePair{venue: venue, member: member}
+		was := a.last.Of(venue, member)
+		is := now.Of(venue, member)
+		restated := is.Number == was.Number+1 && is.Limits == was.Limits && is.Live(now.net, member) && was.Live(now.net, member)
+		if !restated {
+			a.firstSeen[p] = sighting{number: is.Number, at: time.Now()}
+		} else if _, known := a.firstSeen[p]; !known {
+			a.firstSeen[p] = sighting{number: was.Number}
+		}
 	}
 	a.last = now
 	return now
 }
 
-// youngerThan returns a time ago at which a mandate in force had not been taken, or 0. The clock is the one of the schedule.
-func (a *mandateAges) youngerThan(now *mandatesInForce, p mandatePair, clock time.Time) time.Duration {
+// describe adds what is known of a mandate's age. The clock is the one of the schedule.
+func (a *mandateAges) describe(m *pb.MandateStatus, now *mandatesInForce, p mandatePair, clock time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	standing := now.Of(p.venue, p.member)
-	if seen, ok := a.firstSeen[p]; ok && a.last.Of(p.venue, p.member).Number == standing.Number {
-		return time.Since(seen) + time.Millisecond
+	seen, ok := a.firstSeen[p]
+	if !ok || a.last.Of(p.venue, p.member).Number != standing.Number {
+		if cycle := standing.ChangedIn(); cycle > 1 { // The first may take mandates before it opens.
+			m.YoungerThanMs = uint64(max(0, clock.Sub(now.net.Opened(cycle)).Milliseconds()))
+		}
+		return
 	}
-	if cycle := standing.ChangedIn(); cycle > 1 { // The first may take mandates before it opens.
-		return max(0, clock.Sub(now.net.Opened(cycle)))
+	if !seen.at.IsZero() {
+		m.YoungerThanMs = uint64(time.Since(seen.at).Milliseconds()) + 1
 	}
-	return 0
+	if seen.number < standing.Number {
+		m.Restates = seen.number
+	}
 }
 
 // beginAges reads the mandates as soon as the node is ready, since the first caller may come too late for that.

@@ -203,7 +203,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
-			m.YoungerThanMs = uint64(s.ages.youngerThan(now, p, s.node.Now()).Milliseconds())
+			s.ages.describe(m, now, p, s.node.Now())
 			response.Mandates = append(response.Mandates, m)
 		}
 	}

@@ -193,13 +193,13 @@ func (n *names) take(orders []*order) {
 	}
 }
 
-// awaiting returns the open changes of earlier calls that name a new instruction. The firm may have given that before them, in a call that was lost.
+// awaiting returns the open holds and cancellations of earlier calls that name a new instruction. The firm may have given that before them, in a call that was lost.
 func (n *names) awaiting(o *order) (changes []*order) {
 	if !o.fresh {
 		return nil
 	}
 	for _, e := range n.About(store.ChangesNaming(o.Reference), 0) {
-		if e.Number < n.firstAdded && (e.Outcome == provisional || e.Outcome == store.Unknown) {
+		if e.Number < n.firstAdded && (e.Outcome == provisional || e.Outcome == store.Unknown) && !stopsNothing(n.order(e).Instruction) {
 			changes = append(changes, n.order(e))
 		}
 	}

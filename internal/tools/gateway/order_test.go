@@ -64,6 +64,13 @@ func TestAChangeMayComeBeforeItsTarget(t *testing.T) {
 	f.signatures(0, 2)
 }
 
+func TestAReleaseBeforeItsTargetLeavesThatOnesOwnHold(t *testing.T) {
+	f := start(t)
+	f.give("go", `"release": {"reference": "W"}`, "provisional")
+	f.give("W", row("trade", "1.00", `"hold": true`), "withheld")
+	f.ask(Read, "ListOpen", `{"outcome": "withheld"}`, 200, "onHold")
+}
+
 func TestEveryNameReachesAnUnsentSide(t *testing.T) {
 	f := start(t)
 	f.give("S", row("side", "500.00", `"hold": true`), "awaiting_approval")
