@@ -17,4 +17,4 @@ The first build wrote those files in place. The simulation's fault "disks rot" t
 
 ## Tests
 
-consensus: `TestAForkIsFoundThoughItHasPrunedAllThatCouldBeCompared`. It replaces `TestAForkIsFoundThoughTheHeadsBlockIsPruned`, whose made-up log could not have the fix.
+consensus: `TestAForkIsFoundThoughItHasPrunedAllThatCouldBeCompared`, and replica: `TestAHeadIsComparedThoughItsBlockIsPruned`. They replace `TestAForkIsFoundThoughTheHeadsBlockIsPruned`, whose made-up log could not have the fix.

@@ -18,4 +18,4 @@ To believe a lapsed head because keepers vouch for it lost, by reasoning: one le
 
 ## Tests
 
-`TestAHeadIsCarriedThroughEachHandoverBeforeTheNext` and `TestACounterfoilOutlastsItsOtherSigners`. They replace `TestAHeadOutlastsItsSigners`, in which a node saw just what it sees in `TestANodeThatBelievedRetiredKeysResumesWhenItLearnsOfTheHandovers`, and had to do the opposite.
+`TestAHeadIsCarriedThroughEachHandoverBeforeTheNext`, `TestANodeClaimsNoHandoverThatItsHeadsHaveNotBeenCarriedThrough` and `TestACounterfoilOutlastsItsOtherSigners`. They replace `TestAHeadOutlastsItsSigners`, in which a node saw just what it sees in `TestANodeThatBelievedRetiredKeysResumesWhenItLearnsOfTheHandovers`, and had to do the opposite.
