@@ -25,6 +25,7 @@ A finished genesis could be copied too. So an authority may begin the council's 
 Any other authority starts as one with an empty disk.
 
 The attempt to break it killed all five founders just as the first had left. The other four then waited for a quorum before they read their own logs. They now read those at once, and `TestAFoundingEndsThoughAllDieAsTheFirstTakesItsSeeds` guards that.
+It also started each authority alone, and then copied the folders. Both networks got one id, since each seed was drawn at the first start. A seed is now drawn only once a quorum is there.
 
 ## What stays
 

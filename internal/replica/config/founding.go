@@ -50,10 +50,10 @@ func (n *Node) FoundAgain() error {
 	return writeMark(n.DataDir, n.foundedText())
 }
 
-// MayFound reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
+// MayFound reports whether the node is [Node.Marked] for this very network.
 // Seeds count only for the authorities that drew them, or a copy of the genesis could found the same network twice.
 func (n *Node) MayFound(log *slog.Logger) (bool, error) {
-	marked, err := n.marked(log)
+	marked, err := n.Marked(log)
 	if !marked || err != nil || len(n.Network.Seeds) == 0 || n.ID.Group().IsLedger() {
 		return marked, err
 	}
@@ -61,12 +61,8 @@ func (n *Node) MayFound(log *slog.Logger) (bool, error) {
 	return bytes.Equal(text, n.Network.Seeds[n.ID.Index()][:]) || bytes.Equal(text, n.foundedText()), err
 }
 
-// DrawSeed returns an authority's seed, which is the same until its mark is spent. One that has no mark gets zeros.
-// The caller must hold the lock on the data folder.
-func (n *Node) DrawSeed(log *slog.Logger) (seed protocol.Key, _ error) {
-	if marked, err := n.marked(log); !marked || err != nil {
-		return seed, err
-	}
+// DrawSeed returns an authority's seed, which is the same until its mark is spent. It must be [Node.Marked].
+func (n *Node) DrawSeed() (seed protocol.Key, _ error) {
 	text, err := vfs.ReadFile(filepath.Join(n.DataDir, foundingFile))
 	if err != nil {
 		return seed, err
@@ -78,7 +74,8 @@ func (n *Node) DrawSeed(log *slog.Logger) (seed protocol.Key, _ error) {
 	return seed, writeMark(n.DataDir, seed[:])
 }
 
-func (n *Node) marked(log *slog.Logger) (bool, error) {
+// Marked reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
+func (n *Node) Marked(log *slog.Logger) (bool, error) {
 	if spent, err := n.hasFounded(); spent || err != nil {
 		return false, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/replica"
@@ -22,10 +23,11 @@ const patience = 2 * time.Second
 // A founder is an authority that takes part in the log of seeds.
 type founder struct {
 	config *config.Node
-	seed   protocol.Key
 	links  *transport.Transport
 	log    *consensus.Log
 	failed chan error
+	// met says that it has met a quorum. A seed that was drawn sooner could be copied with a folder that has founded nothing.
+	met atomic.Bool
 }
 
 // openFounder returns nil for a process that is no founder.
@@ -34,8 +36,7 @@ func openFounder(c *config.Node, log *slog.Logger) (f *founder, err error) {
 		return nil, nil
 	}
 	f = &founder{config: c, failed: make(chan error, 1)}
-	f.seed, err = c.DrawSeed(log)
-	if err != nil || f.seed == (protocol.Key{}) {
+	if marked, err := c.Marked(log); !marked || err != nil {
 		return nil, err
 	}
 	charter := c.Network
@@ -77,6 +78,7 @@ func (f *founder) run(ctx context.Context, reports chan<- report) error {
 	go func() { // The blocks on disk may be enough, and a quorum may never be here again.
 		if _, err := f.log.CaughtUp(ctx); err == nil {
 			f.log.StartVoting()
+			f.met.Store(true)
 		}
 	}()
 	t, waitsUntil := newTally(f.config.Network), time.Now().Add(patience)
@@ -107,12 +109,17 @@ func (f *founder) run(ctx context.Context, reports chan<- report) error {
 }
 
 // offer submits what the log still lacks of this founder's: its seed, and then its word that it has waited long enough.
-func (f *founder) offer(t *tally, waited bool) error {
+func (f *founder) offer(t *tally, waited bool) (err error) {
 	e := entry{from: f.config.ID}
-	if t.seeds[e.from] == (protocol.Key{}) {
-		e.seed = f.seed
-	} else if !waited || t.waited[e.from] {
+	ordered := t.seeds[e.from] != protocol.Key{}
+	if !f.met.Load() || ordered && (!waited || t.waited[e.from]) {
 		return nil
+	}
+	if !ordered {
+		e.seed, err = f.config.DrawSeed()
+		if err != nil {
+			return err
+		}
 	}
 	signed, err := e.sign(f.config.Network, f.config.Keys.Attest)
 	if err == nil {

@@ -105,6 +105,11 @@ func (s site) found(nodes []*config.Node) (network *protocol.Network, founders i
 
 func TestEachFoundingMakesAnotherNetwork(t *testing.T) {
 	rehearsal := newSite(t)
+	for _, alone := range rehearsal.load(0, 1, 2, 3, 4, 5, 6) { // Each operator has seen that its node starts.
+		if err := rehearsal.await(150*time.Millisecond, []*config.Node{alone}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a start alone ended with %v", err)
+		}
+	}
 	live, copied := rehearsal.twin(), rehearsal.twin()
 	var ids []protocol.Hash
 	for _, s := range []site{rehearsal, live} {
