@@ -27,6 +27,18 @@ These are single replays of the shape `cash10`, with 80 cycles of 500 ms and 10,
 That first rule did clear the backlog, but it was too eager. It braked a network that would have caught up by itself, and half the pace wasted much of the capacity. So the brake now also waits until finality is 15 s late, and leaves three quarters.
 
 A review then found two faults by reading, and a test showed each. Light callers, who do not wait, were charged to the rate, so one of them could keep all bulk callers out. And the brake let go only once finality was
-under one cycle, which a distant network with short cycles never reaches. Light callers are now outside the brake, so it does nothing against an overload that consists of calls of 16 rows or fewer, one at a time from each member.
+under one cycle, which a distant network with short cycles never reaches. Light callers were then put outside the brake, so it did nothing against an overload of small calls.
+They now have a sixth of its rate beside it, and a member goes ahead again once its last rows are paid for.
 
-The rule as it now stands has cleared a backlog only in the tests' model of one process. A replay of 200 cycles of 400 ms, on three shared cores of a host with a load of 150, had not ended after 330 s, and had no control.
+## On real processes
+
+`BenchmarkOverload` has two members send hostile trades of 16 parts as fast as they are acknowledged, in cycles of 2 s. These are single runs on four shared cores.
+
+| program | trades saved in 140 s | how late settlement was |
+| --- | --- | --- |
+| 0856bba, with no brake | 507,000 | 133 s after 150 s, and growing |
+| the brake, counting trades | 403,000 | 122 s after 150 s, and growing |
+| the brake, counting their parts | 198,000 | 124 s after 150 s, 73 s after 210 s, and 4 s after 290 s |
+
+The model had missed the second row: the least rate, at seven processes and 16 parts, let in over twice what could be settled. The first two runs were stopped at 150 s, with intake still far above settlement's pace.
+The brake comes on only after three slow cycles, and what was let in before must be worked off. It then lets go, so under a load that never ends, lateness rises and falls. Its second peak was 48 s.

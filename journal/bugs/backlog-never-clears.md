@@ -11,7 +11,8 @@ Nothing tied intake to settlement. Its window follows only the log's speed.
 ## Fix
 
 Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../docs/LIMITS.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
-Nothing replicated changes. An outage makes only one cycle slow, and so never brakes intake. [The design](../88a-backlog.md) has the runs.
+Nothing replicated changes. An outage makes only one cycle slow, and so never brakes intake. Light callers have a small rate of their own, and a shaped trade counts for each of its parts. Until it did, the brake failed on real processes.
+[The design](../88a-backlog.md) has the runs.
 
 ## Cost
 
@@ -20,6 +21,7 @@ In such an overload, acknowledgements wait in place of finality, and fewer rows 
 ## Tests
 
 `TestIntakeSlowsUntilSettlementHasCaughtUp` was 101 of 200 cycles behind. `TestAnOutageOfSettlementSlowsNoIntake` keeps promise 9.
+`TestIntakeSlowsThoughEveryCallerIsALightOne` and `TestTheBrakeCountsEachPartOfAShapedTrade` are for those two. `BenchmarkOverload` shows a backlog clear on real processes.
 
 ## What is still open
 

@@ -5,7 +5,10 @@
 ## How it showed
 
 The test of [known-inventory-pair-costs-an-attempt](known-inventory-pair-costs-an-attempt.md) failed under [the new default limits](../68-limits-for-the-real-market.md#what-it-costs).
-A pair's book of 8 million once took an attempt 22 s. That has not been measured again.
+A pair's book of 8 million once took an attempt 22 s.
+
+`BenchmarkSlowestBooks` now times six hostile patterns at the pair's largest book, of 13.2 million. An attempt took 2 to 14 s of processor time, and a draft up to 20 s. Smaller books are worse, since they are searched:
+`absurd-seesaw` took 57 s at 4.2 million, and 74 s at 6.3. Three such attempts stay within five minutes, but with little slack. These were single runs on a busy host.
 
 ## Cause
 
@@ -17,4 +20,5 @@ None yet. A pair's excess could take turns, even in a book that has room. But th
 
 ## Tests
 
-`TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` is expected to fail. It checks the rules' arithmetic, and times nothing.
+`TestTwoMembersCannotHaveMillionsOfObligationsDue` is expected to fail. `TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` holds the rules to the benchmark's size. Both check arithmetic, and time nothing.
+`TestACarriedHostileBookCostsHonestMembersNothing` nets a hostile book that a late cycle has carried on, beside a new market.

@@ -15,6 +15,8 @@ Showing a key takes two round trips, and a stranger may hold a connection for 10
 None keeps both promises. A key is shown only by the answer to a fresh challenge, and until that comes a distant peer has sent nothing that a stranger could not send.
 So any bound on a stranger's time is a bound on distance. Saving a round trip could double the limit, but not remove it. The limit is more than three times the round trip over two geostationary hops.
 
+More time for connections from a listed peer's address was weighed too, and not built. A connection is also closed after 10 s of silence, and a call ends after 20 s, so it would move the limit by a few seconds.
+
 ## Tests
 
 `TestAPeerIsAdmittedHoweverDistant` tries 6 s on a fake clock. It is expected to fail, and prints `i/o timeout`.

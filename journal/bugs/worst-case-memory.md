@@ -14,7 +14,7 @@ The names and marks of 800 million that wait were in memory, twice while a cycle
 ## Fix
 
 Each of those is now packed, shared or on disk. [The design](../93-the-book-in-memory.md) has each step with its figures. No limit is lower, and no digest or snapshot of versions 1 and 2 has changed.
-The shared snapshot and the names on disk need version 3.
+At full size, the greediest book that we know took 5.8 GB of live heap. The shared snapshot and the names on disk need version 3.
 
 ## Cost
 
@@ -30,7 +30,7 @@ No test fills a whole authority's process at today's totals: its sides and cache
 
 A commit makes all its records in memory, and puts them at once. They take about 300 bytes for each page on which it gives an outcome, and a few for each obligation.
 
-- A league that fills every cycle for three weeks, and puts one obligation for the same day on each page, has 13 million pages change in one commit. `TestABookThatIsScatteredOverItsPagesFitsTheHost` is expected to fail, and scales to 9 GB for the council.
+- A league that fills every cycle for three weeks, and puts one obligation for the same day on each page, has 13 million pages change in one commit. `TestABookThatIsScatteredOverItsPagesFitsTheHost` is expected to fail, and scales to about 9 GB for the council.
 - By arithmetic, a cycle that ends all 800 million that can wait, by a suspension or on their last day, needs about 3 GB beside its book.
 
 A cure would have a commit write its records to disk as it makes them. That changes the contract between every state machine and its archive, and was not built.
