@@ -104,6 +104,9 @@ func (n *Network) NetsMoreFairly() bool { return n.ProtocolVersion() >= 3 }
 // EndsWaitsEarly reports whether a credit ends a ledger transaction's wait for a lock, and a void row takes back what waits.
 func (n *Network) EndsWaitsEarly() bool { return n.ProtocolVersion() >= 3 }
 
+// KeepsSpareRoom reports whether missed cycles also hand on room that no league can take.
+func (n *Network) KeepsSpareRoom() bool { return n.ProtocolVersion() >= 3 }
+
 // SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
 func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
 

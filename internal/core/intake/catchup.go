@@ -14,6 +14,8 @@ const maxMissed = 288
 type catchUp struct {
 	// cycles is how many times its limit each member may have in addition, and rows is how many members and venues may have together.
 	cycles, rows int64
+	// spare is more rows, for members alone. A pair may take only half of what is left of them, and each member has a portion.
+	spare int64
 	// venues has the same as cycles for each venue. Their limits differ, so a small one's queue must not spend the others' room.
 	venues []int64
 	// heaviest is the largest weight of any member, while there are rows.
@@ -43,25 +45,39 @@ func (s *Shard) handedOn(others int64) int64 {
 // handedOn is the rows that the members may have in the open cycle, beyond the total. The largest member may be a party to
 // half of all trades, so the heaviest may have half, and the others less by their weights. A trade needs the share of one party.
 type handedOn struct {
-	rows, most, least, heaviest int64
-	net                         *protocol.Network
+	rows, spare, most, least, heaviest int64
+	net                                *protocol.Network
 }
 
 func (s *Shard) handedOnToMembers() handedOn {
-	rows := s.handedOn(s.usage.bundled)
-	if rows == 0 {
+	rows, spare := s.handedOn(s.usage.bundled), s.catchUp.spare
+	if rows+spare == 0 {
 		return handedOn{}
 	}
-	return handedOn{rows: rows, most: s.commonIntake() + rows/2, least: s.commonIntake() / 8, heaviest: s.catchUp.heaviest, net: s.net}
+	return handedOn{rows: rows, spare: spare, most: s.commonIntake() + max(rows, spare)/2, least: s.commonIntake() / 8, heaviest: s.catchUp.heaviest, net: s.net}
 }
 
 func (h *handedOn) shareOf(member protocol.Member) int64 {
 	return max(h.least, h.most*h.net.Weight(member)/h.heaviest)
 }
 
+// spareRoom returns how many more rows two members may have for the spare's sake, if the total has so many in common.
+func (h *handedOn) spareRoom(used *partyCounts, buyer, seller protocol.Member, common int64) int64 {
+	halving := (common + h.rows + h.spare - h.spare/4 - used.all - min(used.of(buyer), used.of(seller))) / 2
+	portions := h.net.Portions(h.spare/2, 1)
+	return max(halving, portions.Of(buyer)-used.of(buyer), portions.Of(seller)-used.of(seller))
+}
+
+// addSpare adds so many missed cycles' rows to what is left of the spare.
+func (s *Shard) addSpare(left, gained int64) {
+	if shards := int64(s.net.Shards); s.net.KeepsSpareRoom() {
+		s.catchUp.spare = min(left+gained*s.commonIntake(), max(s.net.CatchUpTotal()/shards-s.catchUp.rows, s.net.ObligationTotal/shards))
+	}
+}
+
 func (c *catchUp) weigh(net *protocol.Network) {
 	c.heaviest = 1
-	for member := 0; c.rows > 0 && member < len(net.Members); member++ {
+	for member := 0; c.rows+c.spare > 0 && member < len(net.Members); member++ {
 		c.heaviest = max(c.heaviest, net.Weight(protocol.Member(member)))
 	}
 }
@@ -85,8 +101,10 @@ func (s *Shard) handOn(missed uint64) {
 		most = max(most, venues[i])
 	}
 	c.venues = venues
-	left := max(0, s.handedOn(s.usage.bundled)-max(0, s.usage.signed.all-s.commonIntake()))
-	c.rows = min(left+gained*s.commonIntake(), most*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+	left := s.handedOn(s.usage.bundled) - max(0, s.usage.signed.all-s.commonIntake())
+	c.rows = min(max(0, left)+gained*s.commonIntake(), most*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+	s.addSpare(max(0, c.spare+min(0, left)), gained)
+	c.spare = min(c.spare, c.cycles*s.commonIntake())
 	c.weigh(s.net)
 }
 
@@ -110,6 +128,7 @@ func (s *Shard) takeAway(e machine.Entry) {
 	}
 	c.venues = venues
 	c.rows = min(c.rows+gained*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
+	s.addSpare(c.spare, gained)
 	c.weigh(s.net)
 }
 
@@ -129,6 +148,7 @@ func (s *Shard) appendRoom(b []byte) []byte {
 	b = s.places.append(b)
 	if s.net.MeasuresOutages() {
 		b = wire.AppendUint(s.queues.append(b), s.catchUp.upTo)
+		b = wire.AppendInt(b, s.catchUp.spare)
 	}
 	return b
 }
@@ -138,12 +158,13 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.catchUp.cycles = r.Int()
 		counts.catchUp.rows = r.Int()
 		counts.catchUp.venues = wire.List(r, 1, (*wire.Reader).Int)
-		counts.catchUp.weigh(net)
 		counts.places = readPlaces(r, net)
 	}
 	if net.MeasuresOutages() {
 		counts.queues = readQueueRoom(r)
 		counts.catchUp.upTo = r.Uint()
+		counts.catchUp.spare = r.Int()
 	}
+	counts.catchUp.weigh(net)
 	return counts
 }

@@ -65,9 +65,13 @@ type quota struct {
 // room returns how many more obligations between two members the total has room for.
 func (q *quota) room(used *partyCounts, buyer, seller protocol.Member) int64 {
 	room := q.total.Room(used.all, min(used.of(buyer), used.of(seller)))
-	if h := &q.handedOn; h.rows > 0 {
+	if h := &q.handedOn; h.rows+h.spare > 0 {
 		own := max(h.shareOf(buyer)-used.of(buyer), h.shareOf(seller)-used.of(seller))
-		return max(room, min(own, q.total.Plus(h.rows).Room(used.all, min(used.of(buyer), used.of(seller)))))
+		more := q.total.Plus(h.rows).Room(used.all, min(used.of(buyer), used.of(seller)))
+		if h.spare > 0 {
+			more = max(more, h.spareRoom(used, buyer, seller, q.total.Common))
+		}
+		return max(room, min(own, more))
 	}
 	return room
 }

@@ -132,7 +132,7 @@ func TestMembersAndVenuesShareWhatIsHandedOn(t *testing.T) {
 	story.Want(t, "the venue's", countOf(w.SubmitBundle(bundled...), protocol.OK), 28)
 	story.Want(t, "more of the members'", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 0)
 	w.Cut()
-	story.Want(t, "the members' in the next cycle", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 4)
+	story.Want(t, "the members' in the next cycle, with one of the spare", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 5)
 }
 
 // The venue sends four trades in each cycle, under a mandate that has room for ten.
@@ -162,4 +162,38 @@ func TestAVenuesQueueIsNotRejectedAfterAnOutageOfTheCouncil(t *testing.T) {
 	w.Settle()
 	trade(3)
 	story.Want(t, "what is saved once the queue is gone", countOf(w.SubmitBundle(queue...), protocol.OK), 12)
+}
+
+func TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles(t *testing.T) {
+	saved := func(league ...[2]string) int {
+		w := story.New(t, func(g *protocol.Genesis) { g.ObligationTotal = 80 })
+		miss(w, 10)
+		for _, pair := range league {
+			w.Submit(between(w, pair[0], pair[1], 500)...)
+		}
+		return countOf(w.Submit(between(w, "ada", "bob", 80)...), protocol.OK)
+	}
+	story.Want(t, "those that are saved without it", saved(), 80)
+	story.Want(t, "Ada's trades that are saved beside the league", saved([2]string{"cyd", "dee"}, [2]string{"eve", "bob"}), 80)
+}
+
+// Eight missed cycles leave a spare of 1,600, and a fortieth of a quarter of that is 10.
+func TestNoLeagueTakesAMembersPortionOfTheSpare(t *testing.T) {
+	w := story.New(t, cast.WithSize(40, 1), func(g *protocol.Genesis) { g.ObligationTotal = 400 })
+	miss(w, 8)
+	var saved []int
+	for buyer := 0; buyer < 40; buyer += 2 {
+		var rows []protocol.Obligation
+		for range 300 {
+			rows = append(rows, w.NewTrade(w.Net.Members[buyer].Name, w.Net.Members[buyer+1].Name, w.Net.Securities[0], 1, 1))
+		}
+		saved = append(saved, countOf(w.Submit(rows...), protocol.OK))
+	}
+	all := 0
+	for _, count := range saved {
+		all += count
+	}
+	if slices.Min(saved) != 10 || int64(all) > w.Net.ObligationTotal+w.Net.CatchUpTotal() {
+		t.Errorf("the pairs in turn save %v", saved)
+	}
 }
