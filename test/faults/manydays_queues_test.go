@@ -19,13 +19,11 @@ func (a *almanac) sortQueues(disturbed bool) (queued, borrows map[*almanacPart]b
 		a.admitQueued(true)
 	}
 	a.admitAtCut()
-	hadQueue, hadDequeued, tooOld := map[string]bool{}, map[string]bool{}, map[*almanacPart]bool{}
+	hadQueue, tooOld := map[string]bool{}, map[*almanacPart]bool{}
 	for _, t := range a.trades {
 		for _, p := range t.parts {
-			_, everQueued := a.waited[p]
 			for _, member := range []string{t.Buyer, t.Seller} {
 				hadQueue[member] = hadQueue[member] || p.queued()
-				hadDequeued[member] = hadDequeued[member] || everQueued && p.open() && !p.queued()
 			}
 			tooOld[p] = a.standsBy(p) && t.lastDay == 0 && time.Duration(a.open()-t.first)*a.cycle >= 32*day
 		}
@@ -39,7 +37,7 @@ func (a *almanac) sortQueues(disturbed bool) (queued, borrows map[*almanacPart]b
 	queued, borrows = map[*almanacPart]bool{}, map[*almanacPart]bool{}
 	for _, t := range a.trades {
 		for _, p := range t.parts {
-			joins := p.queued() || a.credit > 0 || hadDequeued[t.Buyer] || hadDequeued[t.Seller] || (hadQueue[t.Buyer] || hadQueue[t.Seller]) && a.open() <= a.lastDisturbed+16*a.patience
+			joins := p.queued() || a.credit > 0 || p.joins || (hadQueue[t.Buyer] || hadQueue[t.Seller]) && a.open() <= a.lastDisturbed+16*a.patience
 			borrows[p] = lends && p.queued() && !p.overMandate
 			queued[p] = p.open() && p.overMandate && joins && (disturbed || p.Cash <= almanacMandate && !tooOld[p]) && (t.lastDay == 0 || a.Network.Day(a.open()+1) <= t.lastDay)
 			if queued[p] {
@@ -131,4 +129,21 @@ func (a *almanac) admitAtCut() {
 			p.overMandate = a.lacksRoom(t, p) || t.SettlementDate > a.today()
 		}
 	}
+}
+
+// fitsButForDequeued reports whether a new trade would fit without the open ones that came from a queue, but beside the new ones that would too.
+func (a *almanac) fitsButForDequeued(member string, cash uint64) bool {
+	cash += a.openAtVenue(member)
+	for _, t := range a.trades {
+		for _, p := range t.parts {
+			switch _, everQueued := a.waited[p]; {
+			case t.PartyOf(member) == 0:
+			case everQueued && p.open() && !p.queued():
+				cash -= p.Cash
+			case p.joins && t.first == a.open():
+				cash += p.Cash
+			}
+		}
+	}
+	return cash <= almanacMandate
 }

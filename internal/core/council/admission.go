@@ -45,6 +45,9 @@ type admission struct {
 	revocable []uint32
 	// standby has those that are judged at the cut, and yielding those that may have to be judged again there (standby.go).
 	standby, yielding []uint32
+	// joining has the sorted positions of the new trades that are over only by the shadows (dequeued.go).
+	joining []uint32
+	shadows map[mandateID]shadow
 }
 
 func (c *Council) newAdmission() admission {
@@ -89,11 +92,15 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 		counted = x.clone()
 	}
 	admit := func(w *waiter) {
-		buyerOver, sellerOver := x.passes(&w.terms, func(member protocol.Member) (exposure, protocol.Limits) {
+		figures := func(member protocol.Member) (exposure, protocol.Limits) {
 			account := counted.of(w.venue)[member]
 			account.subtract(account.returning)
 			return account.exposure, account.limits
-		})
+		}
+		buyerOver, sellerOver := x.passes(&w.terms, figures)
+		if w.cycle == x.cycle && (buyerOver || sellerOver) {
+			x.mayJoin(w.venue, &w.terms, w.position, figures)
+		}
 		refused := buyerOver || sellerOver || ended.stops(w) || w.early && x.lends()
 		if w.cycle == x.cycle && (refused || x.lends()) { // A queued trade is in doubt by its status.
 			x.noteOver(x.cycle, w.venue, &w.terms, buyerOver || w.buyerWas, sellerOver || w.sellerWas)

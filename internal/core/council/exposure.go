@@ -1,6 +1,7 @@
 package council
 
 import (
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -93,6 +94,7 @@ func (x *Exposures) begin(c carried, w *waiting) (over []uint32) {
 			x.shift(e.venue, &e.terms, (*exposure).add)
 		}
 	}
+	x.beginShadows(c, w)
 	if x.admission.pending {
 		x.admission.carried = c
 		return nil
@@ -197,6 +199,7 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 			over = append(over, uint32(first+i))
 			if cycle == x.cycle {
 				x.mayQueue(r.Venue, o)
+				x.mayJoin(r.Venue, o, uint32(first+i), func(m protocol.Member) (exposure, protocol.Limits) { return accounts[m].exposure, accounts[m].limits })
 			}
 			continue
 		}
@@ -212,6 +215,8 @@ func (x *Exposures) clone() *Exposures {
 	clone := *x
 	clone.faceValues = nil
 	clone.admission.saved = slices.Clip(x.admission.saved)
+	clone.admission.joining = slices.Clip(x.admission.joining)
+	clone.admission.shadows = maps.Clone(x.admission.shadows)
 	clone.lastOver = x.lastOver.clone()
 	for venue, accounts := range x.accounts {
 		clone.accounts[venue] = slices.Clone(accounts)

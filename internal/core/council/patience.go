@@ -78,7 +78,7 @@ type waitJudge struct {
 	queueing
 	// limits has those at the cut, and counts nothing.
 	limits *Exposures
-	// behind marks the members whose room an outage still takes, as the cycle opens: by a queue, or by an open trade that came from one.
+	// behind marks the members that have a queue which may still grow, as the cycle opens.
 	behind byVenue[bool]
 }
 
@@ -91,7 +91,7 @@ func (d *due) sortWaiters(q queueing) {
 	j := waitJudge{due: d, queueing: q, limits: &Exposures{net: x.net, initial: x.initial, log: q.log, taken: x.initial.Changes()}}
 	j.limits.seek(q.log.takenIn(d.cycle))
 	for position := range d.carried.len() {
-		if n := d.carried.note(position); n.queued && q.patience.lingers(d.cycle) || !n.queued && n.wasQueued {
+		if d.carried.note(position).queued && q.patience.lingers(d.cycle) {
 			w := d.waiterAt(position)
 			*j.behind.at(w.venue, w.terms.Buyer) = true
 			*j.behind.at(w.venue, w.terms.Seller) = true
@@ -118,10 +118,8 @@ func (d *due) rejectsForMandates() bool {
 
 // mayQueue rules on a trade that has no room.
 func (j *waitJudge) mayQueue(w *waiter) bool {
-	behind := func(member protocol.Member) bool {
-		return j.behind.get(w.venue, member) || j.dates.waiting.loads.get(w.venue, member).dequeued > 0
-	}
-	if w.cycle == j.cycle && j.patience.credit == 0 && !behind(w.terms.Buyer) && !behind(w.terms.Seller) {
+	_, joins := slices.BinarySearch(j.room.admission.joining, w.position)
+	if w.cycle == j.cycle && j.patience.credit == 0 && !joins && !j.behind.get(w.venue, w.terms.Buyer) && !j.behind.get(w.venue, w.terms.Seller) {
 		return false
 	}
 	return !j.endsAnyway(int(w.position)) && !j.hopeless(w) && !j.tooOld(w)
@@ -225,6 +223,11 @@ func (c *Council) takeQueueCount(e machine.Entry) {
 	} else {
 		e.Ignore()
 	}
+}
+
+// MayHaveQueue reports whether a commit that this council has yet to reach could end the wait of a queued trade, if so many cycles have been cut.
+func (c *Council) MayHaveQueue(closed uint64) bool {
+	return c.net.MeasuresOutages() && closed > c.settled && (c.mandates.counts.latest.All > 0 || closed > c.settled+1)
 }
 
 // QueueCount returns the latest count of the queues, and the cycle of the last that the log has. The authorities sign it if it is of a later one.

@@ -60,6 +60,14 @@ func TestATradeWaitsBehindOneThatCameFromAQueue(t *testing.T) {
 	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "so")
 }
 
+func TestATradeFromAQueueExcusesOnlyWhatWouldFitWithoutIt(t *testing.T) {
+	w := roomForOne(t, oneADay, carry(0))
+	w.Away(1)
+	trades := slices.Concat(sendQueue(w, 1, protocol.Timing{}), sendQueue(w, 1, protocol.Timing{SettlementDate: w.Today().AddDays(7)}))
+	settleAndWant(t, w, trades, "sq", "sw", "sw", "sw", "sw", "sw")
+	settleAndWant(t, w, sendQueue(w, 3, protocol.Timing{}), "qoo", "qoo", "soo")
+}
+
 func TestAQueueGivesWayToTradesOnTheirLastDay(t *testing.T) {
 	w := roomForOne(t, fourADay)
 	for w.Today() < tomorrow {

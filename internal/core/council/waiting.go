@@ -30,9 +30,10 @@ type waiting struct {
 
 // A load is what one member has waiting. The exposure is kept only for a venue.
 type load struct {
-	// dequeued counts those that were queued.
-	count, dequeued int64
+	count int64
 	exposure
+	// dequeued is the part of that which came from a queue.
+	dequeued exposure
 }
 
 // An entry is one open obligation.
@@ -70,8 +71,9 @@ func (w *waiting) shift(x *Exposures, r *lots.Row, count int64, by func(*exposur
 	w.loads.at(venue, o.Buyer).count += count
 	w.loads.at(venue, o.Seller).count += count
 	if r.WasQueued {
-		w.loads[venue][o.Buyer].dequeued += count
-		w.loads[venue][o.Seller].dequeued += count
+		for member, amount := range x.parts(o) {
+			by(&w.loads[venue][member].dequeued, amount)
+		}
 	}
 	if venue != 0 {
 		cash := total{low: uint64(o.Cash)}
@@ -267,7 +269,7 @@ func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 				b = l.face.append(l.cash.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(l.count)), venue), member)))
 			}
 			if l.count > 0 && net.MeasuresOutages() {
-				b = wire.AppendUint(b, uint64(l.dequeued))
+				b = l.dequeued.face.append(l.dequeued.cash.append(b))
 			}
 		}
 	}
@@ -295,7 +297,8 @@ func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network)
 		l.cash = readTotal(r)
 		l.face = readTotal(r)
 		if net.MeasuresOutages() {
-			l.dequeued = int64(r.UpTo(uint64(count)))
+			l.dequeued.cash = readTotal(r)
+			l.dequeued.face = readTotal(r)
 		}
 	}
 	return w

@@ -130,11 +130,31 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 	}()
 	select {
 	case <-done:
-		apiserver.Name(ctx, s.logCounts())
+		if err := s.awaitEarlierCommits(ctx, call); err != nil {
+			return nil, err
+		}
+		apiserver.Name(ctx, apiserver.Counts{api.LogMark: s.logCounts()[api.LogMark], api.CycleMark: s.councilCounts()[api.CycleMark]})
 		return &pb.SubmitMandatesResponse{Results: call.results}, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// awaitEarlierCommits holds back the answer to a revocation, though not its effect, while a status could call a trade queued that has settled before it.
+func (s *mandateService) awaitEarlierCommits(ctx context.Context, call *mandateCall) error {
+	if !slices.ContainsFunc(call.mandates, func(m protocol.Mandate) bool { return m.Limits == protocol.Limits{} }) {
+		return nil
+	}
+	now, _, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	var mayHaveQueue bool
+	s.council.View(func(c *council.Council) { mayHaveQueue = c.MayHaveQueue(now.open - 1) })
+	if !mayHaveQueue {
+		return nil
+	}
+	return s.council.AwaitCaughtUp(ctx)
 }
 
 // order submits a call's mandates again and again, until each has its result.
