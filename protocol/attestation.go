@@ -63,10 +63,12 @@ const (
 	Queued
 	// Served says that, by the signer's measure, the service has been there for some time since cycle Number opened. Root has that time.
 	Served
+	// LeftOpen says how many dated obligations cycle Number left open. Root is the SHA-256 of the entry's one item, which has the counts.
+	LeftOpen
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served", "left-open"}
 
 // String names the kind.
 func (k Kind) String() string {

@@ -107,6 +107,9 @@ func (n *Network) EndsWaitsEarly() bool { return n.ProtocolVersion() >= 3 }
 // KeepsSpareRoom reports whether missed cycles also hand on room that no league can take.
 func (n *Network) KeepsSpareRoom() bool { return n.ProtocolVersion() >= 3 }
 
+// FreesSettledPlaces reports whether the council tells the shards how many dated obligations are still open.
+func (n *Network) FreesSettledPlaces() bool { return n.ProtocolVersion() >= 3 }
+
 // SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
 func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
 

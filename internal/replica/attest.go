@@ -66,6 +66,8 @@ type Attester struct {
 
 	recalls [protocol.Nodes]recalls
 	shares  shareWatch
+	// OpenCount is the latest that this authority signs. The log orders it with its item.
+	OpenCount atomic.Pointer[machine.Bulletin]
 
 	mu      sync.Mutex
 	tally   quorum.Tally
@@ -287,6 +289,10 @@ func (at *Attester) count(share protocol.Attestation) {
 	case attested && s.Kind.IsVote():
 		// Also when this node repeats itself, which it does until the log has it.
 		at.orderer.submitCommon(machine.Entry{Attestation: a})
+	case attested && s.Kind == protocol.LeftOpen:
+		if own := at.OpenCount.Load(); own != nil && own.Claim == s {
+			at.orderer.submitCommon(machine.Entry{Attestation: a, Items: own.Items})
+		}
 	case completed && s.Kind == protocol.BatchStored && done == nil && at.Dispersed() && at.Ready() && !at.role.Spent(s):
 		_ = at.orderer.log.Overheard(machine.Entry{Attestation: a}.Encode()) // The origin submits it until it is ordered.
 	case completed && s.Kind == protocol.EntryStored:

@@ -63,6 +63,7 @@ type state struct {
 	served          service
 	carried         carried
 	waiting         waiting
+	openCounts      openCounts
 	mandates        mandateHistory
 	staged          staging
 	settling        *settlement // cycle settled+1, once it has an attempt
@@ -137,6 +138,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		case protocol.Served:
 			c.concludeNow()
 			c.takeServed(e)
+		case protocol.LeftOpen:
+			c.takeOpenCount(e)
 		case protocol.Queued:
 			c.takeQueueCount(e)
 		case protocol.Receipt:

@@ -344,6 +344,7 @@ func (c *Council) commit() {
 	}
 	c.giveNotice()
 	c.keepPatience()
+	c.countOpen()
 	c.keepPace()
 	c.settled++
 	c.netted += end.summary.Settled + end.summary.Carried + end.summary.Rejected + end.summary.Waiting

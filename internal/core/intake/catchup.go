@@ -148,7 +148,7 @@ func (s *Shard) appendRoom(b []byte) []byte {
 	b = s.places.append(b)
 	if s.net.MeasuresOutages() {
 		b = wire.AppendUint(s.queues.append(b), s.catchUp.upTo)
-		b = wire.AppendInt(b, s.catchUp.spare)
+		b = s.places.open.append(wire.AppendInt(b, s.catchUp.spare))
 	}
 	return b
 }
@@ -164,6 +164,7 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.queues = readQueueRoom(r)
 		counts.catchUp.upTo = r.Uint()
 		counts.catchUp.spare = r.Int()
+		counts.places.open = readOpenBound(r, net)
 	}
 	counts.catchUp.weigh(net)
 	return counts

@@ -9,7 +9,7 @@ func (s *Shard) Fill() Fill {
 	percent := func(used, common int64) uint32 { return uint32(min(100*used/max(1, common), 1000)) }
 	return Fill{
 		Obligations: percent(max(s.usage.signed.all, s.usage.bundled), s.commonIntake()+s.catchUp.rows),
-		Dated:       percent(max(s.places.held.get(0).all, s.places.held.bundled()), s.net.Portions(s.net.DatedTotal, s.net.Shards).Common),
+		Dated:       percent(max(s.places.all(0), s.places.bundled()), s.net.Portions(s.net.DatedTotal, s.net.Shards).Common),
 		Sides:       percent(int64(s.UnmatchedSides()), s.net.SideDivision(0).Common),
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A dated obligation needs a place before it is acknowledged, so that the council never has to reject one for lack of room.
-// A shard hears of no outcome. So the obligation holds its place until its last day is over, or until it is cancelled.
+// A shard hears of no outcome. So the obligation holds its place until its last day is over, or until it is cancelled. But see opencount.go.
 
 // placeCounts counts obligations by their venue. Those that members signed are first.
 type placeCounts []partyCounts
@@ -28,11 +28,20 @@ func (c placeCounts) get(venue protocol.Venue) partyCounts {
 	return c[venue]
 }
 
-func (c placeCounts) bundled() (all int64) {
-	for venue := 1; venue < len(c); venue++ {
-		all += c[venue].all
+func (c *placeCounts) addAll(other placeCounts) {
+	for venue := range other {
+		c.of(protocol.Venue(venue)).addAll(&other[venue])
 	}
-	return all
+}
+
+func (c placeCounts) append(b []byte) []byte {
+	return wire.AppendList(b, c, func(counts partyCounts, b []byte) []byte { return wire.AppendList(b, counts.byMember, appendCount) })
+}
+
+func readPlaceCounts(r *wire.Reader, net *protocol.Network) placeCounts {
+	counts := wire.List(r, 1, readPartyCounts)
+	r.Require(len(counts) <= len(net.Venues)+1)
+	return counts
 }
 
 // An ending is the last day in an obligation's terms, or else its settlement date.
@@ -60,6 +69,23 @@ type cohort struct {
 type places struct {
 	cohorts []cohort
 	held    placeCounts
+	open    openBound
+}
+
+// of returns how many places a member holds, and all how many a venue does, or what members have signed.
+func (p *places) of(venue protocol.Venue, member protocol.Member) int64 {
+	return p.open.lower(new(p.held.get(venue)).of(member), new(p.open.held.get(venue)).of(member))
+}
+
+func (p *places) all(venue protocol.Venue) int64 {
+	return p.open.lower(p.held.get(venue).all, p.open.held.get(venue).all)
+}
+
+func (p *places) bundled() (all int64) {
+	for venue := 1; venue < len(p.held); venue++ {
+		all += p.all(protocol.Venue(venue))
+	}
+	return all
 }
 
 func (p *places) find(e ending) *cohort {
@@ -74,9 +100,7 @@ func (p *places) find(e ending) *cohort {
 func (p *places) sum() {
 	p.held = nil
 	for _, c := range p.cohorts {
-		for venue := range c.counts {
-			p.held.of(protocol.Venue(venue)).addAll(&c.counts[venue])
-		}
+		p.held.addAll(c.counts)
 	}
 }
 
@@ -102,6 +126,10 @@ func (s *Shard) takePlaces(trade *Row) {
 		return
 	}
 	p := &s.places
+	if s.net.FreesSettledPlaces() {
+		p.open.begin(p.cohorts, s.Open())
+		p.open.add(trade, s.Open(), s.net.Day(s.Open()))
+	}
 	c := p.find(endingOf(trade.Timing))
 	if c == nil {
 		p.cohorts = append(p.cohorts, cohort{ending: endingOf(trade.Timing), since: s.Open()})
@@ -123,21 +151,21 @@ func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, selle
 	if !s.needsPlace(t) {
 		return [2]int64{math.MaxInt64, math.MaxInt64}
 	}
-	held, limit := s.places.held.get(venue), s.partOf(s.net.DatedLimit)
+	buyers, sellers, limit := s.places.of(venue, buyer), s.places.of(venue, seller), s.partOf(s.net.DatedLimit)
 	var inTotal int64
 	if venue == 0 {
 		p := s.net.Portions(s.net.DatedTotal, s.net.Shards)
-		inTotal = max(p.Room(held.all, buyer, held.of(buyer)), p.Room(held.all, seller, held.of(seller)))
+		inTotal = max(p.Room(s.places.all(0), buyer, buyers), p.Room(s.places.all(0), seller, sellers))
 	} else {
 		inTotal = s.venuePlacesLeft(venue)
 	}
-	return [2]int64{min(limit-held.of(buyer), inTotal), min(limit-held.of(seller), inTotal)}
+	return [2]int64{min(limit-buyers, inTotal), min(limit-sellers, inTotal)}
 }
 
 func (s *Shard) venuePlacesLeft(venue protocol.Venue) int64 {
-	own := s.places.held.get(venue).all
+	own := s.places.all(venue)
 	total := protocol.Divide(s.net.DatedTotal, len(s.net.Venues), s.net.Shards)
-	return min(s.partOf(s.net.VenueDatedLimit(venue))-own, total.Room(s.places.held.bundled(), own))
+	return min(s.partOf(s.net.VenueDatedLimit(venue))-own, total.Room(s.places.bundled(), own))
 }
 
 // lacksPlaces reports whether a new trade must wait until places are given up.
@@ -149,11 +177,12 @@ func (s *Shard) lacksPlaces(trade *Row) bool {
 // placesRunShort reports whether some dated trade of the largest shape may lack places.
 func (s *Shard) placesRunShort() bool {
 	for i, held := range s.places.held {
-		inTotal := s.net.Portions(s.net.DatedTotal, s.net.Shards).Common - held.all
+		inTotal := s.net.Portions(s.net.DatedTotal, s.net.Shards).Common - s.places.all(0)
 		if i > 0 {
 			inTotal = s.venuePlacesLeft(protocol.Venue(i))
 		}
-		if held.all > 0 && min(s.partOf(s.net.DatedLimit)-held.most, inTotal) < protocol.MaxParts {
+		most := s.places.open.lower(held.most, s.places.open.held.get(protocol.Venue(i)).most)
+		if held.all > 0 && min(s.partOf(s.net.DatedLimit)-most, inTotal) < protocol.MaxParts {
 			return true
 		}
 	}
@@ -163,7 +192,7 @@ func (s *Shard) placesRunShort() bool {
 func (p *places) append(b []byte) []byte {
 	return wire.AppendList(b, p.cohorts, func(c cohort, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, c.date), c.isLastDay), c.since), c.until)
-		return wire.AppendList(b, c.counts, func(counts partyCounts, b []byte) []byte { return wire.AppendList(b, counts.byMember, appendCount) })
+		return c.counts.append(b)
 	})
 }
 
@@ -173,8 +202,7 @@ func readPlaces(r *wire.Reader, net *protocol.Network) (p places) {
 		c.isLastDay = r.Bool()
 		c.since = r.Uint()
 		c.until = protocol.Date(r.Uint32())
-		c.counts = wire.List(r, 1, readPartyCounts)
-		r.Require(len(c.counts) <= len(net.Venues)+1)
+		c.counts = readPlaceCounts(r, net)
 		return c
 	})
 	p.sum()

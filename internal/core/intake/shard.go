@@ -109,7 +109,7 @@ func NewShard(net *protocol.Network, index int, records machine.Records) *Shard 
 
 // Reads implements machine.StateMachine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.Queued || slot.Kind == protocol.Away || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.Queued || slot.Kind == protocol.LeftOpen || slot.Kind == protocol.Away || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
 // Wants implements machine.StateMachine. A batch is answered once, and the blob of one that has lapsed may be gone.
@@ -132,6 +132,10 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 		}
 		if e.Claim.Kind == protocol.Queued {
 			s.takeQueueCount(e)
+			continue
+		}
+		if e.Claim.Kind == protocol.LeftOpen {
+			s.takeOpenCount(e)
 			continue
 		}
 		if e.Claim.Kind == protocol.Away {

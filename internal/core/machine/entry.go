@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -119,7 +120,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates:
+	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.LeftOpen:
 		return g == protocol.Council
 	}
 	return g == protocol.Council && slot.Kind.IsVote()
@@ -177,6 +178,8 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 		return s.Kind.Lists() && e.Stored.Claim == StoredClaim(g, s.Slot, e.Stored.Claim.Root) && net.Verify(*e.Stored) == nil
 	case s.Kind.Lists():
 		return Lists(s, e.Items)
+	case s.Kind == protocol.LeftOpen:
+		return len(e.Items) == 1 && sha256.Sum256(e.Items[0]) == s.Root
 	}
 	return len(e.Items) == 0
 }

@@ -11,6 +11,7 @@ import (
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
@@ -58,6 +59,10 @@ type clock struct {
 	allowedRetentionCutoff protocol.Date
 	configVersions         uint32         // how many amendments have their seals
 	unsealed               protocol.Claim // of the next, or zero
+
+	// openCount is the latest count of the dated obligations, and openCounted the cycle of the last that the log has.
+	openCount   protocol.Claim
+	openCounted uint64
 
 	round      uint64
 	roundBegan time.Time
@@ -129,6 +134,7 @@ func (c *clock) observe(state *council.Council) {
 	c.retentionCutoffVote = state.Governance().ClockVote(protocol.RetentionCutoff, 0)
 	c.unsealed, _ = state.Unsealed()
 	c.configVersions = uint32(len(state.Seals()))
+	c.observeOpenCount(state.OpenCount())
 	if news := c.outages.observe(state); news {
 		signal(c.wake)
 	}
@@ -147,6 +153,15 @@ func (c *clock) observe(state *council.Council) {
 		const remembered = 8
 		c.took = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked))
 		c.asked = time.Time{}
+	}
+}
+
+func (c *clock) observeOpenCount(latest intake.OpenCount, ordered uint64) {
+	c.openCounted = ordered
+	if latest.Cycle != c.openCount.Number {
+		count := latest.Bulletin()
+		c.openCount = count.Claim
+		c.node.Attester.OpenCount.Store(&count)
 	}
 }
 
@@ -174,6 +189,8 @@ func (c *clock) spent(s protocol.Claim) bool {
 		return s.Number <= c.outages.servedSince
 	case protocol.Queued:
 		return s.Number <= c.outages.queuesCounted
+	case protocol.LeftOpen:
+		return s.Number <= c.openCounted
 	case protocol.Renewal:
 		return s.Number <= c.round
 	case protocol.Enacted:
@@ -328,6 +345,9 @@ func (c *clock) readAt(net *protocol.Network, now time.Time, mayCut uint64) (say
 	}
 	if vote, due := c.drafter.vote(c.lead()); due {
 		say = append(say, vote)
+	}
+	if c.openCount.Number > c.openCounted {
+		say = append(say, c.openCount)
 	}
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)

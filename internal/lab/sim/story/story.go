@@ -386,6 +386,9 @@ func (w *World) RunTellingShards(order func(entries ...[]byte)) {
 	if count, ordered := w.Council.QueueCount(); count.Number > ordered {
 		order(w.Entry(machine.Bulletin{Claim: count}))
 	}
+	if count, ordered := w.Council.OpenCount(); count.Cycle > ordered {
+		order(w.Entry(count.Bulletin()))
+	}
 }
 
 // Settle closes the open cycle, and runs it to its end.
