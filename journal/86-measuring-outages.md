@@ -53,6 +53,8 @@ The audit's mixed histories found one more mistake. A cut during a second attemp
 
 ## What remains
 
+[Entry 90](90-outages-in-full.md) takes up the first three.
+
 - A queued trade is rejected when its last day ends, after seven days behind dated trades, or behind more than its patience can clear.
 - A queued trade without dates holds back archiving for as long as it waits. While over a third of all cycles are disturbed, patience keeps growing.
 - An outage of one shard's workers alone is not measured.

@@ -1,9 +1,23 @@
-# audit-takes-netting-excuses: the audit takes netting's excuses on trust
+# audit-takes-netting-excuses: the audit took netting's excuses on trust
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+The review of 0856bba found it.
 
-The audit does not repeat the search, so it cannot check the recorded spenders, steps or bound, a mended fit, or an urgent mark's excuse. It passes such a cycle, and lists it.
+## How it showed
 
-A cure must record enough to check each excuse, or repeat the search of the cycles that have one.
+Five authorities could record an unfair choice, name a spender or a mended bug, and pass the audit.
 
-`TestAFalseExcuseFailsTheAudit` is expected to fail.
+## Cause
+
+The audit did not repeat the search.
+
+## Fix
+
+From version 3 it repeats the search, with the drafts, for a choice that has an excuse. Unless that gives the very same choice, the audit fails. Urgent exchanges are no excuse any more.
+
+## Cost
+
+Such a cycle costs the audit what it cost a node. Later releases must keep version 3's search, as they do version 1's. The bound on the value is still taken on trust.
+
+## Tests
+
+`TestAFalseExcuseFailsTheAudit` and `TestATrueExcusePassesTheAudit`.

@@ -12,13 +12,12 @@ What waits is tried again only after a certificate.
 
 ## Fix
 
-**There is none yet.** None was tried. Taking one back needs a new signed row.
+A block that credits any account ends by carrying out the waiting transfers and burns that it has covered. A void row under the same id takes back a transfer, a burn or a blocked reservation, which is then refused as `TAKEN_BACK` ([entry 90a](../90a-room-and-waits.md)).
+
+## Cost
+
+Up to four passes over the queue in such a block. A deposit does not end a reservation's wait, since the council hears of none. That lasts only to the deadline, unless the council cannot reach the ledger at all.
 
 ## Tests
 
-`TestADepositEndsTheWaitOfAPaymentBehindALock` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **That a withdrawal or a reservation is answered while a cycle's lock or cover stands in its way.** It waits for the certificate, in a partition for as long as that lasts,
-  and cannot be taken back. It is then refused if the cycle has used the funds. The member's later rows may overtake it.
+`TestADepositEndsTheWaitOfWhatItCovers`, `TestOnlyItsSignerTakesBackWhatWaits`, `TestAHistoryPassesInWhichWaitsEndBeforeTheCertificate`, and on real processes `TestRowsWaitForALockThatAnOutageKeeps`.

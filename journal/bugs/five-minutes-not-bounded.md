@@ -1,14 +1,24 @@
-# five-minutes-not-bounded: nothing holds a cycle to the brief's five minutes
+# five-minutes-not-bounded: deadlines alone could take a cycle past five minutes
 
-**This bug is open.** The review of 0856bba found it in the documents and the journal.
+The review of 0856bba found it.
 
-Each missed deadline or halt begins the three attempts again, with a new budget for netting, and the deadline doubles. Five in a row take 310 s.
+## How it showed
 
-No fix was built. By reading, the count cannot simply be kept. The third attempt cannot fail only because it is fitted inside cover that the ledgers hold, and a deadline lets that go, so that one ledger is not left locked while the other is away.
-The five minutes also need [large books](large-books-net-for-minutes.md) to be bounded, so they are not promised.
+Each missed deadline began the three attempts again, with a new budget for netting, and the deadline doubled. Five in a row took 310 s.
 
-`TestACycleEndsWithinFiveMinutesThoughALedgerIsSlow` is expected to fail.
+## Cause
 
-## As PROMISES.md listed it, under "Not promised"
+A deadline did not tell a slow ledger from one that is away. It helps only with the second, by unlocking the other ledger.
 
-- **That netting's budget outlasts a deadline or a halt.** Each starts the count of three attempts again, and the budget with it.
+## Fix
+
+While pulses show both ledgers to be there, an authority says no second deadline until five minutes after the cycle's first attempt. So a slow ledger costs at most six attempts and two budgets in that time.
+The count cannot simply be kept across a deadline: the third attempt is sure only inside cover, and a deadline lets that go.
+
+## Cost
+
+A corrupt ledger that sends pulses and no receipts keeps the other's lock for up to five minutes at once. Before, it had to miss five deadlines for that.
+
+## Tests
+
+`TestASlowLedgerCostsACycleOneDeadlineInFiveMinutes`. It replaces a test that added up five timeouts, whatever the clocks would have said.

@@ -12,8 +12,11 @@ Above 6.3 million obligations, an account has only a few steps for each debit.
 
 ## Fix
 
-**There is none yet.** Commit 0579c5ac gave it 128 at any size, and no honest member was then named. A hostile book may take minutes with that, and was never run, so it is not taken over.
+**It is only partly fixed.** From version 3 a round sorts no places that nobody could take, and a member may draw further steps from a reserve of four times the shared ones ([entry 90b](../90b-fairer-netting.md)).
+In a small book with the limits of one of 7 million, where cash is a tenth of what is needed, version 2 names four and version 3 none. With those of 30 million, they name 25 and 9. No book of that size was run.
+
+Commit 0579c5ac gave each account 128 steps for each debit at any size. That would give a hostile book of 30 million up to 14 times the reserve, so it is not taken over.
 
 ## Tests
 
-None: it shows only in books of tens of millions.
+`TestHonestDealersAreNotNamedAsSpenders`. `TestHonestDealersAreNotNamedAsSpendersInTheLargestBooks` is expected to fail.

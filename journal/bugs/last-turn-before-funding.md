@@ -12,8 +12,12 @@ The excess takes turns, and the last cycle has no more room than any other.
 
 ## Fix
 
-**There is none yet.** Shards could acknowledge no more for one last day than a cycle can try, but by default that is less than a day of the market.
+Each attempt at a day's last cycle sweeps those that have no turn and would end. It goes through them once on disk, and settles each that fits by itself in what the book does not need ([entry 90](../90-outages-in-full.md)).
+
+## Cost
+
+That cycle reads those lots once more for each attempt. A ring of trades without turns that fit only together is not found.
 
 ## Tests
 
-`TestAllThatIsFundedBeforeItsLastCycleSettles` is expected to fail.
+`TestAllThatIsFundedBeforeItsLastCycleSettles`, with deposits, withdrawals, an outage, holds and an audit.

@@ -12,12 +12,12 @@ Each pair may have half, and only weights tell a league from the largest firms (
 
 ## Fix
 
-**There is none yet.** Weights from settled business would need the shards to hear of outcomes.
+Missed cycles also hand on a spare. A pair may take only half of what is left of three quarters of it, and the last quarter is kept as portions ([entry 90a](../90a-room-and-waits.md)).
+
+## Cost
+
+No cycle is larger than before. A large league still leaves a member no more than its portion, as it can in any cycle. After 16 missed cycles or more, venues can use the spare's part of the first cycle.
 
 ## Tests
 
-`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **That a large member keeps its usual room for dated trades and sides, or its room after an outage, beside a league, unless weights are set.**
+`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` and `TestNoLeagueTakesAMembersPortionOfTheSpare`.

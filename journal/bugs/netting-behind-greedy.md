@@ -13,12 +13,12 @@ On seed 1, six of the eight rejected purchases are beyond their buyers' means in
 
 ## Fix
 
-There is none yet. Telling netting which obligations are on their last try failed twice. Up to seven times the worth for those spared nothing on seeds 1 to 8: 69 rejections either way, against the greedy clearer's 71.
+It is only partly fixed. Telling netting which obligations are on their last try failed twice. Up to seven times the worth for those spared nothing on seeds 1 to 8: 69 rejections either way, against the greedy clearer's 71.
 Letting one take the places of several newer purchases that nobody needs (6310150e) left 65 at 65. Four of those eight seeds still miss.
 
 Commit 0579c5ac has a third, which keeps a buyer's pressing purchases first. It left 1 of 40 seeds with more rejections, where there were 15, and made 0.3 points more value late.
-It is not taken over, since it changes every contested cycle and was never timed on a quiet host.
+Version 3 has it ([entry 90b](../90b-fairer-netting.md)). Of seeds 1 to 24, one has more rejections than the greedy clearer, where eight had. One more loses 0.003 points of value.
 
 ## Tests
 
-`TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer` is expected to fail, with 8 rejections against 5.
+`TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer` passes. `TestTheWorstOfTwentyFourShortagesCostsNoMoreThanUnderTheGreedyClearer` is expected to fail, with 5 rejections against 4.

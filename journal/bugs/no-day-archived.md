@@ -1,7 +1,19 @@
 # no-day-archived: a queued trade without dates holds back archiving
 
-Not cured. Listed in the review of 0856bba.
+The review of 0856bba found it.
 
-`TestReadingOldCyclesFromASlowArchiveHoldsUpNoAcknowledgement` failed in its set-up under version 3 too. A venue's trade without dates was queued behind dated ones from cycle 145 to about 430, and its date is kept until a day after it ends. Promise 7 requires that.
+## How it showed
 
-The set-up now cancels such trades first. A second reader noted that this changes the workload, and not what is asserted.
+`TestReadingOldCyclesFromASlowArchiveHoldsUpNoAcknowledgement` failed in its set-up. A venue's trade without dates was queued behind dated ones from cycle 145 to about 430.
+
+## Cause
+
+Its date is kept until a day after it ends. Promise 7 requires that, so the product is right, and the set-up was wrong to count on nine days.
+
+## Fix
+
+The set-up had been changed to cancel such trades. It now has its first workload again, and lets further days pass without business for as long as one holds back the archive.
+
+## Tests
+
+The tests that use `archiveSomeDays`.

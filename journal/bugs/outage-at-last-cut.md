@@ -12,8 +12,13 @@ No last day moves, and the wait of its last cycle counts only deposits.
 
 ## Fix
 
-**There is none yet.** It would take a further cycle on the same day.
+Near the end of a day, the authorities hold a cut until the service has been there for as long as that cycle lasts. So releases and purchases still count, and the cycles commit one by one.
+Trades on their last day get room first, and a queue yields to them ([entry 90](../90-outages-in-full.md)).
+
+## Cost
+
+A cut after an outage can be up to a cycle late. What remains is [last-day-without-room](last-day-without-room.md).
 
 ## Tests
 
-`TestAnOutageAtTheEndOfALastDayCostsNoTrade` is expected to fail.
+`TestAnOutageAtTheEndOfALastDayCostsNoTrade`, `TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp`, `TestAQueueGivesWayToTradesOnTheirLastDay`, and a twist of `TestAnOutageCostsNoTradeAndPassesNoMandate`.

@@ -12,12 +12,12 @@ Trades carry no time, so those that would have been rejected anyway queue ahead 
 
 ## Fix
 
-**There is none yet.** Without a bound, a runaway file would settle in full.
+A trade that is out of patience is no longer rejected. It stands by, and has the room that each cycle's new trades leave, until its last day or for 32 days. A trade that is short because of a queue keeps its tries ([entry 90](../90-outages-in-full.md)).
+
+## Cost
+
+A runaway file that comes around an outage settles at a limit a cycle, unless the member revokes. A queue can hold back archiving for 32 days, where that was seven.
 
 ## Tests
 
-`TestAFloodInAnOutageCostsNoLaterTrade` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **That [the wait for room](../../docs/PROTOCOL.md#queues) has no bound.** Nobody can tell which trades would have been over without an outage. So one that is queued behind more than its patience can clear is rejected, as are new ones if a queue has not drained in 16 patiences.
+`TestAFloodInAnOutageCostsNoLaterTrade`, `TestAQueueThatNeverDrainsCostsNoNewTrade`, `TestATradeKeepsItsTriesWhileAQueueKeepsItShort`, and a twist of `TestAnOutageCostsNoTradeAndPassesNoMandate`.

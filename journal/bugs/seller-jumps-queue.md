@@ -12,15 +12,12 @@ A carried obligation displaces only one newer debit.
 
 ## Fix
 
-**There is none yet.** None was tried.
+A carried delivery whose buyer can pay displaces any number of newer debits, and what relies on them, within the accounts of four members ([entry 90b](../90b-fairer-netting.md)).
+
+## Cost
+
+Up to 0.9 points more value is late in tight markets. A ring of five can still get ahead, and so can a sale that its seller marks urgent, as H5 promises.
 
 ## Tests
 
-`TestASellerCannotPassOverAnOlderBuyerInPieces` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **That a seller and a friend cannot get ahead of an older buyer.** Fairness is about one exchange at a time, and otherwise the higher value wins. So a later sale
-  at a higher price wins for one cycle if its quantity differs. It goes on winning against a carried obligation if it is split into pieces that are each too small
-  to make room, or if the friend sells the securities on in the same cycle, so that the exchange would leave the friend short. They can also have an older
-  obligation of their own carried. None of this takes anybody's holdings, and the seller is still named as short.
+`TestASellerAndAFriendCannotPassOverAnOlderBuyer`, and the audit's random books.

@@ -12,12 +12,12 @@ A shard hears of no outcome.
 
 ## Fix
 
-**There is none yet.** Counts that the authorities sign after each commit, as for [queues](queue-full-rejects.md), would have to be by member, venue, shard and last day.
+Five authorities sign how many due obligations a commit has left open, by shard, venue and member. With what a shard has saved since, or for later days, that is a second bound, and the shard goes by the lower ([entry 90a](../90a-room-and-waits.md)).
+
+## Cost
+
+One more entry in the log, of at most 4,096 figures, for each cycle that changes them. There is no count while due obligations wait for turns, and places are then held as before.
 
 ## Tests
 
-`TestADatedTradeThatHasSettledGivesUpItsPlace` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **That a dated trade gives up its place when it settles.** It holds it to the end of its last day.
+`TestADatedTradeThatHasSettledGivesUpItsPlace`, `TestPlacesAreFreedJustAsTradesEnd`, `TestALongCountListsOnlyTheLargestHolders`, and on real processes `TestEachDatedTradeGetsThePlaceOfOneThatHasSettled`.

@@ -1,9 +1,23 @@
-# thief-holds-survive: a new key does not end the holds that a stolen one made
+# thief-holds-survive: a new key did not end the holds that a stolen one made
 
-Open. Listed in the review of 0856bba. No cure has been tried.
+The review of 0856bba found it.
 
-The member must release them, at most 65,536 in a cycle, while held trades use up their tries.
+## How it showed
 
-A plain change of key must keep holds, or a rotation would settle what its owner had held. So the cure is a change of its own, which the runbook's motion for a theft would add.
+The member had to release them, at most 65,536 in a cycle, while held trades used up their tries.
 
-`TestANewKeyEndsAThiefsHolds` is expected to fail.
+## Cause
+
+A hold belongs to the member, and not to a key.
+
+## Fix
+
+The motion `release-holds MEMBER` ends them all at its cut. It goes in the same motion as the new key. A plain change of key keeps holds, or a rotation would settle what its owner had held.
+
+## Cost
+
+The member must hold again what it had held itself.
+
+## Tests
+
+`TestAMotionEndsAThiefsHolds`. The old test wanted a plain new key to end them.

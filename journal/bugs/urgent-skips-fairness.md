@@ -12,12 +12,12 @@ Urgent exchanges revise a finished fit, and offer places only to what they displ
 
 ## Fix
 
-**There is none yet.** To make every excluded obligation a claimant would be quadratic in a dealer's account, and would name honest members as spenders.
+Urgent exchanges and those by age take turns until neither is owed. The second kind is made by the last stages of a large book's fit, and leaves urgent obligations alone. The audit no longer excuses it ([entry 90b](../90b-fairer-netting.md)).
+
+## Cost
+
+A cycle with an urgent exchange goes through all its accounts at least once more.
 
 ## Tests
 
-`TestAnExchangeByAgeFollowsAnUrgentOne` is expected to fail.
-
-## As PROMISES.md listed it, under "Not promised"
-
-- **Every exchange by age after an urgent one.** The obligation that gave way is offered the places of newer debits in that account, and whatever then fits is put back. Others are not looked at again.
+`TestAnExchangeByAgeFollowsAnUrgentOne`, `TestWhateverNettingChoosesKeepsTheRules` and `TestWhateverADraftIsRepairedToKeepsTheRules`.

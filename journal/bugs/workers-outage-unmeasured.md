@@ -12,8 +12,12 @@ A pulse tells only of the council process and its log.
 
 ## Fix
 
-**There is none yet.** Pulses must name the shards that work, and each needs a quorum of its own. One flag for all would call the service away for good while three authorities lack different shards.
+A pulse names the shards that its authority does not serve, and each shard needs a quorum of its own. So three authorities that lack different shards are no outage.
+
+## Cost
+
+Each worker tells its council process with every pulse that it serves.
 
 ## Tests
 
-None. On real processes a busy host disturbs cycles by itself, so a test would not always fail.
+`TestAnOutageOfWorkersIsMeasuredAndHoldsADaysLastCut` on real processes, `TestEachShardNeedsAQuorumOfItsOwn` and `TestPulsesNameAShardThatNobodyServes`.

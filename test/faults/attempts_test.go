@@ -51,8 +51,8 @@ func (s *story) leaders() (leaders nodes) {
 // falls before each of the first two locks. The leaders die before the second attempt, and all 15 nodes while its cover is held.
 func TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay(t *testing.T) {
 	t.Parallel()
-	t.Run("on a last try", func(t *testing.T) { thirdAttempt(t, 2, 0, client.Rejected) })
-	// From version 3, a last try would wait for the time that the crashes took.
+	t.Run("on a last try in version 2", func(t *testing.T) { thirdAttempt(t, 2, 0, client.Rejected) })
+	t.Run("on a last try", func(t *testing.T) { thirdAttempt(t, protocol.Version, 0, client.Rejected) })
 	t.Run("on a first try", func(t *testing.T) { thirdAttempt(t, protocol.Version, 1, client.Carried) })
 }
 
@@ -141,7 +141,17 @@ func thirdAttempt(t *testing.T, version, carryCycles int, short client.State) {
 			}
 			return states[client.Pending] == 0
 		})
-		if p := s.step(cycle); p.attempt != 3 || states[client.Settled] != 1 || states[short] != 2 {
+		// From version 3 both ledgers lock the third, but a last try then waits for the time that the crashes took. The count begins again.
+		attempts := uint32(3)
+		if version > 2 && short == client.Rejected {
+			attempts = 5
+			ended, err := s.as(buyer).Cycle(s.ctx, cycle)
+			s.must(err)
+			if ended.Attempts[2].Cause != "outage" {
+				s.failf("the attempts are %+v", ended.Attempts)
+			}
+		}
+		if p := s.step(cycle); p.attempt != attempts || states[client.Settled] != 1 || states[short] != 2 {
 			s.failf("the cycle ended at %v, and its trades are %v", p, states)
 		}
 		s.audited()

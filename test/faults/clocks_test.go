@@ -81,10 +81,18 @@ func TestFiveClocksJumpAndNoCycleClosesEarly(t *testing.T) {
 // two never stop. Like a Byzantine authority they keep every signature, and order any cut for which they have five.
 func TestWrongClocksAtDifferentMomentsDoNotAddUp(t *testing.T) {
 	t.Parallel()
+	t.Run("in version 2", func(t *testing.T) { wrongClocksInTurn(t, 2, nil) })
+	// From version 3 they vote only if a ledger's clocks are as wrong.
+	t.Run("with a witness", func(t *testing.T) { wrongClocksInTurn(t, protocol.Version, reserve) })
+}
+
+func wrongClocksInTurn(t *testing.T, version int, witnesses nodes) {
+	t.Parallel()
 	g := protocol.DefaultGenesis("clocks")
-	g.Version = 2 // In later ones they would not vote without the ledgers' clocks.
+	g.Version = version
 	g.CycleMS = time.Hour.Milliseconds()
 	tellQuietly(t, g, 0, 0, func(s *story) {
+		s.setClocks(28*time.Hour, witnesses...)
 		collector := authorities[6]
 		for _, id := range authorities[:5] {
 			s.setClocks(28*time.Hour, id)
@@ -98,6 +106,7 @@ func TestWrongClocksAtDifferentMomentsDoNotAddUp(t *testing.T) {
 		if closed := s.closed(); closed != 0 {
 			s.failf("%d cycles were cut before their time", closed)
 		}
+		s.setClocks(0, witnesses...)
 		s.passTime(time.Hour)
 		s.awaitCycle(1)
 	})

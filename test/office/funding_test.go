@@ -215,6 +215,18 @@ func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhenItWasSaved(t *testing.T
 	m.want("the purchase", m.reach(m.bob, purchase, client.Rejected).Reason, "OVER_MANDATE")
 }
 
+// From version 3, it takes the end of the mandate to keep a higher limit from bringing it back.
+func TestFundingCountsOnNoPurchaseThatWasOverAMandateWhichHasEnded(t *testing.T) {
+	m := open(t, 0)
+	purchase := m.overMandate(m.haltWithMandates())
+	_, err := m.bob.RevokeMandate(m.ctx, exchange)
+	m.must(err)
+	m.mandate(m.bob, 100, protocol.NoLimit)
+
+	m.fundAndSell()
+	m.want("the purchase", m.reach(m.bob, purchase, client.Rejected).Reason, "OVER_MANDATE")
+}
+
 // Bob is far from his own limit. But he and Cyd have each had their portion of a total that is full.
 func TestFundingCountsOnNoPurchaseThatATotalHasNoRoomFor(t *testing.T) {
 	m := openAt(t, protocol.FirstVersion, 1, 2) // The council's process must ask its worker how far the shards have come.

@@ -200,3 +200,21 @@ func TestAMandateThatIsInForceIsNeverCalledRefused(t *testing.T) {
 		}
 	}
 }
+
+// A status from before those could call a trade queued that they have settled.
+func TestARevocationsPointHasEveryCommitBeforeIt(t *testing.T) {
+	m := open(t, 0)
+	o, _ := m.trade("early", plentiful, 10)
+	committed := m.submit(m.ada, o)
+	m.await(committed)
+	m.haltWithMandates()
+	late, _ := m.trade("late", plentiful, 10)
+	m.awaitCutOf(m.submit(m.ada, late) + 1)
+
+	var revoked client.Reader
+	_, err := m.bob.RevokeMandate(client.WithReader(m.ctx, &revoked), exchange)
+	m.must(err)
+	if point := revoked.Point(); point.At(api.CycleMark) < committed {
+		t.Errorf("cycle %d had committed, and the point is %s", committed, point)
+	}
+}

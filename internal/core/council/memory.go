@@ -23,9 +23,6 @@ func fullestBook(rules *protocol.Network) int64 {
 	if rules.HoldsTheMarket() {
 		book += rules.CatchUpTotal()
 	}
-	if rules.KeepsSpareRoom() {
-		book += rules.ObligationTotal
-	}
 	if rules.QueuesForMandates() && len(rules.Venues) > 0 {
 		book += rules.CatchUpTotal() + rules.ObligationTotal
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
 )
 
 // A small trade fits beside the one that has room. But in version 2 the next cycle first gives the room to a larger one from the queue.
@@ -31,4 +32,25 @@ func TestAnOutlookForetellsThatAQueueTakesTheRoomOfALaterCyclesTrade(t *testing.
 		w.Settle()
 		story.Want(t, "that the small trade is queued", w.Status(small).Queued(), true)
 	}
+}
+
+// From version 3 the small trade is open, and the queue only borrows.
+func TestAnOutlookDoubtsNoLaterCyclesTradeThatFitsBesideAQueue(t *testing.T) {
+	w := exchange(t)
+	w.Give(w.NextMandate("ada", xams, 15, 0))
+	missCycles(w, 3)
+	for _, cash := range []uint64{6, 12} {
+		w.VenueTrade(xams, "ada", "bob", "GILT", 1, cash)
+	}
+	w.Cut()
+	venue, _ := w.Council.Network().Venue(xams)
+	ada, _ := w.Net.Member("ada")
+	var later []protocol.Obligation
+	for _, inDoubt := range []uint64{w.Council.Closed(), w.Council.Closed() + 1} {
+		later = append(later, w.VenueTrade(xams, "ada", "bob", "GILT", 1, 5))
+		for tallied := range len(w.Shards) + 1 {
+			story.Want(t, "the last cycle in doubt", finishedOutlook(w, tallied).Overrun(venue, ada).Mandate, inDoubt)
+		}
+	}
+	settleAndWant(t, w, later, "ss")
 }

@@ -1,6 +1,7 @@
 package council_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -116,6 +117,22 @@ func TestOnlyARecentOutageQueuesAndNotForEver(t *testing.T) {
 	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "so")
 }
 
+// Three cycles are disturbed, so the credit is 14, and each later cycle takes one.
+func TestTheLastCycleWithCreditIsTheLastToQueue(t *testing.T) {
+	for quiet, want := range map[int][]string{12: {"sqq", "ssq", "sss"}, 13: {"soo"}} {
+		w := roomForOne(t)
+		for range 3 {
+			w.Away(w.Council.Closed() + 1)
+			w.Settle()
+		}
+		for range quiet {
+			w.Settle()
+		}
+		settleAndWant(t, w, sendQueue(w, 3, protocol.Timing{}), want...)
+		settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "so")
+	}
+}
+
 func TestAQueuedTradeKeepsAllItsTries(t *testing.T) {
 	w := roomForOne(t, func(g *protocol.Genesis) { g.CarryCycles = 1 })
 	missCycles(w, 3)
@@ -130,38 +147,55 @@ func TestNothingIsQueuedBehindTradesThatWaitForTheirDates(t *testing.T) {
 	settleAndWant(t, w, trades, "sqqq", "ssqq", "sswq", "sswo")
 }
 
-func TestAVenueCannotQueueWithoutBound(t *testing.T) {
-	w := roomForOne(t, versionTwo, smallQueues)
-	missCycles(w, 30)
-	for range 6 {
-		sendQueue(w, 40, protocol.Timing{})
-		w.Settle()
+func TestFromVersionThreeATradeIsQueuedBehindOneThatWaitsForItsDate(t *testing.T) {
+	w := roomForOne(t, hourly)
+	missCycles(w, 3)
+	later := w.Today().AddDays(2)
+	trades := append(sendQueue(w, 2, protocol.Timing{SettlementDate: w.Today()}), sendQueue(w, 2, protocol.Timing{SettlementDate: later})...)
+	settleAndWant(t, w, trades, "sqqq", "ssqq", "sswq")
+	for w.Today() < later {
+		settleAndWant(t, w, trades, "sswq")
 	}
-	story.Want(t, "the queue", w.Council.Cycle(w.Council.Settled()).Carried, uint64(w.Net.CatchUpTotal()+2))
+	settleAndWant(t, w, trades, "sssq", "ssss")
+}
+
+func TestAVenueCannotQueueWithoutBound(t *testing.T) {
+	// From version 3, the one that settles has held a place too.
+	for version, beyond := range map[int]int64{2: 2, protocol.Version: 1} {
+		w := roomForOne(t, smallQueues, func(g *protocol.Genesis) { g.Version = version })
+		missCycles(w, 30)
+		for range 6 {
+			sendQueue(w, 40, protocol.Timing{})
+			w.Settle()
+		}
+		story.Want(t, "the queue", w.Council.Cycle(w.Council.Settled()).Carried, uint64(w.Net.CatchUpTotal()+beyond))
+	}
 }
 
 // Settlement stands still for three more cuts. Each of those cycles would give the next trade its room.
 func TestARevocationStopsAQueueWhoseCyclesAreBehind(t *testing.T) {
 	for name, c := range map[string]struct {
 		mandate protocol.Mandate
-		want    string
+		want    map[int]string // by version
 	}{
-		"it is revoked": {protocol.Mandate{Revoke: true}, "ssoooo"},
-		"it is lowered": {protocol.Mandate{Limits: protocol.Limits{Cash: 9}}, "ssoooo"},
-		"it stays":      {protocol.Mandate{Limits: protocol.Limits{Cash: 10}}, "sssssq"},
+		"it is revoked": {protocol.Mandate{Revoke: true}, map[int]string{2: "ssoooo", 3: "sooooo"}},
+		"it is lowered": {protocol.Mandate{Limits: protocol.Limits{Cash: 9}}, map[int]string{2: "ssoooo", 3: "ssoooo"}},
+		"it stays":      {protocol.Mandate{Limits: protocol.Limits{Cash: 10}}, map[int]string{2: "sssssq", 3: "sssssq"}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := roomForOne(t, versionTwo)
-			missCycles(w, 3)
-			trades := sendQueue(w, 6, protocol.Timing{})
-			settleAndWant(t, w, trades, "sqqqqq")
-			for range 3 {
-				w.Cut()
-			}
-			c.mandate.Member, c.mandate.Venue, c.mandate.Number = "ada", xams, 3
-			w.Give(w.Mandate(c.mandate))
-			w.Run()
-			settleAndWant(t, w, trades, c.want)
-		})
+		for version, want := range c.want {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				w := roomForOne(t, func(g *protocol.Genesis) { g.Version = version })
+				missCycles(w, 3)
+				trades := sendQueue(w, 6, protocol.Timing{})
+				settleAndWant(t, w, trades, "sqqqqq")
+				for range 3 {
+					w.Cut()
+				}
+				c.mandate.Member, c.mandate.Venue, c.mandate.Number = "ada", xams, 3
+				w.Give(w.Mandate(c.mandate))
+				w.Run()
+				settleAndWant(t, w, trades, want)
+			})
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package council_test
 
 import (
+	"fmt"
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/story"
@@ -16,15 +17,17 @@ func TestATradeWaitsForTheRoomThatAnOutageKeptFromItsMandate(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*story.World)
 		want      []protocol.Reason
+		// Version 3 judges by the limit at the commit, and the end of a mandate stops an attempt that is under way.
+		later []protocol.Reason
 	}{
-		"nothing happens": {func(*story.World) {}, []protocol.Reason{ok, ok, over, ok}},
-		"it is revoked":   {revoke, []protocol.Reason{ok, over, over, over}},
+		"nothing happens": {func(*story.World) {}, []protocol.Reason{ok, ok, over, ok}, []protocol.Reason{ok, ok, ok, ok}},
+		"it is revoked":   {revoke, []protocol.Reason{ok, over, over, over}, []protocol.Reason{ok, over, over, over}},
 		"it is revoked, and given again": {func(w *story.World) {
 			revoke(w)
 			w.Give(w.NextMandate("ada", xams, none, none))
-		}, []protocol.Reason{ok, over, over, over}},
-		"it is lowered": {func(w *story.World) { w.Give(w.NextMandate("ada", xams, 99, 0)) }, []protocol.Reason{ok, over, over, over}},
-		"it is raised":  {func(w *story.World) { w.Give(w.NextMandate("ada", xams, none, 0)) }, []protocol.Reason{ok, ok, over, ok}},
+		}, []protocol.Reason{ok, over, over, over}, []protocol.Reason{ok, over, over, over}},
+		"it is lowered": {func(w *story.World) { w.Give(w.NextMandate("ada", xams, 99, 0)) }, []protocol.Reason{ok, over, over, over}, []protocol.Reason{ok, over, over, over}},
+		"it is raised":  {func(w *story.World) { w.Give(w.NextMandate("ada", xams, none, 0)) }, []protocol.Reason{ok, ok, over, ok}, []protocol.Reason{ok, ok, ok, ok}},
 		"it is revoked once the first cycle has given its room back": {func(w *story.World) {
 			for w.Council.Settled() == 0 {
 				w.Exchange()
@@ -33,21 +36,26 @@ func TestATradeWaitsForTheRoomThatAnOutageKeptFromItsMandate(t *testing.T) {
 			if err := w.Council.Restore(w.Council.Snapshot()); err != nil {
 				t.Fatal(err)
 			}
-		}, []protocol.Reason{ok, ok, over, over}},
+		}, []protocol.Reason{ok, ok, over, over}, []protocol.Reason{ok, over, over, over}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := exchange(t, versionTwo)
-			w.Give(w.NextMandate("ada", xams, 100, 0))
-			var trades []protocol.Obligation
-			for _, count := range []int{1, 2, 1} {
-				for range count {
-					trades = append(trades, w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100))
+		for version, want := range map[int][]protocol.Reason{2: c.want, protocol.Version: c.later} {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				w := exchange(t, func(g *protocol.Genesis) { g.Version = version })
+				w.Give(w.NextMandate("ada", xams, 100, 0))
+				var trades []protocol.Obligation
+				for _, count := range []int{1, 2, 1} {
+					for range count {
+						trades = append(trades, w.VenueTrade(xams, "ada", "bob", "GILT", 1, 100))
+					}
+					w.Cut()
 				}
-				w.Cut()
-			}
-			c.meanwhile(w)
-			w.Run()
-			ends(t, w, trades, c.want...)
-		})
+				c.meanwhile(w)
+				w.Run()
+				if version > 2 {
+					w.Settle()
+				}
+				ends(t, w, trades, want...)
+			})
+		}
 	}
 }

@@ -50,7 +50,13 @@ type handedOn struct {
 }
 
 func (s *Shard) handedOnToMembers() handedOn {
-	rows, spare := s.handedOn(s.usage.bundled), s.catchUp.spare
+	// One cycle has no more than the total, so after a long outage the spare is taken from the rest.
+	most := max(0, s.net.CatchUpTotal()/int64(s.net.Shards)-max(0, s.usage.bundled-s.commonIntake()))
+	spare := min(s.catchUp.spare, most)
+	rows := s.handedOn(s.usage.bundled)
+	if spare > 0 {
+		rows = min(rows, most-spare)
+	}
 	if rows+spare == 0 {
 		return handedOn{}
 	}

@@ -2,24 +2,21 @@ package netting
 
 // In a book of tens of millions, an account has only a few steps of its own for each debit, and honest dealers need more.
 // So from version 3 its member may pay for what it has used, out of a reserve. That bounds the time, and a few members cannot empty it.
-const (
-	// The reserve is reserveFactor times Limits.Exchanges, and one member may have a reserveParts-th of it.
-	reserveFactor = 4
-	reserveParts  = 16
-)
+
+// reserveFactor is how many times the shared steps the reserve has. A member may draw on it while it has drawn less than is left.
+const reserveFactor = 4
 
 // A reserve is what one stage of exchanges has left of those steps.
 type reserve struct {
-	left, mostEach int64
-	drawn          []int64 // by member
+	left  int64
+	drawn []int64 // by member
 }
 
 func (r *waitingRoom) newReserve() *reserve {
 	if !r.Fairer || r.length <= r.limits.Contested {
 		return &reserve{}
 	}
-	steps := reserveFactor * r.sharedExchangeSteps()
-	return &reserve{left: steps, mostEach: steps / reserveParts, drawn: make([]int64, r.members())}
+	return &reserve{left: reserveFactor * r.sharedExchangeSteps(), drawn: make([]int64, r.members())}
 }
 
 // reprieve gives new steps to those of some queues whose members can pay for them, and returns the others.
@@ -27,11 +24,11 @@ func (r *waitingRoom) reprieve(from *reserve, spent []uint32) (passedOver []uint
 	for _, index := range spent {
 		q := r.queues.at(index)
 		member := r.withNumber(q.account).member
-		if from.left == 0 || from.drawn[member] == from.mostEach {
+		if from.left == 0 || from.drawn[member] >= from.left {
 			passedOver = append(passedOver, index)
 			continue
 		}
-		paid := min(q.used, from.left, from.mostEach-from.drawn[member])
+		paid := min(q.used, (from.left-from.drawn[member]+1)/2)
 		from.left -= paid
 		from.drawn[member] += paid
 		q.used = 0

@@ -54,6 +54,8 @@ type Audit struct {
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
+	// draftsEveryBook is for a test whose council did.
+	draftsEveryBook bool
 	// key signs the shards' reports. Unless the audit is divided, it is made for this one alone.
 	key edsig.Signer
 }

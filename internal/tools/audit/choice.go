@@ -51,22 +51,15 @@ func (c *councilAudit) maySearch() bool {
 	return err == nil && hasExcuse(&fit)
 }
 
-// checkExcuses takes an excuse only if the search gives that very choice. Any other must keep the rules without one.
+// checkExcuses takes an excuse only if the search gives that very choice.
 func (c *choice) checkExcuses() error {
 	if !c.request.Fairer || !hasExcuse(c.Fit) {
 		return nil
 	}
 	request := c.request
 	request.WithoutSearch = c.Unsearched
-	if bytes.Equal(council.AppendChoice(nil, new(c.book.Fit(request))), council.AppendChoice(nil, c.Fit)) {
-		return nil
-	}
-	unexcused := *c.Fit
-	unexcused.Spenders = nil
-	unexcused.Mended = false
-	unexcused.Reordered = false
-	if err := newChoice(c.book, c.request, &unexcused).check(); err != nil {
-		return fmt.Errorf("%w, and the search does not bear out its excuse", err)
+	if !bytes.Equal(council.AppendChoice(nil, new(c.book.Fit(request))), council.AppendChoice(nil, c.Fit)) {
+		return errors.New("they blame netting's budget or a bug, and the search does not bear that out")
 	}
 	return nil
 }

@@ -11,8 +11,10 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/core/netting/search"
+	"korvane.example/korvane/internal/lab/sim/hostilebook"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
@@ -285,8 +287,49 @@ func TestAFalseExcuseFailsTheAudit(t *testing.T) {
 		w.Run()
 		w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: excuse})
 		w.Settle()
-		if report := exportOf(t, w).audit(); report.Passed || !strings.Contains(report.String(), "is owed the place of position 4") {
+		finding := "the search does not bear that out"
+		if name == "an urgent trade" {
+			finding = "is owed the place of position 4"
+		}
+		if report := exportOf(t, w).audit(); report.Passed || !strings.Contains(report.String(), finding) {
 			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
+// Cyd and Dee save a book that spends their part of the budget.
+func TestATrueExcusePassesTheAudit(t *testing.T) {
+	t.Parallel()
+	for _, drafted := range []bool{false, true} {
+		w, parts := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 }), hostilebook.Strangers(2, 1)
+		if drafted {
+			w.DraftEveryBook()
+		}
+		for _, l := range hostilebook.EightCents.Holdings(parts) {
+			w.Deposit(w.Net.MemberName(l.Account.Member()), w.Net.AssetName(l.Account.Asset()), uint64(l.Amount))
+		}
+		for some := range slices.Chunk(hostilebook.EightCents.Rows(parts, 10_000), 500) {
+			var rows []protocol.Obligation
+			for _, r := range some {
+				rows = append(rows, w.NewTrade(w.Net.MemberName(r.Buyer), w.Net.MemberName(r.Seller), w.Net.AssetName(r.Security), uint64(r.Quantity), uint64(r.Cash)))
+			}
+			w.Submit(rows...)
+		}
+		w.Draft()
+		w.Trade("ada", "bob", "GILT", 1, 1)
+		w.CheckBalances()
+		w.Run()
+		w.Settle()
+		e := exportOf(t, w)
+		a, err := audit.New(e.network, e.dir)
+		must(t, err)
+		if drafted {
+			a.DraftEveryBook()
+		}
+		report, err := a.Run(t.Context())
+		must(t, err)
+		if cost := w.Council.Cycle(1).Netting; !cost.Bound() || !report.Passed {
+			t.Errorf("drafted %t: netting cost %+v, and the audit says: %v", drafted, cost, report)
 		}
 	}
 }

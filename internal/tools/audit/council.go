@@ -84,6 +84,9 @@ func newCouncil(r *replayedLog) *councilAudit {
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft, Searches: c.maySearch}
+	if r.audit.draftsEveryBook {
+		c.DraftEveryBook()
+	}
 	return c
 }
 

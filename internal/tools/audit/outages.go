@@ -187,10 +187,10 @@ func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error 
 	if !b.disturbed {
 		d.waited++
 	}
-	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience || hasParty(b.hadDequeued, d)
+	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience
 	followed := b.cycle > b.inheritedUpTo
 	switch {
-	case d.queued && followed && !joins && !c.behind:
+	case d.queued && followed && !joins && !c.behind && !hasParty(b.hadDequeued, d):
 		return errors.New("waits for room under a mandate, though no outage is recent")
 	case d.queued && followed && expires:
 		return errors.New("waits for room under a mandate beyond the longest wait")
