@@ -22,7 +22,8 @@ type openCounts struct {
 // countOpen is called as the oldest cycle without a commit is committed. It counts only what is carried. So it makes no count
 // while something that is due waits for its turn, or a repair of the schedule may have put back to wait what an earlier count has covered.
 func (c *Council) countOpen() {
-	o, d, end := &c.openCounts, c.settling.due, c.settling.cycleOutcomes
+	o := &c.openCounts
+	d, end := c.settling.due, c.settling.cycleOutcomes
 	hasNew := slices.ContainsFunc(d.dates.stretches, func(s timingStretch) bool { return s.last != 0 })
 	if !c.rules.FreesSettledPlaces() || o.none && !hasNew {
 		return

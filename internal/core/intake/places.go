@@ -151,7 +151,8 @@ func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, selle
 	if !s.needsPlace(t) {
 		return [2]int64{math.MaxInt64, math.MaxInt64}
 	}
-	buyers, sellers, limit := s.places.of(venue, buyer), s.places.of(venue, seller), s.partOf(s.net.DatedLimit)
+	buyers, sellers := s.places.of(venue, buyer), s.places.of(venue, seller)
+	limit := s.partOf(s.net.DatedLimit)
 	var inTotal int64
 	if venue == 0 {
 		p := s.net.Portions(s.net.DatedTotal, s.net.Shards)
