@@ -11,7 +11,7 @@ The bound is what members' funds allow. With one short member, that is its balan
 ## Fix
 
 In a cycle that settles under 1,000 legs, both give all that was due as the bound. Operators still see the real one, with their watch key. Trades would be no measure, since two members can add any number for nothing.
-To add 1,000 legs they must own and deliver 500 different securities, and they then learn something only if one member alone is short.
+To add 1,000 legs they must own and deliver 500 different securities, and they then [learn something](padded-cycle-leaks-balance.md) only if one member alone is short.
 
 The other two figures depend on no balance beyond which trades settled, and name nobody.
 

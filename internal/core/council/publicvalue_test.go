@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // Bob is not told what Ada lacks, but he is party to all the cycle's trades.
@@ -27,4 +28,9 @@ func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 	if bound := published(6789, 1000); bound > 200 {
 		t.Errorf("a cycle of many legs publishes the bound %d", bound)
 	}
+	t.Run("in a cycle that he has padded", func(t *testing.T) {
+		knownbug.Expect(t, "padded-cycle-leaks-balance", `the published bound`, func(t *testing.T) {
+			story.Want(t, "the published bound", published(6789, 1000), published(5678, 1000))
+		})
+	})
 }
