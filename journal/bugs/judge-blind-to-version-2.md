@@ -1,12 +1,27 @@
 # judge-blind-to-version-2: the independent check does not judge every promise
 
-Open. Listed in the review of 0856bba. This also stands for judge-accepts-more.
+Partly fixed. Listed in the review of 0856bba. This also stands for judge-accepts-more.
 
-The judge has learned how long a queue may last, and that a revocation before the cut-off ends it. A second reader found it laxer than the documents:
+A second reader found the judge laxer than the documents. The review of 761de822 wrote these rules from them.
 
-- It believes the service's `disturbed`, and does not hold that against the faults that were dealt.
-- It allows any number of aborts for an outage or a mandate.
-- It does not check that a trade had its whole wait for room, or its time to fund.
-- It does not check that a new key, or a revocation after the cut-off, stops a queue.
+| it did this | it now does this |
+| --- | --- |
+| believed `disturbed` | holds it against the faults that were dealt, both ways, in a simulation |
+| allowed any number of aborts for an outage or a mandate | wants a cause for each |
+| had no lower bound on a wait | wants a cause for each rejection of what may wait, and in a simulation measures the time to fund |
+| ignored a new key, or a revocation after the cut-off | wants the queue rejected, and holds statuses to that by their points |
+| let any queue excuse any extra try | follows which accounts await one, and wants exactly those spared |
+| took any row that could be refused for a straggler | wants the refusal to have ended |
+| let every late cycle hand on a venue's room | counts only overdue and missed ones, up to 288 |
+| never met turns, weights or `LAST_DAY_OVER` | works out every turn, in the scene of dusk |
 
-It still does not judge turns, weights, the gateway or recovery.
+The doctor "a trade over the face limit settles" was missed now and then. The load revokes that trade's mandate, and then gives one without a face limit.
+When commits were slow, the judge thought that the new mandate could have given the trade room. But a revocation ends a wait.
+
+Tests: `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`, `TestNoMandateAfterARevocationGivesRoomToWhatWaited`, and the doctors of dusk in `TestSimulatedSeeds`.
+
+## What remains
+
+- It does not judge the gateway. After a recovery it goes by the SDK and the audit, and not by its own client.
+- On real processes it still believes `disturbed`, since a busy host stalls nodes that have no fault.
+- It does not judge the order of a queue, the common total of what is handed on, venues' turns, or weights in the totals.

@@ -212,16 +212,7 @@ func (r *run) playClerks(outer context.Context) error {
 		r.close()
 		r.sdk.Close()
 	}()
-	for node := range nodeCount {
-		r.every(ctx, &readers, nodeName(node), cycle/2, func(*rand.Rand) {
-			r.call(ctx, node, &pb.GetInfoRequest{})
-			r.learn(ctx, node)
-			if groupOf(node) == council {
-				routes, _ := r.call(ctx, node, &pb.GetRoutesRequest{}).(*pb.GetRoutesResponse)
-				r.routes[node].Store(routes)
-			}
-		})
-	}
+	r.watchNodes(ctx, &readers)
 	err := r.await("the opening balances and mandates", func(ctx context.Context) {
 		defer context.AfterFunc(ctx, abandon)()
 		r.fund(ctx)
@@ -275,6 +266,20 @@ func (r *run) playClerks(outer context.Context) error {
 		}
 	}
 	return errors.Join(ignoreStall(err), outer.Err())
+}
+
+// watchNodes keeps up with how far each node has come, and with amendments, handovers and routes.
+func (r *run) watchNodes(ctx context.Context, readers *sync.WaitGroup) {
+	for node := range nodeCount {
+		r.every(ctx, readers, nodeName(node), cycle/2, func(*rand.Rand) {
+			r.call(ctx, node, &pb.GetInfoRequest{})
+			r.learn(ctx, node)
+			if groupOf(node) == council {
+				routes, _ := r.call(ctx, node, &pb.GetRoutesRequest{}).(*pb.GetRoutesResponse)
+				r.routes[node].Store(routes)
+			}
+		})
+	}
 }
 
 // closeBooks waits for a cycle, reads every clerk's whole feed and positions at every node, and has the history audited.

@@ -25,8 +25,8 @@ type judge struct {
 	entries []*entry
 	quiet   int64 // from when reads are final, or 0 if the run never came to rest
 
-	// hasQueue has the cycles that left some trade queued.
-	hasQueue map[uint64]bool
+	// awaiting has the tries that may have been spared for a queue's sake, and whether each certainly was.
+	awaiting map[turn]bool
 	// slew is how far the host's clock was corrected during the run.
 	slew time.Duration
 	// closed and committed say when any node first showed each cycle so.
@@ -74,6 +74,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.duringHalts()
 		j.calls()
 		j.leftovers()
+		j.disturbances()
 	}
 	if len(scenes) > 0 {
 		j.judgeClerks()
@@ -115,6 +116,9 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.exceptionFeeds()
 		j.mandateLimits()
 		j.queues()
+		j.waitsForRoom()
+		j.aborts()
+		j.timeToFund()
 		j.overruns(j.byFeed())
 		j.venueLimits()
 		j.mandateLists()

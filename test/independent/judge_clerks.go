@@ -55,6 +55,9 @@ func (j *judge) judgeClerks() {
 	if j.beyondBudget() || !j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") {
 		return
 	}
+	if j.net.BookTotal != 0 {
+		j.turns()
+	}
 	fates, listed := j.finalFeeds()
 	for _, b := range beliefs {
 		got := fates[b.Deal.ID]

@@ -20,6 +20,7 @@ type cycleFacts struct {
 	digest   hash
 	version  [3]uint64 // at which each ledger applied the commit
 	verdicts [3][]uint64
+	credit   credit
 
 	excluded []*pb.Obligation
 	// settled and leftOut are the obligations that the last attempt tried.
@@ -137,7 +138,7 @@ func (j *judge) attempts() bool {
 			j.saw(oneCertificate, "at rest, an authority had a verdict without its certificate", x.Sent > j.quiet && a.Certificate == nil)
 		}
 		if x.r.State == pb.GetCycleResponse_STATE_COMMITTED {
-			same = same && len(x.r.Attempts) == len(c.Attempts) && x.r.Settled == c.Settled && x.r.Carried == c.Carried && x.r.Rejected == c.Rejected && x.r.Late == c.Late
+			same = same && len(x.r.Attempts) == len(c.Attempts) && x.r.Settled == c.Settled && x.r.Carried == c.Carried && x.r.Rejected == c.Rejected && x.r.Late == c.Late && x.r.Disturbed == c.Disturbed
 		}
 		j.hold(oneCertificate, "every authority tells the same story of a cycle", same, x.entry, "cycle", x.q.Cycle)
 	}

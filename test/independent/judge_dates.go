@@ -41,6 +41,11 @@ func (j *judge) lastDay(t *trade) uint32 {
 	return cmp.Or(t.saved.LastDay, max(daysAfter(t.saved.SettlementDate, int(j.net.FailDays)), j.net.dayOf(t.first)))
 }
 
+// endsLastDay reports whether a cycle is the last that can try a dated obligation.
+func (j *judge) endsLastDay(t *trade, cycle uint64) bool {
+	return isDated(t.saved) && j.net.dayOf(cycle+1) > j.lastDay(t)
+}
+
 // lateFor reports whether a row may not be saved for a cycle.
 func (j *judge) lateFor(o *pb.Obligation, cycle uint64) bool {
 	return o.AcceptByMs != 0 && j.net.cutoff(cycle) > int64(o.AcceptByMs)*1000 || o.LastDay != 0 && j.net.dayOf(cycle) > o.LastDay

@@ -81,7 +81,7 @@ func (j *judge) submissions() {
 				j.hold(readsTrue, "a row that is refused is not also kept, or forgotten", a.Kept == nil && a.Forgotten == "", x.entry, o, a)
 			}
 			if a.Refusal.GetReason() == "NOT_READY" && a.Attestation != nil {
-				j.straggled(x.entry, o)
+				afterwards = append(afterwards, func() { j.straggled(x.entry, o) })
 				continue
 			}
 			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.earned(ed, o) }) {
@@ -174,12 +174,17 @@ func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 	})
 }
 
-// straggled checks that a shard has put off only a row which something could have refused before it was ordered.
+// straggled checks that a shard has put off only a row which something had refused, and had stopped refusing by then.
 func (j *judge) straggled(e *entry, o *pb.Obligation) {
-	refusable := bundled(o) || o.TradeDate > dateOf(time.UnixMicro(e.Sent)) || slices.ContainsFunc(j.net.configVersions, func(ed *configVersion) bool {
-		return cmp.Or(ed.checkAsset(o.Isin), ed.barsObligation(o)) != ""
-	})
-	j.hold(ownConfigVersion, "a shard puts off as a straggler only what a mandate, a motion or a new day has let in", refusable && j.net.protocolVersion(j.net.latest().since) >= 3, e, o)
+	refuses := func(ed *configVersion) bool { return cmp.Or(ed.checkAsset(o.Isin), ed.barsObligation(o)) != "" }
+	mandated := func(member string) bool {
+		return slices.ContainsFunc(j.grantsDuring(member, o.Venue, j.trades[identityOf(o)].firstSent, e.Got), func(g *grant) bool { return g != nil && !g.Revoke })
+	}
+	tomorrow := func(at int64) uint32 { return daysAfter(j.net.dayOf(j.net.open(at)), 1) }
+	refused := bundled(o) || o.TradeDate > dateOf(time.UnixMicro(e.Sent)) || slices.ContainsFunc(j.between(0, e.Got), refuses)
+	letIn := (!bundled(o) || mandated(o.Buyer) && mandated(o.Seller)) && o.TradeDate <= tomorrow(e.Got) &&
+		slices.ContainsFunc(j.inForce(j.trades[identityOf(o)].firstSent, e.Got), func(ed *configVersion) bool { return !refuses(ed) })
+	j.hold(ownConfigVersion, "a shard puts off as a straggler only what a mandate, a motion or a new day has let in", refused && letIn && j.net.protocolVersion(j.net.open(e.Got)) >= 3, e, o)
 }
 
 // barred checks a refusal that is due to an amendment.
@@ -316,6 +321,8 @@ func (j *judge) statuses() bool {
 	}
 
 	j.findQueues()
+	j.reckonCredit()
+	j.findAwaiting()
 	complete := true
 	for id, t := range j.obligations() {
 		s := t.final
@@ -347,7 +354,8 @@ func (j *judge) ending(t *trade) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number)+j.besideQueues(t.opens(), number), id, s)
+		_, awaited := j.sparedByQueues(t, number)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number)+awaited, id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
@@ -370,7 +378,9 @@ func (j *judge) ending(t *trade) {
 	case s.State == pb.Status_STATE_SETTLED:
 		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle), id, s)
+		awaited, _ := j.sparedByQueues(t, s.Cycle)
+		j.saw(excludedFairly, "spared for a queue's sake", awaited > 0)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle)+awaited, id, s)
 		if j.heldBy(t, s.Cycle) != 0 {
 			return // Its reason is for heldStatus.
 		}

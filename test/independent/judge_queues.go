@@ -17,7 +17,6 @@ func isQueued(s *pb.Status) bool {
 
 // findQueues notes in which cycles any feed has each trade as queued. A dated one stays so until a cycle lists it otherwise.
 func (j *judge) findQueues() {
-	j.hasQueue = map[uint64]bool{}
 	dequeued := map[turn]bool{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
@@ -32,28 +31,16 @@ func (j *judge) findQueues() {
 			if t.queued == nil {
 				t.queued = map[uint64]bool{}
 			}
-			j.hasQueue[o.Status.Cycle] = true
 			t.queued[o.Status.Cycle] = t.queued[o.Status.Cycle] || o.Status.Shortfall != nil
 		}
 	}
 	for _, t := range j.obligations() {
 		for cycle := t.first + 1; t.queued != nil && isDated(t.saved) && cycle < t.final.GetCycle() && !dequeued[turn{trade: t, cycle: cycle}]; cycle++ {
 			if _, listed := t.queued[cycle]; !listed {
-				j.hasQueue[cycle] = true
 				t.queued[cycle] = t.queued[cycle-1]
 			}
 		}
 	}
-}
-
-// besideQueues counts the timely cycles, from one up to another, that may have spared a trade which relies on a queued one.
-func (j *judge) besideQueues(first, last uint64) (count uint64) {
-	for number := first; number <= last && number < uint64(len(j.cycles)); number++ {
-		if j.hasQueue[number] && !j.cycles[number].Late {
-			count++
-		}
-	}
-	return count
 }
 
 // opens returns the first cycle that does not queue a trade.
@@ -64,18 +51,19 @@ func (j *judge) mayHaveWaited(t *trade) bool {
 	return len(t.queued) > 0 || j.net.protocolVersion(t.first) >= 3 && reachedBy(j.committed, t.firstSent) < t.first-1
 }
 
-// grantsAfterWaiting returns the mandates that can have been in force at that commit.
+// grantsAfterWaiting returns the mandates that can have been in force at that commit. A revocation ends the wait, whatever follows it.
 func (j *judge) grantsAfterWaiting(member string, t *trade) []*grant {
 	if !j.mayHaveWaited(t) {
 		return nil
 	}
-	from := max(t.firstSent, j.net.cutoff(t.opens()-1)-clockSlack-j.slew.Microseconds())
+	from := max(t.firstSent, j.earliestCut(t.opens()-1))
 	return slices.DeleteFunc(j.grantsDuring(member, t.saved.Venue, from, math.MaxInt64), func(g *grant) bool {
-		return !j.live(g, j.net.configVersionOf(t.first)) || reachedBy(j.committed, g.firstSent) >= t.opens()-1
+		return !j.live(g, j.net.configVersionOf(t.first)) || reachedBy(j.committed, g.firstSent) >= t.opens()-1 ||
+			slices.ContainsFunc(j.grants[mandateID{member: member, venue: g.Venue}][:g.Number-1], func(earlier *grant) bool { return earlier.stops() && earlier.follows(t) })
 	})
 }
 
-// queues holds every wait for room against the disturbed cycles, and against revocations.
+// queues holds every wait for room against the disturbed cycles.
 func (j *judge) queues() {
 	queuedIn := map[uint64][]*trade{}
 	var everQueued []*trade
@@ -90,26 +78,17 @@ func (j *judge) queues() {
 		for _, cycle := range cycles {
 			queuedIn[cycle] = append(queuedIn[cycle], t)
 		}
-		for _, member := range []string{id.buyer, id.seller} {
-			revoked := slices.ContainsFunc(j.grants[mandateID{member: member, venue: id.venue}], func(g *grant) bool {
-				return g.Revoke && g.firstSent > t.acknowledged && g.answered < j.net.cutoff(t.opens())-clockSlack-j.slew.Microseconds()
-			})
-			j.hold(judgedOnce, "a revocation rejects what is queued", !revoked || !within(t), id, member, t.final)
-		}
 	}
-	var lastDisturbed, credit, patience uint64
+	var lastDisturbed, patience uint64
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
-		c, least := j.cycles[number], 2*(j.net.configVersionOf(number).carry+1)
+		c := j.cycles[number]
 		j.hold(limitsHold, "from version 3 a late cycle is disturbed", c.Disturbed || !c.Late || j.net.protocolVersion(number) < 3, "cycle", number)
-		if credit == 0 && len(queuedIn[number-1]) == 0 {
+		if j.cycles[number-1].credit.most == 0 && len(queuedIn[number-1]) == 0 {
 			patience = 0
 		}
 		if c.Disturbed {
 			lastDisturbed = number
-			credit = max(credit, least) + 2
-			patience = max(patience, credit)
-		} else if credit > 0 {
-			credit--
+			patience = max(patience, c.credit.most)
 		}
 		for _, t := range queuedIn[number] {
 			sharesParty := func(other *trade) bool {
@@ -119,8 +98,8 @@ func (j *judge) queues() {
 			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], sharesParty) || slices.ContainsFunc(everQueued, func(other *trade) bool {
 				return other.opens() < number && (other.final == nil || other.final.Cycle >= number) && sharesParty(other)
 			})
-			borrowed := reachedBy(j.committed, j.net.cutoff(number)-clockSlack-j.slew.Microseconds()) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
-			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || credit > 0 || behindQueue || borrowed, t.saved, "cycle", number)
+			borrowed := reachedBy(j.committed, j.earliestCut(number)) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
+			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || c.credit.most > 0 || behindQueue || borrowed, t.saved, "cycle", number)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type grant struct {
 	*pb.Mandate
 	digest              hash
 	firstSent, answered int64
+	// block is the log's mark in the point of that answer.
+	block uint64
 }
 
 func (n *network) faceValue(isin string) uint64 {
@@ -140,7 +142,7 @@ func (j *judge) mandates() {
 			switch reason := result.GetRefusal().GetReason(); {
 			case result == nil:
 			case reason == "":
-				g.answered = cmp.Or(g.answered, x.Got)
+				g.answered, g.block = cmp.Or(g.answered, x.Got), cmp.Or(g.block, pointIn(x.Point)["log"])
 				confirmed = append(confirmed, refusal{entry: x.entry, grant: g})
 			case reason == "BAD_MANDATE_NUMBER" || reason == "FUTURE_MANDATE":
 				misnumbered = append(misnumbered, refusal{entry: x.entry, grant: g})
@@ -395,10 +397,10 @@ func (j *judge) venueLimits() {
 			}
 		}
 		// Overdue cycles hand on their room before they are cut.
-		for next := p.cycle + 1; next < uint64(len(j.cycles)) && j.cycles[next].Disturbed && j.cycles[next-1].Late; next++ {
+		for next := p.cycle + 1; next < uint64(len(j.cycles)) && j.cycles[next].Disturbed && reachedBy(j.closed, j.earliestCut(next)) < p.cycle; next++ {
 			handedOn++
 		}
-		limit := limitOf(p) * (1 + handedOn)
+		limit := limitOf(p) * (1 + min(handedOn, 288))
 		j.hold(venuesGoverned, "a shard saves at most its part of a venue's limit in a cycle", count <= limit, p, count, "of", limit)
 		j.saw(venuesGoverned, "a venue's limit was reached", count == limit || count == limitOf(p))
 	}

@@ -29,14 +29,16 @@ func (r *run) lastTry(ctx context.Context) uint64 {
 // slowRun is how many late cycles in a row it takes, at the least, before one may count as a try.
 const slowRun = 8
 
+// timely reports whether a cycle and the one before it were each seen committed before the next cut-off.
+func (j *judge) timely(number uint64) bool {
+	return reachedBy(j.committed, j.earliestCut(number)) >= number-1 && reachedBy(j.committed, j.earliestCut(number+1)) >= number
+}
+
 // lateness holds what the authorities say of each cycle's lateness against when its commit was seen, and against halts and backlogs.
 func (j *judge) lateness() {
-	inTime := func(number uint64) bool {
-		return number == 0 || reachedBy(j.committed, j.net.cutoff(number+1)-clockSlack-j.slew.Microseconds()) >= number
-	}
 	run := 0
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
-		late, timely := j.cycles[number].Late, inTime(number-1) && inTime(number)
+		late, timely := j.cycles[number].Late, j.timely(number)
 		j.hold(excludedFairly, "a cycle is late only if it or the one before was committed after the next cut-off", !late || !timely, "cycle", number)
 		if j.net.protocolVersion(number) == 1 {
 			j.hold(excludedFairly, "no cycle is late under the first protocol version", !late, "cycle", number)

@@ -158,6 +158,11 @@ func play(ctx context.Context, s settings) (err error) {
 			return errors.New("only -simulate plays a disaster")
 		}
 		perform = r.playDisaster
+	case dusk:
+		if s.world == nil {
+			return errors.New("only -simulate plays dusk")
+		}
+		g, perform = duskGenesis(), r.playDusk
 	case clerical:
 		g, perform = clerksGenesis(), r.playClerks
 	case days:
@@ -309,7 +314,7 @@ func (r *run) begin() error {
 	r.backups, r.shapes, r.mandates = map[int]bool{}, map[identity]uint32{}, map[mandateID][]*pb.Mandate{}
 	r.record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-play %s -faults %s -seed %d -duration %s -rate %d -cycle %s, workers %v, and clocks shifted by %s",
 		cmp.Or(r.scene, market), cmp.Or(r.deck, "basic"), r.seed, r.duration, r.rate, cycle, r.workers, shift())})
-	if r.scene == clerical || r.scene == days {
+	if r.scene == clerical || r.scene == days || r.scene == dusk {
 		r.record.add(entry{Kind: noteScene, Text: r.scene})
 	}
 	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve), cluster.VenueKeyPath(oldVenue)}

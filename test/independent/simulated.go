@@ -42,6 +42,12 @@ func draw(seed uint64) (s settings, start time.Time) {
 	s = settings{seed: seed, scene: market, deck: "simulated"}
 	dice := (&run{settings: s}).dice("settings")
 	start = time.Date(2027, time.February, 22+dice.IntN(10), 12, 0, 0, 0, time.UTC)
+	if atDusk(seed) {
+		if s.scene = dusk; dice.IntN(4) == 0 {
+			s.workers = [7]int{1, 1, 1, 1, 1, 1, 1}
+		}
+		return s, start.Add(day/2 - lastOfDay*duskCycle - cycle - upTo(dice, duskCycle-2*cycle))
+	}
 	if dice.IntN(3) == 0 {
 		for _, node := range some(dice, groups[council], pick(dice, []int{1, 2, 3, 7})) {
 			s.workers[node] = 1 + dice.IntN(2)

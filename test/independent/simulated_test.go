@@ -44,6 +44,9 @@ func TestSeed(t *testing.T) {
 			w.Packets = packets
 		}
 		kept, err := judgeRun(context.Background(), s, "")
+		if kept && err == nil && s.seed == firstDuskSeed {
+			err = tryDoctorsOfDusk(s.dir)
+		}
 		if err != nil {
 			fmt.Println("FAILED:", err)
 		}
@@ -84,7 +87,7 @@ func TestSimulatedSeeds(t *testing.T) {
 	harness.AwaitRoom(t)
 	s := buildSimulator(t)
 	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
-	seeds = append(seeds, 1000048, 1000112, seeds[0]) // The first two lose the council and a ledger.
+	seeds = append(seeds, 1000048, 1000112, firstDuskSeed, seeds[0]) // The first two lose the council and a ledger.
 	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {
 		_, trace, _ := strings.Cut(e.output, tracePrefix)

@@ -158,6 +158,8 @@ type network struct {
 	ObligationTotal   uint64 `json:"obligation_total"`
 	DatedTotal        uint64 `json:"dated_total"`
 	SideTotal         uint64 `json:"side_total"`
+	BookTotal         uint64 `json:"book_total"`
+	Weights           map[string]uint64
 	Shards            uint32
 	Exclusion         string
 	Effort            string
@@ -230,9 +232,18 @@ func parseGenesis(data []byte) (*network, error) {
 		ed.venueLimits[v.Name] = v.Limit
 		e = e.text(v.Name).raw(v.Key).uint(v.Limit)
 	}
+	if n.BookTotal != 0 || len(n.Weights) > 0 {
+		e = e.byte(0).uint(n.BookTotal).uint(uint64(len(n.Members)))
+		for _, m := range n.Members {
+			e = e.uint(n.weight(m.Name))
+		}
+	}
 	n.id = e.sum()
 	return n, nil
 }
+
+// weight returns a member's. No motion of the load changes it.
+func (n *network) weight(member string) uint64 { return cmp.Or(n.Weights[member], 1) }
 
 func (n *network) digest(label string, body []byte) hash {
 	return enc{}.text("korvane/1/" + label).raw(n.id[:]).raw(body).sum()

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// A story is what the judge has learnt of a run with cycles of ten seconds, in whose third a ledger is away for three.
+// No real run is sure to have all of this, whatever its timing.
+type story struct {
+	*judge
+	// queued waits for room in cycles 3 and 4, reliant is short of what that would pay, and short has its last try in cycle 3.
+	queued, reliant, short *trade
+}
+
+func newStory() *story {
+	const isin = "XS0000000009"
+	ed := &configVersion{carry: 1, cycleMS: 10_000, securities: []string{isin}, keys: map[string][]byte{"ada": {1}}}
+	s := &story{judge: &judge{
+		net:    &network{Version: 3, Shards: 1, DefaultFaceValue: 1, configVersions: []*configVersion{ed}, verified: new(sync.Map)},
+		cycles: []*cycleFacts{{}}, trades: map[identity]*trade{}, grants: map[mandateID][]*grant{},
+		entries: []*entry{
+			{Kind: noteGenesis, Text: "-faults simulated"},
+			{Kind: noteFault, Text: "kill", Nodes: groups[reserve][:2], Got: 22 * second},
+			{Kind: noteFault, Text: "start", Nodes: everyNode, Got: 25 * second},
+		},
+	}}
+	for _, node := range everyNode {
+		s.entries = append(s.entries, &entry{Node: node, Got: 26 * second, response: &pb.GetInfoResponse{Ready: true, Hears: make([]string, nodeCount-1)}})
+	}
+	for number := uint64(1); number <= 12; number++ {
+		s.cycles = append(s.cycles, &cycleFacts{GetCycleResponse: &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_COMMITTED, Attempts: []*pb.Attempt{{}}}})
+		s.committed = append(s.committed, mark{at: s.net.cutoff(number) + second, value: number})
+		s.read(number, "", &pb.GetCycleRequest{Cycle: number}, s.cycles[number].GetCycleResponse)
+	}
+	s.cycles[3].Disturbed, s.committed[2].at = true, 35*second
+	s.abort(3, "outage")
+	s.give("ada", 100, second)
+	s.give("bob", noLimit, second)
+	add := func(o *pb.Obligation, first uint64, final *pb.Status) *trade {
+		o.Isin, o.Quantity, o.Cash = isin, 1, 100
+		t := &trade{saved: o, first: first, final: final, firstSent: s.net.cutoff(first - 1), acknowledged: s.net.cutoff(first-1) + second}
+		t.obligations, s.trades[identityOf(o)] = []*trade{t}, t
+		return t
+	}
+	lacking := func(member string, state pb.Status_State, cycle uint64) *pb.Status {
+		return &pb.Status{State: state, Cycle: cycle, Refusal: &pb.Refusal{Reason: "SHORTFALL"}, Shortfall: &pb.Shortfall{Member: member, Asset: cash}}
+	}
+	s.queued = add(&pb.Obligation{Venue: oldVenue, Buyer: "ada", Seller: "bob"}, 3, &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 5})
+	s.queued.queued = map[uint64]bool{3: false, 4: false}
+	s.reliant = add(&pb.Obligation{Buyer: "bob", Seller: "cy"}, 3, lacking("bob", pb.Status_STATE_REJECTED, 6))
+	s.short = add(&pb.Obligation{Buyer: "di", Seller: "cy"}, 2, lacking("di", pb.Status_STATE_REJECTED, 3))
+	for number := uint64(3); number <= 5; number++ {
+		s.read(12, "", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{Outcomes: []*pb.Outcome{{Obligation: s.reliant.saved, Status: lacking("bob", pb.Status_STATE_CARRIED, number)}}})
+	}
+	return s
+}
+
+func (s *story) read(after uint64, point string, request, response proto.Message) {
+	s.entries = append(s.entries, &entry{Got: s.net.cutoff(after + 3), Point: point, request: request, response: response})
+}
+
+func (s *story) abort(number uint64, causes ...string) {
+	for _, cause := range causes {
+		s.cycles[number].Attempts = slices.Insert(s.cycles[number].Attempts, 0, &pb.Attempt{Cause: cause})
+	}
+}
+
+// give adds a mandate, which is a revocation if it has no limit. It is in block 7 or before.
+func (s *story) give(member string, limit uint64, at int64) {
+	id := mandateID{member: member, venue: oldVenue}
+	m := &pb.Mandate{Member: member, Venue: oldVenue, Number: uint64(len(s.grants[id]) + 1), Revoke: limit == 0, CashLimit: limit, FaceLimit: limit}
+	g := &grant{Mandate: m, firstSent: at, answered: at + 1, block: 7}
+	s.grants[id] = append(s.grants[id], g)
+	s.net.verified.Store(enc{}.raw(s.net.latest().keys[member]).raw(g.digest[:]).sum(), true)
+}
+
+func (s *story) rejectQueued(number uint64) {
+	s.queued.final = &pb.Status{State: pb.Status_STATE_REJECTED, Cycle: number, Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}
+	maps.DeleteFunc(s.queued.queued, func(cycle uint64, _ bool) bool { return cycle >= number })
+}
+
+// brokenRules applies those about outages and queues.
+func (s *story) brokenRules() (rules []string) {
+	s.reckonCredit()
+	s.findAwaiting()
+	for _, t := range s.obligations() {
+		s.ending(t)
+	}
+	s.disturbances()
+	s.queues()
+	s.waitsForRoom()
+	s.aborts()
+	s.timeToFund()
+	for _, tallies := range s.tallies {
+		for rule, t := range tallies {
+			if t.failures > 0 {
+				rules = append(rules, rule)
+			}
+		}
+	}
+	return rules
+}
+
+func TestTheJudgeNoticesEachWrongInAStoryOfAnOutage(t *testing.T) {
+	if s := newStory(); s.brokenRules() != nil {
+		t.Fatal("the true story breaks a promise:", &s.report)
+	}
+	for _, c := range []struct {
+		name, rule string
+		alter      func(*story)
+	}{
+		{"the outage goes unnoticed", "had no quorum", func(s *story) { s.cycles[3].Disturbed = false }},
+		{"an outage is made up", "no fault or halt", func(s *story) { s.cycles[9].Disturbed = true }},
+		{"a last try does not wait", "time to fund", func(s *story) { s.committed[2].at = 32 * second }},
+		{"a cycle waits again and again", "aborts for an outage", func(s *story) { s.abort(3, "outage", "outage") }},
+		{"a cycle waits long after the outage", "aborts for an outage", func(s *story) { s.abort(9, "outage") }},
+		{"an abort blames a mandate that goes on", "abort for a mandate", func(s *story) { s.abort(5, "mandate") }},
+		{"a timely cycle is aborted as late", "first attempt of a late", func(s *story) { s.abort(5, "late") }},
+		{"a disturbed cycle rejects what is over", "may wait for room", func(s *story) { s.rejectQueued(3) }},
+		{"a wait for room is cut short", "may wait for room", func(s *story) { s.rejectQueued(4) }},
+		{"a queue outlives a revocation", "rejects what is queued", func(s *story) { s.give("bob", 0, 45*second) }},
+		{"a queue outlives a revocation after its cut-off", "rejects what is queued", func(s *story) {
+			s.backlogs = []pause{{from: 5, to: 6}}
+			s.give("bob", 0, 55*second)
+		}},
+		{"a queue outlives a key", "rejects what is queued", func(s *story) {
+			next := *s.net.latest()
+			next.number, next.since, next.keys = 1, 6, map[string][]byte{"ada": {2}}
+			s.net.configVersions = append(s.net.configVersions, &next)
+		}},
+		{"a status hides that a revocation came too late", "called queued after", func(s *story) {
+			s.give("ada", 0, 50*second)
+			s.read(5, "cycle:4,log:7", &pb.GetStatusRequest{Identities: []*pb.Identity{identityOf(s.queued.saved).message()}},
+				&pb.GetStatusResponse{Statuses: []*pb.Status{{State: pb.Status_STATE_CARRIED, Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}}})
+		}},
+		{"a queue costs a try", "after all the carry cycles", func(s *story) { s.reliant.final.Cycle-- }},
+		{"a queue spares what does not await it", "carried past its limit", func(s *story) { s.short.final.Cycle++ }},
+		{"a row without a mandate is called a straggler", "straggler", func(s *story) {
+			s.give("ada", 0, 2*second)
+			s.straggled(&entry{Sent: 20 * second, Got: 21 * second}, s.queued.saved)
+		}},
+	} {
+		s := newStory()
+		c.alter(s)
+		if broken := s.brokenRules(); !slices.ContainsFunc(broken, func(rule string) bool { return strings.Contains(rule, c.rule) }) {
+			t.Errorf("%s, and the judge finds only %q", c.name, broken)
+		}
+	}
+}
+
+// The load follows a trade that is over a limit with a revocation, and then with a mandate that has no such limit.
+// If a commit is slow enough for both to come before it, that trade must still not settle.
+func TestNoMandateAfterARevocationGivesRoomToWhatWaited(t *testing.T) {
+	s := newStory()
+	s.give("ada", 0, 31*second)
+	s.give("ada", noLimit, 32*second)
+	if grants := s.grantsAfterWaiting("ada", s.queued); len(grants) > 0 {
+		t.Error("the judge would let it settle under", grants[0].Mandate)
+	}
+	if len(s.grantsAfterWaiting("bob", s.queued)) != 1 {
+		t.Error("a mandate that goes on gives no room")
+	}
+}
