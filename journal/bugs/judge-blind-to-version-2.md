@@ -22,6 +22,6 @@ Tests: `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`, `TestNoMandateAfterARev
 
 ## What remains
 
-- It does not judge the gateway. After a recovery it goes by the SDK and the audit, and not by its own client.
+- Of the gateway it judges only transfers. After a recovery it goes by the SDK and the audit, and not by its own client.
 - On real processes it still believes `disturbed`, since a busy host stalls nodes that have no fault.
 - It does not judge the order of a queue, the common total of what is handed on, venues' turns, or weights in the totals.

@@ -289,7 +289,11 @@ func (r *run) closeBooks(last uint64) error {
 	}
 	r.noteQuiet()
 	fmt.Fprintln(r.log, "reading the clerks' books at every node")
-	for _, member := range clerks {
+	readers := clerks
+	if r.scene == clerical {
+		readers = append([]string{teller}, clerks...)
+	}
+	for _, member := range readers {
 		if err := r.await("the books of "+member, func(ctx context.Context) {
 			var all sync.WaitGroup
 			for node := range nodeCount {

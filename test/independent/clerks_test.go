@@ -14,7 +14,7 @@ import (
 func TestClerks(t *testing.T) {
 	t.Parallel()
 	n, entries, r := playAndJudge(t, settings{scene: clerical, seed: 1, faults: basicFaults})
-	wantExercised(t, r, exitCodes, cancelledIsCertain, commandsObey, writtenWhole, sameBytes, previewsTrue, withdrawnForGood, replacedKeys, fiveOperators, auditHolds)
+	wantExercised(t, r, exitCodes, cancelledIsCertain, commandsObey, writtenWhole, sameBytes, previewsTrue, withdrawnForGood, replacedKeys, fiveOperators, auditHolds, gatewaySaves, twoPersons)
 	tryDoctors(t, n, entries, doctorsOfClerks)
 }
 
@@ -31,13 +31,19 @@ func alterEndings(buyer string, f func(*pb.GetOutcomesResponse, *pb.Outcome)) fu
 	}
 }
 
-var doctorsOfClerks = []doctor{
-	{"a payment is made twice", exitCodes, func(j *judge) {
+// forgetPayments has a clerk's account show more of them than it has made.
+func forgetPayments(member string) func(*judge) {
+	return func(j *judge) {
 		j.entries = slices.DeleteFunc(j.entries, func(e *entry) bool {
 			var p payment
-			return e.Kind == notePayment && json.Unmarshal([]byte(e.Text), &p) == nil && p.From == payer
+			return e.Kind == notePayment && json.Unmarshal([]byte(e.Text), &p) == nil && p.From == member
 		})
-	}},
+	}
+}
+
+var doctorsOfClerks = []doctor{
+	{"a payment is made twice", exitCodes, forgetPayments(payer)},
+	{"a gateway pays twice", gatewaySaves, forgetPayments(teller)},
 	{"a padded quantity is read as another", commandsObey, alterEndings(trader, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Obligation.Quantity-- })},
 	{"a trade settles twice", commandsObey, alterEndings(trader, func(page *pb.GetOutcomesResponse, o *pb.Outcome) { page.Outcomes = append(page.Outcomes, o) })},
 	{"the command names another cycle", sdkReads, alterEndings(trader, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Status.Cycle++ })},

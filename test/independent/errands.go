@@ -36,6 +36,7 @@ var errands = []struct {
 	{wards[0], (*clerk).probeWithFormerKey, 1, 15},
 	{rich[0], (*clerk).askStatus, 1, 4},
 	{bank, (*clerk).fileStatement, 1, 8},
+	{teller, (*clerk).payThroughGateways, 2, 6},
 }
 
 var namedID = regexp.MustCompile(`--id "?([\w-]+)`)

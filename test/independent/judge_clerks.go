@@ -93,10 +93,13 @@ func (j *judge) judgeClerks() {
 		if !j.atRest(x.entry) {
 			continue
 		}
-		member := x.q.Pass.GetMember()
+		member, promised := x.q.Pass.GetMember(), exitCodes
+		if member == teller {
+			promised = gatewaySaves
+		}
 		for _, asset := range j.assetsOf(groupOf(x.Node)) {
 			p, want := positionIn(x.r, asset), books[account{member, asset}]
-			j.hold(exitCodes, "in the end a clerk has what its payments, each made once, and its settled trades have left it", int64(p.Available) == want && p.Locked == 0, x.entry, member, p, "against", want)
+			j.hold(promised, "in the end a clerk has what its payments, each made once, and its settled trades have left it", int64(p.Available) == want && p.Locked == 0, x.entry, member, p, "against", want)
 		}
 	}
 	for _, e := range slices.Concat(j.notesOf(noteExport), j.notesOf(noteAudit)) {

@@ -178,7 +178,8 @@ func (j *judge) aborts() {
 		c, causes := j.cycles[number], map[string]int{}
 		for i, a := range c.Attempts {
 			if causes[a.Cause]++; a.Cause == "late" {
-				j.hold(threeAttempts, "only the first attempt of a late cycle is aborted for that", i == 0 && c.Late, "cycle", number, "attempt", i+1)
+				late := c.Late || !j.timely(number) && j.spared(1, number) >= slowRun
+				j.hold(threeAttempts, "only the first attempt of a late cycle is aborted for that", i == 0 && late, "cycle", number, "attempt", i+1)
 			}
 		}
 		if causes["outage"]+causes["mandate"] == 0 {
@@ -197,12 +198,15 @@ func (j *judge) aborts() {
 			j.hold(threeAttempts, "each abort for a mandate stops a trade that waited, and whose mandate ended after the cut", causes["mandate"] <= stopped, "cycle", number, causes, "for", stopped)
 		}
 		if causes["outage"] > 0 {
-			// A cycle waits for funding once, and turns out to be disturbed once.
+			// A cycle waits for funding once, and turns out to be disturbed once. If it becomes late meanwhile, it may have to begin that wait again.
 			allowed := 0
 			if number+1 == uint64(len(j.cycles)) || slices.ContainsFunc(j.cycles[oldest:number+2], (*cycleFacts).GetDisturbed) {
 				allowed++
 			}
 			if c.Disturbed {
+				allowed++
+			}
+			if c.Disturbed && !j.timely(number) {
 				allowed++
 			}
 			j.hold(threeAttempts, "a cycle aborts for an outage once if it owes time to fund, and once if it is disturbed", causes["outage"] <= allowed, "cycle", number, causes)

@@ -73,11 +73,11 @@ func (s *story) abort(number uint64, causes ...string) {
 	}
 }
 
-// give adds a mandate, which is a revocation if it has no limit. It is in block 7 or before.
+// give adds a mandate, which is a revocation if its limit is zero.
 func (s *story) give(member string, limit uint64, at int64) {
 	id := mandateID{member: member, venue: oldVenue}
 	m := &pb.Mandate{Member: member, Venue: oldVenue, Number: uint64(len(s.grants[id]) + 1), Revoke: limit == 0, CashLimit: limit, FaceLimit: limit}
-	g := &grant{Mandate: m, firstSent: at, answered: at + 1, block: 7}
+	g := &grant{Mandate: m, firstSent: at, answered: at + 1, point: "cycle:4,log:7"}
 	s.grants[id] = append(s.grants[id], g)
 	s.net.verified.Store(enc{}.raw(s.net.latest().keys[member]).raw(g.digest[:]).sum(), true)
 }

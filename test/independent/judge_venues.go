@@ -20,8 +20,8 @@ type grant struct {
 	*pb.Mandate
 	digest              hash
 	firstSent, answered int64
-	// block is the log's mark in the point of that answer.
-	block uint64
+	// point is the one that its first answer named.
+	point string
 }
 
 func (n *network) faceValue(isin string) uint64 {
@@ -142,7 +142,7 @@ func (j *judge) mandates() {
 			switch reason := result.GetRefusal().GetReason(); {
 			case result == nil:
 			case reason == "":
-				g.answered, g.block = cmp.Or(g.answered, x.Got), cmp.Or(g.block, pointIn(x.Point)["log"])
+				g.answered, g.point = cmp.Or(g.answered, x.Got), cmp.Or(g.point, x.Point)
 				confirmed = append(confirmed, refusal{entry: x.entry, grant: g})
 			case reason == "BAD_MANDATE_NUMBER" || reason == "FUTURE_MANDATE":
 				misnumbered = append(misnumbered, refusal{entry: x.entry, grant: g})

@@ -76,7 +76,8 @@ func (j *judge) waitsForRoom() {
 		for i, s := range x.r.Statuses[:min(len(x.r.Statuses), len(x.q.Identities))] {
 			t := j.trades[identityIn(x.q.Identities[i])]
 			if isQueued(s) && t != nil && t.final != nil && slices.ContainsFunc(j.partiesGrants(t), func(g *grant) bool {
-				return g.stops() && g.follows(t) && g.block != 0 && g.block <= pointIn(x.Point)["log"]
+				revoked, read := pointIn(g.point), pointIn(x.Point)
+				return g.stops() && g.follows(t) && revoked["log"] != 0 && revoked["log"] <= read["log"] && revoked["cycle"] <= read["cycle"]
 			}) {
 				j.hold(judgedOnce, "a trade that is called queued after a revocation is never tried", !within(t), x.entry, x.Point, t.saved, s, t.final)
 			}
