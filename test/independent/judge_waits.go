@@ -110,8 +110,12 @@ func (j *judge) findAwaiting() {
 			}
 		}
 	}
-	unsettled := make([][]*trade, len(j.cycles))
+	// moves has the cycles that settle something which the one before left queued.
+	unsettled, moves := make([][]*trade, len(j.cycles)), map[uint64]bool{}
 	for _, t := range j.obligations() {
+		if len(t.queued) > 0 && t.final.GetState() == pb.Status_STATE_SETTLED && t.final.Cycle == t.opens() {
+			moves[t.opens()] = true
+		}
 		for number := t.first; number <= t.final.GetCycle() && number < uint64(len(j.cycles)); number++ {
 			if number < t.final.GetCycle() || t.final.GetShortfall() != nil {
 				unsettled[number] = append(unsettled[number], t)
@@ -123,7 +127,7 @@ func (j *judge) findAwaiting() {
 		c := j.cycles[number]
 		for _, certainly := range []bool{false, true} {
 			awaited, found := map[account]bool{}, map[*trade]bool{}
-			for more := !c.Late && (c.credit.least > 0 || !certainly && c.credit.most > 0); more; {
+			for more := !c.Late && (c.credit.least > 0 || !certainly); more; {
 				more = false
 				for _, t := range unsettled[number] {
 					at := turn{trade: t, cycle: number}
@@ -138,7 +142,7 @@ func (j *judge) findAwaiting() {
 					for _, a := range creditsOf(t.saved) {
 						awaited[a] = true
 					}
-					if !queued {
+					if !queued && (t.saved.Venue == "" || moves[number] || c.credit.least > 0 || !certainly && c.credit.most > 0) {
 						j.awaiting[at] = certainly
 					}
 				}
