@@ -237,11 +237,12 @@ func (c *fullCouncil) fill() {
 		id := fmt.Sprintf("%064d", i)
 		c.reservations.Hold(protocol.Leaf([]byte(id)), &reservation.Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
 	}
-	for range 2 {
+	for turn := range 2 {
 		c.settle(protocol.Timing{}, undated, held, true)
 		end := c.Cycle(c.settled)
 		c.t.Logf("%d settled, %d are carried and %d rejected", end.Settled, end.Carried, end.Rejected)
-		if tried := int(end.Settled + end.Carried + end.Rejected); tried < book*99/100 {
+		full := turn == 0 || held == nil // With funds, the first cycle settles part of the book.
+		if tried := int(end.Settled + end.Carried + end.Rejected); full && tried < book*99/100 {
 			c.t.Errorf("the cycle had %d obligations, and the rules allow %d", tried, book)
 		}
 	}
