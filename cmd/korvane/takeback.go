@@ -46,7 +46,7 @@ func takeBack[Row interface{ Void() Row }](ctx context.Context, c *caller, group
 	case own.Applied():
 		return exitError{error: fmt.Errorf("too late: the order %s has been carried out", id), code: exitNo}
 	case void.Reason == protocol.IDReused && (own.Reason == protocol.IDReused || own.Fate() == client.FateProvisional):
-		return fmt.Errorf("these are not the terms of the order %s: %w", id, &client.RefusedError{Reason: protocol.IDReused})
+		return exitError{error: fmt.Errorf("these are not the terms of the order %s. If it was waiting for a lock, it has been taken back all the same; repeat this with its own terms to learn its result", id), code: exitNo}
 	}
 	return c.print(map[string]any{"id": id, "taken_back": true}, func(w io.Writer) { fmt.Fprintf(w, "the order %s will never be carried out\n", id) })
 }

@@ -12,12 +12,13 @@ The excess takes turns, and the last cycle has no more room than any other.
 
 ## Fix
 
-Each attempt at a day's last cycle sweeps those that have no turn and would end. It goes through them once on disk, and settles each that fits by itself in what the book does not need ([entry 90](../90-outages-in-full.md)).
+Each attempt at a day's last cycle sweeps those that have no turn and would end. It goes through them on disk, before netting and after it, and settles each that fits by itself ([entry 90](../90-outages-in-full.md)).
 
 ## Cost
 
-That cycle reads those lots once more for each attempt. A ring of trades without turns that fit only together is not found.
+That cycle reads those lots up to eight times for each attempt. It finds no ring of trades that fit only together, and no chain of over eight in reverse order.
+After netting it credits no account that an exclusion blames, since that exclusion would then be false.
 
 ## Tests
 
-`TestAllThatIsFundedBeforeItsLastCycleSettles`, with deposits, withdrawals, an outage, holds and an audit.
+`TestAllThatIsFundedBeforeItsLastCycleSettles`, with deposits, withdrawals, an outage, holds and an audit. `TestASweepIsHeldUpNeitherByOrderNorByWhatFails` has two cases that the first version missed.

@@ -187,7 +187,7 @@ func (c *Council) fit(chooser Chooser) {
 	case guaranteed:
 		funds = link.FundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
-	s.sweep = c.due().sweep(funds)
+	s.sweep.before(c.due(), funds)
 	left := s.sweep.leaves(funds)
 	request := requestUnder(c.rules, left)
 	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
@@ -198,9 +198,7 @@ func (c *Council) fit(chooser Chooser) {
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = c.due().shortMembers(left)
 	}
-	if len(s.sweep.legs) > 0 {
-		s.fit.Legs, _ = protocol.AddLegs(s.fit.Legs, s.sweep.legs) // Only false figures can make a sum too large, and no honest ledger then locks it.
-	}
+	s.sweep.after(c.due(), left, &s.fit)
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a
 	// deposit that could have changed its choice. One to an account that was never short may allow an exchange that is owed.

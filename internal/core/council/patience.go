@@ -153,10 +153,11 @@ func (d *due) noteWait(r *ruling) {
 	r.note.charged = 0
 }
 
-// awaitingQueues returns the sorted positions of the shortfalls that a queue may have caused, while there is credit. Those are in an account
+// awaitingQueues returns the sorted positions of the shortfalls that a queue may have caused. Those are in an account
 // that a queued trade would pay or deliver to, or another such shortfall's obligation would. The cycle spares them, as a late one does.
+// A venue's trade may hold the very room that the queue needs. So without credit, those are spared only while queued trades settle.
 func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32) {
-	if !d.hasCredit || !d.hasWaiters() {
+	if !d.hasWaiters() || !d.venues.exposures.admission.inForce {
 		return nil
 	}
 	staysQueued := func(position int) bool { return d.borrows(position) && !d.endsAnyway(position) }
@@ -181,7 +182,20 @@ func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32
 			delete(short, credited)
 		}
 	}
-	return slices.Sorted(slices.Values(awaited[queued:]))
+	positions = slices.Sorted(slices.Values(awaited[queued:]))
+	if !d.hasCredit && !d.settlesQueued(shortfalls) {
+		return slices.DeleteFunc(positions, func(position uint32) bool { return d.venueAt(int(position)) != 0 })
+	}
+	return positions
+}
+
+// settlesQueued reports whether the cycle settles a trade that the last one left queued.
+func (d *due) settlesQueued(shortfalls []netting.Shortfall) bool {
+	return slices.ContainsFunc(d.room.revocable, func(position uint32) bool {
+		_, struck := slices.BinarySearch(d.struck, position)
+		_, short := slices.BinarySearchFunc(shortfalls, int(position), func(s netting.Shortfall, index int) int { return s.Index - index })
+		return int(position) < d.carried.len() && !struck && !short
+	})
 }
 
 // queueCounts is what the council has to tell the shards of the queues.

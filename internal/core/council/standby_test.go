@@ -126,3 +126,30 @@ func TestABarGivesItsOwnReasonToWhatIsQueued(t *testing.T) {
 	w.Run()
 	ends(t, w, trades, protocol.OK, protocol.VenueSuspended, protocol.VenueSuspended)
 }
+
+// The credit lasts for six cycles, and the queue for twenty.
+func TestATradeKeepsItsTriesWhileAQueueOutlastsTheCredit(t *testing.T) {
+	w := roomForOne(t, carry(1))
+	w.Deposit("bob", "BUND", 2)
+	w.Deposit("cyd", cash, 2)
+	w.Deposit("dee", cash, 1)
+	w.Give(w.NextMandate("cyd", xams, none, none), w.NextMandate("dee", xams, none, none))
+	w.Away(1)
+	sendQueue(w, 20, protocol.Timing{})
+	trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10), w.Trade("cyd", "ada", "BUND", 1, 1), w.VenueTrade(xams, "dee", "cyd", "BUND", 1, 1)}
+	settleAndWant(t, w, trades, append(slices.Repeat([]string{"qcc"}, 20), "sss")...)
+}
+
+// Ada's sale needs her purchase, which needs the sale's room.
+func TestATradeThatHoldsUpTheQueueItAwaitsIsSparedOnlyOnCredit(t *testing.T) {
+	w := exchange(t, carry(1))
+	w.Give(w.NextMandate("ada", xams, 10, none))
+	w.Deposit("bob", "BUND", 1)
+	w.Deposit("bob", cash, 10)
+	w.Away(1)
+	trades := []protocol.Obligation{w.VenueTrade(xams, "bob", "ada", "BUND", 1, 10), w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)}
+	settleAndWant(t, w, trades, slices.Repeat([]string{"cq"}, 7)...)
+	w.Settle()
+	makeUpAll(w)
+	settleAndWant(t, w, trades, "rs")
+}

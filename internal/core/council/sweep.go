@@ -16,8 +16,8 @@ import (
 )
 
 // An obligation may be funded after its last turn. So from version 3, each attempt at a day's last cycle sweeps those that have no
-// turn in it and would end with it. It goes through them once, in their lots, and settles each that fits by itself in the funds
-// which the book does not need. That takes memory only for accounts, and a bit for each obligation.
+// turn in it and would end with it. It goes through them in their lots, and settles each that fits by itself: first in the funds
+// which the book cannot need, and after the fit in those which it has left. That takes memory only for accounts, and a bit for each obligation.
 
 // A sweep is what that has settled.
 type sweep struct {
@@ -31,16 +31,21 @@ type sweep struct {
 	value netting.Sum
 }
 
+// sweepPasses bounds how often a sweep reads the lots, since an obligation may be funded by a later one.
+const sweepPasses = 4
+
 // A purse is one account's part in a sweep.
 type purse struct {
 	spare, moved int64
 	debited      bool
+	// blamed says that an exclusion rests on its lack, so it must not be credited.
+	blamed bool
 }
 
 // canPay reports whether one account can pay another. Only false figures can leave no room in the second.
 func (p *purse) canPay(to *purse, amount int64) bool {
 	p.debited = true
-	return p.spare >= amount && max(to.spare, to.moved) <= math.MaxInt64-amount
+	return p.spare >= amount && !to.blamed && max(to.spare, to.moved) <= math.MaxInt64-amount
 }
 
 func (p *purse) pay(to *purse, amount int64) {
@@ -65,49 +70,92 @@ func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 	return heldBy == 0 && r.Due <= d.dates.day && d.dates.day <= r.Last && d.endInLot(r, cancelled) == protocol.LastDayOver
 }
 
-func (d *due) sweep(funds link.Funds) (s sweep) {
-	if !d.sweeps() {
-		return s
+// before sweeps ahead of the fit.
+func (s *sweep) before(d *due, funds link.Funds) {
+	*s = sweep{}
+	if d.sweeps() {
+		needed, _ := d.book.Whole()
+		s.run(d, funds, slices.DeleteFunc(slices.Clone(needed), func(l protocol.Leg) bool { return l.Amount > 0 }), func(protocol.Account) bool { return false })
 	}
-	needed, _ := d.book.Whole()
+}
+
+// after sweeps what a fit to some funds has left of them, and adds all the sweep's legs to it.
+func (s *sweep) after(d *due, funds link.Funds, fit *netting.Fit) {
+	if s.unfunded {
+		s.run(d, funds, fit.Legs, blamedBy(fit))
+	}
+	if len(s.legs) > 0 {
+		fit.Legs, _ = protocol.AddLegs(fit.Legs, s.legs) // Only false figures can make a sum too large, and no honest ledger then locks it.
+	}
+}
+
+// blamedBy tells the accounts that a fit's exclusions blame. All are among those that it found wanting.
+func blamedBy(fit *netting.Fit) func(protocol.Account) bool {
+	blamed := make([]bool, len(fit.Wanting))
+	for _, short := range fit.Excluded {
+		if i, found := slices.BinarySearch(fit.Wanting, short.Account); found && short.ShortfallAmount > 0 {
+			blamed[i] = true
+		}
+	}
+	return func(account protocol.Account) bool {
+		i, found := slices.BinarySearch(fit.Wanting, account)
+		return found && blamed[i]
+	}
+}
+
+// run settles what fits in some funds beside the book's legs.
+func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, blamed func(protocol.Account) bool) {
 	purses := map[protocol.Account]*purse{}
-	purseOf := func(member protocol.Member, asset protocol.Asset) *purse {
-		account := protocol.AccountOf(member, asset)
+	purseOf := func(account protocol.Account) *purse {
 		p := purses[account]
 		if p == nil {
-			p = &purse{spare: funds.Of(account)}
-			if i, found := protocol.FindLeg(needed, account); found {
-				p.spare += min(0, needed[i].Amount)
+			p = &purse{spare: funds.Of(account), blamed: blamed(account)}
+			if i, found := protocol.FindLeg(book, account); found {
+				p.spare += min(book[i].Amount, math.MaxInt64-p.spare)
 			}
 			purses[account] = p
 		}
 		return p
 	}
-	modified := sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications)
-	for r := range d.dates.waiting.lots.DueBefore(d.history, d.nextDay) {
-		if !d.maySweep(r, modified) {
-			continue
-		}
-		o := &r.Terms
-		payer, payee := purseOf(o.Buyer, protocol.Cash), purseOf(o.Seller, protocol.Cash)
-		if !payer.canPay(payee, o.Cash) || !purseOf(o.Seller, o.Security).canPay(purseOf(o.Buyer, o.Security), o.Quantity) {
-			s.unfunded = true
-			continue
-		}
-		payer.pay(payee, o.Cash)
-		purseOf(o.Seller, o.Security).pay(purseOf(o.Buyer, o.Security), o.Quantity)
-		s.settled.Add(r.Ref)
-		s.value = s.value.Plus(o.Cash)
+	for pass, again := 0, true; again && pass < sweepPasses; pass++ {
+		again = s.pass(d, purseOf) && s.unfunded
 	}
+	var legs []protocol.Leg
 	for _, account := range slices.Sorted(maps.Keys(purses)) {
 		if purses[account].debited {
 			s.debited = append(s.debited, account)
 		}
 		if moved := purses[account].moved; moved != 0 {
-			s.legs = append(s.legs, protocol.Leg{Account: account, Amount: moved})
+			legs = append(legs, protocol.Leg{Account: account, Amount: moved})
 		}
 	}
-	return s
+	slices.Sort(s.debited)
+	s.debited = slices.Compact(s.debited)
+	s.legs, _ = protocol.AddLegs(s.legs, legs)
+}
+
+// pass goes once through the lots, and reports whether it has settled any.
+func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse) (settled bool) {
+	s.unfunded = false
+	modified := sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications)
+	for r := range d.dates.waiting.lots.DueBefore(d.history, d.nextDay) {
+		if s.settled.Has(r.Ref) || !d.maySweep(r, modified) {
+			continue
+		}
+		o := &r.Terms
+		payer, payee := purseOf(protocol.AccountOf(o.Buyer, protocol.Cash)), purseOf(protocol.AccountOf(o.Seller, protocol.Cash))
+		from, to := protocol.AccountOf(o.Seller, o.Security), protocol.AccountOf(o.Buyer, o.Security)
+		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) {
+			s.unfunded = true
+			continue
+		}
+		payer.pay(payee, o.Cash)
+		purseOf(from).pay(purseOf(to), o.Quantity)
+		s.settled.Add(r.Ref)
+		s.value = s.value.Plus(o.Cash)
+		settled = true
+	}
+	return settled
 }
 
 // leaves returns what the sweep leaves of some funds.

@@ -38,12 +38,17 @@ type placedPageSet struct {
 	pageSet
 }
 
-// Add takes an obligation that comes after all the others.
+// Add takes an obligation.
 func (s *Refs) Add(ref intake.Ref) {
-	if len(*s) == 0 || (*s)[len(*s)-1].page != ref.Page() {
-		*s = append(*s, placedPageSet{page: ref.Page()})
+	i := len(*s) - 1
+	found := i >= 0 && (*s)[i].page == ref.Page()
+	if !found {
+		i, found = s.find(ref.Page())
 	}
-	(*s)[len(*s)-1].add(offsetOf(ref))
+	if !found {
+		*s = slices.Insert(*s, i, placedPageSet{page: ref.Page()})
+	}
+	(*s)[i].add(offsetOf(ref))
 }
 
 func (s Refs) find(page intake.Ref) (index int, found bool) {

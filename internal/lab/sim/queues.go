@@ -174,7 +174,8 @@ func (c *checker) notePatience(number uint64) {
 		p.credit--
 	}
 	awaited, counted := map[protocol.Account]bool{}, map[*saved]bool{}
-	for more := p.credit > 0 && !told.Late; more; {
+	moves := slices.ContainsFunc(c.saved, func(o *saved) bool { return o.revocable && o.first < number && c.statusOf(o).State == outcome.Settled })
+	for more := !told.Late; more; {
 		more = false
 		for _, o := range c.saved {
 			status := c.statusOf(o)
@@ -186,7 +187,7 @@ func (c *checker) notePatience(number uint64) {
 			awaited[protocol.AccountOf(terms.Buyer, terms.Security)] = true
 			counted[o] = true
 			more = true
-			if !status.Queued() {
+			if !status.Queued() && (p.credit > 0 || moves || !o.FromVenue()) {
 				o.awaited++
 			}
 		}

@@ -471,13 +471,15 @@ func (c *councilAudit) findAwaited(exceptions []outcome.Outcomes) {
 		return slices.ContainsFunc(list, func(o outcome.Outcome) bool { return o.Queued() })
 	}
 	c.tries.unsure = c.cycle <= b.inheritedUpTo && b.credit == 0
-	if !c.dates.rules.MeasuresOutages() || b.credit == 0 && !c.tries.unsure || len(b.hadQueue) == 0 && !slices.ContainsFunc(exceptions, queues) {
+	if !c.dates.rules.MeasuresOutages() || len(b.hadQueue) == 0 && !slices.ContainsFunc(exceptions, queues) {
 		return
 	}
+	c.tries.stalled = b.credit == 0 && !c.tries.unsure
 	exceptions = slices.Clone(exceptions)
 	c.tries.awaited = awaitedAccounts(func(visit func(*due, outcome.Status)) {
 		take := func(d due) error {
 			status, _ := takeStatus(exceptions, &d)
+			c.tries.stalled = c.tries.stalled && (!d.queued || status.State != outcome.Settled)
 			visit(&d, status)
 			return nil
 		}

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -82,5 +83,32 @@ func TestAllThatIsFundedBeforeItsLastCycleSettles(t *testing.T) {
 				t.Fatalf("FAILED: %v", report.Finding)
 			}
 		})
+	}
+}
+
+// Whichever of them have turns, each sale is older than the purchase that funds it. A new trade that fails would take all of Cyd's cash.
+func TestASweepIsHeldUpNeitherByOrderNorByWhatFails(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 20 })
+	timing := protocol.Timing{LastDay: cast.Today.AddDays(1)}
+	var trades []protocol.Obligation
+	for _, parties := range [][2]string{{"ada", "cyd"}, {"cyd", "dee"}} {
+		for range 25 {
+			trades = append(trades, w.DatedTrade(timing, parties[0], parties[1], "GILT", 1, 1))
+		}
+	}
+	for w.Net.Day(w.Council.Closed()+2) <= timing.LastDay {
+		w.Settle()
+	}
+	w.Deposit("ada", protocol.CashName, 25)
+	w.Deposit("cyd", protocol.CashName, 25)
+	w.Deposit("cyd", "GILT", 20)
+	w.Deposit("dee", "GILT", 25)
+	w.Trade("cyd", "eve", "BUND", 1, 1000)
+	w.Settle()
+	for i, o := range trades {
+		story.Want(t, fmt.Sprint("trade ", i), w.Status(o).State, outcome.Settled)
+	}
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
 	}
 }

@@ -22,6 +22,8 @@ type tryBook struct {
 	// awaited has the accounts whose shortfalls the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
 	awaited map[protocol.Account]bool
 	unsure  bool
+	// stalled says that there is no credit, and that no queued trade settles. No venue's trade is then spared for a queue.
+	stalled bool
 	carry   uint64
 	room    protocol.Division
 	// failed counts the cycle's undated failures, and crowded says that the last cycle was late, and had too many to spare them all.
@@ -80,7 +82,7 @@ func (b *tryBook) take(d *due, status outcome.Status) error {
 	}
 	b.failed++
 	t.all++
-	spares := b.late || status.ShortfallAmount.Amount > 0 && b.awaited[status.ShortfallAmount.Account]
+	spares := b.late || status.ShortfallAmount.Amount > 0 && b.awaited[status.ShortfallAmount.Account] && (d.venue == 0 || !b.stalled)
 	if !spares {
 		t.timely++
 	} else if !b.late && b.unsure {
