@@ -52,6 +52,9 @@ func (j *judge) simulated() bool {
 	return strings.Contains(j.notesOf(noteGenesis)[0].Text, "-faults simulated")
 }
 
+// founded returns a time by which the authorities have had everybody's first pulses. Nobody misses the service before those.
+func (j *judge) founded() int64 { return j.notesOf(noteGenesis)[0].Got + calmAfter }
+
 // outages returns the spells of over a second in which kills, pauses and partitions left no authority a quorum of every group.
 func (j *judge) outages() (spells []spell) {
 	// doubled are the seats that may have a second process.
@@ -90,7 +93,7 @@ func (j *judge) outages() (spells []spell) {
 		case away && since == 0:
 			since = e.Got
 		case !away && since != 0:
-			if e.Got-since > second+pulseSlack {
+			if e.Got-since > second+pulseSlack && since > j.founded() {
 				spells = append(spells, spell{from: since, to: e.Got})
 			}
 			since = 0
@@ -101,7 +104,7 @@ func (j *judge) outages() (spells []spell) {
 
 // troubles returns the spells outside which the service was there. One lasts from a fault until all nodes are ready after its episode.
 func (j *judge) troubles() []spell {
-	spells := []spell{{to: j.notesOf(noteGenesis)[0].Got + calmAfter}}
+	spells := []spell{{to: j.founded()}}
 	for _, p := range j.pauses {
 		spells = append(spells, spell{from: j.earliestCut(p.from), to: j.latestCommit(p.from) + calmAfter})
 	}
