@@ -89,12 +89,7 @@ func (e *enquirer) enquire(ctx context.Context, id protocol.NodeID) notice {
 	}
 	address := cmp.Or(c.Dials(id), c.Network.Located(id).PeerAddress) // It may ask a node to which it never links.
 	signed, _ := e.read(ctx, address)                                 // Nothing does not parse.
-	posted, err := wire.Parse(bytes.TrimPrefix(signed.Body, c.Network.Seeds.Append(nil)), func(r *wire.Reader) notice {
-		return notice{
-			deciding: r.Uint32(),
-			news:     protocol.ReadNews(r),
-		}
-	})
+	posted, err := wire.Parse(bytes.TrimPrefix(signed.Body, c.Network.Seeds.Append(nil)), readNotice)
 	if err != nil {
 		return notice{}
 	}

@@ -80,8 +80,8 @@ func TestANodeClaimsNoHandoverThatItsHeadsHaveNotBeenCarriedThrough(t *testing.T
 		r.heads = heads.New(heads.Config{Self: r.ID, Links: r.Links}, heads.Saved{})
 		r.ready.Store(true)
 		r.steerLog()
-		if claimed := wire.NewReader(notice).Uint32(); notice == nil || claimed != want {
-			t.Errorf("under version %d it claims epoch %d", version, claimed)
+		if posted := readNotice(wire.NewReader(notice)); posted.deciding != want || posted.passed != 1 {
+			t.Errorf("under version %d it claims epoch %d for the next handover, and %d for a retired node", version, posted.deciding, posted.passed)
 		}
 	}
 }

@@ -32,9 +32,23 @@ var ErrRetired = errors.New("this node has been replaced")
 // with no links finds out why it has none.
 type notice struct {
 	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
-	// caught up. It is no later than [heads.Guard.Carried]. Nothing but its own signature proves this.
+	// caught up. Its heads must also be [heads.Guard.Carried] so far. Nothing but its own signature proves this.
 	deciding uint32
-	news     protocol.News
+	// passed is the same for its log alone. A retired node goes by that, since a head may need the successor that is to have its host.
+	passed uint32
+	news   protocol.News
+}
+
+// notCarried is a bit in a notice's epoch, which says that only its log has come so far.
+const notCarried = 1 << 31
+
+func readNotice(r *wire.Reader) notice {
+	epoch := r.Uint32()
+	posted := notice{passed: epoch &^ notCarried, news: protocol.ReadNews(r)}
+	if epoch == posted.passed {
+		posted.deciding = epoch
+	}
+	return posted
 }
 
 // recallRosters learns the handovers on this disk. If that file is damaged, peers have the same.
@@ -350,8 +364,8 @@ func (r *Registrar) steerLog() (behind bool) {
 	if r.ready.Load() {
 		claimed = deciding
 	}
-	if r.heads != nil && r.Net().CoversConfirmations() {
-		claimed = min(claimed, r.heads.Carried())
+	if r.heads != nil && r.Net().CoversConfirmations() && r.heads.Carried() < claimed {
+		claimed |= notCarried
 	}
 	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
 		r.posted = epochs
@@ -431,7 +445,7 @@ func (r *Registrar) ask(ctx context.Context, id protocol.NodeID) {
 	r.wake()
 	// That peer needs no more votes from this node, and can give the others the blocks. It takes more than
 	// could be Byzantine: a Byzantine node who then fell silent would leave too few to let the newcomer in.
-	if until, _ := r.Config.HoldsSeat(); until != 0 && id.Group() == r.Group && posted.deciding >= until {
+	if until, _ := r.Config.HoldsSeat(); until != 0 && id.Group() == r.Group && posted.passed >= until {
 		if peer := uint32(1) << id.Index(); bits.OnesCount32(r.dismissals.Or(peer)|peer) > r.Group.Faults() {
 			r.Fatal(r.farewell())
 		}
