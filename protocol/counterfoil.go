@@ -26,7 +26,7 @@ type Stamp struct {
 // StartsInStamp is how far back a stamp shows where its signer's data folder came from.
 const StartsInStamp = 6
 
-// A Start is when a node began to run, in Unix milliseconds, and how far its log then went.
+// A Start is when a node began to run, in Unix milliseconds, and how far its log went once it had caught up.
 // Two copies of a data folder have the same starts until they part.
 type Start struct {
 	At     int64

@@ -38,7 +38,7 @@ func (s *Self) Examine(ctx context.Context, c protocol.Counterfoil) protocol.Rea
 		switch {
 		case !short && !differs:
 			return protocol.OK
-		case !s.Ready() || pause == firstFoilPause && s.heads.Confront(ctx, c, s.runs.ranUntil...):
+		case !s.Ready() || pause == firstFoilPause && s.heads.Confront(ctx, c, s.runs.Load().ranUntil...):
 			return protocol.NotReady
 		case differs || pause > lastFoilPause:
 			return protocol.LostHistory

@@ -47,7 +47,7 @@ func (n *Node) guardHeads(log *resumedLog) error {
 	n.compare = log.compare
 	n.history = &history{log: log, followers: n.Followers, reading: make(chan struct{}, 1)}
 	n.heads = heads.New(heads.Config{
-		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: n.runs.starts,
+		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: func() []protocol.Start { return n.runs.Load().starts },
 		Sign: n.Attester.Sign, Hear: n.Registrar.hear, UntilCalm: n.untilCalm, Log: n.Log,
 		Stop: log.Abstain, Changed: n.Registrar.wake,
 		Save: func(data []byte) error { return writeSealed(path, data) },

@@ -65,7 +65,7 @@ type Self struct {
 	forkedLog     func() bool                               // likewise
 	compare       func(protocol.Mark) (short, differs bool) // likewise
 	heads         *heads.Guard                              // likewise
-	runs          runs                                      // fixed once the node has passed its signing guard
+	runs          atomic.Pointer[runs]                      // fixed once the node has passed its signing guard
 	tasks         []func(context.Context) error             // fixed before the node runs
 }
 

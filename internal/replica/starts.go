@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
@@ -40,14 +41,15 @@ func readRuns(r *wire.Reader) (all runs) {
 }
 
 // loadRuns adds the present one in memory alone, so a folder that is only read gains none.
-func (n *Node) loadRuns(height uint64) (err error) {
-	n.runs, err = Load(n.Folder, startsFile, readRuns)
+func (n *Node) loadRuns(height uint64) error {
+	all, err := Load(n.Folder, startsFile, readRuns)
 	var noted [2]int64
 	data, _ := vfs.ReadFile(filepath.Join(n.Config.DataDir, runningFile))
 	if _, short := binary.Decode(data, binary.BigEndian, &noted); short != nil || noted[0] != ^noted[1] {
 		noted[0] = 0
 	}
-	n.runs.add(protocol.Start{At: n.Now().UnixMilli(), Height: height}, noted[0])
+	all.add(protocol.Start{At: n.Now().UnixMilli(), Height: height}, noted[0])
+	n.runs.Store(&all)
 	return err
 }
 
@@ -56,12 +58,17 @@ func (n *Node) saveRuns() error {
 	if n.history == nil {
 		return nil
 	}
-	if last := len(n.runs.starts) - 1; n.history.log.Joined() {
-		n.runs.ranUntil[last] = n.runs.starts[last].At
+	all := *n.runs.Load()
+	all.starts = slices.Clone(all.starts) // The guard of the heads reads those.
+	last := len(all.starts) - 1
+	all.starts[last].Height = n.history.log.Height() // What its peers have given it was never lost.
+	if n.history.log.Joined() {
+		all.ranUntil[last] = all.starts[last].At
 	}
-	b := wire.AppendUint(nil, len(n.runs.starts))
-	for i, start := range n.runs.starts {
-		b = wire.AppendInt(start.Append(b), n.runs.ranUntil[i])
+	n.runs.Store(&all)
+	b := wire.AppendUint(nil, len(all.starts))
+	for i, start := range all.starts {
+		b = wire.AppendInt(start.Append(b), all.ranUntil[i])
 	}
 	return n.Folder.Write(startsFile, b)
 }

@@ -12,6 +12,7 @@ A node took whichever copy had started first for the true one. Only their height
 
 Each second a node notes the time in a file, without a sync. A copy that started before that time binds nobody. Nor does one bind a node that found more than *f* peers voting when it started.
 A whole group that goes back starts with a quorum, and more than *f* of those have stamped, so it still stops.
+A second attempt restored one replica from the drill's snapshot during a power cut, so that it started with its group. So a start's height is the one at which the node has caught up. That case has no test of its own.
 
 ## Tests
 

@@ -61,7 +61,8 @@ func (g *Guard) stamp(m Mark, peer int) (foils []protocol.Counterfoil) {
 	if i := slices.IndexFunc(g.stamped[:], func(made protocol.Counterfoil) bool { return made.Mark() == m }); i >= 0 {
 		c = g.stamped[i]
 	} else {
-		starts := g.Starts[max(0, len(g.Starts)-protocol.StartsInStamp):]
+		starts := g.Starts()
+		starts = starts[max(0, len(starts)-protocol.StartsInStamp):]
 		a, ok := g.Sign(c.Claim(g.group, starts))
 		if !ok {
 			return nil
@@ -115,7 +116,7 @@ func (g *Guard) countStamp(peer int, c protocol.Counterfoil) {
 func (g *Guard) binds(c protocol.Counterfoil, ranUntil ...int64) bool {
 	net := g.Net()
 	if !slices.ContainsFunc(c.Stamps, func(s protocol.Stamp) bool {
-		return int(s.Signer) == g.Self.Index() && s.Epoch >= net.Roster().Since(g.Self) && s.Extends(g.Starts, ranUntil...)
+		return int(s.Signer) == g.Self.Index() && s.Epoch >= net.Roster().Since(g.Self) && s.Extends(g.Starts(), ranUntil...)
 	}) {
 		return false
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	Topic   transport.Topic
 	History History
 	// Starts are those of the data folder, and last the present one.
-	Starts []protocol.Start
+	Starts func() []protocol.Start
 	// Sign returns the node's share, unless it may not sign.
 	Sign func(protocol.Claim) (protocol.Attestation, bool)
 	// Hear is given a list of handovers, and learns those that are genuine.

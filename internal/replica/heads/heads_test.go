@@ -184,8 +184,9 @@ func (w *world) start(from past, ids ...protocol.NodeID) {
 	for _, id := range ids {
 		n := &node{w: w, id: id, past: from, up: true}
 		n.starts = append(slices.Clip(n.starts), protocol.Start{At: time.Now().UnixMilli(), Height: n.height})
+		starts := slices.Concat([]protocol.Start{{}}, n.starts)
 		n.guard = New(Config{
-			Starts: slices.Concat([]protocol.Start{{}}, n.starts), Changed: func() {},
+			Starts: func() []protocol.Start { return starts }, Changed: func() {},
 			Self: id, Net: func() *protocol.Network { return w.cast.Net }, Links: n, History: n, Log: slog.New(slog.DiscardHandler),
 			Hear: func([]byte) {}, UntilCalm: func() time.Duration { return 0 },
 			Sign: func(s protocol.Claim) (a protocol.Attestation, ok bool) {
