@@ -12,7 +12,7 @@ Its date is kept until a day after it ends. Promise 7 requires that, so the prod
 
 ## Fix
 
-The set-up had been changed to cancel such trades. It now has its first workload again, and lets further days pass without business for as long as one holds back the archive.
+The set-up cancels such trades, which changes its workload, and not what is asserted. We tried letting further days pass instead. That looked only at the first day's trades, and the test failed as before, so it is undone.
 
 ## Tests
 

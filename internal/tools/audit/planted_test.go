@@ -49,10 +49,10 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/outage.go", "c.settled < c.away.last || ", ""},
 		},
 		"waits for room under a mandate, though no outage is recent": {
-			{"../../core/council/patience.go", "j.patience.credit == 0 && !behind", "false && !behind"},
+			{"../../core/council/patience.go", "j.patience.credit == 0 && !joins", "false && !joins"},
 		},
 		"waits for room under a mandate beyond the longest wait": {
-			{"../../core/council/patience.go", "waited++", ""},
+			{"../../core/council/patience.go", ">= longestWaitMS", ">= 2*longestWaitMS"},
 		},
 		"is rejected as over a mandate, though an outage lets it wait": {
 			{"../../core/council/patience.go", ">= longestWaitMS", ">= 0"},
