@@ -1,4 +1,4 @@
-# Seeds: a value that no two foundings share
+# 94 Seeds: a value that no two foundings share
 
 ## The problem
 

@@ -95,6 +95,16 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [87a Countersigned handovers](87a-countersigned-handovers.md) | Either ledger countersigns, beside the handover | Inside it (built); both ledgers (reasoned) | No node takes a rival of a recovery |
 | [88 One serving layer](88-serving.md) | Calls that cannot be freed count against their connection, while it takes no bytes | A timeout on writes; closing at each eviction (both reasoned) | net/http keeps a call past its handler, and does not say for how long |
 | [88a A brake on intake](88a-backlog.md) | Close the fair queue's window, at the pace that commits show | Merging cycles; braking whenever late (both reasoned) | Braking at once, to half, made a sound network worse |
+| [89 Vetoes and repeats](89-vetoes-and-repeats.md) | Ask when a repeat may be a new order; a signer can veto what is not yet saved | Notes that expire; barring an identity (both reasoned) | No command guesses |
+| [90 Outages in full](90-outages-in-full.md) | Hold a last cut until its cycle has been served; let old trades stand by | Extending a last day; a longer patience (both reasoned) | No signed day moves |
+| [90a Room and waits](90a-room-and-waits.md) | Count by shard what is still open | One count for all shards (reasoned) | A trade that has ended frees its place |
+| [90b Fairer netting](90b-fairer-netting.md) | Run the last stages again, in turn with urgent exchanges | Making every exclusion a claimant (reasoned) | One code for exchanges by age |
+| [91 Traces](91-traces.md) | Receipts carry 12 bytes of each payment's digest | Letting any credit repay (built); whole transactions (reasoned) | A lost payment can be told from a new one |
+| [91a Disasters](91a-disasters.md) | The simulation loses a whole group, and recovers it | | Recovery is tried from any moment |
+| [92 Counterfoils](92-counterfoils.md) | Each signer names its own last starts | The acknowledgement, or a bare head (both reasoned) | A drill must stop nothing |
+| [92a Votes and seats](92a-votes-and-seats.md) | Ask the peers for lost votes | Never voting at an open height (reasoned); waiting alone (built) | A group may need that vote |
+| [93 The book in memory](93-the-book-in-memory.md) | Packed blocks that checkpoints share; long lists on disk | Mapped files; skipping drafts (both reasoned) | About 6 GB, where it took 19 |
+| [94 Seeds](94-seeds.md) | The authorities agree on random seeds, in a log of their own | A value from `keygen` or `join`; needing all seven (both reasoned) | Whatever is in a folder can be copied |
 
 ## Bugs
 
