@@ -14,6 +14,7 @@ The log keeps eight bytes of each pruned block's hash, for 8 million blocks. Tha
 Heads and counterfoils are held against those. Before a node skips pruned blocks, it asks its peers about its own last one, heeds none that differs, and reports the fork.
 
 The first build wrote those files in place. The simulation's fault "disks rot" then made a node fail at every start, on one bad page. They are now replaced whole.
+It also fetched the next block while it waited for those answers. A liar that trickled old blocks then kept the question changing, and `TestAReplicaReturnsThoughAPeerTricklesItOldBlocks` failed. It now waits.
 
 ## Tests
 

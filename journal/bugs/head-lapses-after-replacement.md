@@ -12,7 +12,7 @@ A head with too few present signers cannot be told from a forgery by retired key
 ## Fix
 
 From version 3 a node says that it has passed a handover only while it is not stopped, and once it has left a head of that epoch with a quorum of keepers. So the latest head is never more than one handover old, and one handover lets no head lapse.
-That delays a second handover by up to a second. The first build held back a retired node's exit too. With another replica down, and a successor that waited for that exit, no head could then be signed. That was found by reading. A notice now tells the two apart. A counterfoil never lapses for a node that stamped it.
+That delays a second handover by up to a second. The first build held back a retired node's exit too. With another replica down, and a successor that waited for that exit, no head could then be signed. Simulated seed 691533616 and `TestANewcomerIsFoundThoughPeersHasItsPredecessorsAddress` stalled so. A notice now tells the two apart. A counterfoil never lapses for a node that stamped it.
 
 To believe a lapsed head because keepers vouch for it lost, by reasoning: one ledger and retired keys could then stop the council.
 

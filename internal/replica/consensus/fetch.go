@@ -172,7 +172,7 @@ func (d *driver) fetch() {
 		return
 	}
 	wanted := max(next, d.doubted, d.prunedUpTo())
-	if wanted > next && !d.maySkip() {
+	if d.forkedAt != 0 && wanted > next && !d.maySkip() {
 		wanted = next
 	}
 	source, from := d.source(wanted)
