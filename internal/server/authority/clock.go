@@ -295,11 +295,16 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	net := c.node.Net()
+	heard := c.outages.uptime.heardALedger()
 	ahead := c.unwitnessed(net)
 	now := c.node.Now().Add(-ahead)
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
 	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
 	say, next = c.readAt(net, now, c.mayCut(net, net.Due(now), ahead))
+	// Going by the log alone, the open cycle seems to have just begun. Its cut may be long overdue, and would then come before the answers.
+	if ahead > 0 && !heard {
+		say = slices.DeleteFunc(say, func(s protocol.Claim) bool { return s.Kind == protocol.BalanceCheckDue })
+	}
 	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
 		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
 	}

@@ -68,6 +68,8 @@ type uptime struct {
 	// leads has how far this node's clock was ahead of each ledger replica's last pulse. ahead is the least that it is known to be wrong by at the most.
 	leads [protocol.Nodes]time.Duration
 	ahead time.Duration
+
+	ledgerHeard bool
 }
 
 func newUptime(shards int) *uptime {
@@ -95,6 +97,7 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 		u.leads[from] = now.node.Sub(p.Time)
 		leads := slices.Sorted(slices.Values(u.leads[g.Node(0):][:g.Size()]))
 		u.ahead = min(u.ahead, leads[g.Quorum()-1])
+		u.ledgerHeard = u.ledgerHeard || leads[g.Quorum()-1] < math.MaxInt64
 	}
 }
 
@@ -190,4 +193,11 @@ func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 		return 0
 	}
 	return u.ahead
+}
+
+// heardALedger reports whether a quorum of either ledger has told its time since this process started.
+func (u *uptime) heardALedger() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.ledgerHeard
 }
