@@ -18,6 +18,8 @@ A ledger that is recovered with a gap has lost its transactions and its times. S
 An advance is needed only for a lock whose receipt the council has. Whatever funded that lock came before the receipt, so the receipts name all that an advance can stand in for.
 That holds only if no name waits for a later page. So a payment is put off when the next receipt is full, and half of the room is kept for the issuer and for light payers.
 
-An authority can confirm a guess at a transfer's id, payer, payee and amount. It saw both balances change before.
+The 12 bytes were at first the digest's alone, so [a lost id could be taken](bugs/take-back-of-advanced-payment.md). Now 8 name the signer and the id.
+
+An authority can confirm a guess at a transfer's payer and id, and then at its payee and amount. It saw both balances change before.
 
 Times ride in the same place. Splitting a replay into the lost replicas' blocks would have kept them with no new record, but a day of reservations would then take hours to replay. Each replayed entry has its first time instead.

@@ -1,6 +1,10 @@
 package protocol
 
-import "korvane.example/korvane/internal/base/wire"
+import (
+	"crypto/sha256"
+
+	"korvane.example/korvane/internal/base/wire"
+)
 
 const (
 	// MaxTracedPayments and MaxTracedTimes bound the trace of one receipt.
@@ -18,13 +22,21 @@ type Trace struct {
 	Times []InstructionTime
 }
 
-// A PaymentTag is the beginning of a ledger transaction's digest.
+// A PaymentTag is the beginning of a hash of a ledger transaction's signer and id, and then that of its digest.
 type PaymentTag [12]byte
 
+// OfID returns the part that does not depend on the terms.
+func (t PaymentTag) OfID() []byte { return t[:8] }
+
 // PaymentTag returns the same for all ledger transactions with one signer, id and terms.
-func (n *Network) PaymentTag(o *Transaction) PaymentTag {
-	digest := n.TransactionDigest(o)
-	return PaymentTag(digest[:])
+func (n *Network) PaymentTag(o *Transaction) PaymentTag { return o.Tag(n.TransactionDigest(o)) }
+
+// Tag is [Network.PaymentTag] for a caller that has the digest.
+func (o *Transaction) Tag(digest Hash) PaymentTag {
+	id := sha256.Sum256(append(wire.AppendBytes(make([]byte, 0, 256), o.From), o.ID...))
+	tag := PaymentTag(id[:])
+	copy(tag[len(tag.OfID()):], digest[:])
+	return tag
 }
 
 // An InstructionTime says when a ledger applied an instruction that moved something.

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,28 +33,48 @@ func (owed advances) legs() (legs []protocol.Leg) {
 	return legs
 }
 
-func lostKey(tag protocol.PaymentTag) []byte { return append([]byte{keyLost}, tag[:]...) }
+func lostKey(tag protocol.PaymentTag) []byte   { return append([]byte{keyLost}, tag[:]...) }
+func lostIDKey(tag protocol.PaymentTag) []byte { return append([]byte{keyLost}, tag.OfID()...) }
 
-// repays reports whether the lost replicas had carried out a payment, and the issuer has stood in for it, or may be about to.
-func (l *Ledger) repays(o *protocol.Transaction, postings []protocol.Leg) bool {
-	if !l.replaying() && !slices.ContainsFunc(postings, func(p protocol.Leg) bool { return l.advances[p.Account] > 0 }) {
+// recallPayments takes those that the lost replicas had carried out.
+func (l *Ledger) recallPayments(tags []protocol.PaymentTag) {
+	for _, tag := range tags {
+		l.putOnce(lostKey(tag), nil)
+		l.putOnce(lostIDKey(tag), wire.AppendUint(nil, l.version))
+	}
+}
+
+func (l *Ledger) everRecovered() bool { return l.replay.enacted > 0 || l.replaying() }
+
+// lost reports whether the lost replicas had carried out a payment.
+func (l *Ledger) lost(o *protocol.Transaction) bool {
+	if !l.everRecovered() {
 		return false
 	}
 	_, lost := l.records.Get(lostKey(l.net.PaymentTag(o)))
 	return lost
 }
 
+// Supplants reports whether a new row has the id of such a payment, and other terms, as one that would take it back has.
+// The id stays the payment's, so the row is not recorded, and has this answer. It need not have been checked.
+func (l *Ledger) Supplants(o *protocol.Transaction) (Answer, bool) {
+	if !l.everRecovered() || l.Waiting(o) {
+		return Answer{}, false
+	}
+	version, used := machine.Lookup(l.records, lostIDKey(l.net.PaymentTag(o)), (*wire.Reader).Uint)
+	if !used || l.lost(o) {
+		return Answer{}, false
+	}
+	return Answer{Reason: protocol.IDReused, Version: version}, true
+}
+
 // Outstanding reports whether such a payment cannot be carried out yet, as when the deposit that funded it is lost too. Its payee has had
 // the money, so it must not be refused, and then paid anew. It gets no answer, and does not use up its id. It need not have been checked.
 func (l *Ledger) Outstanding(o *protocol.Transaction) bool {
-	if len(l.advances) == 0 && !l.replaying() || l.net.CheckTransactionTerms(l.group, o) != protocol.OK {
+	if !l.lost(o) || l.net.CheckTransactionTerms(l.group, o) != protocol.OK {
 		return false
 	}
-	postings := l.postingsOf(o)
-	if !l.repays(o, postings) {
-		return false
-	}
-	reason := l.judge(o, postings)
+	reason := l.judge(o, l.postingsOf(o))
 	return reason != protocol.OK && reason != protocol.WaitingForLock
 }
 
@@ -63,7 +85,7 @@ func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 		for _, p := range postings {
 			l.advances.take(p.Account, p.Amount)
 		}
-	case !l.replaying() && l.repays(o, postings): // One that a replay carries out has survived, in the queue behind a lock.
+	case !l.replaying() && len(l.advances) > 0 && l.lost(o): // One that a replay carries out has survived, in the queue behind a lock.
 		for _, p := range postings {
 			if amount, asset := l.advances.take(p.Account, p.Amount), p.Account.Asset(); amount > 0 {
 				l.move(p.Account, -amount)

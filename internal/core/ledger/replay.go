@@ -43,9 +43,7 @@ func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 	if recovery := l.net.RecoveryIn(e.Epoch); l.version == recovery.Height {
 		l.replay = replay{Replay: p, through: recovery.Taken[l.group], enacted: recovery.Earlier + 1, repayable: len(p.Trace.Payments) > 0 && l.net.LeavesTraces()}
 		l.replay.Trace = protocol.Trace{}
-		for _, tag := range p.Trace.Payments {
-			l.putOnce(lostKey(tag), nil)
-		}
+		l.recallPayments(p.Trace.Payments)
 		l.recallTimes(p.Trace.Times)
 	} else {
 		e.Ignore()
@@ -171,7 +169,7 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 	}
 	p.Funding = l.replay.Funding
 	p.Trace.Times = takeUpTo(&p.Trace.Times, maxReplayedTrace)
-	if !allTraced || len(p.Funding) == 0 || len(p.Trace.Payments) > maxReplayedTrace {
+	if !allTraced || len(p.Trace.Payments) > maxReplayedTrace {
 		p.Trace.Payments = nil
 	}
 	return p, nil

@@ -34,7 +34,7 @@ func (l *Ledger) traceIsFull(o *protocol.Transaction) bool {
 // tracePayment is told of each ledger transaction that is carried out.
 func (l *Ledger) tracePayment(o *protocol.Transaction, digest protocol.Hash) {
 	if o.Kind != protocol.Burn && l.net.LeavesTraces() {
-		l.trace.Payments = append(l.trace.Payments, protocol.PaymentTag(digest[:]))
+		l.trace.Payments = append(l.trace.Payments, o.Tag(digest))
 	}
 }
 

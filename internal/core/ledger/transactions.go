@@ -88,7 +88,8 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 		Read: protocol.ReadTransaction,
 		Answered: func(o *protocol.Transaction) bool {
 			_, used := l.records.Get(transactionKey(o))
-			return used || l.Waiting(o) && !l.TakesBack(o)
+			_, supplants := l.Supplants(o)
+			return used || supplants || l.Waiting(o) && !l.TakesBack(o)
 		},
 		Postponed: func(o *protocol.Transaction) bool {
 			return !l.TakesBack(o) && (l.Postponed(o) || l.CannotWait(o) || l.Outstanding(o))

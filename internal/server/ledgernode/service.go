@@ -70,6 +70,9 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 	lockWait := apiserver.NewLockWait()
 	results, err := apiserver.Decide(ctx, s.node, s.books, s.inFlight, request.Pass, transactions, check, func(l *ledger.Ledger, o *protocol.Transaction) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
+		if !ok {
+			answer, ok = l.Supplants(o)
+		}
 		switch {
 		case ok:
 			return resultOf(answer), true

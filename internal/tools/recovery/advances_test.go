@@ -91,3 +91,48 @@ func TestALostPaymentIsNotRefusedForWantOfALostDeposit(t *testing.T) {
 	}
 	story.Want(t, "the supply", s.audited().Cash, 130)
 }
+
+func TestNoOtherRowTakesTheIDOfALostPayment(t *testing.T) {
+	s := newScene(t)
+	s.export(cash)
+	lost := s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 30)
+	s.Place(lost)
+	s.Reserve("cyd", "bob", "CASH", 30)
+	s.Run()
+	l := s.recoverCash()
+	for _, other := range []protocol.Transaction{lost.Void(), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 31)} {
+		other.ID = lost.ID
+		other.Signature = s.SignAs("ada", s.Net.TransactionDigest(&other))
+		l.order(cast.FromMembers(&other))
+		answer, _ := l.Supplants(&other)
+		story.Want(t, "the answer to other terms", answer.Reason, protocol.IDReused)
+	}
+	l.order(cast.FromMembers(&lost))
+	story.Want(t, "the lost payment has its id", l.Took(&lost), true)
+	story.Want(t, "what is owed", s.audited().Unrepaid, nil)
+}
+
+func TestALostPaymentIsNotRefusedThoughItsPayeeHasNoAdvance(t *testing.T) {
+	for _, spender := range []string{"cyd", "ada"} { // ada needs no advance, so there is none at all.
+		s := newScene(t)
+		s.export(cash)
+		chain := []protocol.Transaction{
+			s.NewTransaction(protocol.Mint, "", "dee", "CASH", 30),
+			s.NewTransaction(protocol.Transfer, "dee", "bob", "CASH", 30),
+			s.NewTransaction(protocol.Transfer, "bob", "cyd", "CASH", 30),
+		}
+		for _, o := range chain {
+			s.Place(o)
+		}
+		s.Reserve(spender, "bob", "CASH", 30)
+		s.Run()
+		l := s.recoverCash()
+		for _, i := range []int{1, 0, 1, 2} {
+			l.order(cast.FromMembers(&chain[i]))
+		}
+		for _, name := range []string{"bob", "cyd", "dee"} {
+			story.Want(t, name+"'s cash after "+spender+"'s reservation", position(s.World, l.Ledger, name), position(s.World, s.Ledgers[cash], name))
+		}
+		story.Want(t, "the supply", s.audited().Cash, 130)
+	}
+}

@@ -148,7 +148,7 @@ func (p *Plan) Describe(net *protocol.Network) (sentences []string, _ error) {
 		}
 		sentences = append(sentences, fmt.Sprintf("For instruction %d, %s.", f.Instruction, audit.DescribeFunding(net, f)))
 	}
-	if len(replay.Trace.Payments) > 0 {
+	if len(replay.Funding) > 0 && len(replay.Trace.Payments) > 0 {
 		sentences = append(sentences, "A lost payment that is sent again repays its payee's deposit by itself. Do not burn that as well.")
 	} else if len(replay.Funding) > 0 {
 		sentences = append(sentences, "The ledger cannot tell which payments were lost. The issuer must burn each deposit once its payment has been sent again.")
