@@ -165,7 +165,7 @@ var advice = map[Reason]string{
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TakenBack:           "Its signer took it back while it waited for a cycle's lock; to make it after all, use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
-	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off.",
+	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off. A payment that a recovery has lost also gets this until its payer can make it again.",
 	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
