@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // The ledger is recovered from before the reader's point, so its new replicas are never ready for that.
@@ -74,6 +75,20 @@ func TestWhichPointsACouncilsRecoveryLoses(t *testing.T) {
 			t.Errorf("%s is lost without a gap and with one: %v, and should be %v (error: %v)", text, got, want, err)
 		}
 	}
+}
+
+func TestALostPointStaysLostWhenItIsJoinedWithALaterOne(t *testing.T) {
+	knownbug.Expect(t, "joined-point-hides-loss", "passes for a point of the new council", func(t *testing.T) {
+		recovery := protocol.Recovery{Kept: protocol.Extent{Height: 10}, Signed: protocol.Extent{Height: 12}, Height: 1000}
+		const lost, later = "shard0:10", "log:1000,shard0:5"
+		joined, err := ParsePoint(lost + "," + later)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !lostIn(recovery, maps.Collect(joined.Counts())) {
+			t.Errorf("%v passes for a point of the new council", joined)
+		}
+	})
 }
 
 // The rival begins the same epoch as the recovery, so the epoch alone tells the client of nothing new.
