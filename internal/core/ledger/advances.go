@@ -78,6 +78,22 @@ func (l *Ledger) Outstanding(o *protocol.Transaction) bool {
 	return reason != protocol.OK && reason != protocol.WaitingForLock
 }
 
+// takesBackTooMuch reports whether the issuer would burn more of an advance than is still owed, and so a member's own money.
+// A replay refuses none, since it must do as its rehearsal did.
+func (l *Ledger) takesBackTooMuch(o *protocol.Transaction, postings []protocol.Leg) bool {
+	if !l.replay.repayable || l.replaying() || !o.TakesBackAdvance() {
+		return false
+	}
+	taken := advances{}
+	for _, p := range postings {
+		if p.Amount > l.advances[p.Account]-taken[p.Account] {
+			return true
+		}
+		taken[p.Account] += p.Amount
+	}
+	return false
+}
+
 // repay follows each ledger transaction that is carried out.
 func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 	switch {

@@ -144,6 +144,9 @@ func (l *Ledger) judge(o *protocol.Transaction, postings []protocol.Leg) protoco
 	if reason := l.bars(o); reason != protocol.OK {
 		return reason
 	}
+	if l.takesBackTooMuch(o, postings) {
+		return protocol.Shortfall
+	}
 	payer, _ := l.net.Member(o.From)
 	return l.obstacle(o.Kind, payer, postings)
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -135,4 +136,24 @@ func TestALostPaymentIsNotRefusedThoughItsPayeeHasNoAdvance(t *testing.T) {
 		}
 		story.Want(t, "the supply", s.audited().Cash, 130)
 	}
+}
+
+func TestTheIssuerTakesBackNoMoreThanIsStillOwed(t *testing.T) {
+	s, l, lost := loseADeposit(t)
+	own := s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 100)
+	l.order(cast.FromMembers(&own))
+	wantRefused := func(id string, postings int) {
+		back := s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 50)
+		back.ID = id
+		back.Postings = slices.Repeat(back.Postings, postings)
+		back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+		l.order(cast.FromMembers(&back))
+		answer, _ := l.Answer(&back)
+		story.Want(t, "the answer to "+id, answer.Reason, protocol.Shortfall)
+	}
+	wantRefused("recovery-too-much", 2)
+	l.order(cast.FromMembers(&lost))
+	wantRefused("recovery-too-late", 1)
+	story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, 100+90-80)
+	story.Want(t, "the supply", s.audited().Cash, 100+90)
 }
