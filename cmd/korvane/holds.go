@@ -200,6 +200,8 @@ func (c *caller) holdAhead(ctx context.Context, rows []tradefile.Row, versions [
 			results[i] = late[0]
 		case a.Reason == protocol.ModificationLimit:
 			results[i].Answer = a
+		case a.Reason == protocol.StaleVersion:
+			c.warn("trade %q will NOT arrive on hold, whatever you were told before: your firm has since vetoed it, or let it in again. Hold it once it is saved", rows[i].TradeID)
 		}
 	}
 	return client.AfterSending(protocol.Council, err)

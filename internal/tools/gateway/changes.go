@@ -102,8 +102,8 @@ func (g *Gateway) overruled(ctx context.Context, orders []*order, found []*findi
 	for i, o := range orders {
 		f := found[i]
 		overruled[i] = last[f.subject(o.mark)].on != o.on
-		// A side on hold that has replaced the one which a release meant is a later word too.
-		if m := f.maker; o.mark == holdMark && !o.on && m != nil && m.entry.Hold && f.target.reference() == "" && byNumber(o, m) < 0 {
+		// An instruction on hold that came after a release is a later word too.
+		if m := f.maker; o.mark == holdMark && !o.on && m != nil && m.entry.Hold && (f.target.reference() == "" || m.hold && !o.fresh) && byNumber(o, m) < 0 {
 			overruled[i] = true
 		}
 	}

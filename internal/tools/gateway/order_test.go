@@ -69,6 +69,8 @@ func TestAReleaseBeforeItsTargetLeavesThatOnesOwnHold(t *testing.T) {
 	f.give("go", `"release": {"reference": "W"}`, "provisional")
 	f.give("W", row("trade", "1.00", `"hold": true`), "withheld")
 	f.ask(Read, "ListOpen", `{"outcome": "withheld"}`, 200, "onHold")
+	f.give("go", `"release": {"reference": "W"}`, "refused", "OVERTAKEN")
+	f.signatures(0, 0)
 }
 
 func TestEveryNameReachesAnUnsentSide(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 func (n *names) holdUnsent(o *order, lastWords map[uint64]bool) (changed []*order) {
 	for _, m := range n.meant(*o.target, o.entry.Number) {
 		e := n.reload(m)
-		if !n.unsent(e) {
+		heldSince := !o.on && !o.fresh && m.hold && byNumber(o, m) < 0
+		if !n.unsent(e) || heldSince {
 			continue
 		}
 		if _, known := lastWords[e.Number]; !known {
