@@ -75,6 +75,11 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	}
 	err := h.send(ctx, s, byShard)
 	h.sawBatches(ctx, s.answers)
+	for i := range s.answers {
+		if a := &s.answers[i]; a.Reason == protocol.NotSaved && !s.obligations[i].OneSided() {
+			a.Reason = protocol.Vetoed
+		}
+	}
 	return s.answers, err
 }
 

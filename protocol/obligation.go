@@ -404,6 +404,9 @@ type Answer struct {
 // AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures or the salt are in
 // it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
+	if a.Reason == Vetoed { // That is the SDK's name for a whole trade's NotSaved.
+		a.Reason = NotSaved
+	}
 	b = append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
 	if o.OneSided() || a.Match != (Match{}) {
 		b = a.Match.Append(b)

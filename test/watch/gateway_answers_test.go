@@ -22,6 +22,7 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func countersigned(terms string, signed *gw.Result) string {
@@ -354,6 +355,15 @@ func TestAnOlderFolderCancelsNothingThatCanStillArrive(t *testing.T) {
 
 func TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate(t *testing.T) {
 	t.Parallel()
+	revokeAroundMandate(t, false)
+}
+
+func TestARevocationFromAnOutageSparesALaterMandateWithTheSameLimits(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "revocation-ends-equal-later-mandate", `BEFORE.*saved`, func(t *testing.T) { revokeAroundMandate(t, true) })
+}
+
+func revokeAroundMandate(t *testing.T, givenBefore bool) {
 	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
 		g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}}
 		g.CycleMS = time.Hour.Milliseconds()
@@ -367,9 +377,17 @@ func TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate(t *testing.T)
 			tx.Add(&store.Entry{Reference: reference, Body: body, At: at, Basis: store.NoBasis, Outcome: store.Unknown})
 		})
 	}
-	revokeUnheard("BEFORE", time.Now().Add(-time.Minute))
-	_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
-	check(t, err)
+	give := func() {
+		_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
+		check(t, err)
+	}
+	if givenBefore {
+		give()
+		revokeUnheard("BEFORE", time.Now())
+	} else {
+		revokeUnheard("BEFORE", time.Now().Add(-time.Minute))
+	}
+	give()
 	revokeUnheard("AFTER", time.Now())
 	g.instruct("MORE", "mandate", `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
 	g.instruct("NO MORE", "cancel", named("MORE"), "noted CANCELLED")

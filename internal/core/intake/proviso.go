@@ -62,7 +62,7 @@ func (s *Shard) heedProvisos(trade *Row, earlier *search) (_ protocol.Reason, he
 	for _, signer := range new(trade.Identity(s.net)).Signers() {
 		switch s.lastProviso(s.chainOf(trade, signer)) {
 		case protocol.Veto:
-			return protocol.Vetoed, 0
+			return protocol.NotSaved, 0 // Older clients would take a new reason for final.
 		case protocol.HoldOnArrival:
 			heldBy |= signer
 			if s.modificationsLeft(trade.member(signer)) < int64(trade.PartCount()) {

@@ -24,11 +24,11 @@ func TestAVetoKeepsOutJustTheTradeThatItNames(t *testing.T) {
 	w := story.New(t)
 	trade, other := w.Obligation(bargain("T", 100)), w.Obligation(bargain("U", 100))
 	veto, lift := w.Proviso(trade, protocol.Veto, buyer, 0), w.Proviso(trade, protocol.LetIn, buyer, 1)
-	wantReasons(t, "in one batch", w.Submit(lift, veto, veto, trade, other), protocol.FutureVersion, ok, ok, protocol.Vetoed, ok)
-	wantReasons(t, "the counterparty's word", w.Submit(w.Proviso(trade, protocol.LetIn, seller, 0), trade), ok, protocol.Vetoed)
+	wantReasons(t, "in one batch", w.Submit(lift, veto, veto, trade, other), protocol.FutureVersion, ok, ok, protocol.NotSaved, ok)
+	wantReasons(t, "the counterparty's word", w.Submit(w.Proviso(trade, protocol.LetIn, seller, 0), trade), ok, protocol.NotSaved)
 	w.Settle()
-	wantReasons(t, "in a later cycle", w.Submit(trade), protocol.Vetoed)
-	wantReasons(t, "a replay", w.Submit(lift, w.Proviso(trade, protocol.Veto, buyer, 2), lift, trade), ok, ok, protocol.StaleVersion, protocol.Vetoed)
+	wantReasons(t, "in a later cycle", w.Submit(trade), protocol.NotSaved)
+	wantReasons(t, "a replay", w.Submit(lift, w.Proviso(trade, protocol.Veto, buyer, 2), lift, trade), ok, ok, protocol.StaleVersion, protocol.NotSaved)
 	wantReasons(t, "once it is let in", w.Submit(w.Proviso(trade, protocol.LetIn, buyer, 3), veto, trade), ok, protocol.StaleVersion, ok)
 	wantReasons(t, "once it is saved", w.Submit(w.Proviso(trade, protocol.Veto, buyer, 4), trade), protocol.AlreadySaved, ok)
 
@@ -99,5 +99,5 @@ func TestAVenueVetoesItsOwnTrade(t *testing.T) {
 	w := mandated(t)
 	trade := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
 	wantReasons(t, "the veto", w.Submit(w.Proviso(trade, protocol.Veto, protocol.BothParties, 0)), protocol.OK)
-	wantReasons(t, "the bundle", w.SubmitBundle(trade, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)), protocol.Vetoed, protocol.OK)
+	wantReasons(t, "the bundle", w.SubmitBundle(trade, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)), protocol.NotSaved, protocol.OK)
 }
