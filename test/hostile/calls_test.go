@@ -216,11 +216,9 @@ func malformedCalls(t *testing.T, c *cluster, d dialect) {
 		bodies["compressed"] = append([]byte{1}, d.frame(good)[1:]...)
 	}
 	if d.isJSON() {
-		row := func(text string) []byte {
-			return fmt.Appendf(nil, `{"pass":%s,"obligations":[%s,%s]}`, d.encode(authToken), d.encode(trade), text)
-		}
-		bodies["nothing"], bodies["no row"] = nil, row("null")
-		bodies["a negative amount"], bodies["a fraction"], bodies["2^64"] = row(`{"cash":-1}`), row(`{"cash":0.5}`), row(`{"cash":"18446744073709551616"}`)
+		bodies["nothing"] = nil
+		bodies["text that is none"] = bytes.Replace(good, []byte(mallory), []byte("\xff\xfe"), 1) // in the auth token
+		malformedRows(t, c, d, trade)
 	}
 	expect := func(name string, body io.Reader, want protocol.Reason) {
 		t.Helper()
@@ -233,6 +231,26 @@ func malformedCalls(t *testing.T, c *cluster, d dialect) {
 	}
 	// A reader of this type is sent without a length.
 	expect("an endless body", io.MultiReader(bytes.NewReader(d.frame(append(good, bytes.Repeat([]byte(" "), api.MaxRequestBytes)...)))), protocol.TooLarge)
+}
+
+// malformedRows wants a row that JSON cannot express refused alone, and its neighbour judged as usual.
+func malformedRows(t *testing.T, c *cluster, d dialect, trade *pb.Obligation) {
+	l := c.dial(t, authority, d)
+	forged := api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "neighbour"), mallory, mallory)))
+	noText := strings.Replace(string(d.encode(trade)), trade.TradeId, "\xff\xfe", 1)
+	for _, row := range []string{noText, "null", `{"cash":-1}`, `{"cash":0.5}`, `{"cash":"18446744073709551616"}`} {
+		body := fmt.Sprintf(`{"pass":%s,"obligations":[%s,%s]}`, d.encode(c.authToken(mallory, protocol.Council)), d.encode(forged), row)
+		got := must(l.post(t.Context(), rpc.ClearingServiceSubmitProcedure, strings.NewReader(body)))
+		var response pb.SubmitResponse
+		err := protojson.Unmarshal([]byte(strings.TrimPrefix(got, "200 OK")), &response)
+		var reasons []protocol.Reason
+		for _, a := range response.Answers {
+			reasons = append(reasons, protocol.Reason(a.GetRefusal().GetReason()))
+		}
+		if want := []protocol.Reason{protocol.BadSignature, protocol.Malformed}; err != nil || !slices.Equal(reasons, want) {
+			t.Errorf("the row %q: got %.400q and %v, want %v", row, got, err, want)
+		}
+	}
 }
 
 func prying(t *testing.T, c *cluster) {
