@@ -10,7 +10,7 @@ A second reader found the judge laxer than the documents. The review of 761de822
 | allowed any number of aborts for an outage or a mandate | wants a cause for each |
 | had no lower bound on a wait | wants a cause for each rejection of what may wait, and in a simulation measures the time to fund |
 | ignored a new key, or a revocation after the cut-off | wants the queue rejected, and holds statuses to that by their points |
-| let any queue excuse any extra try | follows which accounts await one, and wants exactly those spared |
+| let any queue excuse any extra try | follows which accounts await one, allows only those to be spared, and demands it while there is credit |
 | took any row that could be refused for a straggler | wants the refusal to have ended |
 | let every late cycle hand on a venue's room | counts only overdue and missed ones, up to 288 |
 | never met turns, weights or `LAST_DAY_OVER` | works out every turn, in the scene of dusk |
@@ -24,4 +24,6 @@ Tests: `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`, `TestNoMandateAfterARev
 
 - Of the gateway it judges only transfers. After a recovery it goes by the SDK and the audit, and not by its own client.
 - On real processes it still believes `disturbed`, since a busy host stalls nodes that have no fault.
+- What a queue spares, an abort for a mandate, and a status after a revocation are judged only in a simulation. No record of real processes has tried those rules, and only the story has tried the last two.
+- It excuses an outage that begins in a new network's first two seconds.
 - It does not judge the order of a queue, the common total of what is handed on, venues' turns, or weights in the totals.

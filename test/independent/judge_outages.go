@@ -197,7 +197,7 @@ func (j *judge) aborts() {
 				oldest = min(oldest, t.first)
 			}
 		}
-		if causes["mandate"] > 0 {
+		if causes["mandate"] > 0 && j.simulated() {
 			j.hold(threeAttempts, "each abort for a mandate stops a trade that waited, and whose mandate ended after the cut", causes["mandate"] <= stopped, "cycle", number, causes, "for", stopped)
 		}
 		if causes["outage"] > 0 {

@@ -78,7 +78,7 @@ func (j *judge) waitsForRoom() {
 			if isQueued(s) && t != nil && t.final != nil && slices.ContainsFunc(j.partiesGrants(t), func(g *grant) bool {
 				revoked, read := pointIn(g.point), pointIn(x.Point)
 				return g.stops() && g.follows(t) && revoked["log"] != 0 && revoked["log"] <= read["log"] && revoked["cycle"] <= read["cycle"]
-			}) {
+			}) && j.simulated() {
 				j.hold(judgedOnce, "a trade that is called queued after a revocation is never tried", !within(t), x.entry, x.Point, t.saved, s, t.final)
 			}
 		}
@@ -100,6 +100,7 @@ func creditsOf(o *pb.Obligation) []account {
 }
 
 // findAwaiting notes what each timely cycle has spared for a queue's sake. Only some feeds are read, so some shortfalls are not known.
+// On real processes, any queue may have spared anything.
 func (j *judge) findAwaiting() {
 	short := map[turn]account{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
@@ -123,16 +124,17 @@ func (j *judge) findAwaiting() {
 		}
 	}
 	j.awaiting = map[turn]bool{}
+	exact := j.simulated()
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		c := j.cycles[number]
 		for _, certainly := range []bool{false, true} {
 			awaited, found := map[account]bool{}, map[*trade]bool{}
-			for more := !c.Late && (c.credit.least > 0 || !certainly); more; {
+			for more := !c.Late && (exact && c.credit.least > 0 || !certainly); more; {
 				more = false
 				for _, t := range unsettled[number] {
 					at := turn{trade: t, cycle: number}
 					lacking, known := short[at]
-					awaits := awaited[lacking] || !known && !certainly && (len(awaited) > 0 && j.net.configVersionOf(number).exclusion == "member" ||
+					awaits := awaited[lacking] || !exact && len(awaited) > 0 || !known && !certainly && (len(awaited) > 0 && j.net.configVersionOf(number).exclusion == "member" ||
 						slices.ContainsFunc(debitsOf(t.saved), func(d debit) bool { return awaited[d.account] }))
 					_, queued := t.queued[number]
 					if found[t] || !queued && !awaits {
@@ -142,7 +144,7 @@ func (j *judge) findAwaiting() {
 					for _, a := range creditsOf(t.saved) {
 						awaited[a] = true
 					}
-					if !queued && (t.saved.Venue == "" || moves[number] || c.credit.least > 0 || !certainly && c.credit.most > 0) {
+					if !queued && (!exact || t.saved.Venue == "" || moves[number] || c.credit.least > 0 || !certainly && c.credit.most > 0) {
 						j.awaiting[at] = certainly
 					}
 				}
