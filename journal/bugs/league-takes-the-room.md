@@ -1,6 +1,6 @@
 # league-takes-the-room: four members of equal weight can take all the room that an outage hands on
 
-The review of 0856bba found it.
+The review of 0856bba found it. **It is still open after long outages.**
 
 ## How it showed
 
@@ -16,8 +16,13 @@ Missed cycles also hand on a spare. A pair may take only half of what is left of
 
 ## Cost
 
-No cycle is larger than before. A large league still leaves a member no more than its portion, as it can in any cycle. After 16 missed cycles or more, venues can use the spare's part of the first cycle.
+No cycle is larger than before. A large league still leaves a member no more than its portion, as it can in any cycle.
+
+## What is still open
+
+The spare shrinks after 8 missed cycles, and is gone after 16, since the other room then fills the largest cycle. 34a895fd took a spare out of that room instead. But ten hours of trades then no longer
+fitted in one cycle, which `TestTenHoursOfOutageAreClearedByOneCycle` showed, so that was undone. A spare on top (5a46f71d) does not fit in 8 GB.
 
 ## Tests
 
-`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` and `TestNoLeagueTakesAMembersPortionOfTheSpare`.
+`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` and `TestNoLeagueTakesAMembersPortionOfTheSpare`. The first has a case of a long outage, which is expected to fail.

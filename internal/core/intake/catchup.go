@@ -50,13 +50,7 @@ type handedOn struct {
 }
 
 func (s *Shard) handedOnToMembers() handedOn {
-	// One cycle has no more than the total, so after a long outage the spare is taken from the rest.
-	most := max(0, s.net.CatchUpTotal()/int64(s.net.Shards)-max(0, s.usage.bundled-s.commonIntake()))
-	spare := min(s.catchUp.spare, most)
-	rows := s.handedOn(s.usage.bundled)
-	if spare > 0 {
-		rows = min(rows, most-spare)
-	}
+	rows, spare := s.handedOn(s.usage.bundled), s.catchUp.spare
 	if rows+spare == 0 {
 		return handedOn{}
 	}
@@ -77,7 +71,7 @@ func (h *handedOn) spareRoom(used *partyCounts, buyer, seller protocol.Member, c
 // addSpare adds so many missed cycles' rows to what is left of the spare.
 func (s *Shard) addSpare(left, gained int64) {
 	if shards := int64(s.net.Shards); s.net.KeepsSpareRoom() {
-		s.catchUp.spare = min(left+gained*s.commonIntake(), max(s.net.CatchUpTotal()/shards-s.catchUp.rows, s.net.ObligationTotal/shards))
+		s.catchUp.spare = min(left+gained*s.commonIntake(), max(0, s.net.CatchUpTotal()/shards-s.catchUp.rows))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func twiceADay(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() }
@@ -165,16 +166,22 @@ func TestAVenuesQueueIsNotRejectedAfterAnOutageOfTheCouncil(t *testing.T) {
 }
 
 func TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles(t *testing.T) {
-	saved := func(league ...[2]string) int {
+	saved := func(missed uint64, league ...[2]string) int {
 		w := story.New(t, func(g *protocol.Genesis) { g.ObligationTotal = 80 })
-		miss(w, 10)
+		miss(w, missed)
 		for _, pair := range league {
 			w.Submit(between(w, pair[0], pair[1], 500)...)
 		}
 		return countOf(w.Submit(between(w, "ada", "bob", 80)...), protocol.OK)
 	}
-	story.Want(t, "those that are saved without it", saved(), 80)
-	story.Want(t, "Ada's trades that are saved beside the league", saved([2]string{"cyd", "dee"}, [2]string{"eve", "bob"}), 80)
+	story.Want(t, "those that are saved without it", saved(10), 80)
+	league := [][2]string{{"cyd", "dee"}, {"eve", "bob"}}
+	story.Want(t, "Ada's trades that are saved beside the league", saved(10, league...), 80)
+	t.Run("after a long outage", func(t *testing.T) {
+		knownbug.Expect(t, "league-takes-the-room", `beside the league`, func(t *testing.T) {
+			story.Want(t, "Ada's trades that are saved beside the league", saved(20, league...), 80)
+		})
+	})
 }
 
 // Eight missed cycles leave a spare of 1,600, and a fortieth of a quarter of that is 10.
