@@ -24,8 +24,7 @@ It leaves the log when five do, so three honest ones can tell every latecomer. A
 A finished genesis could be copied too. So an authority may begin the council's log only if its own seed is among the seeds. That is kept in the mark `data/founding`, which the first start uses up.
 Any other authority starts as one with an empty disk.
 
-The attempt to break it killed all five founders just as the first had left. The other four then waited for a quorum before they read their own logs. They now read those at once, and `TestAFoundingEndsThoughAllDieAsTheFirstTakesItsSeeds` guards that.
-It also started each authority alone, and then copied the folders. Both networks got one id, since each seed was drawn at the first start. A seed is now drawn only once a quorum is there.
+The attempt to break it found [a founding that stuck](bugs/founding-stuck-after-power-cut.md), and [seeds that were drawn too soon](bugs/trial-start-fixes-the-seeds.md).
 
 ## What stays
 

@@ -16,7 +16,7 @@ Networks that began before keep their id. The commands for trials, `up`, `replay
 
 ## Cost
 
-A first start takes about half a second longer, or 2.5 s with an authority missing. Nothing can be signed before it. A running network does no more work.
+In one process a founding took about half a second, and it waits 2 s more for a missing authority. On starved cores it took 8 s. Nothing can be signed before it. A running network does no more work.
 
 ## Tests
 
