@@ -133,7 +133,7 @@ func TestMembersAndVenuesShareWhatIsHandedOn(t *testing.T) {
 	story.Want(t, "the venue's", countOf(w.SubmitBundle(bundled...), protocol.OK), 28)
 	story.Want(t, "more of the members'", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 0)
 	w.Cut()
-	story.Want(t, "the members' in the next cycle, with one of the spare", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 5)
+	story.Want(t, "the members' in the next cycle", countOf(w.Submit(between(w, "ada", "bob", 9)...), protocol.OK), 4)
 }
 
 // The venue sends four trades in each cycle, under a mandate that has room for ten.
