@@ -10,7 +10,7 @@ Only a group's lack of a quorum counted as a stall.
 
 ## Fix
 
-A shard's does too. It costs nothing.
+A shard's does too, unless another state already tells of it. It costs nothing.
 
 ## Test
 

@@ -169,11 +169,7 @@ func (s *observations) judge() Report {
 	var awaited uint64
 	awaited, r.Due = s.awaited()
 	overview := r.addCouncil(s)
-	when := "Nothing can settle."
-	if r.State != Stalled {
-		when = "Not all obligations can be saved."
-	}
-	r.addShards(s)
+	shardStuck := r.addShards(s)
 	r.addClocks(s)
 	ahead, tooEarly := s.scheduleAhead()
 	r.addIntake(s)
@@ -182,6 +178,7 @@ func (s *observations) judge() Report {
 
 	late := s.at.Sub(r.Due)
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)
+	when := "Nothing can settle."
 	if overdue {
 		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", awaited, late.Round(time.Second))
 	}
@@ -213,6 +210,9 @@ func (s *observations) judge() Report {
 	case r.Intake.slow():
 		r.State = Overloaded
 		r.Headline = fmt.Sprintf("Cycles are on time, but intake has not kept up for %.0f s.", r.Intake.waitSeconds)
+	case shardStuck:
+		r.State = Stalled
+		r.Headline = "Not all obligations can be saved."
 	case r.Final == 0:
 		r.Headline = "The first cycle is open."
 	default:
@@ -255,8 +255,8 @@ func (r *Report) addGroup(s *observations, g protocol.Group) {
 	r.Groups = append(r.Groups, group)
 }
 
-// addShards tells of workers that are lost. Intake needs five authorities for each shard.
-func (r *Report) addShards(s *observations) {
+// addShards tells of workers that are lost. Intake needs five authorities for each shard, and it reports whether any lacks those.
+func (r *Report) addShards(s *observations) bool {
 	signing := nodesOf(protocol.Council, s.signs)
 	for _, id := range signing {
 		if silent := s.infos[id].SilentWorkers; len(silent) > 0 {
@@ -280,12 +280,12 @@ func (r *Report) addShards(s *observations) {
 		}
 	}
 	if len(stuck) > 0 {
-		r.State = Stalled
-		r.WaitingFor = append(r.WaitingFor, fmt.Sprintf("Shards %v take no obligations, for fewer than five authorities run them.", stuck))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v take no obligations, for fewer than five authorities run them.", stuck))
 	}
 	if len(bare) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v have no signer to spare, for only five authorities run them.", bare))
 	}
+	return len(stuck) > 0
 }
 
 // addCouncil takes the word of the first authority that signs or, if none does, that answered.
