@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // counter takes a stream as a ledger does: number k+1 only after k.
@@ -105,8 +106,9 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 	for i := range g.Size() {
 		id := g.Node(i)
 		seed := sha256.Sum256([]byte(id.String() + " vote"))
+		keys := config.Keys{Attest: edsig.NewKey(sha256.Sum256([]byte(id.String()))), Vote: ed25519.NewKeyFromSeed(seed[:])}
 		n, err := Open(Options{
-			Config: &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
+			Config: &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: keys},
 			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues, logs: &logs}, Fatal: func(err error) { t.Error(err) },
 		}, noRole{}, Alone{})
 		check(err)

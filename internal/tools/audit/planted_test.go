@@ -126,7 +126,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/machine/machine.go", "m[string(key)]; exists {", "m[string(key)]; exists && false {"},
 			// An archive refuses a key that is put twice only while the first is in memory, so this stands for a long history.
 			{"scratch.go", "scratchBytes = 8 << 20", "scratchBytes = 1"},
-			{"../../core/ledger/transactions.go", "return used || l.Waiting(o)", "return used && false || l.Waiting(o)"},
+			{"../../core/ledger/transactions.go", "return used || supplants", "return used && false || supplants"},
 		},
 		"the supply of CASH is not what was minted": {
 			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
