@@ -146,6 +146,9 @@ func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
 		return nil
 	}
 	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.before.first && d.ref.Cycle > b.servedSince
+	if d.queued || d.dequeued { // Its tries began only when it had room.
+		owed = owed && b.cycle <= b.before.last+b.carry
+	}
 	if d.timing.Dated() {
 		owed = b.cycle <= b.before.last && b.cycle > b.servedSince
 	}
