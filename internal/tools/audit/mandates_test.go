@@ -121,6 +121,24 @@ func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 	story.Want(t, "settled", report.Figures.Settled, 16)
 }
 
+// The last trade has room only long after the outage, and then has all its tries.
+func TestAHistoryWithAQueuedTradeThatProvesShortPasses(t *testing.T) {
+	w := withVenue(t)
+	w.Settle()
+	w.Away(w.Council.Closed() + 1)
+	for range 4 {
+		w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
+	}
+	short := w.VenueTrade("XAMS", "ada", "bob", "BUND", 1, 51)
+	for range 12 {
+		w.Settle()
+	}
+	story.Want(t, "its end", w.Status(short).Reason, protocol.Shortfall)
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Errorf("FAILED: %v", report.Finding)
+	}
+}
+
 // Each day's trade leaves the end of a flood no room. A sale waits for a purchase that is queued.
 func TestAHistoryWithAQueueThatStandsByPasses(t *testing.T) {
 	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = (24 * time.Hour).Milliseconds(), 0 })
