@@ -96,3 +96,5 @@ The independent judge is stricter, but [not whole](../bugs/judge-blind-to-versio
 | | `TestStatusDoesNotCallAJammedIntakeWell` | A shard's stall hid the overload. |
 | | a planted bug of the audit | Its line had changed. |
 | | `TestEntryOrderedBeforeItsTurnIsOrderedAgain`, under the race detector | Its nodes had no attest key, and now sign counterfoils. |
+| b05c562e | `TestShortRun` | [audit-fails-dequeued-rejection](../bugs/audit-fails-dequeued-rejection.md) |
+| | `TestSimulatedSeeds` | [seed-does-not-repeat](../bugs/seed-does-not-repeat.md), which is open |
