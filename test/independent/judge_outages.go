@@ -182,7 +182,8 @@ func (j *judge) aborts() {
 		for i, a := range c.Attempts {
 			if causes[a.Cause]++; a.Cause == "late" {
 				late := c.Late || !j.timely(number) && j.spared(1, number) >= slowRun
-				j.hold(threeAttempts, "only the first attempt of a late cycle is aborted for that", i == 0 && late, "cycle", number, "attempt", i+1)
+				first := i == 0 || slices.Contains([]string{"deadline", "outage", "mandate"}, c.Attempts[i-1].Cause) // Those begin the attempts again.
+				j.hold(threeAttempts, "only the first attempt of a late cycle is aborted for that", first && causes["late"] == 1 && late, "cycle", number, "attempt", i+1)
 			}
 		}
 		if causes["outage"]+causes["mandate"] == 0 {
