@@ -1,18 +1,26 @@
-# seed-does-not-repeat: a simulated seed can take another course
+# seed-does-not-repeat: a simulated seed could take another course
 
-**This bug is open, and its cause was not found.** `TestSimulatedSeeds` found it at b05c562e. Each course that was judged kept every promise.
+`TestSimulatedSeeds` found it at b05c562e. Each course that was judged kept every promise.
 
 ## How it showed
 
-About one run of seed 1 in three takes a second course, always from the simulated time 19.907 s.
+About one run of seed 1 in three took a second course, always from the simulated time 19.907 s. A probe listed the runtime's random draws from 19.9 s on.
+In both courses the first 2,606 came from the same places. Then `heads.Guard.Run` ran before a transport's reader in one, and after it in the other.
 
-## What is known
+## Cause
 
-A probe listed the runtime's random draws from 19.9 s on. In both courses the first 2,606 come from the same places. Then `heads.Guard.Run` runs before a transport's reader in one, and after it in the other.
-With the probe on from 18.8 s, which slows the run, twelve runs agreed. So real time may have a part in it. By reading, no new map with pointers for keys is gone through.
+Timers that are due together fire in the order of a random number, which each draws when somebody begins to wait for it. A `select` begins to wait for its channels in the order of their addresses.
+`heads.Guard.Run` selects on two timers. So the same two numbers were drawn, but which timer got which depended on the allocator.
 
-Runs that were side by side also parted at 28.4 s. They may have drawn the same name for a temporary folder.
+Real time and `iter.Pull2` were suspected, wrongly. The fault was in the simulation, and not in the nodes.
+
+Runs of one seed that were side by side also drew the same name for a temporary folder. The loser then drew again, which shifted all its later draws.
+
+## Fix
+
+In the simulation's runtime, a `select` starts its timers in the order in which it polls them. Each run has a temporary folder of its own.
+Before, one of four runs side by side parted from the others. Afterwards twelve agreed, four at a time.
 
 ## Test
 
-`TestASeedRepeats` only reports. That check was part of `TestSimulatedSeeds`, where it could fail, so the suite is weaker than it was.
+`TestSimulatedSeeds` plays seed 1 twice again, and fails if the traces differ. It also races two timers with their addresses in either order, which fails every time without the fix.

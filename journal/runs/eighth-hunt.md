@@ -97,5 +97,5 @@ The independent judge is stricter, but [not whole](../bugs/judge-blind-to-versio
 | | a planted bug of the audit | Its line had changed. |
 | | `TestEntryOrderedBeforeItsTurnIsOrderedAgain`, under the race detector | Its nodes had no attest key, and now sign counterfoils. |
 | b05c562e | `TestShortRun` | [audit-fails-dequeued-rejection](../bugs/audit-fails-dequeued-rejection.md) |
-| | `TestSimulatedSeeds` | [seed-does-not-repeat](../bugs/seed-does-not-repeat.md), which is open |
+| | `TestSimulatedSeeds` | [seed-does-not-repeat](../bugs/seed-does-not-repeat.md) |
 | aa1674e5 | `TestShortRun`, in one run of three | A new rule of the judge did not count an attempt after an outage's abort as a first one. It now does, and nobody else has read that change. |

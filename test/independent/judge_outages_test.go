@@ -169,3 +169,19 @@ func TestNoMandateAfterARevocationGivesRoomToWhatWaited(t *testing.T) {
 		t.Error("a mandate that goes on gives no room")
 	}
 }
+
+func TestAnAbortForLatenessMustBeginTheAttempts(t *testing.T) {
+	for causes, allowed := range map[string]bool{
+		"late": true, "late shortfall": true, "outage late": true, "shortfall deadline late": true,
+		"shortfall late": false, "deposit late": false, "outage shortfall late": false, "late late": false, "late deadline late": false,
+	} {
+		s := newStory()
+		s.cycles[3].Late, s.cycles[3].Attempts = true, []*pb.Attempt{{}}
+		for _, cause := range slices.Backward(strings.Fields(causes)) {
+			s.abort(3, cause)
+		}
+		if s.aborts(); (s.broken() == nil) != allowed {
+			t.Errorf("after aborts for %s, the judge finds %v broken", causes, s.broken())
+		}
+	}
+}

@@ -8,20 +8,23 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"korvane.example/korvane/internal/lab/sim/plant"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 	"korvane.example/korvane/test/simulation"
 )
 
 var (
 	seedFlag = flag.Uint64("seed", 0, "the seed that TestSeed simulates")
 	dirFlag  = flag.String("dir", "", "an empty folder for its record and logs")
+	swapFlag = flag.Bool("swap", false, "give the timers of TestTimersThatAreDueTogether each other's addresses")
 )
 
 // TestSeed is the program behind -simulate, and ends the process. KORVANE_PACKETS names a file for a list of all that is sent.
@@ -32,6 +35,7 @@ func TestSeed(t *testing.T) {
 	if !simulation.Exact {
 		fmt.Println(mayNotRepeat)
 	}
+	t.Setenv("TMPDIR", *dirFlag) // Another run of this seed draws the same names for its temporary folders.
 	s, start := draw(*seedFlag)
 	simulation.Run(t, s.seed, start, func(w *simulation.World) {
 		s.world, s.dir, s.log = w, *dirFlag, os.Stdout
@@ -60,6 +64,40 @@ func TestSeed(t *testing.T) {
 	})
 }
 
+// TestTimersThatAreDueTogether is a program too. It prints which of two timers wins, again and again.
+func TestTimersThatAreDueTogether(t *testing.T) {
+	if *dirFlag == "" {
+		t.Skip("it is run by TestSimulatedSeeds")
+	}
+	synctest.Test(t, func(*testing.T) {
+		a, b := time.NewTimer(time.Hour), time.NewTimer(time.Hour)
+		if reflect.ValueOf(a.C).Pointer() < reflect.ValueOf(b.C).Pointer() == *swapFlag {
+			a, b = b, a
+		}
+		for range 64 {
+			a.Reset(time.Second)
+			b.Reset(time.Second)
+			select {
+			case <-a.C:
+				fmt.Print("a")
+			case <-b.C:
+				fmt.Print("b")
+			}
+		}
+	})
+}
+
+// raceTimers returns what that prints.
+func (s simulator) raceTimers(t *testing.T, swap bool) string {
+	cmd := exec.CommandContext(t.Context(), s.program, "-test.run=^TestTimersThatAreDueTogether$", "-dir="+s.dir, fmt.Sprint("-swap=", swap))
+	cmd.Env = append(os.Environ(), simulation.Environment...)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return string(out)
+}
+
 const mayNotRepeat = "The runtime is not the simulation's own, so this run may not repeat."
 
 func buildSimulator(t *testing.T, planted ...plant.Edit) simulator {
@@ -83,30 +121,25 @@ func buildSimulator(t *testing.T, planted ...plant.Edit) simulator {
 // fixedSeeds is how many CI plays, from 1.
 const fixedSeeds = 16
 
-// TestSimulatedSeeds plays the fixed seeds.
+// TestSimulatedSeeds plays the fixed seeds, and then the first again.
 func TestSimulatedSeeds(t *testing.T) {
 	harness.AwaitRoom(t)
 	s := buildSimulator(t)
+	if one, other := s.raceTimers(t, false), s.raceTimers(t, true); one != other && s.inexact == nil {
+		t.Errorf("the order of timers depends on their addresses:\n%s%s", one, other)
+	}
 	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
-	seeds = append(seeds, 1000048, 1000112, firstDuskSeed) // The first two lose the council and a ledger.
+	seeds = append(seeds, 1000048, 1000112, firstDuskSeed, seeds[0]) // The first two lose the council and a ledger.
+	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {
+		_, trace, _ := strings.Cut(e.output, tracePrefix)
 		if !e.passed {
 			t.Errorf("%s\n\tgo run ./test/independent -simulate %d", e.why(), e.seed)
 		}
+		if first, again := traces[e.seed]; again && first != trace && s.inexact == nil {
+			t.Errorf("seed %d did not repeat: compare the files that KORVANE_PACKETS has it write\n%s%s", e.seed, first, trace)
+		}
+		traces[e.seed] = trace
 		return true
-	})
-}
-
-func TestASeedRepeats(t *testing.T) {
-	knownbug.Sometimes(t, "seed-does-not-repeat", `did not repeat`, func(t *testing.T) {
-		harness.AwaitRoom(t)
-		s := buildSimulator(t)
-		var traces [2]string
-		for i := range traces {
-			_, traces[i], _ = strings.Cut(s.play(t.Context(), 1).output, tracePrefix)
-		}
-		if traces[0] != traces[1] && s.inexact == nil {
-			t.Errorf("seed 1 did not repeat: compare the files that KORVANE_PACKETS has it write\n%s%s", traces[0], traces[1])
-		}
 	})
 }

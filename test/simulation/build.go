@@ -38,6 +38,9 @@ func rand() uint64 {
 	// So do the choices of select, and the order of timers that are due together.
 	{"select.go", "cheaprandn(", "randn("},
 	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
+	// A select would start its timers, and so have them draw, in the order of their addresses.
+	{"select.go", "\tblockTimerChan(c)", ""},
+	{"select.go", "\t// wait for someone to wake us up", "for _, i := range pollorder { if c := scases[i].c; c.timer != nil { blockTimerChan(c) } }"},
 	// Nothing is preempted, and no mutex goes by the real time.
 	{"proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"},
 	{"sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 {\nif getg().bubble != nil { return 1 }"},
