@@ -68,6 +68,7 @@ type Client struct {
 
 	foils       [len(protocol.Groups)]counterfoils
 	foilFolders []string
+	foilSuffix  string
 	warn        func(error) // It may be nil.
 
 	turns [len(protocol.Groups)]atomic.Uint32
@@ -106,7 +107,8 @@ func New(network *protocol.Network, options ...Option) *Client {
 		c.nodes[id].Store(c.connect(protocol.NodeID(id)))
 	}
 	for _, g := range protocol.Groups {
-		c.foils[g].kept = c.savedCounterfoil(g)
+		c.foils[g].firstAt = network.APIAddresses(g)
+		c.foils[g].kept, _ = c.savedCounterfoil(g)
 	}
 	return c
 }

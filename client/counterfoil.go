@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,13 @@ const counterfoilsSavedEvery = time.Second
 // it can write. Processes may share one. Call [Client.Close] before the program ends.
 func KeepCounterfoilsIn(folders ...string) Option {
 	return func(c *Client) { c.foilFolders = append(c.foilFolders, folders...) }
+}
+
+// CounterfoilsOf lets clients of several copies of one network share a folder, as in a drill. Each names its copy, say by the path of
+// its genesis file. What was saved under another name counts only if its group was then at one of the same addresses.
+func CounterfoilsOf(name string) Option {
+	hash := sha256.Sum256([]byte(name))
+	return func(c *Client) { c.foilSuffix = fmt.Sprintf("-%x", hash[:6]) }
 }
 
 // OnWarning has the client report what fails no call: a [GapError], or that it cannot save a counterfoil. The function must not call the client.
@@ -60,8 +69,9 @@ func (c *Client) AcceptLoss(g protocol.Group) error {
 	defer f.mu.Unlock()
 	f.kept = protocol.Counterfoil{}
 	clear(f.given[:])
-	for _, folder := range c.foilFolders {
-		if err := os.Remove(c.foilPath(folder, g)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	_, files := c.savedCounterfoil(g)
+	for _, file := range files {
+		if err := os.Remove(file); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
@@ -72,6 +82,8 @@ func (c *Client) AcceptLoss(g protocol.Group) error {
 type counterfoils struct {
 	// breaks counts the connections to the group that have ended.
 	breaks atomic.Uint64
+	// firstAt has the group's addresses from before the client had learnt of any others.
+	firstAt []string
 
 	saving sync.Mutex
 	mu     sync.Mutex
@@ -115,9 +127,13 @@ func (c *Client) counterfoil(g protocol.Group) protocol.Counterfoil {
 	return f.kept
 }
 
-// operatorsServices must answer however much a group has lost, and say nothing of a member's business.
+// operatorsServices must answer, but for a ballot, however much a group has lost. They say nothing of a member's business.
 var operatorsServices = []string{
 	rpc.NodeServiceName, rpc.RosterServiceName, rpc.RouteServiceName, rpc.RecoveryServiceName, rpc.HistoryServiceName, rpc.GovernanceServiceName,
+}
+
+func needsCounterfoil(procedure string) bool {
+	return procedure == rpc.GovernanceServiceCastBallotProcedure || !slices.Contains(operatorsServices, path.Base(path.Dir(procedure)))
 }
 
 // exchangeCounterfoils sends a request with the counterfoil that a node has yet to see, and notes any in its response.
@@ -128,7 +144,7 @@ func (c *Client) exchangeCounterfoils(n *node, r *http.Request, send func(*http.
 	g := n.id.Group()
 	f := &c.foils[g]
 	turn := f.breaks.Load() + 1
-	shows := n.shownIn.Load() != turn && !slices.Contains(operatorsServices, path.Base(path.Dir(r.URL.Path)))
+	shows := n.shownIn.Load() != turn && needsCounterfoil(r.URL.Path)
 	if shows {
 		if foil := c.counterfoil(g); foil.Height > 0 {
 			r.Header.Set(api.CounterfoilHeader, api.FormatCounterfoil(foil))
@@ -173,23 +189,37 @@ func (c countedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *Client) foilPath(folder string, g protocol.Group) string {
-	return filepath.Join(folder, fmt.Sprintf("%x-%s", c.Network().ID[:8], g))
+func (c *Client) foilPrefix(g protocol.Group) string {
+	return fmt.Sprintf("%x-%s", c.Network().ID[:8], g)
 }
 
-// savedCounterfoil returns the highest in the client's folders. It was verified before it was saved, perhaps by a later roster than is known yet.
-func (c *Client) savedCounterfoil(g protocol.Group) (highest protocol.Counterfoil) {
+// savedCounterfoil returns the highest in the client's folders, and all the files that are of its copy of the group.
+// Each was verified before it was saved, perhaps by a later roster than is known yet.
+func (c *Client) savedCounterfoil(g protocol.Group) (highest protocol.Counterfoil, files []string) {
 	for _, folder := range c.foilFolders {
-		text, _ := os.ReadFile(c.foilPath(folder, g)) // Nothing does not parse.
-		foil, err := api.ParseCounterfoil(string(text))
-		if err == nil {
-			err = c.Network().VerifyCounterfoil(g, foil)
-		}
-		if foil.Height > highest.Height && (err == nil || errors.Is(err, protocol.ErrUnknownEpoch) || errors.Is(err, protocol.ErrRetiredSigners)) {
-			highest = foil
+		entries, _ := os.ReadDir(folder) // A folder that cannot be used is reported when it is written.
+		for _, entry := range entries {
+			suffix, ofGroup := strings.CutPrefix(entry.Name(), c.foilPrefix(g))
+			if !ofGroup {
+				continue
+			}
+			file := filepath.Join(folder, entry.Name())
+			text, _ := os.ReadFile(file) // Nothing does not parse.
+			lines := strings.Split(string(text), "\n")
+			if suffix != c.foilSuffix && !c.Network().IsAtAny(g, lines[1:]) {
+				continue
+			}
+			files = append(files, file)
+			foil, err := api.ParseCounterfoil(lines[0])
+			if err == nil {
+				err = c.Network().VerifyCounterfoil(g, foil)
+			}
+			if foil.Height > highest.Height && (err == nil || errors.Is(err, protocol.ErrUnknownEpoch) || errors.Is(err, protocol.ErrRetiredSigners)) {
+				highest = foil
+			}
 		}
 	}
-	return highest
+	return highest, files
 }
 
 // saveSoon needs the lock of the group's counterfoils.
@@ -212,13 +242,20 @@ func (c *Client) saveCounterfoil(g protocol.Group) {
 		return
 	}
 	due.Stop()
-	foil, saved := c.counterfoil(g), c.savedCounterfoil(g)
+	foil := c.counterfoil(g)
+	saved, files := c.savedCounterfoil(g)
 	if foil.Height <= saved.Height && c.Network().RecoveryAfter(g, saved) == nil {
 		return
 	}
+	text := strings.Join(slices.Concat([]string{api.FormatCounterfoil(foil)}, f.firstAt, c.Network().APIAddresses(g)), "\n")
+	if c.Network().RecoveryAfter(g, saved) != nil {
+		for _, file := range files {
+			_ = os.Remove(file) // If it stays, the warning is only given again.
+		}
+	}
 	var err error
 	for _, folder := range c.foilFolders {
-		if err = replaceFile(c.foilPath(folder, g), api.FormatCounterfoil(foil)); err == nil {
+		if err = replaceFile(filepath.Join(folder, c.foilPrefix(g)+c.foilSuffix), text); err == nil {
 			return
 		}
 	}

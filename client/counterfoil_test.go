@@ -2,8 +2,10 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/api"
@@ -87,5 +89,35 @@ func TestTheLatestTrueCounterfoilIsShownUntilARecoveryEndsIt(t *testing.T) {
 	}
 	if gap, ok := errors.AsType[*GapError](<-warnings); !ok || gap.Confirmed != 8 {
 		t.Errorf("the warning is %v", gap)
+	}
+}
+
+func TestADrillsCounterfoilIsNotShownToTheRealNetwork(t *testing.T) {
+	t.Parallel()
+	w, folder := newWorld(t), t.TempDir()
+	g := w.Network().Genesis
+	g.Reserve.Replicas = slices.Clone(g.Reserve.Replicas)
+	for i := range g.Reserve.Replicas {
+		g.Reserve.Replicas[i].APIAddress = fmt.Sprint("127.0.0.1:", 1+i)
+	}
+	copied, err := protocol.NewNetwork(g)
+	w.must(err)
+	for i, step := range []struct {
+		network      *protocol.Network
+		file         string
+		shown, given uint64
+	}{
+		{w.Network(), "real", 0, 5},
+		{copied, "drill", 0, 9},
+		{w.Network(), "real", 5, 6},
+		{w.Network(), "real, under a new name", 6, 6},
+		{copied, "drill", 9, 9},
+		{w.Network(), "drill", 9, 9}, // Its addresses have been edited.
+	} {
+		c := New(step.network, KeepCounterfoilsIn(folder), CounterfoilsOf(step.file))
+		if shown := w.exchange(c, 0, w.counterfoilOfCash(step.given)); shown != step.shown {
+			t.Errorf("in step %d it shows block %d, and not %d", i, shown, step.shown)
+		}
+		c.Close()
 	}
 }

@@ -157,3 +157,16 @@ func (n *Network) LearnMoves(list []byte) (news bool) {
 	}
 	return news
 }
+
+// APIAddresses returns where a group's nodes serve members.
+func (n *Network) APIAddresses(g Group) (addresses []string) {
+	for i := range g.Size() {
+		addresses = append(addresses, n.Located(g.Node(i)).APIAddress)
+	}
+	return addresses
+}
+
+// IsAtAny reports whether a node of a group has one of these addresses. Nothing else tells the group from a copy of it, such as a drill's.
+func (n *Network) IsAtAny(g Group, addresses []string) bool {
+	return slices.ContainsFunc(n.APIAddresses(g), func(a string) bool { return slices.Contains(addresses, a) })
+}

@@ -221,7 +221,7 @@ func (c *caller) versionsToReplace(ctx context.Context, given string, rows []tra
 	if err != nil {
 		return nil, err
 	}
-	changed, files, err := c.order.changedRows()
+	changed, files, err := c.order.changedRows("replaces")
 	if err != nil {
 		return nil, err
 	}
@@ -238,7 +238,7 @@ func (c *caller) versionsToReplace(ctx context.Context, given string, rows []tra
 			}
 		}
 		given = formatVersions(present)
-		if err := c.order.renewVersions(given, files); err != nil {
+		if err := c.order.renew("replaces", given, files); err != nil {
 			return nil, err
 		}
 		c.warn("this computer has changed %d of these trades since, so those are held anew, with --replaces %s", len(changed), given)

@@ -111,6 +111,14 @@ meanwhile. On another computer, give it as --number.`,
 
 // giveMandate gives a mandate or a revocation. One without a number gets the next, which is named first.
 func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
+	venue := []uint64{c.fingerprint([]byte("venue " + m.Venue))}
+	if m.Revoke {
+		c.order.Held = venue
+	}
+	_, laterMandates, err := c.order.changedRows("number")
+	if err != nil {
+		return m, err
+	}
 	reading, cancel := c.limit(ctx)
 	defer cancel()
 	next, err := c.NextMandate(reading, m.Venue, m.Limits)
@@ -122,12 +130,26 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 	case m.Number > next.Number:
 		// Whoever saw it could keep it until its turn, which may come after a revocation.
 		return m, exitError{error: fmt.Errorf("the next mandate has the number %d, so nothing was signed", next.Number), code: exitNo}
+	case laterMandates != nil && c.order.stale:
+		firstTry = true
+		m.Number = next.Number
+		if err := c.order.renew("number", fmt.Sprint(m.Number), laterMandates); err != nil {
+			return m, err
+		}
+		c.warn("this computer has given a mandate since, so this is a new revocation after all, with --number %d", m.Number)
+		fallthrough
 	case !firstTry:
 		c.repeat = fmt.Sprint("repeat the command with --number ", m.Number)
 	default:
 		m.Number = next.Number
 		if err := c.assume("number", m.Number); err != nil {
 			return m, err
+		}
+		if m.Revoke {
+			break
+		}
+		if err := c.order.tellHolds(venue); err != nil {
+			c.warn("an unanswered revocation will take this for another desk's mandate: %v", err)
 		}
 	}
 	err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {

@@ -74,7 +74,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		if err != nil {
 			return err
 		}
-		c.connections = client.New(c.network, append(c.withCounterfoils(), client.FailFast())...)
+		c.connections = client.New(c.network, append(withCounterfoils(cmd, c.genesis, c.options...), client.FailFast())...)
 		defer c.connections.Close()
 		if err := c.identifyAsAmended(cmd.Context()); err != nil {
 			return err

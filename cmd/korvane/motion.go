@@ -88,7 +88,7 @@ func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, arg
 		if err != nil {
 			return err
 		}
-		v.connections = client.New(network, client.FailFast())
+		v.connections = client.New(network, withCounterfoils(cmd, v.genesis, client.FailFast())...)
 		defer v.connections.Close()
 		ctx, cancel := v.limit(cmd.Context())
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -19,6 +20,7 @@ import (
 
 // The repeat of a hold undoes no change from another desk. But after a change from this computer, the same line is its user's
 // last word. So such a change leaves a file in the hold's note, with the rows that are to be held anew.
+// A mandate does the same to a revocation, which heeds that only once it is stale, since until then it may be a retry.
 
 const changedPrefix = "changed-"
 
@@ -26,10 +28,14 @@ const changedPrefix = "changed-"
 func (c *caller) fingerprints(identities []protocol.Identity) []uint64 {
 	all := make([]uint64, len(identities))
 	for i := range identities {
-		hash := sha256.Sum256(append(identities[i].Append(wire.AppendBytes(nil, c.member)), c.network.ID[:]...))
-		all[i] = binary.BigEndian.Uint64(hash[:])
+		all[i] = c.fingerprint(identities[i].Append(nil))
 	}
 	return all
+}
+
+func (c *caller) fingerprint(name []byte) uint64 {
+	hash := sha256.Sum256(slices.Concat(wire.AppendBytes(nil, c.member), name, c.network.ID[:]))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // tellHolds tells the notes of other, unanswered holds that this order changes some trades.
@@ -73,8 +79,8 @@ func writeChanged(note string, rows []int) error {
 }
 
 // changedRows returns the rows of a hold that this computer has changed since it was noted, and the files that say so.
-func (o *order) changedRows() (rows map[int]bool, files []string, _ error) {
-	if _, named := o.Given["replaces"]; named || !o.recalled {
+func (o *order) changedRows(flag string) (rows map[int]bool, files []string, _ error) {
+	if _, named := o.Given[flag]; named || !o.recalled {
 		return nil, nil, nil
 	}
 	entries, err := os.ReadDir(o.note)
@@ -98,9 +104,9 @@ func (o *order) changedRows() (rows map[int]bool, files []string, _ error) {
 	return rows, files, err
 }
 
-// renewVersions gives a hold's note the versions that it now replaces, in place of the files that asked for that.
-func (o *order) renewVersions(versions string, files []string) error {
-	o.MadeUp["replaces"] = versions
+// renew gives a note another value for a flag, in place of the files that asked for that.
+func (o *order) renew(flag, value string, files []string) error {
+	o.MadeUp[flag] = value
 	err := o.write(o.note)
 	for _, file := range files {
 		if err == nil {

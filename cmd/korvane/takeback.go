@@ -48,5 +48,64 @@ func takeBack[Row interface{ Void() Row }](ctx context.Context, c *caller, group
 	case void.Reason == protocol.IDReused && (own.Reason == protocol.IDReused || own.Fate() == client.FateProvisional):
 		return exitError{error: fmt.Errorf("these are not the terms of the order %s. If it was waiting for a lock, it has been taken back all the same; repeat this with its own terms to learn its result", id), code: exitNo}
 	}
-	return c.print(map[string]any{"id": id, "taken_back": true}, func(w io.Writer) { fmt.Fprintf(w, "the order %s will never be carried out\n", id) })
+	if results[1].Reason != protocol.TakenBack {
+		if err := c.checkNamesakes(ctx, group, id); err != nil {
+			return err
+		}
+	}
+	return c.print(map[string]any{"id": id, "taken_back": true, "at": group.String()}, func(w io.Writer) {
+		fmt.Fprintf(w, "the order %s, %s, will never be carried out\n", id, c.orderAt(group))
+	})
+}
+
+// orderAt says which of the caller's orders have their ids at a group.
+func (c *caller) orderAt(g protocol.Group) string {
+	switch {
+	case g == protocol.Council:
+		return "a reservation"
+	case c.issues != nil:
+		return "a burn on " + g.String()
+	}
+	return "a transfer on " + g.String()
+}
+
+// checkNamesakes fails if another group has an order with an id, which the user may have meant. Each ledger has its own issuer.
+func (c *caller) checkNamesakes(ctx context.Context, ended protocol.Group, id string) error {
+	for _, g := range protocol.Groups {
+		if g == ended || c.issues != nil {
+			continue
+		}
+		switch fate, err := c.liveFate(ctx, g, id); {
+		case err != nil:
+			c.warn("it could not be checked whether %s is also the id of %s, which this does NOT end: %v", id, c.orderAt(g), err)
+		case fate != "":
+			return exitError{code: exitNo, error: fmt.Errorf("these terms will never be carried out, but the id %s is also that of %s, which %s", id, c.orderAt(g), fate)}
+		}
+	}
+	return nil
+}
+
+// liveFate describes a group's order with an id, unless there is none or it was refused.
+func (c *caller) liveFate(ctx context.Context, g protocol.Group, id string) (_ string, err error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	var waits, done bool
+	if g == protocol.Council {
+		var r client.Reservation
+		r, err = c.Reservation(ctx, c.member, id)
+		waits = r.State == client.Locking
+		done = r.State != client.Unknown && r.State != client.Refused
+	} else {
+		var statuses []client.TransactionStatus
+		statuses, err = c.Transactions(ctx, g, id)
+		waits = statuses[0].State == client.Waiting
+		done = statuses[0].Result.Applied()
+	}
+	switch {
+	case waits:
+		return "still waits: take it back with its own terms", err
+	case done:
+		return "has been carried out", err
+	}
+	return "", err
 }

@@ -46,8 +46,9 @@ type order struct {
 	// Given and MadeUp have the values of madeUpFlags.
 	Given  map[string]string `json:"given,omitempty"`
 	MadeUp map[string]string `json:"made_up"`
-	// Held has the fingerprints of a hold's trades.
-	Held []uint64 `json:"held,omitempty"`
+	// Held has the fingerprints of a hold's trades, or that of a revocation's venue.
+	Held  []uint64    `json:"held,omitempty"`
+	Where whereabouts `json:"where"`
 
 	// line is a hash of all else that the command says. It begins the names of its notes.
 	line string
@@ -59,6 +60,8 @@ type order struct {
 	recalled bool
 	// stale says that no run has tried the order for so long that its user may have learnt the result in another way.
 	stale bool
+	// foreign says that the note is of a payment that was sent to what may be another copy of the network.
+	foreign bool
 	// unseen says why some notes could not be looked at.
 	unseen error
 }
@@ -78,7 +81,7 @@ func placesOfNotes(genesis string) []string {
 // recall must come before any value is made up. If the same order is unanswered, it gives the command
 // that order's values as flags. The subject is what the order says apart from its flags.
 func (c *caller) recall(subject any) error {
-	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, places: placesOfNotes(c.genesis)}
+	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, Where: c.whereabouts(), places: placesOfNotes(c.genesis)}
 	c.cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch value := flag.Value.String(); {
 		case !flag.Changed || slices.Contains(incidentalFlags, flag.Name):
@@ -156,6 +159,10 @@ func (o *order) claim(note string) error {
 	if err != nil || !o.repeats(earlier) {
 		return err
 	}
+	over, answeredElsewhere := o.Where.answered(note)
+	if over {
+		return nil
+	}
 	lock, err := disk.Lock(note)
 	if errors.Is(err, disk.ErrLocked) && len(o.Given) == len(earlier.Given)+len(earlier.MadeUp) {
 		lock = io.NopCloser(nil) // This command names that very order, so its result ends the note, though the first still runs.
@@ -166,7 +173,8 @@ func (o *order) claim(note string) error {
 	if err != nil { // It has just had its result.
 		return errors.Join(err, lock.Close())
 	}
-	o.stale = time.Since(tried.ModTime()).Abs() > freshFor
+	o.stale = time.Since(tried.ModTime()).Abs() > freshFor || answeredElsewhere
+	o.foreign = earlier.MadeUp["id"] != "" && o.Where.mayDifferFrom(earlier.Where)
 	o.Since = earlier.Since
 	maps.Copy(o.MadeUp, earlier.MadeUp)
 	o.note = note
@@ -261,9 +269,12 @@ func (o *order) end(over bool) (err error) {
 	if o == nil || o.note == "" {
 		return nil
 	}
-	if over {
+	switch {
+	case over && o.foreign:
+		err = disk.WriteOutput(o.Where.markIn(o.note), nil)
+	case over:
 		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
-	} else if !o.stale {
+	case !o.stale:
 		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}
 	o.note = ""

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,12 +15,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
 )
 
 // sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
 func sendUnanswered(dir string, flags ...string) (*caller, string, error) {
-	c := &caller{cmd: &cobra.Command{Use: "transfer"}, genesis: filepath.Join(dir, "genesis.json"), network: new(protocol.Network), timeout: time.Minute}
+	return sendUnansweredTo("real", dir, flags...)
+}
+
+func sendUnansweredTo(site, dir string, flags ...string) (*caller, string, error) {
+	g := cast.New().Net.Genesis
+	g.Authorities = slices.Clone(g.Authorities)
+	for i := range g.Authorities {
+		g.Authorities[i].APIAddress = fmt.Sprintf("%s.example:%d", site, 1+i)
+	}
+	network, err := protocol.NewNetwork(g)
+	if err != nil {
+		return nil, "", err
+	}
+	c := &caller{cmd: &cobra.Command{Use: "transfer"}, genesis: filepath.Join(dir, site+".json"), network: network, timeout: time.Minute}
 	c.cmd.SetErr(io.Discard)
 	var id requestID
 	id.flag(c.cmd)
@@ -27,7 +43,7 @@ func sendUnanswered(dir string, flags ...string) (*caller, string, error) {
 	}
 	chosen, _ := id.choose(c)
 	sent := ""
-	err := c.send(context.Background(), protocol.ReserveLedger, func(context.Context) error {
+	err = c.send(context.Background(), protocol.ReserveLedger, func(context.Context) error {
 		sent = chosen
 		return &client.UnansweredError{MaybeSaved: true, Cause: context.DeadlineExceeded}
 	})
@@ -63,6 +79,21 @@ func TestARepeatByIDEndsAnOrderWhoseFirstRunStillWaits(t *testing.T) {
 	next, nextID, _ := sendUnanswered(dir)
 	if _ = next.conclude(unanswered); nextID == id {
 		t.Error("the order has had its result, and the same line is still taken for it")
+	}
+}
+
+func TestAResultInADrillEndsNoOrderOfTheRealNetwork(t *testing.T) {
+	dir := t.TempDir()
+	first, id, unanswered := sendUnanswered(dir)
+	_ = first.conclude(unanswered)
+	drill, _, _ := sendUnansweredTo("drill", dir)
+	_ = drill.conclude(drill.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
+	for site, same := range map[string]bool{"real": true, "drill": false} {
+		next, nextID, _ := sendUnansweredTo(site, dir)
+		t.Cleanup(func() { _ = next.conclude(unanswered) })
+		if (nextID == id) != same {
+			t.Errorf("%s was answered only in the drill, and the %s network now gets %s", id, site, nextID)
+		}
 	}
 }
 

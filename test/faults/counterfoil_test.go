@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"korvane.example/korvane/client"
@@ -110,5 +111,25 @@ func TestADrillsCounterfoilStopsNoReplicaThatJoinedARunningLedger(t *testing.T) 
 		s.awaitReady(reserve...)
 		s.wantText(mint("afterwards"), "", "LOST_HISTORY")
 		s.mintCash("it goes on", 1)
+	})
+}
+
+func TestACouncilConfirmsNoSecondHistoryToAnOperatorsCommands(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("lost ballot"), harness.Korvane(t)
+	g.CycleMS = day.Milliseconds()
+	tellQuietlyWith(t, g, localnet.Options{Binary: program}, 0, func(s *story) {
+		propose := func(timeout string) string {
+			return s.operate(program, "motion", "propose", "--genesis", s.Local.GenesisPath(), "--authority", "0", "--timeout", timeout, "suspend", outsider(1))
+		}
+		s.kill(localnet.All()[protocol.Authorities:]...)
+		s.each(s.Local.Backup, authorities...)
+		s.wantText(propose("1m"), "0 ")
+		s.restoreBackups(authorities)
+		s.start(authorities...)
+		if said := propose("15s"); strings.HasPrefix(said, "0 ") {
+			s.t.Fatalf("a second history is confirmed: %s", said)
+		}
+		s.awaitGroupStopped(protocol.Council, authorities)
 	})
 }
