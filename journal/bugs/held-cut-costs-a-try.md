@@ -8,12 +8,16 @@ An outage ended within cycle 15, whose cut was then held. A short trade that was
 
 ## Cause
 
-This is by reading. It was saved for cycle 15, so its tries end a cycle early. The council allows for that only if the outage touched the next cycle too.
+It was saved for cycle 15, so its tries ended a cycle early. The council allows for that only if the outage touched the next cycle too, and nothing told it that a held cut had.
 
 ## Fix
 
-**There is none yet.** The authorities could tell the log that a held cut has touched the cycle after it.
+An authority that has held a cut for a second tells the log that the service is away in the cycle whose time it is. Any other joins in once three have, since three can hold a cut ([entry 96](../96-room-behind-a-backlog.md#held-cuts)).
+
+## Cost
+
+If a trade is still short on its last try after a held cut, its cycle can now be final a whole cycle later.
 
 ## Tests
 
-`TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime` is expected to fail.
+`TestAHeldCutIsToldAsAnOutageOfTheNextCycle`, which failed first. `TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime` is the story, whose stand-in for the authorities now says the same.

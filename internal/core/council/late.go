@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -26,7 +27,7 @@ import (
 const (
 	fullSlowness = 24
 	// outageCuts is how many overdue cuts authorities order at once. So many between two commits show an outage, and not a slow cycle.
-	outageCuts = 32
+	outageCuts = intake.CutsAtOnce
 )
 
 // A pace is how the commits have kept up with the cuts.

@@ -20,7 +20,7 @@ type catchUp struct {
 	venues []int64
 	// heaviest is the largest weight of any member, while there are rows.
 	heaviest int64
-	// upTo is the last cycle that has handed on its room before its cut.
+	// upTo is the last cycle that an outage has shown to be overdue. Those after the open one have handed on their room.
 	upTo uint64
 }
 
@@ -112,11 +112,14 @@ func (s *Shard) handOn(missed uint64) {
 func (s *Shard) takeAway(e machine.Entry) {
 	c := &s.catchUp
 	had := max(c.upTo, s.Open())
-	if e.Claim.Number <= had+1 || !s.net.MeasuresOutages() || !s.governance.Current(e.Claim) {
+	if e.Claim.Number <= s.present() || !s.net.MeasuresOutages() || !s.governance.Current(e.Claim) {
 		e.Ignore()
 		return
 	}
 	c.upTo = e.Claim.Number - 1
+	if c.upTo == had {
+		return
+	}
 	gained := int64(min(c.upTo-had, maxMissed))
 	if had == s.Open() {
 		gained++ // The cut takes one back.

@@ -115,3 +115,26 @@ func TestMissedCyclesHandOnTheirRoomOnceThoughTheirCutWaits(t *testing.T) {
 	miss(w, 5)
 	story.Want(t, "saved after their cut", saved(), 2)
 }
+
+// The first cycle's cut is held. Authorities name no cycle beyond the 33rd, however long the outage was.
+func TestAHeldCutTakesNoRowAfterItsTimeForAcceptance(t *testing.T) {
+	w := story.New(t)
+	until := func(cycle uint64) protocol.Obligation {
+		o := w.NewTrade("ada", "bob", "GILT", 1, 1)
+		o.AcceptByMS = uint64(w.Net.Cutoff(cycle).UnixMilli())
+		return w.Obligation(o)
+	}
+	inTime := until(1)
+	story.Want(t, "a row in time", w.Submit(inTime)[0].Reason, protocol.OK)
+	for _, away := range []uint64{2, 3, 32} {
+		w.Away(away)
+		restart(t, w)
+		story.Want(t, "a row whose time has passed", w.Submit(until(away - 1))[0].Reason, protocol.TooLate)
+		story.Want(t, "a retry, and a row with time left", countOf(w.Submit(inTime, until(away)), protocol.OK), 2)
+	}
+	w.Away(33)
+	doubtful := until(50)
+	story.Want(t, "a row whose time may have passed", w.Submit(doubtful)[0].Reason, protocol.ObligationLimit)
+	miss(w, 40)
+	story.Want(t, "that row after the cuts", w.Submit(doubtful)[0].Reason, protocol.OK)
+}

@@ -58,9 +58,9 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.FutureTradeDate
 	case s.tooLate(row):
 		return protocol.TooLate
-	case bundled && (s.overVenueLimit(row) || s.lacksPlaces(row)):
+	case bundled && (s.mayBeTooLate(row) || s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit
-	case !bundled && (s.overLimit(row) || s.lacksPlaces(row) && !row.Cancel):
+	case !bundled && (s.mayBeTooLate(row) || s.overLimit(row) || s.lacksPlaces(row) && !row.Cancel):
 		return protocol.ObligationLimit
 	}
 	return protocol.OK

@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxCutsAhead bounds how many overdue cuts are said at once after an outage.
-	maxCutsAhead = 32
+	maxCutsAhead = intake.CutsAtOnce
 	// A cycle's balance check is between these two times before its cut-off.
 	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
 	// usualLead is the least in a cycle ten times as long, so that a busy host seldom makes the answers late.
@@ -300,7 +300,8 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	now := c.node.Now().Add(-ahead)
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
 	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
-	say, next = c.readAt(net, now, c.mayCut(net, net.Due(now), ahead))
+	mayCut := c.mayCut(net, net.Due(now), ahead)
+	say, next = c.readAt(net, now, mayCut)
 	// Going by the log alone, the open cycle seems to have just begun. Its cut may be long overdue, and would then come before the answers.
 	if ahead > 0 && !heard {
 		say = slices.DeleteFunc(say, func(s protocol.Claim) bool { return s.Kind == protocol.BalanceCheckDue })
@@ -308,7 +309,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
 		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
 	}
-	return slices.Concat(away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
+	return slices.Concat(c.outages.heldUp(net, now, c.round, c.closed, mayCut), away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
 }
 
 // mayCut returns the last of the cycles that are due whose cut need not wait. It asks what is at stake only if that can matter.

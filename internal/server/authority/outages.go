@@ -75,6 +75,7 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 }
 
 // away returns the votes for the cycles up to one in which the service was away, the latest first. This node's clock is so far ahead of the schedule's.
+// A slow clock puts an outage in an earlier cycle, and the log may need its vote. So it also names all the earlier ones that are not cut.
 func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ahead time.Duration) (say []protocol.Claim) {
 	now := v.now()
 	at, starting := v.uptime.lastAway(now)
@@ -82,11 +83,25 @@ func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ah
 		return nil
 	}
 	for cycle := last; cycle > v.told && cycle >= closed; cycle-- {
-		if v.uptime.lost(wholeService, now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
+		if len(say) > 0 && cycle > closed || v.uptime.lost(wholeService, now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
 			say = append(say, net.ClockVote(protocol.Away, cycle, round))
 		}
 	}
 	return say
+}
+
+// heldUp tells the log that the service is away in the cycle whose time it is, if a cut waits. That cycle's rows are saved for an earlier one meanwhile.
+func (v *outageVotes) heldUp(net *protocol.Network, now time.Time, round, closed, mayCut uint64) []protocol.Claim {
+	due := net.Due(now)
+	vote := net.ClockVote(protocol.Away, min(due, closed+maxCutsAhead)+1, round)
+	if vote.Number <= v.told || now.Sub(net.Cutoff(closed+1)) < replica.ShortestOutage {
+		return nil
+	}
+	// Three authorities can hold a cut, and include an honest one.
+	if mayCut == due && v.heard(vote) <= protocol.Council.Faults() {
+		return nil
+	}
+	return []protocol.Claim{vote}
 }
 
 // lastCut returns the last cycle, up to one that is due, whose cut need not wait for what an outage has held up.

@@ -45,6 +45,8 @@ type shardAudit struct {
 	provisos          map[provisoName]bookedProviso
 	open              openCycle
 	saved, signatures uint64
+	// away is the last cycle in which the log has the service away. The open one's cut may wait for as long.
+	away uint64
 }
 
 // An openCycle is the shard's contribution so far, as its answers said.
@@ -81,6 +83,8 @@ func (s *shardAudit) play(b *loaded) error {
 				}
 			}
 			b.cuts = b.cuts[1:]
+		case e.Claim.Kind == protocol.Away:
+			s.away = max(s.away, e.Claim.Number)
 		case e.Claim.Kind == protocol.Mandates:
 			for _, m := range s.mandates.take(e) {
 				s.givenIn[mandateKey{member: m.Member, venue: m.Venue}] = s.Network().ConfigVersionOf(s.cycle)
@@ -140,7 +144,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
-		case o.AcceptByMS != 0 && o.AcceptByMS < uint64(net.Cutoff(s.cycle).UnixMilli()):
+		case o.AcceptByMS != 0 && o.AcceptByMS < uint64(net.Cutoff(max(s.cycle, s.away)).UnixMilli()):
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)

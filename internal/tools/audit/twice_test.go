@@ -16,7 +16,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-var twiceSeeds = flag.Uint64("twice", 6, "how many stories TestAnOutageCostsNoTradeAndPassesNoMandate plays twice")
+var (
+	twiceSeeds = flag.Uint64("twice", 6, "how many stories TestAnOutageCostsNoTradeAndPassesNoMandate plays twice")
+	twiceFrom  = flag.Uint64("twice-from", 0, "the seed of the first")
+)
 
 const (
 	ticksInCycle, cyclesInDay = 4, 8
@@ -247,6 +250,9 @@ func (w *performance) step() {
 			w.Block(protocol.Council, w.ClockVote(protocol.Cut, due))
 		}
 	}
+	if present := uint64(w.tick/ticksInCycle) + 1; w.Council.Closed()+1 < present && w.Council.AwayUpTo() < present { // A cut is held.
+		w.Away(present)
+	}
 	w.settle()
 	w.act()
 }
@@ -441,6 +447,7 @@ func playTwice(t *testing.T, version int, seed uint64, change twist) (*performan
 func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
 	for name, change := range twists {
 		for seed := range map[bool]uint64{true: *twiceSeeds, false: *twiceSeeds / 2}[name == "plain"] {
+			seed += *twiceFrom
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				w, faults := playTwice(t, protocol.Version, seed, change)
@@ -452,5 +459,11 @@ func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime(t *testing.T) {
+	if _, faults := playTwice(t, protocol.Version, 56, twists["the end of a last day"]); len(faults) > 0 {
+		t.Error(faults)
 	}
 }

@@ -1,0 +1,56 @@
+package authority
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// inMinutes returns a network whose cycles last a minute, and whose first opens now.
+func (p *pulsing) inMinutes() *protocol.Network {
+	return cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 60_000 }).Net
+}
+
+func numbersOf(claims []protocol.Claim) (numbers []uint64) {
+	for _, c := range claims {
+		numbers = append(numbers, c.Number)
+	}
+	return numbers
+}
+
+// Two authorities are down, so the log needs all the others. By the slow clock, which the cuts wait for, the outage is in the second cycle.
+func TestASlowClockAndTheRightOnesNameOneCycleOfAnOutage(t *testing.T) {
+	for wrongBy, want := range map[time.Duration][]uint64{0: {3, 2}, -30 * time.Second: {2}} {
+		p := newPulsing()
+		net, v := p.inMinutes(), p.votes()
+		p.wrongBy, v.told = wrongBy, 1
+		p.pass(130*time.Second, 5, 6)
+		p.pass(5*time.Second, 4, 5, 6)
+		p.pass(time.Second, 5, 6)
+		story.Want(t, "the cycles named", numbersOf(v.away(net, 0, 1, net.Due(p.moment().node)+1, 0)), want)
+	}
+}
+
+func TestAHeldCutIsToldAsAnOutageOfTheNextCycle(t *testing.T) {
+	for name, c := range map[string]struct {
+		overdue time.Duration
+		mayCut  uint64
+		others  int
+		want    []uint64
+	}{
+		"it is held":                     {time.Second, 1, 0, []uint64{3}},
+		"into a later cycle":             {61 * time.Second, 1, 0, []uint64{4}},
+		"only while the stakes are read": {100 * time.Millisecond, 1, 0, nil},
+		"by three others":                {time.Second, 2, 3, []uint64{3}},
+		"by two who may lie":             {time.Second, 2, 2, nil},
+		"and is not due":                 {-time.Second, 1, 3, nil},
+	} {
+		p := newPulsing()
+		net, v := p.inMinutes(), p.votes()
+		v.told, v.heard = 2, func(protocol.Claim) int { return c.others }
+		story.Want(t, name, numbersOf(v.heldUp(net, net.Cutoff(2).Add(c.overdue), 0, 1, c.mayCut)), c.want)
+	}
+}
