@@ -52,7 +52,7 @@ type Netting struct {
 	FellBack bool `json:"fell_back,omitempty"`
 	// ValueSettled is the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried.
 	ValueSettled uint32 `json:"value_settled_bp"`
-	// ValueBound is on the same scale. No choice of whole obligations that members' funds cover settles more. It is 10,000 in a cycle of under 1,000 legs.
+	// ValueBound is on the same scale. No choice of whole obligations that members' funds cover settles more. Nodes give 10,000, since a tighter bound could tell what a member holds.
 	ValueBound uint32 `json:"value_bound_bp"`
 }
 

@@ -86,7 +86,7 @@ func cycleText(w io.Writer, c client.Cycle) {
 	}
 	fmt.Fprintln(w)
 	if c.Settled+c.Carried+c.Rejected > 0 {
-		fmt.Fprintf(w, "value: %.2f%% settled, and members' funds allowed at most %.2f%%\n", float64(c.Netting.ValueSettled)/100, float64(c.Netting.ValueBound)/100)
+		fmt.Fprintf(w, "value: %.2f%% settled\n", float64(c.Netting.ValueSettled)/100)
 	}
 	if c.Late && c.Carried > 0 {
 		fmt.Fprintln(w, "it ran late, so what it carried has not used up a try, unless too much had failed")

@@ -1,6 +1,6 @@
-# padded-cycle-leaks-balance: a padded cycle's bound still tells what a member holds
+# padded-cycle-leaks-balance: a padded cycle's bound told what a member holds
 
-**This bug is open.** The attempt to break [small-cycles-leak-amounts](small-cycles-leak-amounts.md) found it.
+The attempt to break [small-cycles-leak-amounts](small-cycles-leak-amounts.md) found it.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A seller added 500 sales of a cent, in as many securities, to a cycle in which i
 
 ## Cause
 
-The bound is published from 1,000 legs on, whoever has made those.
+The bound was published from 1,000 legs on, whoever had made those.
 
 ## Fix
 
-Not tried. The bound could go to operators alone, but promise 11 gives it to members. Counting members in place of legs needs that count in the cycle's record.
+Members get all that was due as the bound of every cycle, and the metrics, which need no login, have none. Operators read the tight one with their watch key ([entry 96](../96-room-behind-a-backlog.md#the-published-bound)).
+
+## Cost
+
+Members no longer see how near netting came to the best choice. Their bound is still true, and says nothing.
 
 ## Test
 
-A case of `TestACyclesSharesDoNotTellWhatAMemberHolds` is expected to fail.
+`TestACyclesSharesDoNotTellWhatAMemberHolds`, whose padded case was expected to fail.

@@ -10,14 +10,13 @@ The bound is what members' funds allow. With one short member, that is its balan
 
 ## Fix
 
-In a cycle that settles under 1,000 legs, both give all that was due as the bound. Operators still see the real one, with their watch key. Trades would be no measure, since two members can add any number for nothing.
-To add 1,000 legs they must own and deliver 500 different securities, and they then [learn something](padded-cycle-leaks-balance.md) only if one member alone is short.
+At first, both gave all that was due as the bound of a cycle of under 1,000 legs. A seller could [pad a cycle](padded-cycle-leaks-balance.md), so now only operators see the real bound of any, with their watch key.
 
 The other two figures depend on no balance beyond which trades settled, and name nobody.
 
 ## Cost
 
-In a small market, members no longer see how near netting came to the best choice.
+Members no longer see how near netting came to the best choice.
 
 ## Test
 

@@ -2202,7 +2202,7 @@ type Netting struct {
 	// The amounts are for operators, since they could show what one member traded or lacked.
 	ValueSettledBp uint32 `protobuf:"varint,5,opt,name=value_settled_bp,json=valueSettledBp,proto3" json:"value_settled_bp,omitempty"`
 	// On the same scale and rounded up: no choice of whole obligations that members' funds cover settles more.
-	// It is 10,000 in a cycle of under 1,000 legs, where it could tell what a member holds.
+	// It is 10,000, since a tighter bound could tell what a member holds. Operators see that one.
 	ValueBoundBp uint32 `protobuf:"varint,6,opt,name=value_bound_bp,json=valueBoundBp,proto3" json:"value_bound_bp,omitempty"`
 	// Whether netting worked around a bug of its own. Every outcome and reason is true, but less may have settled than could have.
 	FellBack      bool `protobuf:"varint,7,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`

@@ -5,7 +5,6 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // Bob is not told what Ada lacks, but he is party to all the cycle's trades.
@@ -21,16 +20,12 @@ func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 		w.Settle()
 		cycle := w.Council.Cycle(1)
 		cycle.Attempts[len(cycle.Attempts)-1].Proposal.Legs += moreLegs
+		if exact := cycle.Netting.Value.Bound; exact > held {
+			t.Errorf("operators see the bound %d", exact)
+		}
 		_, bound = cycle.PublicValue().BasisPoints()
 		return bound
 	}
 	story.Want(t, "the published bound", published(6789, 0), published(5678, 0))
-	if bound := published(6789, 1000); bound > 200 {
-		t.Errorf("a cycle of many legs publishes the bound %d", bound)
-	}
-	t.Run("in a cycle that he has padded", func(t *testing.T) {
-		knownbug.Expect(t, "padded-cycle-leaks-balance", `the published bound`, func(t *testing.T) {
-			story.Want(t, "the published bound", published(6789, 1000), published(5678, 1000))
-		})
-	})
+	story.Want(t, "that of a cycle which he has padded", published(6789, 1000), published(5678, 1000))
 }

@@ -24,15 +24,10 @@ func valueOf(due search.Sum, fit netting.Fit) Value {
 	return Value{Due: uint64(due.Capped()), Settled: uint64(due.Sub(fit.Lost).Capped()), Bound: uint64(due.Sub(fit.LeastLost).Capped())}
 }
 
-// fewLegs is how many legs a cycle must settle for its bound to be that of a market, and not of one member's funds.
-const fewLegs = 1000
-
-// PublicValue is the Value that those who are not operators may see. In a small cycle, its Bound is all that was due.
+// PublicValue is the Value that members may see. Its Bound is all that was due, since a tighter one tells a member's funds to whoever knows the others'.
 func (c *Cycle) PublicValue() Value {
 	v := c.Netting.Value
-	if len(c.Attempts) == 0 || c.Attempts[len(c.Attempts)-1].Proposal.Legs < fewLegs {
-		v.Bound = v.Due
-	}
+	v.Bound = v.Due
 	return v
 }
 

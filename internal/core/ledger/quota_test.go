@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -142,29 +143,59 @@ func takeRoomSteps(t *testing.T, version, limit int, steps []roomStep) {
 	}
 }
 
-// Transfers stop from 1,536 accounts on, and the margin is 64. At the real limit it is two million.
-func TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied(t *testing.T) {
-	const probes = 100
-	c := cast.Sized(1601, 1)
-	l := ledger.New(c.Net, titleNet, machine.Memory{})
-	l.SetMaxAccounts(2048)
+// refusedFrom sends the same transfers at each count of accounts, after a lock with some salt. It returns the count from which each is refused.
+func refusedFrom(t *testing.T, salt protocol.Salt, probes int) []int {
+	c, records := cast.Sized(1601, 1), machine.Memory{}
+	open := func(r machine.Memory) *ledger.Ledger {
+		l := ledger.New(c.Net, titleNet, r)
+		l.SetMaxAccounts(2048)
+		return l
+	}
+	l := open(records)
 	transferEach(c, l, protocol.Mint, 0, 1000)
 	transferEach(c, l, protocol.Transfer, 1, 2)
-	accounts := 1000
-	refusedAt := func(count int) (refused int) {
-		transferEach(c, l, protocol.Mint, accounts, count)
-		accounts = count
-		for range probes {
-			if answer, _ := transferEach(c, l, protocol.Transfer, 1, 2); answer.Reason == protocol.TooManyAccounts {
-				refused++
+	transferEach(c, l, protocol.Mint, 1000, 1534)
+	l.Lock(protocol.Lock{Proposal: protocol.Proposal{Cycle: 1, Attempt: 1}, Part: protocol.Part{Salt: salt}})
+	transfers, from := make([]protocol.Transaction, probes), make([]int, probes)
+	for i := range transfers {
+		to := protocol.Posting{Member: c.Net.Members[1].Name, Asset: c.Net.Securities[0], Amount: 1}
+		transfers[i] = c.Transaction(protocol.Transaction{Ledger: titleNet, Kind: protocol.Transfer, ID: fmt.Sprint("probe-", i), From: c.Net.Members[0].Name, Postings: []protocol.Posting{to}})
+	}
+	for count := 1535; count <= 1600; count++ {
+		transferEach(c, l, protocol.Mint, count-1, count)
+		snapshot := l.Snapshot()
+		twin := open(maps.Clone(records))
+		story.Want(t, "the error", twin.Restore(snapshot), nil)
+		for i := range transfers {
+			twin.Apply(twin.Version()+1, []machine.Entry{{Items: [][]byte{transfers[i].Append(nil)}}})
+			answer, _ := twin.Answer(&transfers[i])
+			if refused := answer.Reason == protocol.TooManyAccounts; refused && from[i] == 0 {
+				from[i] = count
+			} else if !refused && from[i] != 0 {
+				t.Fatalf("transfer %d is refused at %d accounts, and not at %d", i, from[i], count)
 			}
 		}
-		return refused
 	}
-	for _, count := range []int{1535, 1567} {
-		if before, after := refusedAt(count), refusedAt(count+1); after-before > probes/4 {
-			t.Errorf("%d transfers are refused at %d accounts, and %d at one more", before, count, after)
+	return from
+}
+
+// Transfers stop at one of the 65 counts from 1,536 on. At the real limit there are two million.
+func TestALedgerAtItsLimitDoesNotTellWhetherAnAccountWasEmptied(t *testing.T) {
+	const probes = 65 * 20
+	from, told := refusedFrom(t, protocol.Salt{1}, probes), map[int]int{}
+	story.Want(t, "the counts from which transfers are refused", [2]int{slices.Min(from), slices.Max(from)}, [2]int{1536, 1600})
+	for _, count := range from {
+		if told[count]++; told[count] > 2*probes/65 {
+			t.Fatalf("account %d changes over twice its share of the answers", count)
 		}
 	}
-	story.Want(t, "the transfers that are refused past the margin", refusedAt(1601), probes)
+	foreseen := 0
+	for i, count := range refusedFrom(t, protocol.Salt{2}, probes) {
+		if count == from[i] {
+			foreseen++
+		}
+	}
+	if foreseen > 2*probes/65 {
+		t.Errorf("without the salt, a payer knows that count for %d of %d transfers", foreseen, probes)
+	}
 }

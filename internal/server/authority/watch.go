@@ -104,7 +104,7 @@ func (w *watch) run(ctx context.Context) error {
 		Name: "obligations_total", Help: "What cycles did with obligations. One that is carried counts again in the next.",
 	}, []string{"outcome"})
 	value := n.Monitor.NewCounterVec(prometheus.CounterOpts{
-		Name: "value_total", Help: "The cash, in minor units, that final cycles had due, that they settled, and the bound on what any choice could have settled.",
+		Name: "value_total", Help: "The cash, in minor units, that final cycles had due, and that they settled.",
 	}, []string{"part"})
 	steps := n.Monitor.NewCounter(prometheus.CounterOpts{Name: "netting_steps_total", Help: "The steps that netting took, in cycles that are final."})
 	bound := n.Monitor.NewCounter(prometheus.CounterOpts{
@@ -129,7 +129,6 @@ func (w *watch) run(ctx context.Context) error {
 		outcomes.WithLabelValues("rejected").Add(float64(story.Rejected))
 		value.WithLabelValues("due").Add(float64(story.Netting.Value.Due))
 		value.WithLabelValues("settled").Add(float64(story.Netting.Value.Settled))
-		value.WithLabelValues("bound").Add(float64(story.PublicValue().Bound))
 		steps.Add(float64(story.Netting.Steps))
 		if story.Netting.FellBack {
 			n.Log.Warn("netting worked around a bug of its own", "cycle", cycle)
