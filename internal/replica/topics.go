@@ -46,5 +46,5 @@ const (
 	TopicReport   transport.Topic = 23 // a worker's report; as a call, it is answered by a briefing
 	TopicOutcomes transport.Topic = 25 // call: what a cycle did with a shard's obligations
 	TopicOwnBlobs transport.Topic = 26 // call: as TopicBlobs
-	TopicKeepBlob transport.Topic = 28 // call: a batch that is slow to be ordered, for the council process to store
+	TopicKeepBlob transport.Topic = 28 // call: a worker's batch, for the council process to store
 )

@@ -20,7 +20,7 @@ import (
 // reads from it: one that needs such a batch has it copied to the other blobs first. So nothing that is deleted here is history.
 type Unordered struct {
 	dir     string
-	writing sync.Mutex // held to write or remove a file
+	writing [256]sync.Mutex // held to write or remove a file, by the first byte of its hash
 
 	mu      sync.Mutex
 	batches map[protocol.Hash]unorderedBatch
@@ -60,8 +60,8 @@ func (u *Unordered) Open(dir string) error {
 // Put returns once a batch is synced. The shard and the cycle are those that it names.
 func (u *Unordered) Put(shard int, cycle uint64, data []byte) error {
 	hash, b := protocol.Hash(sha256.Sum256(data)), unorderedBatch{shard: shard, cycle: cycle}
-	u.writing.Lock()
-	defer u.writing.Unlock()
+	u.writing[hash[0]].Lock()
+	defer u.writing[hash[0]].Unlock()
 	if err := disk.WriteFile(u.path(hash, b), data); err != nil {
 		return err
 	}
@@ -116,8 +116,8 @@ func (u *Unordered) Discard(needless func(shard int, cycle uint64) bool) error {
 
 // remove need not sync. A file that a power cut brings back is discarded again.
 func (u *Unordered) remove(hash protocol.Hash, b unorderedBatch) error {
-	u.writing.Lock()
-	defer u.writing.Unlock()
+	u.writing[hash[0]].Lock()
+	defer u.writing[hash[0]].Unlock()
 	u.mu.Lock()
 	delete(u.batches, hash)
 	u.mu.Unlock()

@@ -35,7 +35,7 @@ The fix also takes for granted that a standby's host keeps up, as the copy does 
 - placement: `TestTheLowestProcessThatOffersAShardKeepsUpWithIt`. replica: `TestABlobIsTakenFromNearbyWithoutAnyPeer`.
 - `TestCouncilProcessesThatStartBeforeTheirWorkersKeepTheirLogs` needs a standby whose shard is older than the log. It now gets one by turning the standbys on at the power cut, and asserts the same.
 - The first test of [log-6](log-6.md) had nothing left to rebuild, and is now called `TestAStandbyOnAThinLineTakesOverWithinSeconds`. A new one has its old name.
-- What is left, as below, is shown by `TestCyclesSettleWhileEveryHolderOfABatchIsStopped`, which is expected to fail.
+- What was left, as below, is [batch-on-stopped-workers](batch-on-stopped-workers.md).
 
 ## Cost
 

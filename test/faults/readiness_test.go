@@ -25,7 +25,6 @@ import (
 	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // readyz returns what a node's probe answers, as in "503 it is behind".
@@ -223,26 +222,6 @@ func (s *story) orderBatchThatIsOnlyAt(worker localnet.Process, byzantine, targe
 		return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == stored.Claim })
 	})
 	s.must(links.Close())
-}
-
-func TestCyclesSettleWhileEveryHolderOfABatchIsStopped(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "batch-on-stopped-workers", `waits for the stopped worker`, func(t *testing.T) {
-		tell(t, cycles(t, generate.Margin, 4), oneShardAndNoWorkers, func(s *story) {
-			_, err := s.Local.AddWorker(authorities[0], 0)
-			s.must(err)
-			s.orderBatchThatIsOnlyAt(s.processes(authorities[0])[1], authorities[3], authorities[6])
-			cycle := s.next()
-			s.await("the cycle to settle, or an authority to say that it is behind", func() bool {
-				info := s.infos(authorities[6:])[0]
-				return info.SettledCycle >= cycle || info.Behind
-			})
-			if s.settled(authorities[6]) < cycle {
-				s.failf("cycle %d waits for the stopped worker", cycle)
-			}
-			s.start(authorities[3])
-		})
-	})
 }
 
 // metric returns the value of one of a node's metrics that has no labels, or nothing.

@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
 )
 
 // councilProcessHas reports whether an obligation is among the blobs of an authority's own process.
@@ -67,5 +69,40 @@ func TestACycleSettlesThoughItsBatchWasOrderedOnWorkersThatHaveStoppedSince(t *t
 		for _, id := range storers {
 			s.must(s.processes(id)[1].Start())
 		}
+	})
+}
+
+// The five workers that have stored a batch crash before any other process has fetched it, as these standbys never do.
+func TestCyclesSettleWhileEveryHolderOfABatchIsStopped(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("workers that stop at once")
+	g.CycleMS, g.Shards = day.Milliseconds(), 1
+	starved := harness.Build(t, "korvane.example/korvane/test/faults/starved")
+	tellQuietlyWith(t, g, localnet.Options{Binary: starved}, 0, func(s *story) {
+		storers, absent := authorities[:5], authorities[5:]
+		for _, id := range authorities {
+			_, err := s.Local.AddWorker(id, 0)
+			s.must(err)
+			s.must(s.processes(id)[1].Start())
+		}
+		for _, id := range authorities {
+			s.awaitHolders(id, 1)
+		}
+		s.kill(absent...)
+		trade := s.trade("on five workers", s.Network.Day(1), 100)
+		s.wantAnswer(trade, protocol.Answer{Cycle: 1}, client.Pending)
+
+		s.kill(storers...)
+		for _, id := range storers {
+			s.must(s.processes(id)[0].Start())
+		}
+		s.passTime(day)
+		s.await("the cycle to settle without the workers that had stored its batch", func() bool {
+			return !slices.ContainsFunc(s.infos(storers), func(info client.Info) bool { return info.SettledCycle == 0 })
+		})
+		for _, id := range storers {
+			s.must(s.processes(id)[1].Start())
+		}
+		s.start(absent...)
 	})
 }

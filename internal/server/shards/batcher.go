@@ -50,6 +50,7 @@ type batcher struct {
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
+	hasHeir        atomic.Bool                   // this is a worker, and another process would take the shard if it stopped
 	standsInFor    atomic.Int64                  // the worker that holds the shard while this process stands by, or else 0
 	emitted        atomic.Bool                   // the shard has been restored, so the next three are its own figures
 	closed         atomic.Uint64                 // the last cycle that the shard has cut
@@ -277,6 +278,12 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	}
 	if err := n.Fetcher.Blobs.PutHashed(hash, data); err != nil {
 		return err
+	}
+	for d.bequeath(ctx, data) != nil {
+		if err := idle.For(ctx, replica.RetryInterval); err != nil {
+			<-d.storing
+			return err
+		}
 	}
 	n.Attester.Vouch(claim, n.ID)
 	if prepared, err := intake.Prepare(n.Net(), data); err == nil { // The peers are checking it meanwhile.

@@ -245,7 +245,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
-	if spare || overtaken.Load() {
+	if spare || overtaken.Load() || d.bequeath(ctx, a.data) != nil {
 		w.forget(a.hash)
 		return nil
 	}

@@ -30,6 +30,7 @@ func (d *batcher) obey(post placement.Post, height uint64) {
 	d.shard.Rest(!post.Runs(self))
 	d.shard.StandBy(post.StandsBy(self))
 	d.runs.Store(post.Runs(self))
+	d.hasHeir.Store(self != 0 && (post.Standby != self || post.Successor != self))
 	if post.StandsBy(self) {
 		d.standsInFor.Store(int64(post.Holder))
 	} else {

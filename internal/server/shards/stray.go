@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -23,6 +24,23 @@ func AskProcesses(ctx context.Context, n *replica.Node, workers []int, request [
 	}
 }
 
+// bequeath must succeed before a worker vouches for a batch. The worker may stop at any moment after that, and a process
+// that takes over its shard at once must be able to find the batch. Without such an heir the shard stops too, so no copy is made.
+func (d *batcher) bequeath(ctx context.Context, batch []byte) error {
+	if !d.hasHeir.Load() {
+		return nil
+	}
+	return copyToCouncilProcess(ctx, d.node, batch)
+}
+
+// copyToCouncilProcess returns once that process has synced the batch.
+func copyToCouncilProcess(ctx context.Context, n *replica.Node, batch []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, replica.CallTimeout)
+	defer cancel()
+	_, err := n.Links.Call(ctx, int(n.ID), replica.TopicKeepBlob, batch)
+	return err
+}
+
 // heldBackAfter is how long a batch may stay unordered before a worker that stored it gives its council process a copy.
 // An honest origin has its batch ordered in a small part of that, so the council process seldom gets any.
 const heldBackAfter = 5 * time.Second
@@ -31,7 +49,11 @@ const heldBackAfter = 5 * time.Second
 // the workers that stored it may have been stopped. An authority is up only while its council process is, so a copy there can be found.
 func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
 	for idle.Beat(ctx, idle.RestPeriod) == nil {
-		w.copyTakenBefore(ctx, time.Now().Add(-heldBackAfter))
+		patience := heldBackAfter
+		if slices.ContainsFunc(w.batchers, func(d *batcher) bool { return d != nil && d.hasHeir.Load() }) {
+			patience = 0 // It may have come since the batch was vouched for.
+		}
+		w.copyTakenBefore(ctx, time.Now().Add(-patience))
 	}
 	return nil
 }
@@ -46,10 +68,7 @@ func (w *batchVerifier) copyTakenBefore(ctx context.Context, before time.Time) {
 		} else if err != nil {
 			continue // It is still being checked or written, and may yet be vouched for.
 		}
-		call, cancel := context.WithTimeout(ctx, replica.CallTimeout)
-		_, err = n.Links.Call(call, int(n.ID), replica.TopicKeepBlob, data)
-		cancel()
-		if err != nil {
+		if copyToCouncilProcess(ctx, n, data) != nil {
 			return // The next turn tries again.
 		}
 		w.storageQuota.markCopied(batch)
