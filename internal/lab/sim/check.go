@@ -246,7 +246,7 @@ func (c *checker) resolved(g protocol.Group) bool {
 	return int(c.council.Received(g)) >= len(c.instructions[g]) && c.books[g].lock == nil
 }
 
-// unresolved says what has yet to come to an end, if anything. A corrupt ledger
+// unresolved says what has yet to come to an end, if anything, but for the queues. A corrupt ledger
 // may stall cycles and its own reservations, but not intake or the other ledger.
 func (c *checker) unresolved() string {
 	if c.membersWait() {
@@ -265,7 +265,7 @@ func (c *checker) unresolved() string {
 	if waiting := c.ungoverned(); waiting != "" || c.rogue != nil {
 		return waiting
 	}
-	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 && !c.outlasts(o) }); i >= 0 {
+	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 && !c.outlasts(o) && !o.metQueue() }); i >= 0 {
 		return fmt.Sprintf("%v is neither settled nor rejected", c.saved[i].Identity)
 	}
 	if c.council.Settled() < max(c.council.Closed(), uint64(c.healsAt/cycleTime)) || c.council.Reservations().OpenRequests() > 0 {

@@ -33,6 +33,7 @@ type register struct {
 	// releases has the releases of reservations that have been enacted.
 	releases []protocol.ReleaseReservations
 	matching sideRegister
+	provisos map[provisoID]proviso
 
 	lastCommit    lastCommit
 	patience      patience
@@ -103,6 +104,7 @@ func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()
 func newRegister() register {
 	return register{
 		mandates: map[[2]string]givenMandate{}, batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{},
+		provisos: map[provisoID]proviso{},
 	}
 }
 
@@ -136,6 +138,9 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 				reason := c.forbids(o)
 				if reason == protocol.OK && c.identities[o.Identity] == nil {
 					reason = c.tooLate(o)
+					if reason == protocol.OK && c.vetoed(o) {
+						reason = protocol.NotSaved
+					}
 				}
 				if reason != protocol.OK {
 					c.refused[refusal{Obligation: o, Reason: reason}] = true
@@ -144,6 +149,7 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 				}
 				if c.identities[o.Identity] == nil && o.TradeDate == cast.Today {
 					c.save(o)
+					c.holdOnArrival(o)
 				}
 				if o.Cancel && c.answerTo(o) == (protocol.Answer{}) {
 					c.cancelParts(c.identities[o.Identity].parts)

@@ -64,10 +64,6 @@ func (c *checker) outlasts(o *saved) bool {
 	blocks := func(other *saved) bool {
 		return other.Dated() && other.Venue == o.Venue && !other.over && other.final.State == 0 && (other.PartyOf(o.Buyer) != 0 || other.PartyOf(o.Seller) != 0)
 	}
-	// Short trades leave a queue one by one, each after all its tries. Every cycle is checked for that, so the run need not see the last.
-	if o.queuedFor+o.awaited > 0 && c.now > c.healsAt+c.heldFor+healingTime-3*cycleTime {
-		return true
-	}
 	// A trade may be queued behind dated ones for days.
 	return (o.Dated() || o.over && o.queuedFor > 0 && slices.ContainsFunc(c.saved, blocks)) && o.first <= c.committed && o.cancelled == 0 && c.dayOf(c.committed) >= tomorrow
 }

@@ -145,6 +145,12 @@ var plantedInVenues = []bug{
 	}},
 }
 
+func TestPlantedBugsOfProvisosAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithProvisos$", []bug{{"a veto that stops a cancellation", exactlyOnce, []edit{
+		{"../../core/intake/proviso.go", " || trade.Cancel {", " {"},
+	}}})
+}
+
 func TestPlantedBugsOfVenuesAreCaught(t *testing.T) {
 	catch(t, "^TestSeedsWithVenues$", plantedInVenues)
 }

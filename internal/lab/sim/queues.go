@@ -28,8 +28,8 @@ type patience struct{ last, credit, cycles uint64 }
 type wait struct {
 	// queuedFor counts the cycles that have queued it, and waited those among them that were not late.
 	queuedFor, waited uint64
-	// awaited counts the timely cycles that have spared it, since a queue kept it short.
-	awaited uint64
+	// awaited counts the timely cycles that have spared it, since a queue kept it short. The last of them was awaitedIn.
+	awaited, awaitedIn uint64
 	// revoked says that a party has revoked its mandate since it was saved, and stopped that a mandate had ended by the last commit.
 	revoked, stopped bool
 	// revocable says that the cycle which is being settled has given it room after a wait.
@@ -189,6 +189,7 @@ func (c *checker) notePatience(number uint64) {
 			more = true
 			if !status.Queued() && (p.credit > 0 || moves || !o.FromVenue()) {
 				o.awaited++
+				o.awaitedIn = number
 			}
 		}
 	}
@@ -237,4 +238,22 @@ func (c *checker) concludeWait(o *saved, number uint64, status outcome.Status) b
 		c.note("waited for a mandate's room")
 	}
 	return false
+}
+
+func (w wait) metQueue() bool { return w.queuedFor+w.awaited > 0 }
+
+// inQueues counts the open trades that a queue has held up, and the cycles of credit for which they may still be spared.
+// It reports whether any of them has yet to end in this run.
+func (c *checker) inQueues() (open int, drains bool) {
+	open = int(c.patience.credit)
+	for _, o := range c.saved {
+		if o.final.State != 0 || !o.metQueue() || c.rogue != nil {
+			continue
+		}
+		open++
+		// What members have signed lasts as long as the queue that it awaits, and that is judged here too.
+		awaits := !o.FromVenue() && o.awaitedIn == c.committed && c.now > c.healsAt+c.heldFor+healingTime-queueTime
+		drains = drains || !awaits && !c.outlasts(o)
+	}
+	return open, drains
 }

@@ -165,6 +165,8 @@ func (c *checker) takeOneSided(o protocol.Obligation) (answer protocol.Answer) {
 	switch {
 	case c.byOldKey(o) && !c.matching.saved[o]:
 		answer = protocol.Answer{Reason: protocol.KeyReplaced}
+	case o.Side.Proviso != 0:
+		answer = c.takeProviso(o)
 	case o.Side.Modify:
 		answer = c.takeModification(o)
 	case o.Cancel:

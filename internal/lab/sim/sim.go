@@ -18,6 +18,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"io"
@@ -37,6 +38,8 @@ const (
 	tickTime  millis = 125
 	// healingTime is how long everything may take to resolve once all is healed.
 	healingTime = 30 * cycleTime
+	// queueTime is how long a queue may then take to get shorter. Short trades leave it one by one, each after all its tries.
+	queueTime = 10 * cycleTime
 )
 
 // rules are the networks among which a seed picks.
@@ -76,6 +79,8 @@ type Simulator struct {
 	Matching bool
 	// Holding has members hold and release trades, and mark them urgent.
 	Holding bool
+	// Vetoing has signers veto, hold and let in trades before those are saved.
+	Vetoing bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.
@@ -125,6 +130,9 @@ type world struct {
 	heldFor      millis // how long after that batches are still held back
 	healed, done bool
 	complained   []promise
+	// queued is the least that was left of the queues while all else was resolved, and shortenedAt when that was first so.
+	queued      int
+	shortenedAt millis
 }
 
 // Run plays one seed.
@@ -166,6 +174,9 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	}
 	if s.Holding {
 		planHolds(w)
+	}
+	if s.Vetoing {
+		planProvisos(w)
 	}
 	if s.Succeeding {
 		planSuccessions(w)
@@ -218,11 +229,17 @@ func (s *Simulator) network(i int) *cast.Cast {
 
 // awaitEnd stops the run once everything has resolved, or has had its time.
 func (w *world) awaitEnd() {
-	switch waiting := w.check.unresolved(); {
-	case waiting == "":
+	waiting := w.check.unresolved()
+	queued, drains := w.check.inQueues()
+	if waiting == "" && (w.queued == 0 || queued < w.queued) {
+		w.queued = queued
+		w.shortenedAt = w.now
+	}
+	switch {
+	case waiting == "" && !drains:
 		w.done = true
-	case w.now > w.healsAt+w.heldFor+healingTime:
-		w.fail(progress, "%d ms after healing, %s", healingTime, waiting)
+	case w.now > max(w.healsAt+w.heldFor+healingTime, w.shortenedAt+queueTime):
+		w.fail(progress, "%d ms after healing, %s", w.now-w.healsAt, cmp.Or(waiting, fmt.Sprint("a queue of ", queued, " stands still")))
 		w.done = true
 	default:
 		w.after(tickTime/2, w.awaitEnd)

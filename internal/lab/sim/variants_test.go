@@ -102,3 +102,9 @@ func TestSeedsWithDrafts(t *testing.T) {
 		"stage", "lock on a stage", "obligation cancelled", "reservation waits", "third attempt", "power cut", "rebuilt from a peer",
 	}, expectedOfHolds...))
 }
+
+func TestSeedsWithProvisos(t *testing.T) {
+	runSeeds(t, Simulator{Vetoing: true, Holding: true, Governed: true}, []string{
+		"trade vetoed", "trade saved after a veto", "vetoed trade cancelled", "trade saved on hold", "proviso replayed", "answer ALREADY_SAVED", "enacted protocol.ReplaceKey",
+	})
+}
