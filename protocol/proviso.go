@@ -8,13 +8,23 @@ type Proviso uint8
 
 // The provisos.
 const (
-	// LetIn ends an earlier proviso.
+	// LetIn ends a veto.
 	LetIn Proviso = iota + 1
 	// HoldOnArrival has the trade saved on hold, as version 1 of its sender's [Conditions]. Its terms must have MayHold.
+	// It stands apart from the versions, and so replaces 0. Only a release of the saved trade ends it.
 	HoldOnArrival
 	// Veto has the trade refused.
 	Veto
 )
+
+// A VetoStatus is what one signer has said of one trade, under its present key.
+type VetoStatus struct {
+	// Version is the one that its next Veto or LetIn must replace.
+	Version uint64
+	InForce bool
+	// ReferenceUsed says that one of its vetoes has had the reference that was asked about.
+	ReferenceUsed bool
+}
 
 // WithProviso returns the row, not yet signed, by which a signer of the trade replaces a version of its proviso. The first is 0.
 // A venue signs for [BothParties]. The reference tells a retry from another row, as in a modification.
@@ -27,7 +37,7 @@ func (n *Network) checkProviso(o *Obligation) Reason {
 	s := o.Side
 	switch {
 	case !n.TakesProvisos(), s.Proviso > Veto, o.Cancel, s != o.WithProviso(s.Proviso, s.From, s.Reference, s.Replaces).Side,
-		s.Proviso == HoldOnArrival && (!o.MayHold || o.Venue != ""):
+		s.Proviso == HoldOnArrival && (!o.MayHold || o.Venue != "" || s.Replaces != 0):
 		return BadModification
 	case s.From == 0, s.From > BothParties, (s.From == BothParties) != (o.Venue != ""):
 		return BadSide
@@ -53,6 +63,14 @@ func (n *Network) SenderKeyAt(o *Obligation, configVersion uint32) *edsig.Public
 	}
 	sender, _ := n.Member(o.Sender())
 	return n.MemberKeyAt(sender, configVersion)
+}
+
+// SignerOf returns for whom a member or a venue signs a whole trade, or 0.
+func (id *Identity) SignerOf(name string) Party {
+	if id.Venue != "" && id.Venue == name {
+		return BothParties
+	}
+	return id.PartyOf(name)
 }
 
 // Signers returns those whose signatures make a whole trade: both parties, or its venue for them.

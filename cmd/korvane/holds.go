@@ -171,7 +171,6 @@ another computer, give them as --replaces.`
 }
 
 // holdAhead holds those signed trades that were found not to be saved, and corrects their results.
-// It takes only the first version of a proviso, so that no repeat undoes anything.
 func (c *caller) holdAhead(ctx context.Context, rows []tradefile.Row, versions []uint64, results []client.Modified) error {
 	var places []int
 	var trades []protocol.Obligation
@@ -200,8 +199,6 @@ func (c *caller) holdAhead(ctx context.Context, rows []tradefile.Row, versions [
 			results[i] = late[0]
 		case a.Reason == protocol.ModificationLimit:
 			results[i].Answer = a
-		case a.Reason == protocol.StaleVersion:
-			c.warn("trade %q will NOT arrive on hold, whatever you were told before: your firm has since vetoed it, or let it in again. Hold it once it is saved", rows[i].TradeID)
 		}
 	}
 	return client.AfterSending(protocol.Council, err)

@@ -1,8 +1,8 @@
-# lifted-veto-drops-hold: `hold` did not say why it could not hold a trade ahead
+# lifted-veto-drops-hold: a veto and its end dropped a hold on arrival
 
-Found by the attempt to break the fixes to 761de822. A desk held a signed trade ahead. The gateway cancelled it, and instructed it again without a hold.
+Found by the attempt to break the fixes to 761de822. A desk held a signed trade ahead. The gateway cancelled it and instructed it again, and it arrived with no hold. Nor could it be held ahead again.
 
-- **Cause.** `hold` takes only the first version of a proviso, and hid `STALE_VERSION`. It did exit with 3.
-- **Fix.** It says that the trade will not arrive on hold. The new instruction is the firm's last word, and stands. To try later versions would lift a veto, so that a trade which was called cancelled could be saved.
-- **Cost.** Such a trade can be held only once it is saved, or withheld at the gateway. More needs a way to read a proviso.
-- **Test.** None.
+- **Cause.** Holds and vetoes shared one line of versions, so each replaced the other. The first answer was only a warning.
+- **Fix.** A hold on arrival has its own record, which no veto touches.
+- **Cost.** One more lookup for each signer of a trade that has a proviso. Such a hold can be released only once the trade is saved.
+- **Test.** `TestAHoldOnArrivalOutlastsAVeto`.

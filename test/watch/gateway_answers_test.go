@@ -394,3 +394,39 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 	g.instruct("BEFORE", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("AFTER", "revokeMandate", `"XAMS"`, "saved")
 }
+
+func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	buyer, seller := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung)
+	deal := func(id string) string { return m.terms(ada, 1, "1.00", fmt.Sprintf(`"tradeId": %q`, id)) }
+	cancel := func(g gateway, reference string) {
+		g.instruct(reference+"-end", "cancel", named(reference), "noted CANCELLED")
+	}
+	for _, id := range []string{"A", "B", "C"} {
+		buyer.instruct(id, "trade", deal(id), "signed")
+	}
+	cancel(buyer, "C")
+	anew := buyer.instruct("C-anew", "trade", deal("C"), "signed")
+	buyer = buyer.forgetting(func(g gateway) {
+		for _, id := range []string{"D", "E", "F"} {
+			g.instruct(id, "trade", deal(id), "signed")
+		}
+		for _, reference := range []string{"A", "B", "C-anew", "D", "E", "F"} {
+			cancel(g, reference)
+		}
+	})
+
+	// No repeat lifts a veto, even if the folder has never heard of its reference.
+	buyer.instruct("A", "trade", deal("A"), "cancelled")
+	buyer.is(buyer.find("B").Record.Result, "cancelled")
+	buyer.instruct("C-anew", "trade", deal("C"), "cancelled")
+	seller.instruct("C", "trade", countersigned(deal("C"), anew), "provisional VETOED")
+	buyer.instruct("D", "trade", deal("D"), "cancelled")
+
+	// A new instruction does.
+	seller.instruct("E", "trade", countersigned(deal("E"), buyer.instruct("E-anew", "trade", deal("E"), "signed")), "saved")
+	buyer.instruct("F-anew", "trade", countersigned(deal("F"), seller.instruct("F", "trade", deal("F"), "signed")), "saved")
+}

@@ -35,9 +35,9 @@ type Proviso int32
 
 const (
 	Proviso_PROVISO_UNSPECIFIED Proviso = 0
-	// Ends an earlier proviso.
+	// Ends a veto.
 	Proviso_PROVISO_LET_IN Proviso = 1
-	// The trade is saved on hold. Its terms must have may_hold.
+	// The trade is saved on hold. Its terms must have may_hold, and replaces must be 0.
 	Proviso_PROVISO_HOLD Proviso = 2
 	// The trade is refused.
 	Proviso_PROVISO_VETO Proviso = 3

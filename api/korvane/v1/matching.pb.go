@@ -601,6 +601,182 @@ func (x *ListSidesResponse) GetNext() *SideCursor {
 	return nil
 }
 
+type GetVetoesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Each has a trade's identity and terms, and any reference.
+	Trades        []*Obligation `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVetoesRequest) Reset() {
+	*x = GetVetoesRequest{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVetoesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVetoesRequest) ProtoMessage() {}
+
+func (x *GetVetoesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVetoesRequest.ProtoReflect.Descriptor instead.
+func (*GetVetoesRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetVetoesRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetVetoesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetVetoesRequest) GetTrades() []*Obligation {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+type GetVetoesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each trade, in order.
+	Statuses      []*VetoStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVetoesResponse) Reset() {
+	*x = GetVetoesResponse{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVetoesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVetoesResponse) ProtoMessage() {}
+
+func (x *GetVetoesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVetoesResponse.ProtoReflect.Descriptor instead.
+func (*GetVetoesResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetVetoesResponse) GetStatuses() []*VetoStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+type VetoStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The one that the next proviso must replace.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	InForce bool   `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// One of the vetoes, in force or not, has had the question's reference.
+	ReferenceUsed bool `protobuf:"varint,4,opt,name=reference_used,json=referenceUsed,proto3" json:"reference_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VetoStatus) Reset() {
+	*x = VetoStatus{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VetoStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VetoStatus) ProtoMessage() {}
+
+func (x *VetoStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VetoStatus.ProtoReflect.Descriptor instead.
+func (*VetoStatus) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VetoStatus) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *VetoStatus) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *VetoStatus) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
+func (x *VetoStatus) GetReferenceUsed() bool {
+	if x != nil {
+		return x.ReferenceUsed
+	}
+	return false
+}
+
 var File_korvane_v1_matching_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_matching_proto_rawDesc = "" +
@@ -659,10 +835,23 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"\tmost_each\x18\x06 \x01(\rR\bmostEach\"i\n" +
 	"\x11ListSidesResponse\x12(\n" +
 	"\x05sides\x18\x01 \x03(\v2\x12.korvane.v1.SideIdR\x05sides\x12*\n" +
-	"\x04next\x18\x02 \x01(\v2\x16.korvane.v1.SideCursorR\x04next2\xa2\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x16.korvane.v1.SideCursorR\x04next\"~\n" +
+	"\x10GetVetoesRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12.\n" +
+	"\x06trades\x18\x03 \x03(\v2\x16.korvane.v1.ObligationR\x06trades\"G\n" +
+	"\x11GetVetoesResponse\x122\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x16.korvane.v1.VetoStatusR\bstatuses\"\x97\x01\n" +
+	"\n" +
+	"VetoStatus\x12-\n" +
+	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
+	"\bin_force\x18\x03 \x01(\bR\ainForce\x12%\n" +
+	"\x0ereference_used\x18\x04 \x01(\bR\rreferenceUsed2\xec\x01\n" +
 	"\x0fMatchingService\x12E\n" +
 	"\bGetSides\x12\x1b.korvane.v1.GetSidesRequest\x1a\x1c.korvane.v1.GetSidesResponse\x12H\n" +
-	"\tListSides\x12\x1c.korvane.v1.ListSidesRequest\x1a\x1d.korvane.v1.ListSidesResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\tListSides\x12\x1c.korvane.v1.ListSidesRequest\x1a\x1d.korvane.v1.ListSidesResponse\x12H\n" +
+	"\tGetVetoes\x12\x1c.korvane.v1.GetVetoesRequest\x1a\x1d.korvane.v1.GetVetoesResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_matching_proto_rawDescOnce sync.Once
@@ -677,7 +866,7 @@ func file_korvane_v1_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_korvane_v1_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_korvane_v1_matching_proto_goTypes = []any{
 	(SideStatus_State)(0),     // 0: korvane.v1.SideStatus.State
 	(*SideId)(nil),            // 1: korvane.v1.SideId
@@ -687,34 +876,43 @@ var file_korvane_v1_matching_proto_goTypes = []any{
 	(*SideCursor)(nil),        // 5: korvane.v1.SideCursor
 	(*ListSidesRequest)(nil),  // 6: korvane.v1.ListSidesRequest
 	(*ListSidesResponse)(nil), // 7: korvane.v1.ListSidesResponse
-	(Party)(0),                // 8: korvane.v1.Party
-	(*Pass)(nil),              // 9: korvane.v1.Pass
-	(*Refusal)(nil),           // 10: korvane.v1.Refusal
-	(*Obligation)(nil),        // 11: korvane.v1.Obligation
-	(*Match)(nil),             // 12: korvane.v1.Match
+	(*GetVetoesRequest)(nil),  // 8: korvane.v1.GetVetoesRequest
+	(*GetVetoesResponse)(nil), // 9: korvane.v1.GetVetoesResponse
+	(*VetoStatus)(nil),        // 10: korvane.v1.VetoStatus
+	(Party)(0),                // 11: korvane.v1.Party
+	(*Pass)(nil),              // 12: korvane.v1.Pass
+	(*Refusal)(nil),           // 13: korvane.v1.Refusal
+	(*Obligation)(nil),        // 14: korvane.v1.Obligation
+	(*Match)(nil),             // 15: korvane.v1.Match
 }
 var file_korvane_v1_matching_proto_depIdxs = []int32{
-	8,  // 0: korvane.v1.SideId.sender:type_name -> korvane.v1.Party
-	9,  // 1: korvane.v1.GetSidesRequest.pass:type_name -> korvane.v1.Pass
+	11, // 0: korvane.v1.SideId.sender:type_name -> korvane.v1.Party
+	12, // 1: korvane.v1.GetSidesRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 2: korvane.v1.GetSidesRequest.sides:type_name -> korvane.v1.SideId
 	4,  // 3: korvane.v1.GetSidesResponse.statuses:type_name -> korvane.v1.SideStatus
 	0,  // 4: korvane.v1.SideStatus.state:type_name -> korvane.v1.SideStatus.State
-	10, // 5: korvane.v1.SideStatus.refusal:type_name -> korvane.v1.Refusal
-	11, // 6: korvane.v1.SideStatus.terms:type_name -> korvane.v1.Obligation
-	12, // 7: korvane.v1.SideStatus.match:type_name -> korvane.v1.Match
-	9,  // 8: korvane.v1.ListSidesRequest.pass:type_name -> korvane.v1.Pass
+	13, // 5: korvane.v1.SideStatus.refusal:type_name -> korvane.v1.Refusal
+	14, // 6: korvane.v1.SideStatus.terms:type_name -> korvane.v1.Obligation
+	15, // 7: korvane.v1.SideStatus.match:type_name -> korvane.v1.Match
+	12, // 8: korvane.v1.ListSidesRequest.pass:type_name -> korvane.v1.Pass
 	5,  // 9: korvane.v1.ListSidesRequest.from:type_name -> korvane.v1.SideCursor
 	1,  // 10: korvane.v1.ListSidesResponse.sides:type_name -> korvane.v1.SideId
 	5,  // 11: korvane.v1.ListSidesResponse.next:type_name -> korvane.v1.SideCursor
-	2,  // 12: korvane.v1.MatchingService.GetSides:input_type -> korvane.v1.GetSidesRequest
-	6,  // 13: korvane.v1.MatchingService.ListSides:input_type -> korvane.v1.ListSidesRequest
-	3,  // 14: korvane.v1.MatchingService.GetSides:output_type -> korvane.v1.GetSidesResponse
-	7,  // 15: korvane.v1.MatchingService.ListSides:output_type -> korvane.v1.ListSidesResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 12: korvane.v1.GetVetoesRequest.pass:type_name -> korvane.v1.Pass
+	14, // 13: korvane.v1.GetVetoesRequest.trades:type_name -> korvane.v1.Obligation
+	10, // 14: korvane.v1.GetVetoesResponse.statuses:type_name -> korvane.v1.VetoStatus
+	13, // 15: korvane.v1.VetoStatus.refusal:type_name -> korvane.v1.Refusal
+	2,  // 16: korvane.v1.MatchingService.GetSides:input_type -> korvane.v1.GetSidesRequest
+	6,  // 17: korvane.v1.MatchingService.ListSides:input_type -> korvane.v1.ListSidesRequest
+	8,  // 18: korvane.v1.MatchingService.GetVetoes:input_type -> korvane.v1.GetVetoesRequest
+	3,  // 19: korvane.v1.MatchingService.GetSides:output_type -> korvane.v1.GetSidesResponse
+	7,  // 20: korvane.v1.MatchingService.ListSides:output_type -> korvane.v1.ListSidesResponse
+	9,  // 21: korvane.v1.MatchingService.GetVetoes:output_type -> korvane.v1.GetVetoesResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_matching_proto_init() }
@@ -730,7 +928,7 @@ func file_korvane_v1_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_matching_proto_rawDesc), len(file_korvane_v1_matching_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,7 @@ import (
 
 // A proviso is recorded under its trade's identity and terms, its sender's key, and the version that it replaced. So a thief's
 // end with the stolen key. It leaves the marks of an early cancellation, which spare other trades the search.
+// A hold has a record apart from those versions, and so has the reference of each veto.
 
 // A savedProviso is the record of one version.
 type savedProviso struct {
@@ -30,27 +31,50 @@ func readSavedProviso(r *wire.Reader) (p savedProviso) {
 // A provisoChain begins the keys of one signer's provisos for one trade.
 type provisoChain []byte
 
-func (s *Shard) chainOf(trade *Row, from protocol.Party) provisoChain {
-	named := trade.spell(s.net, new(protocol.Obligation)).WithProviso(protocol.LetIn, from, "", 0)
-	key := s.net.SenderKeyAt(&named, s.net.ConfigVersion).Bytes()
+// provisoKeys names one signer's records for one trade.
+type provisoKeys struct {
+	net   *protocol.Network
+	trade *protocol.Obligation
+	from  protocol.Party
+}
+
+func (s *Shard) provisosOf(trade *Row, from protocol.Party) provisoKeys {
+	return provisoKeys{net: s.net, trade: trade.spell(s.net, new(protocol.Obligation)), from: from}
+}
+
+func (k provisoKeys) versions() provisoChain       { return k.chain(protocol.LetIn, "") }
+func (k provisoKeys) hold() []byte                 { return k.chain(protocol.HoldOnArrival, "").key(0) }
+func (k provisoKeys) veto(reference string) []byte { return k.chain(protocol.Veto, reference).key(0) }
+
+func (k provisoKeys) chain(p protocol.Proviso, reference string) provisoChain {
+	named := k.trade.WithProviso(p, k.from, reference, 0)
+	key := k.net.SenderKeyAt(&named, k.net.ConfigVersion).Bytes()
 	hash := sha256.Sum256(named.Append(key[:]))
-	return append(binary.BigEndian.AppendUint32([]byte{keyProviso}, uint32(trade.TradeDate)), hash[:20]...)
+	return append(binary.BigEndian.AppendUint32([]byte{keyProviso}, uint32(named.TradeDate)), hash[:20]...)
 }
 
 func (c provisoChain) key(replaced uint64) []byte { return wire.AppendUint(slices.Clip(c), replaced) }
 
-// lastProviso returns the proviso in force, or 0. It takes about 2 log₂ n lookups for n versions.
-func (s *Shard) lastProviso(c provisoChain) protocol.Proviso {
+// lastProviso returns the number of versions, and the last, or 0. It takes about 2 log₂ n lookups for n versions.
+func (s *Shard) lastProviso(c provisoChain) (uint64, protocol.Proviso) {
 	absent := func(replaced int) bool { return !s.has(c.key(uint64(replaced))) }
 	beyond := 0
 	for !absent(beyond) {
 		beyond = 2*beyond + 1
 	}
 	if beyond == 0 {
-		return 0
+		return 0, 0
 	}
-	last, _ := machine.Lookup(s.records, c.key(uint64(sort.Search(beyond, absent)-1)), readSavedProviso)
-	return last.proviso
+	version := uint64(sort.Search(beyond, absent))
+	last, _ := machine.Lookup(s.records, c.key(version-1), readSavedProviso)
+	return version, last.proviso
+}
+
+// FindVeto tells of the vetoes of a checked proviso's sender, for its trade.
+func (s *Shard) FindVeto(o *protocol.Obligation) protocol.VetoStatus {
+	keys := provisoKeys{net: s.net, trade: o, from: o.Side.From}
+	version, last := s.lastProviso(keys.versions())
+	return protocol.VetoStatus{Version: version, InForce: last == protocol.Veto, ReferenceUsed: version > 0 && s.has(keys.veto(o.Side.Reference))}
 }
 
 // heedProvisos says why its signers' provisos keep out a whole trade that could otherwise be saved, or else who holds it from the start.
@@ -60,15 +84,16 @@ func (s *Shard) heedProvisos(trade *Row, earlier *search) (_ protocol.Reason, he
 	}
 	reason := protocol.OK
 	for _, signer := range new(trade.Identity(s.net)).Signers() {
-		switch s.lastProviso(s.chainOf(trade, signer)) {
-		case protocol.Veto:
+		keys := s.provisosOf(trade, signer)
+		if _, last := s.lastProviso(keys.versions()); last == protocol.Veto {
 			return protocol.NotSaved, 0 // Older clients would take a new reason for final.
-		case protocol.HoldOnArrival:
-			heldBy |= signer
-			if s.modificationsLeft(trade.member(signer)) < int64(trade.PartCount()) {
-				reason = protocol.ObligationLimit
-			}
-		case protocol.LetIn:
+		}
+		if !s.has(keys.hold()) {
+			continue
+		}
+		heldBy |= signer
+		if s.modificationsLeft(trade.member(signer)) < int64(trade.PartCount()) {
+			reason = protocol.ObligationLimit
 		}
 	}
 	return reason, heldBy
@@ -88,21 +113,29 @@ func (s *Shard) holdOnArrival(trade *Row, first Ref, earlier *search, filing *Fi
 
 // judgeProviso is judgeOneSided for a proviso. A retry is acknowledged only while it is in force.
 func (s *Shard) judgeProviso(row *Row) sideRuling {
-	earlier := s.searchFor(row)
+	earlier, keys := s.searchFor(row), s.provisosOf(row, row.Side.From)
+	chain, version := keys.versions(), row.Side.Replaces
+	taken, replaced := machine.Lookup(s.records, chain.key(version), readSavedProviso)
+	inForce := replaced && taken.tag == tagOf(row.Side) && !s.has(chain.key(version+1))
+	switch row.Side.Proviso {
+	case protocol.HoldOnArrival:
+		replaced = false
+		inForce = s.has(keys.hold()) && (!earlier.found || s.arrivedOnHold(&earlier.trade, row.Side.From))
+	case protocol.Veto:
+		inForce = inForce && !earlier.found
+	case protocol.LetIn:
+	}
 	switch saved, terms := earlier.trade.Terms(s.net), row.Terms(s.net); {
 	case !s.net.TakesProvisos():
 		return refuseSide(protocol.ObligationLimit) // Whoever checked it knew of a switch that this shard reaches only at its cut.
 	case earlier.found && saved != terms:
 		return sideRuling{answer: protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms)}}
+	case inForce:
+		return sideRuling{}
 	case earlier.found:
 		return refuseSide(protocol.AlreadySaved)
 	case s.Forgotten(row.TradeDate):
 		return refuseSide(protocol.Forgotten)
-	}
-	chain, version := s.chainOf(row, row.Side.From), row.Side.Replaces
-	switch taken, replaced := machine.Lookup(s.records, chain.key(version), readSavedProviso); {
-	case replaced && taken.tag == tagOf(row.Side) && !s.has(chain.key(version+1)):
-		return sideRuling{}
 	case replaced:
 		return refuseSide(protocol.StaleVersion)
 	case version > 0 && !s.has(chain.key(version-1)):
@@ -113,9 +146,24 @@ func (s *Shard) judgeProviso(row *Row) sideRuling {
 	return sideRuling{effect: keepProviso}
 }
 
+func (s *Shard) arrivedOnHold(trade *savedTrade, by protocol.Party) bool {
+	first, replaced := s.replacementOf(s.refOf(trade), by, 0)
+	return replaced && first.tag == tagOf(protocol.Side{From: by, Hold: true})
+}
+
 func (s *Shard) keepProviso(row *Row, short []byte) {
-	tag := tagOf(row.Side)
-	s.records.Put(s.chainOf(row, row.Side.From).key(row.Side.Replaces), append([]byte{byte(row.Side.Proviso)}, tag[:]...))
+	keys, tag := s.provisosOf(row, row.Side.From), tagOf(row.Side)
+	switch row.Side.Proviso {
+	case protocol.HoldOnArrival:
+		s.records.Put(keys.hold(), nil)
+	case protocol.Veto:
+		if named := keys.veto(row.Side.Reference); !s.has(named) {
+			s.records.Put(named, nil)
+		}
+		fallthrough
+	case protocol.LetIn:
+		s.records.Put(keys.versions().key(row.Side.Replaces), append([]byte{byte(row.Side.Proviso)}, tag[:]...))
+	}
 	s.markEarly(row.TradeDate, short)
 	s.answering.taken.add(short)
 	s.countAhead(row)

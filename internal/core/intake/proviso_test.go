@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/council/outcome"
@@ -52,6 +53,21 @@ func TestATradeCanBeHeldBeforeItIsSaved(t *testing.T) {
 	w.Submit(w.OneSided(trade.Modification(seller, "R", protocol.Conditions{Version: 1})))
 	w.Settle()
 	story.Want(t, "after its release", w.Status(trade).State, outcome.Settled)
+}
+
+func TestAHoldOnArrivalOutlastsAVeto(t *testing.T) {
+	const ok = protocol.OK
+	for place := range 3 {
+		w, terms := story.New(t), bargain("T", 100)
+		terms.MayHold = true
+		trade := w.Obligation(terms)
+		hold, lift := w.Proviso(trade, protocol.HoldOnArrival, seller, 0), w.Proviso(trade, protocol.LetIn, seller, 1)
+		rows := slices.Insert([]protocol.Obligation{w.Proviso(trade, protocol.Veto, seller, 0), lift, trade}, place, hold)
+		wantReasons(t, "the answers", w.Submit(rows...), ok, ok, ok, ok)
+		w.Settle()
+		story.Want(t, "who holds it", w.Status(trade).HeldBy, seller)
+		wantReasons(t, "retries, and a hold that is too late", w.Submit(hold, lift, w.Proviso(trade, protocol.HoldOnArrival, buyer, 0)), ok, ok, protocol.AlreadySaved)
+	}
 }
 
 func TestOnlyASignerOfATradeHasAProviso(t *testing.T) {

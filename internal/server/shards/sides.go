@@ -47,25 +47,32 @@ func (s sideService) caughtUp(ctx context.Context, shard uint32) (*batcher, erro
 	return d, d.catchUp(ctx)
 }
 
-func (s sideService) GetSides(ctx context.Context, request *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {
-	s.set.awaitPoint(ctx, int(request.Shard), false)
-	leave, err := s.Reads.Enter(ctx, request.Pass, len(request.Sides), api.MaxRows)
+// viewShard answers a member's questions as of one block of a shard. See [apiserver.ViewRows].
+func viewShard[Row any, Answer comparable](ctx context.Context, s sideService, authToken *pb.Pass, shard uint32, rows []Row,
+	read func(*intake.Shard, Row) Answer, holds func(*intake.Shard, *Answer) bool) ([]Answer, error) {
+	s.set.awaitPoint(ctx, int(shard), false)
+	leave, err := s.Reads.Enter(ctx, authToken, len(rows), api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	d, err := s.caughtUp(ctx, request.Shard)
+	d, err := s.caughtUp(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
 	v := &view{shard: d.index}
-	found, err := apiserver.ViewRows(ctx, s.ReadCores, request.Pass.Member, d.shard.ViewAt, request.Sides, func(shard *intake.Shard, m *pb.SideId) foundSide {
+	found, err := apiserver.ViewRows(ctx, s.ReadCores, authToken.Member, d.shard.ViewAt, rows, read, holds, v.mark)
+	return found, cmp.Or(err, apiserver.AnswerFrom(ctx, v.counts()))
+}
+
+func (s sideService) GetSides(ctx context.Context, request *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {
+	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Sides, func(shard *intake.Shard, m *pb.SideId) foundSide {
 		id := api.ToSideID(m)
 		f := findSide(shard, request, id)
 		f.witness = shard.Witness(&id.Identity)
 		return f
-	}, func(shard *intake.Shard, f *foundSide) bool { return shard.Holds(f.witness) }, v.mark)
-	if err := cmp.Or(err, apiserver.AnswerFrom(ctx, v.counts())); err != nil {
+	}, func(shard *intake.Shard, f *foundSide) bool { return shard.Holds(f.witness) })
+	if err != nil {
 		return nil, err
 	}
 	response := &pb.GetSidesResponse{Statuses: make([]*pb.SideStatus, len(found))}

@@ -84,6 +84,8 @@ func TestAHistoryWithProvisosPasses(t *testing.T) {
 	w.Settle()
 	w.Submit(w.Proviso(vetoed, protocol.LetIn, buyer, 1), veto, vetoed, veto)
 	w.Submit(held)
+	w.Submit(w.Proviso(held, protocol.HoldOnArrival, seller, 0))
+	w.Submit(w.Proviso(vetoed, protocol.LetIn, buyer, 1))
 	for range 4 {
 		w.Settle()
 	}

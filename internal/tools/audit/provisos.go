@@ -17,6 +17,7 @@ type provisoName struct {
 type bookedProviso struct {
 	proviso protocol.Proviso
 	version uint64
+	held    bool
 }
 
 func (s *shardAudit) provisoName(o *protocol.Obligation, from protocol.Party) provisoName {
@@ -30,11 +31,15 @@ func (s *shardAudit) provisoName(o *protocol.Obligation, from protocol.Party) pr
 // bookProviso checks a proviso that is acknowledged.
 func (s *shardAudit) bookProviso(o *protocol.Obligation) error {
 	name := s.provisoName(o, o.Side.From)
-	next := bookedProviso{proviso: o.Side.Proviso, version: o.Side.Replaces + 1}
-	switch last := s.provisos[name]; {
-	case s.has(o.Identity.Append([]byte{keySaved})):
+	last := s.provisos[name]
+	next := bookedProviso{proviso: o.Side.Proviso, version: o.Side.Replaces + 1, held: last.held}
+	if next.proviso == protocol.HoldOnArrival {
+		next = bookedProviso{proviso: last.proviso, version: last.version, held: true}
+	}
+	switch {
+	case s.has(o.Identity.Append([]byte{keySaved})) && (next != last || o.Side.Proviso == protocol.Veto):
 		return fmt.Errorf("a proviso for %s is acknowledged after that was saved", describe(o))
-	case next != last && next.version != last.version+1:
+	case next != last && next.held == last.held && next.version != last.version+1:
 		return fmt.Errorf("a proviso for %s is acknowledged out of turn", describe(o))
 	case s.provisos == nil:
 		s.provisos = map[provisoName]bookedProviso{}
@@ -50,14 +55,12 @@ func (s *shardAudit) heedProvisos(o *protocol.Obligation, first intake.Ref) erro
 	}
 	for _, signer := range o.Signers() {
 		name := s.provisoName(o, signer)
-		switch s.provisos[name].proviso {
-		case protocol.Veto:
+		switch last := s.provisos[name]; {
+		case last.proviso == protocol.Veto:
 			return fmt.Errorf("%s is acknowledged against a veto", describe(o))
-		case protocol.HoldOnArrival:
+		case last.held:
 			s.bookConditions(o, first, protocol.Side{From: signer, Hold: true}, o.Shape, o.SettlementDate)
-		case protocol.LetIn:
 		}
-		delete(s.provisos, name)
 	}
 	return nil
 }

@@ -268,6 +268,12 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 			return nil, nil, err
 		}
 		shown = f.shows()
+		if shown == nil && !m.row.IsSide() && underWay(&m.entry) {
+			shown, err = g.showsVeto(ctx, m)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
 	case !g.silent.Load():
 		// The folder's word will do for these if the network is away, and otherwise the network has the last.
 		ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
@@ -291,7 +297,7 @@ func (g *Gateway) reconsider(ctx context.Context, m *order, shown *gw.Result, do
 	e, outcome := &m.entry, shown.GetOutcome()
 	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved
 	switch {
-	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted), outcome == refused && sent, outcome == forgotten && e.Outcome == store.Unknown:
+	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted), outcome == refused && sent, outcome == cancelled, outcome == forgotten && e.Outcome == store.Unknown:
 		corrected := &order{Instruction: m.Instruction, plan: m.plan, entry: *e, result: shown}
 		note := g.correction(ctx, corrected)
 		g.store.Later(ctx, func(tx *store.Tx) { note(g.names(tx)) })

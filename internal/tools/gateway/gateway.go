@@ -64,7 +64,8 @@ type network interface {
 	SideStatus(context.Context, ...protocol.SideID) ([]client.SideStatus, error)
 	Trades(context.Context, ...protocol.Identity) ([]client.Trade, error)
 	WithdrawSides(context.Context, ...protocol.SideID) ([]client.Answer, error)
-	SetProviso(ctx context.Context, p protocol.Proviso, reference string, replaces uint64, trades ...protocol.Obligation) ([]client.Answer, error)
+	Vetoes(context.Context, ...protocol.Obligation) ([]client.VetoStatus, error)
+	SendProvisos(context.Context, ...protocol.Obligation) ([]client.Answer, error)
 	Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error)
 	SignTransaction(*protocol.Transaction) error
 	SubmitTransactions(context.Context, protocol.Group, ...protocol.Transaction) ([]client.Result, error)

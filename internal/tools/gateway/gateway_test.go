@@ -62,7 +62,11 @@ func (n emptyNetwork) WithdrawSides(_ context.Context, ids ...protocol.SideID) (
 	return slices.Repeat([]client.Answer{{Answered: true}}, len(ids)), nil
 }
 
-func (n emptyNetwork) SetProviso(_ context.Context, _ protocol.Proviso, _ string, _ uint64, trades ...protocol.Obligation) ([]client.Answer, error) {
+func (emptyNetwork) Vetoes(_ context.Context, trades ...protocol.Obligation) ([]client.VetoStatus, error) {
+	return make([]client.VetoStatus, len(trades)), nil
+}
+
+func (n emptyNetwork) SendProvisos(_ context.Context, trades ...protocol.Obligation) ([]client.Answer, error) {
 	n.key.askedForBars.Add(int64(len(trades)))
 	return slices.Repeat([]client.Answer{{Answered: true}}, len(trades)), nil
 }

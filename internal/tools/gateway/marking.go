@@ -205,10 +205,14 @@ func (t *tradeChanges) modification(try store.Try) modification {
 	return modification{id: t.id, side: protocol.ReadSide(wire.NewReader(try.Row))}
 }
 
-// rowOf names a row after an instruction, and does not show the network its reference.
+// pseudonym names a row after an instruction, and does not show the network its reference.
+func pseudonym(reference string) string {
+	hash := sha256.Sum256([]byte(reference))
+	return hex.EncodeToString(hash[:16])
+}
+
 func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) modification {
-	hash := sha256.Sum256([]byte(name))
-	return modification{id: t.id, side: t.id.Modification(t.id.PartyOf(m.firm.Name()), hex.EncodeToString(hash[:16]), c).Side}
+	return modification{id: t.id, side: t.id.Modification(t.id.PartyOf(m.firm.Name()), pseudonym(name), c).Side}
 }
 
 // since returns the first version whose replacement by another desk overtakes a change.

@@ -27,6 +27,8 @@ type order struct {
 	fresh bool
 	// rivalled says that another instruction has the identity of its whole trade.
 	rivalled bool
+	// vetoed says that the network has just refused its whole trade for a veto, which may be the firm's own.
+	vetoed bool
 	// heldBack says that it is a row which has been held since it was first sent, and cannot carry a hold.
 	heldBack bool
 	// waits says that it is a change whose target must first be sent or ended.

@@ -53,7 +53,13 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	rivalled := those(orders, func(o *order) bool { return o.rivalled || o.heldBack })
 	fail(rivalled, g.claimTrades(ctx, rivalled))
-	fail(rivalled, g.liftVetoes(ctx, unanswered(rivalled)))
+	suspect := func(o *order) bool { return o.rivalled || o.vetoed }
+	suspects := those(unanswered(orders), suspect)
+	fail(suspects, g.heedVetoes(ctx, suspects))
+	onlySigned := func(o *order) bool {
+		return o.GetTrade() != nil && len(o.GetTrade().CounterpartySignature) == 0 && !g.isVenue()
+	}
+	unchecked := g.glanceAtVetoes(ctx, those(unanswered(orders), func(o *order) bool { return onlySigned(o) && !suspect(o) && !isStopped(o) }))
 	orders = unanswered(orders)
 	rows := make([]protocol.Obligation, len(orders))
 	for i, o := range orders {
@@ -68,9 +74,9 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	}
 	ready := rows[:0]
 	for i, o := range orders {
-		if t := o.GetTrade(); t != nil && len(t.CounterpartySignature) == 0 && !g.isVenue() {
+		if onlySigned(o) {
 			signature := *rows[i].Signature(o.row.PartyOf(g.firm.Name()))
-			o.result = &gw.Result{Outcome: signed, Signature: signature[:]}
+			o.result = &gw.Result{Outcome: signed, Signature: signature[:], Advice: unchecked}
 		} else {
 			ready = append(ready, rows[i])
 		}
@@ -79,10 +85,15 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		return nil
 	}
 	answers, err := g.firm.Submit(ctx, ready...)
-	var doubted, otherwiseHeld []*order
+	var doubted, otherwiseHeld, vetoed []*order
 	for i, o := range unanswered(orders) {
 		a := answers[i]
 		o.result = ofAnswer(a, err)
+		if a.Reason == protocol.Vetoed && !suspect(o) {
+			o.vetoed = true
+			o.result = nil
+			vetoed = append(vetoed, o)
+		}
 		if a.Saved() {
 			o.result.TradeId = o.row.Trade(a.Match).TradeID
 		}
@@ -94,6 +105,9 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged {
 			doubted = append(doubted, o)
 		}
+	}
+	if vetoed != nil {
+		fail(vetoed, g.sendRows(ctx, vetoed))
 	}
 	found, err := g.findEach(ctx, doubted, itself)
 	for i, o := range doubted {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -13,7 +12,8 @@ import (
 )
 
 // A whole trade that is stopped gets a veto, since a signature may be about that the folder does not know of. A later instruction
-// with the very same terms has the same signature, so it lets the trade in again, and owns it.
+// with the very same terms has the same signature, so it lets the trade in again, and owns it. Each veto is named
+// after its instruction, so that a restored folder can tell a repeat of that one from a later one.
 
 // vetoTrades gives stopped whole trades their results.
 func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
@@ -24,14 +24,13 @@ func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
 		}
 		return nil
 	}
-	takenOver := func(n *names, o *order) *gw.Result {
-		if slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return underWay(&m.entry) }) {
-			return barred(&o.entry)
+	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
+		if s.InForce && s.ReferenceUsed || slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return underWay(&m.entry) }) {
+			return provisoStep{result: barred(&o.entry)}
 		}
-		return nil
+		return provisoStep{send: true}
 	}
-	// With a new reference, no old acknowledgement can pass for this one's.
-	return g.setProvisos(ctx, orders, protocol.Veto, rand.Text(), takenOver, func(o *order, a client.Answer) *gw.Result {
+	return g.setProvisos(ctx, orders, protocol.Veto, next, func(o *order, a client.Answer) *gw.Result {
 		if a.Saved() || a.Reason == protocol.Conflict {
 			return barred(&o.entry)
 		}
@@ -39,37 +38,66 @@ func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
 	})
 }
 
-// liftVetoes comes before whole trades are signed. It gives a result only to one that may still be vetoed.
-func (g *Gateway) liftVetoes(ctx context.Context, orders []*order) error {
-	if orders == nil {
-		return nil
-	}
-	vetoed, err := store.View(ctx, g.store, func(tx *store.Tx) []*order {
-		n := g.names(tx)
-		return those(orders, func(o *order) bool {
-			return slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
-		})
-	})
-	if err != nil {
+// heedVetoes comes before whole trades are signed. It lifts the firm's earlier vetoes, and ends the instructions that a later one has cancelled.
+func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
+	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
 		return err
 	}
-	stoppedSince := func(n *names, o *order) *gw.Result {
-		if e := n.Numbered(o.entry.Number); e != nil && !underWay(e) {
-			return resultOf(e)
+	var overruled []*order
+	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
+		e := n.Numbered(o.entry.Number)
+		if e != nil && !underWay(e) {
+			return provisoStep{result: resultOf(e)}
 		}
-		return nil
+		// Such a twin's veto may still be on its way, so its version must be used up.
+		follows := !isSigned(o) && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
+		if s.InForce && (s.ReferenceUsed || !o.fresh && !follows) {
+			overruled = append(overruled, o)
+			return provisoStep{}
+		}
+		return provisoStep{send: s.InForce || follows}
 	}
-	possible, err := g.takesProvisos(ctx, vetoed)
-	if possible {
-		err = g.setProvisos(ctx, vetoed, protocol.LetIn, "gateway", stoppedSince, func(_ *order, a client.Answer) *gw.Result {
-			if a.Reason.Lasting() {
-				return nil // The trade's own answer says the rest.
+	err := g.setProvisos(ctx, orders, protocol.LetIn, next, func(_ *order, a client.Answer) *gw.Result {
+		if a.Reason.Lasting() {
+			return nil // The trade's own answer says the rest.
+		}
+		return ofError(errors.New("an earlier veto could not be lifted: " + string(a.Reason)))
+	})
+	fail(overruled, g.update(ctx, overruled, func(n *names, orders []*order) {
+		for _, o := range orders {
+			if e := n.reload(o); underWay(e) && e.Outcome != saved {
+				stop(e, recalling)
+				n.Save(e)
+				n.Log(unasked.Name, "corrected", e.Reference, cancelled)
+			} else {
+				o.result = resultOf(e)
 			}
-			return ofError(errors.New("an earlier veto could not be lifted: " + string(a.Reason)))
-		})
+		}
+	}))
+	g.finish(ctx, unanswered(overruled))
+	return err
+}
+
+// glanceAtVetoes is heedVetoes for trades that are only signed, which an outage must not keep back. It returns what their results must say.
+func (g *Gateway) glanceAtVetoes(ctx context.Context, orders []*order) (advice string) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
+	defer cancel()
+	if g.silent.Load() || g.heedVetoes(ctx, orders) != nil {
+		return "The network could not be asked whether the firm has vetoed this trade. Send the same again to be sure."
 	}
-	fail(vetoed, err)
-	return nil
+	return ""
+}
+
+// showsVeto returns the result of a whole trade that is not saved, if the folder has forgotten that it was cancelled.
+func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
+	if possible, err := g.takesProvisos(ctx, []*order{o}); err != nil || !possible {
+		return nil, err
+	}
+	statuses, err := g.network.Vetoes(ctx, g.proviso(o, protocol.Veto))
+	if err != nil || !statuses[0].InForce || !statuses[0].ReferenceUsed {
+		return nil, err
+	}
+	return barred(&o.entry), nil
 }
 
 // takesProvisos reports whether there are orders, and the network's version has provisos.
@@ -92,43 +120,62 @@ func underWay(e *store.Entry) bool {
 	return stopReason(e) == protocol.OK && (e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == signed || e.Outcome == saved)
 }
 
-// setProvisos tries each version in turn. Before each it asks the folder whether an order has a result without. An opposite
-// word is in the folder before it is sent, so whichever took a version is seen before the next is tried, and the later word ends up last.
-func (g *Gateway) setProvisos(ctx context.Context, orders []*order, p protocol.Proviso, reference string,
-	needless func(*names, *order) *gw.Result, resultOf func(*order, client.Answer) *gw.Result) error {
-	for version := uint64(0); orders != nil; version++ {
-		results, err := store.View(ctx, g.store, func(tx *store.Tx) (results []*gw.Result) {
-			n := g.names(tx)
-			for _, o := range orders {
-				results = append(results, needless(n, o))
-			}
-			return results
-		})
-		if err != nil {
-			return err
-		}
-		var trades []protocol.Obligation
+func (g *Gateway) proviso(o *order, p protocol.Proviso) protocol.Obligation {
+	return o.row.WithProviso(p, o.row.SignerOf(g.firm.Name()), pseudonym(o.entry.Reference), 0)
+}
+
+// A provisoStep says whether an order needs a proviso, or has a result without.
+type provisoStep struct {
+	send   bool
+	result *gw.Result
+}
+
+// setProvisos reads the versions, and then asks the folder what each order needs. An opposite word is in the folder before
+// it is sent, so whichever took a version is seen before the next is tried, and the later word ends up last.
+func (g *Gateway) setProvisos(ctx context.Context, orders []*order, p protocol.Proviso,
+	next func(*names, *order, client.VetoStatus) provisoStep, resultOf func(*order, client.Answer) *gw.Result) error {
+	for orders != nil {
+		rows := make([]protocol.Obligation, len(orders))
 		for i, o := range orders {
-			o.result = results[i]
-			if o.result == nil {
-				trades = append(trades, *o.row)
-			}
+			rows[i] = g.proviso(o, p)
 		}
-		answers, err := signAndSend(ctx, trades, func(ctx context.Context, trades ...protocol.Obligation) ([]client.Answer, error) {
-			return g.network.SetProviso(ctx, p, reference, version, trades...)
+		statuses, err := g.network.Vetoes(ctx, rows...)
+		if err != nil {
+			return err
+		}
+		steps, err := store.View(ctx, g.store, func(tx *store.Tx) (steps []provisoStep) {
+			n := g.names(tx)
+			for i, o := range orders {
+				steps = append(steps, next(n, o, statuses[i]))
+			}
+			return steps
 		})
 		if err != nil {
 			return err
 		}
-		var stale []*order
-		for i, o := range unanswered(orders) {
+		var sent []*order
+		var provisos []protocol.Obligation
+		for i, o := range orders {
+			o.result = steps[i].result
+			if steps[i].send {
+				rows[i].Side.Replaces = statuses[i].Version
+				sent = append(sent, o)
+				provisos = append(provisos, rows[i])
+			}
+		}
+		answers, err := signAndSend(ctx, provisos, g.network.SendProvisos)
+		if err != nil {
+			fail(sent, err)
+			return err
+		}
+		orders = nil
+		for i, o := range sent {
 			if answers[i].Reason == protocol.StaleVersion {
-				stale = append(stale, o)
+				orders = append(orders, o)
 			} else {
 				o.result = resultOf(o, answers[i])
 			}
 		}
-		orders = stale
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ const (
 	MatchingServiceGetSidesProcedure = "/korvane.v1.MatchingService/GetSides"
 	// MatchingServiceListSidesProcedure is the procedure name of the MatchingService's ListSides RPC.
 	MatchingServiceListSidesProcedure = "/korvane.v1.MatchingService/ListSides"
+	// MatchingServiceGetVetoesProcedure is the procedure name of the MatchingService's GetVetoes RPC.
+	MatchingServiceGetVetoesProcedure = "/korvane.v1.MatchingService/GetVetoes"
 )
 
 var (
@@ -47,6 +49,13 @@ var (
 			Procedure:  MatchingServiceListSidesProcedure,
 		}
 	})
+	matchingServiceGetVetoesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_matching_proto.Services().ByName("MatchingService").Methods().ByName("GetVetoes"),
+			Procedure:  MatchingServiceGetVetoesProcedure,
+		}
+	})
 )
 
 // MatchingServiceClient is a client for the korvane.v1.MatchingService service.
@@ -56,6 +65,8 @@ type MatchingServiceClient interface {
 	// Names a page of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides
 	// come and go. So ask five authorities, and confirm what any of them names with GetSides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
+	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
+	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)
 }
 
 // NewMatchingServiceClient constructs a client for the korvane.v1.MatchingService service. Multiple
@@ -71,6 +82,8 @@ type MatchingServiceHandler interface {
 	// Names a page of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides
 	// come and go. So ask five authorities, and confirm what any of them names with GetSides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
+	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
+	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)
 }
 
 // RegisterMatchingServiceHandler registers svc as the korvane.v1.MatchingService implementation on
@@ -80,6 +93,7 @@ func RegisterMatchingServiceHandler(server *connect.Server, svc MatchingServiceH
 	server.Register(
 		connect.Method{Spec: matchingServiceGetSidesSpec(), Handler: adapter.getSides},
 		connect.Method{Spec: matchingServiceListSidesSpec(), Handler: adapter.listSides},
+		connect.Method{Spec: matchingServiceGetVetoesSpec(), Handler: adapter.getVetoes},
 	)
 }
 
@@ -92,6 +106,10 @@ func (UnimplementedMatchingServiceHandler) GetSides(context.Context, *v1.GetSide
 
 func (UnimplementedMatchingServiceHandler) ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MatchingService.ListSides is not implemented")
+}
+
+func (UnimplementedMatchingServiceHandler) GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MatchingService.GetVetoes is not implemented")
 }
 
 type matchingServiceClient struct {
@@ -109,6 +127,14 @@ func (c *matchingServiceClient) GetSides(ctx context.Context, req *v1.GetSidesRe
 func (c *matchingServiceClient) ListSides(ctx context.Context, req *v1.ListSidesRequest) (*v1.ListSidesResponse, error) {
 	var res v1.ListSidesResponse
 	if err := c.client.CallUnary(ctx, matchingServiceListSidesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *matchingServiceClient) GetVetoes(ctx context.Context, req *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error) {
+	var res v1.GetVetoesResponse
+	if err := c.client.CallUnary(ctx, matchingServiceGetVetoesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -134,6 +160,18 @@ func (h matchingServiceHandler) listSides(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.ListSides(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h matchingServiceHandler) getVetoes(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetVetoesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetVetoes(ctx, &req)
 	if err != nil {
 		return err
 	}

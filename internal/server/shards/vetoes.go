@@ -1,0 +1,49 @@
+package shards
+
+import (
+	"context"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+func (r routedSides) GetVetoes(ctx context.Context, q *pb.GetVetoesRequest) (*pb.GetVetoesResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.MatchingServiceHandler(r.here), sidesAt, rpc.MatchingServiceHandler.GetVetoes)
+}
+
+// A foundVeto is a status, or else why the question was refused.
+type foundVeto struct {
+	protocol.VetoStatus
+	refusal protocol.Reason
+}
+
+func (s sideService) GetVetoes(ctx context.Context, request *pb.GetVetoesRequest) (*pb.GetVetoesResponse, error) {
+	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Trades, func(shard *intake.Shard, m *pb.Obligation) foundVeto {
+		net, trade := shard.Network(), api.ToObligation(m)
+		veto := trade.WithProviso(protocol.Veto, trade.SignerOf(request.Pass.Member), trade.Side.Reference, 0)
+		if veto.Side.From == 0 {
+			return foundVeto{refusal: protocol.NotAParty}
+		}
+		switch reason := net.CheckOneSided(&veto); {
+		case !net.TakesProvisos():
+			return foundVeto{}
+		case reason != protocol.OK:
+			return foundVeto{refusal: apiserver.Sure(net, request.Pass, reason)}
+		case net.Shard(&veto.Identity) != int(request.Shard):
+			return foundVeto{refusal: protocol.Malformed}
+		}
+		return foundVeto{VetoStatus: shard.FindVeto(&veto)}
+	}, func(*intake.Shard, *foundVeto) bool { return true }) // A version never comes back.
+	if err != nil {
+		return nil, err
+	}
+	response := new(pb.GetVetoesResponse)
+	for _, f := range found {
+		response.Statuses = append(response.Statuses, &pb.VetoStatus{Refusal: api.Refusal(f.refusal, ""), Version: f.Version, InForce: f.InForce, ReferenceUsed: f.ReferenceUsed})
+	}
+	return response, nil
+}
