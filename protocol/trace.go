@@ -16,23 +16,26 @@ const (
 
 // A Trace is what a ledger leaves with the council, in its receipts, in case it has to be recovered. The council acts on none of it.
 type Trace struct {
-	// Payments are the mints and transfers that were carried out, in order.
+	// Payments are the ledger transactions that were answered, in order.
 	Payments []PaymentTag
 	// Times are those that the replicas have agreed on, in order.
 	Times []InstructionTime
 }
 
-// A PaymentTag is the beginning of a hash of a ledger transaction's signer and id, and then that of its digest.
+// A PaymentTag is the beginning of a hash of a ledger transaction's signer and id, and then that of its digest, or of a hash of that and its refusal.
 type PaymentTag [12]byte
 
 // OfID returns the part that does not depend on the terms.
 func (t PaymentTag) OfID() []byte { return t[:8] }
 
-// PaymentTag returns the same for all ledger transactions with one signer, id and terms.
-func (n *Network) PaymentTag(o *Transaction) PaymentTag { return o.Tag(n.TransactionDigest(o)) }
+// PaymentTag returns the same for all ledger transactions with one signer, id and terms that are carried out.
+func (n *Network) PaymentTag(o *Transaction) PaymentTag { return o.Tag(n.TransactionDigest(o), OK) }
 
-// Tag is [Network.PaymentTag] for a caller that has the digest.
-func (o *Transaction) Tag(digest Hash) PaymentTag {
+// Tag returns that of a ledger transaction with its digest and its answer.
+func (o *Transaction) Tag(digest Hash, answer Reason) PaymentTag {
+	if answer != OK {
+		digest = sha256.Sum256(append(digest[:], answer...))
+	}
 	id := sha256.Sum256(append(wire.AppendBytes(make([]byte, 0, 256), o.From), o.ID...))
 	tag := PaymentTag(id[:])
 	copy(tag[len(tag.OfID()):], digest[:])

@@ -19,7 +19,7 @@ What versions 1 and 2 have lost was never named, so no fix is possible for a gap
 
 ## Cost
 
-Twelve bytes in a receipt, and in the council's audit log, for each mint or transfer. Past 262,144 of them between two receipts, heavy payers are put off until the next.
+Twelve bytes in a receipt, and in the council's audit log, for each ledger transaction. Past 262,144 of them between two receipts, heavy payers are put off until the next.
 
 ## Tests
 

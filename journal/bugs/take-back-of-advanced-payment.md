@@ -17,7 +17,7 @@ Of a tag's 12 bytes, 8 now name the signer and the id, and 4 the terms. Other te
 
 A longer tag would have cost room in every receipt. Only the signer can search for other terms with the same 4 bytes. It pays those in full, and they repay no more than their payee owes.
 
-Burns, and payments after the last receipt, have no tags and can still be taken back. No advance stands in for them.
+Payments after the last receipt have no tags, and can still be taken back. No advance stands in for them.
 
 ## Cost
 

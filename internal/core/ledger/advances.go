@@ -36,7 +36,7 @@ func (owed advances) legs() (legs []protocol.Leg) {
 func lostKey(tag protocol.PaymentTag) []byte   { return append([]byte{keyLost}, tag[:]...) }
 func lostIDKey(tag protocol.PaymentTag) []byte { return append([]byte{keyLost}, tag.OfID()...) }
 
-// recallPayments takes those that the lost replicas had carried out.
+// recallPayments takes those that the lost replicas had answered.
 func (l *Ledger) recallPayments(tags []protocol.PaymentTag) {
 	for _, tag := range tags {
 		l.putOnce(lostKey(tag), nil)
@@ -55,8 +55,8 @@ func (l *Ledger) lost(o *protocol.Transaction) bool {
 	return lost
 }
 
-// Supplants reports whether a new row has the id of such a payment, and other terms, as one that would take it back has.
-// The id stays the payment's, so the row is not recorded, and has this answer. It need not have been checked.
+// Supplants reports whether a new row has an id that the lost replicas had used up, and is not such a payment. It is not recorded, and
+// has the answer that they would give. It need not have been checked.
 func (l *Ledger) Supplants(o *protocol.Transaction) (Answer, bool) {
 	if !l.everRecovered() || l.Waiting(o) {
 		return Answer{}, false
@@ -65,7 +65,21 @@ func (l *Ledger) Supplants(o *protocol.Transaction) (Answer, bool) {
 	if !used || l.lost(o) {
 		return Answer{}, false
 	}
+	digest := l.net.TransactionDigest(o)
+	for _, reason := range refusals {
+		if _, refused := l.records.Get(lostKey(o.Tag(digest, reason))); refused {
+			return Answer{Reason: reason, Version: version}, true
+		}
+	}
 	return Answer{Reason: protocol.IDReused, Version: version}, true
+}
+
+// dropDoubtful leaves in the queue behind a lock only what the lost replicas are known to have carried out. They may have
+// refused any other, or let it be taken back, and its payer may then have paid anew.
+func (l *Ledger) dropDoubtful() {
+	if l.net.LeavesTraces() {
+		l.waiting.keep(l.lost)
+	}
 }
 
 // Outstanding reports whether such a payment cannot be carried out yet, as when the deposit that funded it is lost too. Its payee has had
@@ -79,9 +93,8 @@ func (l *Ledger) Outstanding(o *protocol.Transaction) bool {
 }
 
 // takesBackTooMuch reports whether the issuer would burn more of an advance than is still owed, and so a member's own money.
-// A replay refuses none, since it must do as its rehearsal did.
 func (l *Ledger) takesBackTooMuch(o *protocol.Transaction, postings []protocol.Leg) bool {
-	if !l.replay.repayable || l.replaying() || !o.TakesBackAdvance() {
+	if !l.replay.repayable || !o.TakesBackAdvance() {
 		return false
 	}
 	taken := advances{}
@@ -101,7 +114,7 @@ func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 		for _, p := range postings {
 			l.advances.take(p.Account, p.Amount)
 		}
-	case !l.replaying() && len(l.advances) > 0 && l.lost(o): // One that a replay carries out has survived, in the queue behind a lock.
+	case o.Kind != protocol.Burn && len(l.advances) > 0 && l.lost(o):
 		for _, p := range postings {
 			if amount, asset := l.advances.take(p.Account, p.Amount), p.Account.Asset(); amount > 0 {
 				l.move(p.Account, -amount)

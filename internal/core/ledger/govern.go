@@ -43,6 +43,9 @@ func (l *Ledger) amend(a protocol.Amendment) {
 	l.net = net
 	l.noteRecoveries(a)
 	l.dropReplaced(before)
+	if l.replaying() {
+		l.dropDoubtful() // It may have been the switch.
+	}
 	l.portfolios = lengthened(l.portfolios, len(net.Members))
 	l.supply = lengthened(l.supply, len(net.Securities)+1)
 }

@@ -41,12 +41,21 @@ func (l *Ledger) Recovering() bool { return l.net.RecoveriesEnacted(l.group) < l
 // beginReplay takes an entry that is the replay of its epoch's recovery.
 func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 	if recovery := l.net.RecoveryIn(e.Epoch); l.version == recovery.Height {
-		l.replay = replay{Replay: p, through: recovery.Taken[l.group], enacted: recovery.Earlier + 1, repayable: len(p.Trace.Payments) > 0 && l.net.LeavesTraces()}
-		l.replay.Trace = protocol.Trace{}
-		l.recallPayments(p.Trace.Payments)
-		l.recallTimes(p.Trace.Times)
+		l.startReplay(replay{Replay: p, through: recovery.Taken[l.group], enacted: recovery.Earlier + 1}, recovery.HasGap())
 	} else {
 		e.Ignore()
+	}
+}
+
+// startReplay is for a rehearsal too, which must do just as the replay will.
+func (l *Ledger) startReplay(p replay, gap bool) {
+	l.replay = p
+	l.replay.repayable = len(p.Trace.Payments) > 0 && l.net.LeavesTraces()
+	l.replay.Trace = protocol.Trace{}
+	l.recallPayments(p.Trace.Payments)
+	l.recallTimes(p.Trace.Times)
+	if gap || l.replaying() {
+		l.dropDoubtful()
 	}
 }
 
@@ -147,19 +156,23 @@ type Exchange struct{ Instruction, Receipt [][]byte }
 
 // Rehearse works out the replay of the exchanges that follow the ledger's last. It leaves the ledger fit for nothing else.
 func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
-	l.replay = replay{through: l.taken + uint64(len(exchanges)), rehearsing: true}
-	allTraced := l.net.LeavesTraces()
-	for _, x := range exchanges {
+	for i, x := range exchanges {
 		report, err := protocol.ParseReport(x.Receipt)
 		if err != nil {
-			return p, fmt.Errorf("receipt %d: %w", l.taken+1, err)
+			return p, fmt.Errorf("receipt %d: %w", l.taken+uint64(i)+1, err)
 		}
 		for _, result := range report.Results {
-			l.replay.Outcomes = append(l.replay.Outcomes, result.Outcome)
 			p.Outcomes = append(p.Outcomes, result.Outcome)
 		}
 		p.Trace.Payments = append(p.Trace.Payments, report.Trace.Payments...)
 		p.Trace.Times = append(p.Trace.Times, report.Trace.Times...)
+	}
+	p.Trace.Times = takeUpTo(&p.Trace.Times, maxReplayedTrace)
+	if !l.net.LeavesTraces() || len(p.Trace.Payments) > maxReplayedTrace {
+		p.Trace.Payments = nil
+	}
+	l.startReplay(replay{Replay: p, through: l.taken + uint64(len(exchanges)), rehearsing: true}, false)
+	for _, x := range exchanges {
 		e := machine.Entry{Items: x.Instruction}
 		e.Claim.Slot = protocol.Slot{Kind: protocol.Instruction, Stream: uint16(l.group), Number: l.taken + 1}
 		e.Epoch = l.net.Epoch()
@@ -168,10 +181,6 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 		}
 	}
 	p.Funding = l.replay.Funding
-	p.Trace.Times = takeUpTo(&p.Trace.Times, maxReplayedTrace)
-	if !allTraced || len(p.Trace.Payments) > maxReplayedTrace {
-		p.Trace.Payments = nil
-	}
 	return p, nil
 }
 

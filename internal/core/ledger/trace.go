@@ -23,18 +23,18 @@ type tracer struct {
 type untimedInstruction struct{ number, height uint64 }
 
 // traceIsFull reports whether a payment must wait for a receipt. A lock may rest on it, so the very next one has to name it.
+// Those that wait for a lock may be answered at any time, and so keep their room.
 func (l *Ledger) traceIsFull(o *protocol.Transaction) bool {
 	room := protocol.MaxTracedPayments
 	if payer, isMember := l.net.Member(o.From); isMember && l.usage[payer] >= tracedFloor {
 		room /= 2
 	}
-	return o.Kind != protocol.Burn && len(l.trace.Payments) >= room
+	return len(l.trace.Payments)+len(l.waiting.transactions) >= room
 }
 
-// tracePayment is told of each ledger transaction that is carried out.
-func (l *Ledger) tracePayment(o *protocol.Transaction, digest protocol.Hash) {
-	if o.Kind != protocol.Burn && l.net.LeavesTraces() {
-		l.trace.Payments = append(l.trace.Payments, o.Tag(digest))
+func (l *Ledger) traceAnswer(o *protocol.Transaction, d decided) {
+	if l.net.LeavesTraces() {
+		l.trace.Payments = append(l.trace.Payments, o.Tag(d.digest, d.Reason))
 	}
 }
 

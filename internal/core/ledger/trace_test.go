@@ -25,7 +25,7 @@ func TestAPaymentIsPutOffUnlessTheNextReceiptCanNameIt(t *testing.T) {
 	l.trace.Payments = make([]protocol.PaymentTag, protocol.MaxTracedPayments/2)
 	wantPutOff([4]bool{true})
 	l.trace.Payments = make([]protocol.PaymentTag, protocol.MaxTracedPayments)
-	wantPutOff([4]bool{true, true, true})
+	wantPutOff([4]bool{true, true, true, true})
 
 	receipt := l.carryOut([]protocol.Step{protocol.Inquiry{}})
 	if !(protocol.ReceiptLimit{Traced: true}).Allows(len(receipt.Items), len(receipt.Items[0])) {

@@ -122,13 +122,17 @@ func (l *Ledger) decide(o *protocol.Transaction, instruction uint64) {
 	l.answer(o, reason, instruction)
 }
 
+// refusals are all those that a ledger records.
+var refusals = []protocol.Reason{
+	protocol.Shortfall, protocol.TakenBack, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.SupplyLimit, protocol.TooManyAccounts,
+}
+
 func (l *Ledger) answer(o *protocol.Transaction, reason protocol.Reason, instruction uint64) {
+	assert(reason == protocol.OK || slices.Contains(refusals, reason), "a recovered ledger can tell each refusal from its tag")
 	d := decided{digest: l.net.TransactionDigest(o), signature: tagOf(o)}
 	d.Answer = Answer{Reason: reason, Version: l.version, Instruction: instruction}
 	l.records.Put(transactionKey(o), d.encode())
-	if reason == protocol.OK {
-		l.tracePayment(o, d.digest)
-	}
+	l.traceAnswer(o, d)
 }
 
 func (l *Ledger) postingsOf(o *protocol.Transaction) []protocol.Leg {

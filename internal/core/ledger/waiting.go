@@ -70,6 +70,15 @@ func (q *waitingQueue) takeAll() []protocol.Transaction {
 	return transactions
 }
 
+// keep drops all others. They get no answer, and leave their ids unused.
+func (q *waitingQueue) keep(kept func(*protocol.Transaction) bool) {
+	for _, o := range q.takeAll() {
+		if kept(&o) {
+			q.add(&o)
+		}
+	}
+}
+
 // remove takes out the transaction at an index.
 func (q *waitingQueue) remove(index int) protocol.Transaction {
 	o := q.transactions[index]
@@ -135,11 +144,7 @@ func (l *Ledger) takeBack(void *protocol.Transaction) {
 // dropReplaced takes out of the queue what was signed with a key that is no longer its signer's since an earlier
 // configuration version. Like anything else that such a key has signed, it gets no answer and leaves its id unused.
 func (l *Ledger) dropReplaced(configVersion uint32) {
-	for _, o := range l.waiting.takeAll() {
-		if !l.net.SignerReplaced(l.group, o.From, configVersion) {
-			l.waiting.add(&o)
-		}
-	}
+	l.waiting.keep(func(o *protocol.Transaction) bool { return !l.net.SignerReplaced(l.group, o.From, configVersion) })
 }
 
 func (q *waitingQueue) append(b []byte) []byte {

@@ -163,7 +163,7 @@ func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64
 	case !placed:
 		l.records.Put(key, wire.AppendUint(nil, l.Version()))
 		l.place(o)
-		l.repay(o, instruction)
+		l.repay(o)
 	case version != l.Version() && l.repeated == nil:
 		l.repeated = fmt.Errorf("the ledger transaction %q is applied a second time", o.ID)
 	}

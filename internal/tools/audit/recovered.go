@@ -129,16 +129,15 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	}
 }
 
-// repay books what a ledger transaction pays back of the recoveries' deposits. The instruction is the one that it waited for, if any.
-func (l *ledgerAudit) repay(o *protocol.Transaction, instruction uint64) {
-	survived := 0 < instruction && instruction <= l.Replayed()
-	if !o.TakesBackAdvance() && (len(l.owed) == 0 || survived || !l.lost[l.Network().PaymentTag(o)]) {
+// repay books what a ledger transaction pays back of the recoveries' deposits.
+func (l *ledgerAudit) repay(o *protocol.Transaction) {
+	if !o.TakesBackAdvance() && (len(l.owed) == 0 || o.Kind == protocol.Burn || !l.lost[l.Network().PaymentTag(o)]) {
 		return
 	}
 	for _, p := range o.Postings {
 		account := l.account(p.Member, p.Asset)
 		amount := min(int64(p.Amount), l.owed[account])
-		if o.Kind == protocol.Burn && l.repayable && !survived && amount < int64(p.Amount) && l.overdraft == nil {
+		if o.Kind == protocol.Burn && l.repayable && amount < int64(p.Amount) && l.overdraft == nil {
 			l.overdraft = fmt.Errorf("the burn %q takes back more than is owed", o.ID)
 		}
 		l.owed[account] -= amount

@@ -21,9 +21,9 @@ type successor struct {
 }
 
 // recoverCash recovers ReserveLedger from the export. As at a node, each block is offered all the instructions that it lacks.
-func (s scene) recoverCash() successor {
+func (s scene) recoverCash(signed ...protocol.Mark) successor {
 	s.missCash()
-	plan, err := s.draft(cash)
+	plan, err := s.draft(cash, signed...)
 	must(s.t, err)
 	s.Enact(s.consented(plan))
 	s.HandOver()
