@@ -27,23 +27,3 @@ func (h *Handle) MandateCameAfter(ctx context.Context, venue string, t time.Time
 		return later, err
 	})
 }
-
-// mandateFromBefore returns the member's last mandate for a venue, and whether that only restates one from before a number.
-func (h *Handle) mandateFromBefore(ctx context.Context, venue string, number uint64) (last protocol.Mandate, older bool, err error) {
-	agreed, err := inOneEpoch(h.client, func() (mandatePage, error) {
-		return h.hearOfMandates(ctx, mandateQuery{counterparty: venue, termsOnly: true}, func(agreed mandatePage, said []mandatePage) bool {
-			count := 0
-			for _, page := range said {
-				if page.sameTerms(agreed) && page.firstRestates != 0 && page.firstRestates < number {
-					count++
-				}
-			}
-			older = count >= believed(protocol.Council)
-			return older || count == 0
-		})
-	})
-	if len(agreed.mandates) > 0 {
-		last = agreed.mandates[0].Mandate
-	}
-	return last, older, err
-}

@@ -19,6 +19,8 @@ type MandateStatus struct {
 	protocol.Mandate
 	// Live is false if the mandate is a revocation, or if the member's key has been replaced since.
 	Live bool
+	// Skipped counts the numbers that have been skipped since it was given. Number is the last of those.
+	Skipped uint64
 	// Open has the sums that the limits bound, over the obligations that have no outcome yet.
 	// They may be above limits that have since been lowered.
 	Open protocol.Limits
@@ -115,7 +117,7 @@ func (h *Handle) NextRevocation(ctx context.Context, venue string) (protocol.Man
 
 // GiveRevocation signs and sends a revocation, and returns it once it is in force, or else a later one that is.
 // If a live mandate has overtaken it, only its first try goes on to end that too. A repeat fails with [ErrOvertaken],
-// unless that mandate only restates the one that it was to end.
+// unless its number was only skipped.
 func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTry bool) (protocol.Mandate, error) {
 	if !m.Revoke {
 		return m, errors.New("this mandate is no revocation")
@@ -129,13 +131,13 @@ func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTr
 			return m, overtaken
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
-		last, older, err := h.mandateFromBefore(ctx, m.Venue, m.Number)
+		last, err := h.lastMandate(ctx, m.Venue)
 		switch {
 		case err != nil:
 			return m, AfterSending(protocol.Council, err)
 		case last.Revoke && last.Number >= m.Number:
-			return last, nil
-		case !firstTry && !older:
+			return last.Mandate, nil
+		case !firstTry && last.Number-last.Skipped >= m.Number:
 			return m, overtaken
 		}
 		m.Number = last.Number + 1
@@ -143,15 +145,15 @@ func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTr
 }
 
 // lastMandate returns the member's last mandate for a venue, or the zero value if it has given none.
-func (h *Handle) lastMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
+func (h *Handle) lastMandate(ctx context.Context, venue string) (MandateStatus, error) {
 	if venue == "" || !carriable(venue) {
-		return protocol.Mandate{}, &RefusedError{Reason: protocol.UnknownVenue}
+		return MandateStatus{}, &RefusedError{Reason: protocol.UnknownVenue}
 	}
 	last, _, err := h.mandatePage(ctx, mandateQuery{counterparty: venue, termsOnly: true})
 	if err != nil || len(last) == 0 {
-		return protocol.Mandate{}, err
+		return MandateStatus{}, err
 	}
-	return last[0].Mandate, nil
+	return last[0], nil
 }
 
 // GiveMandate signs a mandate and sends it. It returns nil if the mandate is in force, and fails as [Handle.SetMandate] does.
@@ -251,8 +253,10 @@ func (h *Handle) confirmMandate(ctx context.Context, m protocol.Mandate) (Result
 	if err != nil {
 		return Result{}, err
 	}
-	m.Signature = last.Signature
-	if last.Number >= m.Number && last != m {
+	given := last.Mandate
+	given.Number -= last.Skipped
+	given.Signature = m.Signature
+	if last.Number >= m.Number && given != m && (!m.Skip || m.Number <= given.Number) {
 		return Result{Reason: protocol.BadMandateNumber, Answered: true}, nil
 	}
 	return Result{Answered: true}, nil
@@ -326,13 +330,11 @@ type mandatePage struct {
 	blended bool
 	// firstLackedAt, unless it is zero, is a time at which an authority did not yet have the first of them.
 	firstLackedAt time.Time
-	// firstRestates, unless it is 0, is the number of an earlier mandate that the first only restates.
-	firstRestates uint64
 }
 
 func (p mandatePage) sameTerms(other mandatePage) bool {
 	return p.more == other.more && slices.EqualFunc(p.mandates, other.mandates, func(a, b MandateStatus) bool {
-		return a.Mandate == b.Mandate && a.Live == b.Live
+		return a.Mandate == b.Mandate && a.Live == b.Live && a.Skipped == b.Skipped
 	})
 }
 
@@ -480,14 +482,11 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	}
 	page := mandatePage{more: response.More && len(response.Mandates) > 0}
 	for i, m := range response.Mandates {
-		if i == 0 {
-			page.firstRestates = m.GetRestates()
-		}
 		if age := m.GetYoungerThanMs(); i == 0 && age > 0 {
 			page.firstLackedAt = asked.Add(-time.Duration(age) * time.Millisecond)
 		}
 		page.mandates = append(page.mandates, MandateStatus{
-			Mandate: api.ToMandate(m.GetMandate()), Live: m.GetLive(),
+			Mandate: api.ToMandate(m.GetMandate()), Live: m.GetLive(), Skipped: m.GetSkipped(),
 			Open: protocol.Limits{Cash: m.GetOpenCash(), Face: m.GetOpenFace()}, Incomplete: response.Incomplete,
 		})
 	}

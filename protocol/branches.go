@@ -59,6 +59,9 @@ func (n *Network) CancelsRefusedTrades() bool { return n.ProtocolVersion() >= 3 
 // TakesProvisos reports whether a signer can veto or hold a whole trade before it is saved, and withdraw a side before its trade date.
 func (n *Network) TakesProvisos() bool { return n.ProtocolVersion() >= 3 }
 
+// SkipsMandateNumbers reports whether a member can use up a mandate's number, and leave the live one as it is.
+func (n *Network) SkipsMandateNumbers() bool { return n.ProtocolVersion() >= 3 }
+
 // BriefsOfCommits reports whether an authority tells its workers of a commit ahead of its outcomes. Nothing replicated depends on that.
 func (n *Network) BriefsOfCommits() bool { return n.ProtocolVersion() >= 3 }
 

@@ -45,13 +45,22 @@ type Mandate struct {
 	Number uint64
 	// Revoke makes this the end of the venue's authority. The limits must then be zero.
 	Revoke bool
+	// Skip makes this no mandate at all. It only uses up its number, so that no mandate on its way can have that.
+	// It is taken only while a mandate is live, which stays so. The limits must be zero.
+	Skip bool
 	Limits
 	Signature edsig.Signature
 }
 
+const revokeBit, skipBit = 1, 2
+
 func (m *Mandate) appendTerms(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(b, m.Member), m.Venue), m.Number)
-	return m.Limits.Append(wire.AppendBool(b, m.Revoke))
+	b = wire.AppendBool(b, m.Revoke)
+	if m.Skip {
+		b[len(b)-1] |= skipBit
+	}
+	return m.Limits.Append(b)
 }
 
 // Signer returns the member who must sign the mandate.
@@ -62,14 +71,18 @@ func (m Mandate) Append(b []byte) []byte { return append(m.appendTerms(b), m.Sig
 
 // ReadMandate undoes Append.
 func ReadMandate(r *wire.Reader) Mandate {
-	return Mandate{
-		Member:    r.Text(),
-		Venue:     r.Text(),
-		Number:    r.Uint(),
-		Revoke:    r.Bool(),
-		Limits:    ReadLimits(r),
-		Signature: r.Signature(),
+	m := Mandate{
+		Member: r.Text(),
+		Venue:  r.Text(),
+		Number: r.Uint(),
 	}
+	kind := r.Byte()
+	r.Require(kind <= skipBit)
+	m.Revoke = kind == revokeBit
+	m.Skip = kind == skipBit
+	m.Limits = ReadLimits(r)
+	m.Signature = r.Signature()
+	return m
 }
 
 // MandateDigest returns what the member signs.
@@ -96,7 +109,7 @@ func (n *Network) CheckMandateTerms(m *Mandate) Reason {
 		return UnknownMember
 	case !n.isVenue(m.Venue):
 		return UnknownVenue
-	case m.Number == 0 || m.Revoke && m.Limits != Limits{}:
+	case m.Number == 0, (m.Revoke || m.Skip) && m.Limits != Limits{}, m.Skip && (m.Revoke || !n.SkipsMandateNumbers()):
 		return Malformed
 	case !validLimit(m.Cash) || !validLimit(m.Face):
 		return BadAmount

@@ -109,18 +109,19 @@ func (c *caller) identifyAsAmended(ctx context.Context) error {
 	switch err := c.refresh(ctx); {
 	case err == nil:
 		return c.identify()
-	case c.issues == nil && c.holdsUnlistedKey(genesis):
-		return withExitCode(fmt.Errorf("%s does not list %q with this key, and the authorities could not be asked whether an amendment does: %w", c.genesis, c.member, err))
+	case c.holdsUnlistedKey(genesis):
+		return withExitCode(fmt.Errorf("%s does not list %q with this key, and the authorities could not be asked whether an amendment does: %w", c.genesis, cmp.Or(c.member, "the issuer"), err))
 	}
 	return fault
 }
 
-// holdsUnlistedKey reports whether the caller has a key that a motion could have given to a member or a venue.
+// holdsUnlistedKey reports whether the caller has a key that a motion could have given to a member, a venue or an issuer.
 func (c *caller) holdsUnlistedKey(genesis *protocol.Network) bool {
 	for _, folder := range []string{"members", "venues"} {
 		key, err := config.ReadKey(cmp.Or(c.key, filepath.Join(filepath.Dir(c.genesis), folder, url.PathEscape(c.member)+".key")))
 		if err == nil {
-			return !slices.ContainsFunc(genesis.Members, func(m protocol.MemberInfo) bool { return m.Key == key.Public() }) &&
+			return key.Public() != genesis.Reserve.Issuer && key.Public() != genesis.TitleNet.Issuer &&
+				!slices.ContainsFunc(genesis.Members, func(m protocol.MemberInfo) bool { return m.Key == key.Public() }) &&
 				!slices.ContainsFunc(genesis.Venues, func(v protocol.VenueInfo) bool { return v.Key == key.Public() })
 		}
 	}

@@ -22,7 +22,6 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func countersigned(terms string, signed *gw.Result) string {
@@ -360,7 +359,7 @@ func TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate(t *testing.T)
 
 func TestARevocationFromAnOutageSparesALaterMandateWithTheSameLimits(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "revocation-ends-equal-later-mandate", `BEFORE.*saved`, func(t *testing.T) { revokeAroundMandate(t, true) })
+	revokeAroundMandate(t, true)
 }
 
 func revokeAroundMandate(t *testing.T, givenBefore bool) {
@@ -393,6 +392,18 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 	g.instruct("NO MORE", "cancel", named("MORE"), "noted CANCELLED")
 	g.instruct("BEFORE", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("AFTER", "revokeMandate", `"XAMS"`, "saved")
+
+	// A skipped number overtakes no revocation from another desk, even after every authority has been restarted.
+	give()
+	revocation, err := c.as(ada).NextRevocation(t.Context(), exchange)
+	check(t, err)
+	g.instruct("LAST", "mandate", `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
+	g.instruct("NO LAST", "cancel", named("LAST"), "noted CANCELLED")
+	council := localnet.All()[:protocol.Authorities]
+	c.each(c.Kill, council...)
+	c.each(c.StartNode, council...)
+	_, err = c.as(ada).GiveRevocation(t.Context(), revocation, false)
+	check(t, err)
 }
 
 func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {

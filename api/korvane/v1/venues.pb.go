@@ -35,8 +35,10 @@ type Mandate struct {
 	// The most cash, bought or sold, in the member's open obligations from the venue. 2^64-1 means no limit.
 	CashLimit uint64 `protobuf:"varint,5,opt,name=cash_limit,json=cashLimit,proto3" json:"cash_limit,omitempty"`
 	// The most face amount that the member is to deliver under them, in minor units. 2^64-1 means no limit.
-	FaceLimit     uint64 `protobuf:"varint,6,opt,name=face_limit,json=faceLimit,proto3" json:"face_limit,omitempty"`
-	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	FaceLimit uint64 `protobuf:"varint,6,opt,name=face_limit,json=faceLimit,proto3" json:"face_limit,omitempty"`
+	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Version 3: only uses up the number, and leaves the live mandate as it is. Both limits must be 0.
+	Skip          bool `protobuf:"varint,8,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Mandate) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Mandate) GetSkip() bool {
+	if x != nil {
+		return x.Skip
+	}
+	return false
 }
 
 type SubmitMandatesRequest struct {
@@ -364,9 +373,8 @@ type MandateStatus struct {
 	OpenFace uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
 	// So many milliseconds ago this authority did not yet have the mandate. It is 0 if the authority cannot tell.
 	YoungerThanMs uint64 `protobuf:"varint,5,opt,name=younger_than_ms,json=youngerThanMs,proto3" json:"younger_than_ms,omitempty"`
-	// The number under which these terms came into force, if the authority has seen that later ones only restated them. Otherwise it is 0.
-	// The age is then that of the first.
-	Restates      uint64 `protobuf:"varint,6,opt,name=restates,proto3" json:"restates,omitempty"`
+	// So many numbers have been skipped since it was given. Its number here is the last of those.
+	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,9 +444,9 @@ func (x *MandateStatus) GetYoungerThanMs() uint64 {
 	return 0
 }
 
-func (x *MandateStatus) GetRestates() uint64 {
+func (x *MandateStatus) GetSkipped() uint64 {
 	if x != nil {
-		return x.Restates
+		return x.Skipped
 	}
 	return 0
 }
@@ -620,7 +628,7 @@ var File_korvane_v1_venues_proto protoreflect.FileDescriptor
 const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\n" +
 	"\x17korvane/v1/venues.proto\x12\n" +
-	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\xc3\x01\n" +
+	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\xd7\x01\n" +
 	"\aMandate\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05venue\x18\x02 \x01(\tR\x05venue\x12\x16\n" +
@@ -630,7 +638,8 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"cash_limit\x18\x05 \x01(\x04R\tcashLimit\x12\x1d\n" +
 	"\n" +
 	"face_limit\x18\x06 \x01(\x04R\tfaceLimit\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"n\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x12\x12\n" +
+	"\x04skip\x18\b \x01(\bR\x04skip\"n\n" +
 	"\x15SubmitMandatesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12/\n" +
 	"\bmandates\x18\x02 \x03(\v2\x13.korvane.v1.MandateR\bmandates\"F\n" +
@@ -647,14 +656,14 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\xd0\x01\n" +
+	"incomplete\"\xce\x01\n" +
 	"\rMandateStatus\x12-\n" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +
 	"\topen_cash\x18\x03 \x01(\x04R\bopenCash\x12\x1b\n" +
 	"\topen_face\x18\x04 \x01(\x04R\bopenFace\x12&\n" +
-	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\x12\x1a\n" +
-	"\brestates\x18\x06 \x01(\x04R\brestates\"Y\n" +
+	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\"Y\n" +
 	"\x12GetOverrunsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +

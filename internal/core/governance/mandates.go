@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -11,7 +12,8 @@ import (
 
 // A Standing is the last mandate that a member gave to a venue. It is zero if there has been none.
 type Standing struct {
-	Number uint64
+	// Number is the last that has been used. So many were Skipped since the mandate's own.
+	Number, Skipped uint64
 	protocol.Limits
 	Revoked bool
 	// signedIn is the configuration version in which it was taken.
@@ -19,6 +21,8 @@ type Standing struct {
 	// The member has made so many changes in this cycle, which was open at the last of them.
 	cycle   uint64
 	changes uint32
+	// givenIn is the cycle of the mandate itself, if numbers were skipped since.
+	givenIn uint64
 }
 
 // Live reports whether the mandate lets the venue save trades for its member, in the present configuration version.
@@ -26,8 +30,14 @@ func (s *Standing) Live(net *protocol.Network, member protocol.Member) bool {
 	return s.Number > 0 && !s.Revoked && (s.signedIn == net.ConfigVersion || !net.KeyReplaced(member, s.signedIn))
 }
 
-// ChangedIn returns the cycle that was open when the mandate was taken.
+// ChangedIn returns the cycle that was open when the last number was used.
 func (s *Standing) ChangedIn() uint64 { return s.cycle }
+
+// Given returns the mandate's own number.
+func (s *Standing) Given() uint64 { return s.Number - s.Skipped }
+
+// GivenIn returns the cycle that was open when the mandate was taken.
+func (s *Standing) GivenIn() uint64 { return cmp.Or(s.givenIn, s.cycle) }
 
 const pageMembers = 32
 
@@ -114,9 +124,10 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 	last := m.Of(venue, member)
 	live := last.Live(net, member)
 	switch {
-	case mandate.Number == last.Number && mandate.Limits == last.Limits && mandate.Revoke == last.Revoked && (live || last.Revoked):
+	case mandate.Skip && live && last.Given() < mandate.Number && mandate.Number <= last.Number,
+		!mandate.Skip && mandate.Number == last.Given() && mandate.Limits == last.Limits && mandate.Revoke == last.Revoked && (live || last.Revoked):
 		return protocol.OK, true
-	case mandate.Number <= last.Number:
+	case mandate.Number <= last.Number, mandate.Skip && !live && mandate.Number == last.Number+1:
 		return protocol.BadMandateNumber, false
 	case mandate.Number > last.Number+1:
 		return protocol.FutureMandate, false
@@ -126,12 +137,20 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 	return protocol.OK, false
 }
 
+// afterSkips stands where a snapshot otherwise says whether a mandate is revoked.
+const afterSkips = 2
+
 func (m *Mandates) append(b []byte) []byte {
 	b = wire.AppendUint(b, m.changes)
 	for venue := range m.byVenue {
 		for member, s := range m.To(protocol.Venue(venue), 0) {
 			b = s.Limits.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, venue), member), s.Number))
-			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendBool(b, s.Revoked), s.signedIn), s.cycle), s.changes)
+			if s.Skipped > 0 {
+				b = wire.AppendUint(wire.AppendUint(append(b, afterSkips), s.Skipped), s.givenIn)
+			} else {
+				b = wire.AppendBool(b, s.Revoked)
+			}
+			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, s.signedIn), s.cycle), s.changes)
 		}
 	}
 	return append(b, 0) // No venue has this number.
@@ -147,13 +166,19 @@ func readMandates(net *protocol.Network, r *wire.Reader) Mandates {
 		}
 		member := r.UpTo(uint64(max(0, len(net.Members)-1)))
 		s := Standing{
-			Number:   r.Uint(),
-			Limits:   protocol.ReadLimits(r),
-			Revoked:  r.Bool(),
-			signedIn: r.Uint32(),
-			cycle:    r.Uint(),
-			changes:  r.Uint32(),
+			Number: r.Uint(),
+			Limits: protocol.ReadLimits(r),
 		}
+		state := r.Byte()
+		s.Revoked = state == 1
+		if state >= afterSkips {
+			s.Skipped = r.Uint()
+			s.givenIn = r.Uint()
+			r.Require(state == afterSkips && s.Skipped > 0 && s.Skipped < s.Number)
+		}
+		s.signedIn = r.Uint32()
+		s.cycle = r.Uint()
+		s.changes = r.Uint32()
 		r.Require(s.Number > 0 && venue<<32|member > last)
 		if r.Failed() {
 			return m
@@ -181,7 +206,11 @@ func (c *StateMachine) ApplyMandates(height uint64, e machine.Entry) (changes []
 	}
 	judge := func(m *protocol.Mandate) (protocol.Reason, bool) { return c.mandates.Judge(c.net, c.closed+1, m) }
 	rows := machine.Rows[protocol.Mandate]{
-		Read: protocol.ReadMandate,
+		Read: func(r *wire.Reader) protocol.Mandate {
+			m := protocol.ReadMandate(r)
+			r.Require(!m.Skip || c.net.SkipsMandateNumbers()) // An earlier release cannot read it.
+			return m
+		},
 		Answered: func(m *protocol.Mandate) bool {
 			reason, inForce := judge(m)
 			return inForce || reason == protocol.BadMandateNumber || reason == protocol.FutureMandate
@@ -208,6 +237,11 @@ func (c *StateMachine) takeMandate(m *protocol.Mandate) LimitChange {
 	member, _ := c.net.Member(m.Member)
 	last := c.mandates.Of(venue, member)
 	next := Standing{Number: m.Number, Limits: m.Limits, Revoked: m.Revoke, signedIn: c.net.ConfigVersion, cycle: c.closed + 1, changes: 1}
+	if m.Skip {
+		next.Limits = last.Limits
+		next.Skipped = last.Skipped + 1
+		next.givenIn = last.GivenIn()
+	}
 	if last.cycle == next.cycle {
 		next.changes += last.changes
 	}

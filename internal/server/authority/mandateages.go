@@ -16,13 +16,7 @@ type mandateAges struct {
 	mu sync.Mutex
 	// last is nil until the whole log has been read once. What is in that may have been told by an earlier process.
 	last      *mandatesInForce
-	firstSeen map[mandatePair]sighting
-}
-
-// A sighting is of the first mandate that had the terms in force. Its time is zero if an earlier process may have seen that.
-type sighting struct {
-	number uint64
-	at     time.Time
+	firstSeen map[mandatePair]time.Time
 }
 
 func (a *mandateAges) begin(now *mandatesInForce) {
@@ -30,7 +24,7 @@ func (a *mandateAges) begin(now *mandatesInForce) {
 	defer a.mu.Unlock()
 	if a.last == nil {
 		a.last = now
-		a.firstSeen = map[mandatePair]sighting{}
+		a.firstSeen = map[mandatePair]time.Time{}
 	}
 }
 
@@ -42,14 +36,8 @@ func (a *mandateAges) see(now *mandatesInForce) *mandatesInForce {
 		return now
 	}
 	for venue, member := range now.ChangedSince(&a.last.Mandates) {
-		p := mandatePair{venue: venue, member: member}
-		was := a.last.Of(venue, member)
-		is := now.Of(venue, member)
-		restated := is.Number == was.Number+1 && is.Limits == was.Limits && is.Live(now.net, member) && was.Live(now.net, member)
-		if !restated {
-			a.firstSeen[p] = sighting{number: is.Number, at: time.Now()}
-		} else if _, known := a.firstSeen[p]; !known {
-			a.firstSeen[p] = sighting{number: was.Number}
+		if now.Of(venue, member).Given() != a.last.Of(venue, member).Given() {
+			a.firstSeen[mandatePair{venue: venue, member: member}] = time.Now()
 		}
 	}
 	a.last = now
@@ -62,18 +50,13 @@ func (a *mandateAges) describe(m *pb.MandateStatus, now *mandatesInForce, p mand
 	defer a.mu.Unlock()
 	standing := now.Of(p.venue, p.member)
 	seen, ok := a.firstSeen[p]
-	if !ok || a.last.Of(p.venue, p.member).Number != standing.Number {
-		if cycle := standing.ChangedIn(); cycle > 1 { // The first may take mandates before it opens.
+	if !ok || a.last.Of(p.venue, p.member).Given() != standing.Given() {
+		if cycle := standing.GivenIn(); cycle > 1 { // The first may take mandates before it opens.
 			m.YoungerThanMs = uint64(max(0, clock.Sub(now.net.Opened(cycle)).Milliseconds()))
 		}
 		return
 	}
-	if !seen.at.IsZero() {
-		m.YoungerThanMs = uint64(time.Since(seen.at).Milliseconds()) + 1
-	}
-	if seen.number < standing.Number {
-		m.Restates = seen.number
-	}
+	m.YoungerThanMs = uint64(time.Since(seen).Milliseconds()) + 1
 }
 
 // beginAges reads the mandates as soon as the node is ready, since the first caller may come too late for that.

@@ -142,7 +142,7 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 
 // awaitEarlierCommits holds back the answer to a revocation, though not its effect, while a status could call a trade queued that has settled before it.
 func (s *mandateService) awaitEarlierCommits(ctx context.Context, call *mandateCall) error {
-	if !slices.ContainsFunc(call.mandates, func(m protocol.Mandate) bool { return m.Limits == protocol.Limits{} }) {
+	if !slices.ContainsFunc(call.mandates, func(m protocol.Mandate) bool { return !m.Skip && m.Limits == protocol.Limits{} }) {
 		return nil
 	}
 	now, _, err := s.latest(ctx)
@@ -218,7 +218,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 	describe := func() {
 		for _, p := range pairs {
 			standing := now.Of(p.venue, p.member)
-			m := &pb.MandateStatus{Live: standing.Live(now.net, p.member), Mandate: &pb.Mandate{
+			m := &pb.MandateStatus{Live: standing.Live(now.net, p.member), Skipped: standing.Skipped, Mandate: &pb.Mandate{
 				Member: now.net.MemberName(p.member), Venue: now.net.VenueName(p.venue),
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
 			}}

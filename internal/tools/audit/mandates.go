@@ -24,6 +24,10 @@ func (b mandateBook) take(e machine.Entry) (taken []protocol.Mandate) {
 	for _, m := range machine.FromMembers(e, protocol.ReadMandate) {
 		key := mandateKey{member: m.Member, venue: m.Venue}
 		if m.Number == b[key].Number+1 {
+			if m.Skip {
+				m.Limits = b[key].Limits
+				m.Revoke = b[key].Revoke
+			}
 			b[key] = m
 			taken = append(taken, m)
 		}

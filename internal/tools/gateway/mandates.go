@@ -100,17 +100,14 @@ func triesFor(venue string) string { return "mandates " + venue }
 
 func sameTerms(a, b *protocol.Mandate) bool { return a.Revoke == b.Revoke && a.Limits == b.Limits }
 
-func encodeTerms(m *protocol.Mandate) []byte { return wire.AppendBool(m.Limits.Append(nil), m.Revoke) }
-
-func (n *names) standing(e *store.Entry, venue string, last *protocol.Mandate) (s standing) {
+func (n *names) standing(e *store.Entry, venue string, last client.MandateStatus) (s standing) {
 	numbers, tried := map[uint64][]uint64{}, map[uint64]bool{}
-	// The last mandate was given under this number, and has only been restated since.
-	given := last.Number
+	given := last.Number - last.Skipped
 	for _, t := range slices.Backward(n.Tries(triesFor(venue))) {
 		numbers[t.Entry] = append(numbers[t.Entry], t.Version)
 		tried[t.Version] = true
-		if t.Entry == 0 && t.Version == given && bytes.Equal(t.Row, encodeTerms(last)) {
-			given--
+		if last.Revoke && t.Entry == 0 && t.Version == given && bytes.Equal(t.Row, wire.AppendBool(nil, true)) {
+			given-- // That revocation only used up a number.
 		}
 	}
 	for _, other := range n.About(store.MandatesFor(venue), 0) {
@@ -126,7 +123,7 @@ func (n *names) standing(e *store.Entry, venue string, last *protocol.Mandate) (
 			tried[number] = true
 			s.pending = s.pending || number > last.Number && other.Number == e.Number
 			s.earlierPending = s.earlierPending || number == last.Number+1 && other.Number < e.Number
-			if given <= number && number <= last.Number && o.mandate != nil && sameTerms(o.mandate, last) {
+			if given <= number && number <= last.Number-last.Skipped && o.mandate != nil && sameTerms(o.mandate, &last.Mandate) {
 				s.author = o
 			}
 		}
@@ -185,7 +182,7 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 	if e.Outcome != store.Unknown && e.Outcome != provisional {
 		return mandateStep{result: resultOf(e)}
 	}
-	s := n.standing(e, m.Venue, &last.Mandate)
+	s := n.standing(e, m.Venue, last)
 	own, later := s.author != nil && s.author.entry.Number == entry, s.author != nil && s.author.entry.Number > entry
 	inForce := last.Number > 0 && sameTerms(&m, &last.Mandate) && (last.Live || last.Revoke)
 	yields := s.successor != nil || s.foreign
@@ -217,7 +214,7 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		if err != nil {
 			return ofError(err)
 		}
-		s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, m.Venue, &last.Mandate) })
+		s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, m.Venue, last) })
 		switch {
 		case err != nil:
 			return ofError(err)
@@ -226,7 +223,8 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		case !stopped:
 			return nil
 		}
-		if err := g.restate(ctx, m.Venue, last); errors.Is(err, client.ErrOvertaken) {
+		skipped, err := g.skipNumber(ctx, m.Venue, last)
+		if errors.Is(err, client.ErrOvertaken) {
 			return g.readMandate(m, stopped)(ctx, e)
 		} else if err != nil {
 			return ofError(err)
@@ -235,6 +233,9 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 			return ofMandate(client.ErrOvertaken)
 		}
 		r := barred(e)
+		if !skipped {
+			r = unbarred(e)
+		}
 		if last.Live {
 			r.Advice = strings.TrimSpace(r.Advice + " The venue has a mandate all the same, which only a revocation ends.")
 		}
@@ -242,20 +243,23 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 	}
 }
 
-// restate uses up the next number, which a mandate that is on its way must have, and leaves the venue's authority as it is.
-func (g *Gateway) restate(ctx context.Context, venue string, last client.MandateStatus) error {
-	same := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: last.Number + 1, Revoke: !last.Live}
+// skipNumber uses up the next number, which a mandate that is on its way must have, and leaves the venue's authority as it is.
+// It reports whether the protocol version lets it.
+func (g *Gateway) skipNumber(ctx context.Context, venue string, last client.MandateStatus) (bool, error) {
 	if last.Live {
-		same.Limits = last.Limits
+		if possible, err := g.switchedTo(ctx, (*protocol.Network).SkipsMandateNumbers); err != nil || !possible {
+			return false, err
+		}
 	}
+	void := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: last.Number + 1, Skip: last.Live, Revoke: !last.Live}
 	_, err := store.Update(ctx, g.store, func(tx *store.Tx) bool {
-		tx.AddTry(triesFor(venue), store.Try{Version: same.Number, Row: encodeTerms(&same)})
+		tx.AddTry(triesFor(venue), store.Try{Version: void.Number, Row: wire.AppendBool(nil, void.Revoke)})
 		return true
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
-	return g.firm.GiveMandate(ctx, &same)
+	return true, g.firm.GiveMandate(ctx, &void)
 }
 
 func ofMandate(err error) *gw.Result {

@@ -101,11 +101,19 @@ func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
 }
 
 // takesProvisos reports whether there are orders, and the network's version has provisos.
-func (g *Gateway) takesProvisos(ctx context.Context, orders []*order) (_ bool, err error) {
-	if orders != nil && !g.client.Network().TakesProvisos() {
+func (g *Gateway) takesProvisos(ctx context.Context, orders []*order) (bool, error) {
+	if orders == nil {
+		return false, nil
+	}
+	return g.switchedTo(ctx, (*protocol.Network).TakesProvisos)
+}
+
+// switchedTo learns of amendments before it says that the network lacks a rule.
+func (g *Gateway) switchedTo(ctx context.Context, rule func(*protocol.Network) bool) (_ bool, err error) {
+	if !rule(g.client.Network()) {
 		err = g.client.Refresh(ctx)
 	}
-	return orders != nil && g.client.Network().TakesProvisos(), err
+	return rule(g.client.Network()), err
 }
 
 // twinsOf returns the other instructions that have the very same whole trade.
