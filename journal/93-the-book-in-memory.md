@@ -48,7 +48,7 @@ The estimate is 6.2 GB, with the names of all that can wait. Sides and caches ad
 
 ## Wrong guesses
 
-- The old sum took a row for the unit of cost. A page is one too, and [that part is open](bugs/worst-case-memory.md#what-is-still-open).
+- The old sum took a row for the unit of cost. A page is one too, which [entry 98](98-bounding-a-cycle.md) deals with.
 - A register took its new classes a sixteenth at a time, to spare a map, and looked each up by bisection. At full size the first draft had not ended after three minutes. It now sorts them and merges, and the first two drafts took 55 s.
 - The first test sampled the live heap beside a concurrent collector, which counts all that is allocated meanwhile. It read 86 MB on four cores and 104 in CI. It now stops the world, and the packer uses its buffers again.
 

@@ -1,6 +1,6 @@
 # worst-case-memory: the default totals let members make an authority need about 21 GB
 
-**Part of this bug is open.** [The attempt to break waiting on disk](../67-waiting-on-disk.md#the-attempt-to-break-it) found it. The aim is 8 GB. Smaller hosts would all stop until they had more memory, and nothing is lost.
+[The attempt to break waiting on disk](../67-waiting-on-disk.md#the-attempt-to-break-it) found it. The aim is 8 GB. Smaller hosts would all stop until they had more memory, and nothing is lost.
 
 ## Cause
 
@@ -26,11 +26,15 @@ Reading a carried obligation unpacks it. A draft's repair works out the amount o
 and was expected to fail. Together they restore what was lost when the older tests of memory were set to version 1's totals. `TestCataloguesSpareMemoryAndChangeNothingElse` is for the names.
 No test fills a whole authority's process at today's totals: its sides and caches are added by arithmetic.
 
-## What is still open
+## The second part: one commit
 
-A commit makes all its records in memory, and puts them at once. They take about 300 bytes for each page on which it gives an outcome, and a few for each obligation.
+A commit made all its records in memory, and put them at once. They took about 300 bytes for each page on which it gave an outcome. A league that filled every cycle for three weeks, and put one obligation for the same day
+on each page, made the council need about 9 GB. A cycle that ended all 800 million that can wait needed gigabytes too. The sets of what waited for a turn, or was swept, took 80 bytes a page.
 
-- A league that fills every cycle for three weeks, and puts one obligation for the same day on each page, has 13 million pages change in one commit. `TestABookThatIsScatteredOverItsPagesFitsTheHost` is expected to fail, and scales to about 9 GB for the council.
-- By arithmetic, a cycle that ends all 800 million that can wait, by a suspension or on their last day, needs about 3 GB beside its book.
+A commit now puts each record as it makes it, and the archive moves its open volume to a scratch index beyond 128 MiB. Nothing else is held for each page, or for each obligation outside the book, but the sweep's one bit.
+[The design](../98-bounding-a-cycle.md) lists each structure. No rule has changed. Only the sweep's snapshot, the list of a cycle's pages and the moment of some catalogues differ, and only in version 3.
 
-A cure would have a commit write its records to disk as it makes them. That changes the contract between every state machine and its archive, and was not built.
+A commit hashes its exceptions a second time, after the certificate has gone out. A cycle that ends obligations in their lots reads those again at the commit, and beyond about 30 million also for each attempt.
+
+`TestABookThatIsScatteredOverItsPagesFitsTheHost` was expected to fail. It now has twice as many pages, spread over many cycles, and also weighs turns, reservations and the last day.
+`TestTheEndOfHundredsOfMillionsFitsTheHost` ends a 64th of 200 million, and `BenchmarkTheEndOfAllThatCanWait` of 800. Their peaks scale to 5.3, 5.6 and 6.1 GB. `TestRecordsThatOverflowMakeTheSameVolumes` is for the archive.

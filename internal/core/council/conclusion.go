@@ -85,9 +85,7 @@ func (c *Council) settlementToSave() *settlement {
 
 // reopen rebuilds what a snapshot lacks of an undecided attempt.
 func (c *Council) reopen() {
-	s, d := c.settling, c.due()
-	s.carry = c.carrying()
-	s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, s.carry)
+	c.settling.carry = c.carrying()
 }
 
 // decideOutcomes works out what the commit of the last attempt does.
@@ -100,7 +98,8 @@ func (c *Council) decideOutcomes() {
 	if missing := slices.Concat(replies[protocol.ReserveLedger].missing, replies[protocol.TitleNet].missing); len(missing) > 0 {
 		roots = s.rootCauses(c.rules, failed, missing)
 	}
-	end := d.decideOutcomes(s.fit.Excluded, roots, s.outcomeLeaves, s.carry)
+	end := d.decideOutcomes(s.fit.Excluded, roots, s.carry)
+	assert(end.tree == s.attempts[len(s.attempts)-1].Proposal.Outcomes, "a commit gives the outcomes that were proposed")
 	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn)
 	s.cycleOutcomes = &end
 }

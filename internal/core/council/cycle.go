@@ -54,8 +54,7 @@ type settlement struct {
 
 	// These are built by jobs, and are not part of a snapshot.
 	due           *due
-	carry         carrying         // of the last attempt
-	outcomeLeaves []outcome.Branch // of the last attempt
+	carry         carrying // of the last attempt
 	cycleOutcomes *cycleOutcomes
 }
 
@@ -134,8 +133,7 @@ func (c *Council) propose(chooser Chooser) {
 	var outcomes protocol.TreeHead
 	parallel.Each(len(protocol.Ledgers)+1, func(i int) {
 		if i == len(protocol.Ledgers) {
-			s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, s.carry)
-			outcomes = outcome.TreeOver(s.outcomeLeaves).Head()
+			outcomes = d.hashOutcomes(s.fit.Excluded, s.carry)
 			return
 		}
 		ledger := protocol.Ledgers[i]
@@ -353,10 +351,6 @@ func (c *Council) commit() {
 	c.mandates.commit(c.settled, end.released, c.net)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
-	for i, r := range end.records {
-		c.records.Put(r.Key, r.Value)
-		end.records[i] = machine.Record{} // They may be a gigabyte, and Put has copied this one.
-	}
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
 	if s.late {
 		c.records.Put(lateKey(c.settled), nil)

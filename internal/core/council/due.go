@@ -41,8 +41,8 @@ type due struct {
 	// waiting is the tally's, without the obligations that the cycle rejects there, and withdrawn is how many those are.
 	waiting   waiting
 	withdrawn int
-	// cancelledInLots has the sorted cancellations that find nothing in the book.
-	cancelledInLots []intake.Ref
+	// withdrawal says which they are.
+	withdrawal *lots.Withdrawal
 }
 
 // due opens the book the first time, which is always in a job.
@@ -254,14 +254,18 @@ func (d *due) ruleOnStruck(r *ruling, carry carrying) {
 
 // rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
 // struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
-func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
+func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
 	var o ruling
-	withdrawn := s.withdrawn
+	withdrawn := s.withdrawn.Open(records)
+	swept, expiring := carry.swept.of(s.withdrawn.Last), 0
 	withdrawBefore := func(index uint32) {
-		for cause := withdrawn.Next(index); cause != 0; cause = withdrawn.Next(index) {
-			o = ruling{Outcome: outcome.Outcome{Ref: withdrawn.Last, Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: endings[cause]}}, position: inLot, shortfall: notShort}
-			if carry.swept.Has(o.Ref) {
-				o.Status = outcome.Status{State: outcome.Settled, Cycle: d.cycle}
+		for reason := withdrawn.Next(index); reason != protocol.OK; reason = withdrawn.Next(index) {
+			o = ruling{Outcome: outcome.Outcome{Ref: withdrawn.Last, Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: reason}}, position: inLot, shortfall: notShort}
+			if o.Reason == protocol.LastDayOver {
+				if swept.has(expiring) {
+					o.Status = outcome.Status{State: outcome.Settled, Cycle: d.cycle}
+				}
+				expiring++
 			}
 			visit(&o)
 		}
@@ -323,24 +327,34 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carry carrying,
 	withdrawBefore(math.MaxUint32)
 }
 
-// hashOutcomes returns the leaves of the proposal's commitment to the outcomes. It is on the way from the cut-off
-// to finality, so it hashes only the exceptions, a strand on each core, and leaves their causes to decideOutcomes.
-func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) []outcome.Branch {
-	parts := make([]*outcome.Tree, len(d.strands))
-	parallel.Each(len(parts), func(i int) {
+// waveStrands is how many strands' results are in memory at once. A cycle may give outcomes on the pages of 17,000 earlier ones.
+const waveStrands = 128
+
+// eachStrand works on the strands side by side, and hands over the results in order.
+func eachStrand[T any](strands []strand, work func(*strand) *T, take func(*T)) {
+	for wave := range slices.Chunk(strands, waveStrands) {
+		results := make([]*T, len(wave))
+		parallel.Each(len(wave), func(i int) { results[i] = work(&wave[i]) })
+		for _, result := range results {
+			take(result)
+		}
+	}
+}
+
+// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from the cut-off
+// to finality, so it hashes only the exceptions, and leaves their causes to decideOutcomes.
+func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) protocol.TreeHead {
+	tree := outcome.Joiner{Cycle: d.cycle}
+	eachStrand(d.strands, func(s *strand) *outcome.Tree {
 		part := new(outcome.Tree)
-		d.rulings(&d.strands[i], shortfalls, carry, func(r *ruling) {
+		d.rulings(d.history, s, shortfalls, carry, func(r *ruling) {
 			if !r.unchanged {
 				part.Add(&r.Outcome)
 			}
 		})
-		parts[i] = part
-	})
-	var tree outcome.Tree
-	for _, part := range parts {
-		tree.Join(part)
-	}
-	return tree.Finish(d.cycle)
+		return part
+	}, tree.Join)
+	return tree.Finish(d.intake[0])
 }
 
 // A cycleOutcomes value is what a commit makes of all that was due.
@@ -348,8 +362,8 @@ type cycleOutcomes struct {
 	summary  Cycle
 	carried  carried
 	waiting  waiting
-	records  []machine.Record
 	released []releasedAmount
+	tree     protocol.TreeHead
 }
 
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
@@ -381,10 +395,11 @@ func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldS
 // strandOutcomes is what a commit makes of one strand.
 type strandOutcomes struct {
 	summary Cycle
+	tree    outcome.Tree
 	pages   outcome.Pager
 	trails  outcome.TrailWriter
 	lots    lots.Writer
-	// open has the pages on which dated obligations are carried on.
+	// open has, for each stretch, the last page on which dated obligations are carried on.
 	open []intake.Ref
 }
 
@@ -401,27 +416,33 @@ func (s *strandOutcomes) add(r *ruling) {
 			s.summary.Settled++
 		}
 	}
-	if page := r.Ref.Page(); r.State == outcome.Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
-		s.open = append(s.open, page)
+	if r.State == outcome.Carried && r.note.dated() {
+		if last := len(s.open) - 1; last >= 0 && outcome.StretchOf(s.open[last]) == outcome.StretchOf(r.Ref) {
+			s.open = s.open[:last]
+		}
+		s.open = append(s.open, r.Ref.Page())
 	}
 	if r.unchanged {
 		return
 	}
+	s.tree.Add(&r.Outcome)
 	s.pages.Add(&r.Outcome)
 	if r.note.dated() || r.position == inLot {
 		s.trails.Add(&r.Outcome)
 	}
 }
 
-// decideOutcomes takes the fit's failures, for each whether it is a root cause, and the leaves that hashOutcomes made of them.
-// The next block waits for it, so each strand is paged on a core of its own.
-func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, leaves []outcome.Branch, carry carrying) cycleOutcomes {
+// decideOutcomes takes the fit's failures, and for each whether it is a root cause. It puts their records as it makes them, since all
+// together may not fit in memory. No reader looks at those before the cycle is settled.
+func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, carry carrying) (c cycleOutcomes) {
 	slots, heldSlots, count := d.kept(shortfalls, carry)
-	kept := newPacker(count)
-	strands := make([]strandOutcomes, len(d.strands))
-	parallel.Each(len(d.strands), func(n int) {
-		s := strandOutcomes{pages: outcome.Pager{Cycle: d.cycle, Terse: d.takesTurns}, trails: outcome.TrailWriter{History: d.history, Cycle: d.cycle, Known: d.carried.trails}, lots: lots.Writer{Cycle: d.cycle}}
-		d.rulings(&d.strands[n], shortfalls, carry, func(r *ruling) {
+	kept, records := newPacker(count), machine.Shared(d.history)
+	page := func(of *strand) *strandOutcomes {
+		s := &strandOutcomes{
+			pages:  outcome.Pager{History: records, Cycle: d.cycle, Terse: d.takesTurns},
+			trails: outcome.TrailWriter{History: records, Cycle: d.cycle, Known: d.carried.trails}, lots: lots.Writer{Cycle: d.cycle},
+		}
+		d.rulings(records, of, shortfalls, carry, func(r *ruling) {
 			e := entry{ref: r.Ref, note: r.note}
 			if !r.Final() || r.ShortfallAmount.Amount > 0 {
 				e.terms = d.rows.Terms(r.position)
@@ -443,32 +464,32 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		})
 		s.pages.Turn()
 		s.trails.Turn()
-		strands[n] = s
-	})
-	c := cycleOutcomes{carried: kept.packed}
+		return s
+	}
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
-	pagers := make([]outcome.Pager, len(strands))
-	writers := make([]lots.Writer, len(strands))
+	tree, contents := outcome.Joiner{History: records, Cycle: d.cycle}, outcome.Contents{History: records, Cycle: d.cycle, InParts: d.packsSnapshots}
+	var writers []lots.Writer
 	var open []intake.Ref
 	var grown []outcome.TrailLength
-	for n := range strands {
-		s := &strands[n]
+	eachStrand(d.strands, page, func(s *strandOutcomes) {
 		c.summary.Settled += s.summary.Settled
 		c.summary.Carried += s.summary.Carried
 		c.summary.Rejected += s.summary.Rejected
 		c.summary.Waiting += s.summary.Waiting
-		c.records = append(c.records, s.trails.Records...)
-		pagers[n] = s.pages
-		writers[n] = s.lots
+		tree.Join(&s.tree)
+		contents.Add(&s.pages)
+		writers = append(writers, s.lots)
 		open = append(open, s.open...)
 		grown = append(grown, s.trails.Grown...)
-	}
+	})
+	c.carried = kept.packed
 	assert(c.summary.Carried == uint64(c.carried.len()), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	c.carried.trails = sorted.Overlay(d.carried.trails, grown, outcome.CompareTrails)
-	var lotRecords []machine.Record
-	c.waiting, lotRecords = d.stillWaiting(writers)
-	c.records = slices.Concat(c.records, lotRecords, outcome.OpenRecords(d.cycle, append(open, c.waiting.lots.LastPages()...)), outcome.PageRecords(d.cycle, pagers), outcome.TreeRecords(d.cycle, d.intake[0], leaves))
+	c.waiting = d.stillWaiting(records, writers)
+	outcome.PutOpen(records, d.cycle, append(open, c.waiting.lots.LastPages()...))
+	contents.Finish()
+	c.tree = tree.Finish(d.intake[0])
 	c.released = d.room.released(c.carried, &c.waiting)
 	return c
 }

@@ -23,9 +23,9 @@ import (
 	"korvane.example/korvane/internal/lab/books"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/hostilebook"
+	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 var fullestDivisor = flag.Int("fullest-divisor", 64, "by `what` to divide the default totals and their host; with 1 a case needs 8 GB and takes minutes")
@@ -127,6 +127,7 @@ func newFullCouncil(t testing.TB, trades trading) *fullCouncil {
 		g.DatedTotal /= divisor
 	}).Net
 	c := &fullCouncil{trading: trades, t: t, history: newSpilledRecords(t), before: mostLive(func() {})}
+	c.history.disk.MemoryBytes = archive.DefaultMemoryBytes / *fullestDivisor
 	c.Council = New(net, c.history)
 	c.audit = auditlog.New("council", c.history)
 	limits := netting.DefaultLimits()
@@ -201,14 +202,21 @@ func (c *fullCouncil) settle(timing protocol.Timing, count int, held link.Funds,
 			attempt()
 		})
 	}
-	c.history.spill()
+	if count > 0 {
+		c.history.spill()
+	}
 	c.step("commit", weighed, func() {
 		c.decideOutcomes()
 		c.commit()
 	})
 	runtime.KeepAlive(tally)
-	c.step("checkpoint", weighed, func() { c.checkpoint = c.SnapshotParts() })
-	c.history.spill() // It takes a few volumes of 16 MiB, whatever the totals.
+	if count == 0 {
+		return
+	}
+	c.step("checkpoint", weighed, func() {
+		c.checkpoint = c.SnapshotParts()
+		c.history.spill()
+	})
 }
 
 // fill has more dated obligations due than a book holds, every other total used up, and every reservation made. It weighs two cycles:
@@ -232,11 +240,7 @@ func (c *fullCouncil) fill() {
 	for range c.net.CarryCycles {
 		c.settle(protocol.Timing{}, undated, nil, false)
 	}
-	for i := range calendarMembers * protocol.MaxReservations / *fullestDivisor {
-		maker := protocol.Member(i % calendarMembers)
-		id := fmt.Sprintf("%064d", i)
-		c.reservations.Hold(protocol.Leaf([]byte(id)), &reservation.Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
-	}
+	c.reserveAll()
 	for turn := range 2 {
 		c.settle(protocol.Timing{}, undated, held, true)
 		end := c.Cycle(c.settled)
@@ -248,6 +252,14 @@ func (c *fullCouncil) fill() {
 	}
 }
 
+func (c *fullCouncil) reserveAll() {
+	for i := range calendarMembers * protocol.MaxReservations / *fullestDivisor {
+		maker := protocol.Member(i % calendarMembers)
+		id := fmt.Sprintf("%064d", i)
+		c.reservations.Hold(protocol.Leaf([]byte(id)), &reservation.Holding{ID: id, Account: protocol.AccountOf(maker, protocol.Cash), Beneficiary: maker ^ 1, Amount: 1})
+	}
+}
+
 // judge allows a little for the buffers that do not shrink with the totals.
 func (c *fullCouncil) judge() {
 	const fixedPart = 6e6
@@ -256,16 +268,26 @@ func (c *fullCouncil) judge() {
 	}
 }
 
+// weighsExactly reports whether this process can. If not, it has run the test in one that can.
+// A collector that runs beside the program takes all that is allocated meanwhile for live, and that is more on a busy host.
+func weighsExactly(t *testing.T) bool {
+	const exact = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") == exact {
+		return true
+	}
+	t.Parallel()
+	second := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-fullest-divisor=", *fullestDivisor))
+	second.Env = append(os.Environ(), "GODEBUG="+exact, "GOMAXPROCS=2") // The host has two cores.
+	output, err := second.CombinedOutput()
+	if t.Logf("> %s", strings.ReplaceAll(string(output), "\n", "\n> ")); err != nil {
+		t.Error(err)
+	}
+	return false
+}
+
 // A part of the default totals must fit that part of the host.
 func TestTheFullestBookOfTheDefaultRulesFitsItsHost(t *testing.T) {
-	// A collector that runs beside the program takes all that is allocated meanwhile for live, and that is more on a busy host.
-	if exact := "gcstoptheworld=1"; os.Getenv("GODEBUG") != exact {
-		second := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-fullest-divisor=", *fullestDivisor))
-		second.Env = append(os.Environ(), "GODEBUG="+exact, "GOMAXPROCS=2") // The host has two cores.
-		output, err := second.CombinedOutput()
-		if t.Logf("> %s", strings.ReplaceAll(string(output), "\n", "\n> ")); err != nil {
-			t.Error(err)
-		}
+	if !weighsExactly(t) {
 		return
 	}
 	for _, trades := range greediest {
@@ -288,26 +310,71 @@ func BenchmarkFullestBook(b *testing.B) {
 	}
 }
 
-// For weeks, a league fills every cycle with undated obligations, and puts one for the same later day on each page.
-func TestABookThatIsScatteredOverItsPagesFitsTheHost(t *testing.T) {
-	knownbug.Expect(t, "worst-case-memory", `the council has needed`, func(t *testing.T) {
-		c := newFullCouncil(t, trading{})
-		scattered := lots.Writer{Cycle: 1}
-		for page := range uint32(c.net.BookLimit()) {
-			row := lots.Row{Ref: intake.Ref{Cycle: 1, Index: page * protocol.PagePositions}, Age: page, Terms: penniesBetween(1, 1)[0], Due: cast.Today, Last: cast.Today + 1}
-			scattered.Add(&row)
-			c.waiting.load(nil, &row)
+// putBy has so many obligations wait, as if a league had filled every cycle for as long as that takes, with so many of them on each page.
+// It leaves the council with three cycles of a day to go.
+func (c *fullCouncil) putBy(count, onPage int, row func(number int, day protocol.Date) lots.Row) {
+	const weeks = 7 * 9 * cyclesPerDay
+	// Each cycle may keep a few kilobytes whatever the totals, so there are an eighth as many, of eight times the size.
+	day, perCycle := c.net.Day(weeks), 8*2*int(c.net.ObligationTotal)/protocol.PagePositions*onPage
+	c.settle(protocol.Timing{}, 0, nil, false)
+	var w waiting
+	for number := 0; number < count; {
+		some := lots.Writer{Cycle: uint64(1 + number/perCycle)}
+		for i := 0; i < perCycle && number < count; i++ {
+			r := row(number, day)
+			r.Age = uint32(i/onPage*protocol.PagePositions + i%onPage*(protocol.PagePositions/onPage))
+			r.Ref = intake.Ref{Cycle: some.Cycle, Index: r.Age}
+			some.Add(&r)
+			w.load(nil, &r)
+			number++
 		}
+		w.lots = w.lots.Commit(c.history, lots.Commit{Cycle: some.Cycle, Added: []lots.Writer{some}, Stale: func(uint64) bool { return false }, Catalogues: true})
+	}
+	for c.settled < weeks-3 {
 		c.settle(protocol.Timing{}, 0, nil, false)
-		var records []lots.Record
-		c.waiting.lots, records = c.waiting.lots.Commit(c.history, 1, []lots.Writer{scattered}, func(uint64) bool { return false })
-		c.waiting.size = c.waiting.lots.Len()
-		for _, r := range records {
-			c.history.Put(r.Key, r.Value)
+	}
+	w.size = w.lots.Len()
+	c.waiting = w
+	c.history.spill()
+}
+
+// For weeks, a league fills every cycle with undated obligations, and puts a few for the same later day on each page. They fall
+// due beside the fullest undated book, and take turns. Then the last day of nearly all ends.
+func TestABookThatIsScatteredOverItsPagesFitsTheHost(t *testing.T) {
+	if weighsExactly(t) {
+		c := newFullCouncil(t, trading{rows: widest})
+		c.scatter(2*int(c.net.BookLimit()), 1)
+	}
+}
+
+func TestTheEndOfHundredsOfMillionsFitsTheHost(t *testing.T) {
+	if weighsExactly(t) {
+		c := newFullCouncil(t, trading{rows: widest})
+		c.scatter(int(c.net.DatedTotal)/2, 32)
+	}
+}
+
+// BenchmarkTheEndOfAllThatCanWait is that test for four times as many. Give it -benchtime 1x and -v.
+func BenchmarkTheEndOfAllThatCanWait(b *testing.B) {
+	c := newFullCouncil(b, trading{rows: widest})
+	c.scatter(2*int(c.net.DatedTotal), 32)
+}
+
+func (c *fullCouncil) scatter(count, onPage int) {
+	terms := widest(0, 1<<16, len(c.net.Securities))
+	c.putBy(count, onPage, func(number int, day protocol.Date) lots.Row {
+		row := lots.Row{Terms: terms[number%len(terms)], Due: day, Last: day}
+		if number%32 == 0 {
+			row.Last = day.AddDays(1)
 		}
-		c.history.spill()
-		c.rows = widest
-		c.settle(protocol.Timing{}, int(fullestBook(c.net)-c.net.BookLimit()), nil, true)
-		c.judge()
+		return row
 	})
+	c.reserveAll()
+	for range 3 {
+		c.settle(protocol.Timing{}, int(fullestBook(c.net)-c.net.BookLimit())/3, nil, true)
+	}
+	if end := c.Cycle(c.settled); int(end.Rejected) < count/32*31 {
+		c.t.Errorf("%d of %d have ended", end.Rejected, count)
+	}
+	c.judge()
 }

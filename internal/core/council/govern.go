@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -93,28 +94,13 @@ func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64
 	return last, found
 }
 
-// reason says why an obligation that was saved for a cycle is rejected, if it was saved before a party was
-// suspended or its security delisted. That holds even if the bar has been lifted since: a thief may have signed it.
-func (last lastBars) reason(cycle uint64, o netting.Obligation) protocol.Reason {
-	switch {
-	case cycle < max(last.members[o.Buyer], last.members[o.Seller]):
-		return protocol.MemberSuspended
-	case cycle < last.assets[o.Security]:
-		return protocol.SecurityDelisted
-	}
-	return protocol.OK
+func (last lastBars) ofLots() lots.Bars {
+	return lots.Bars{Members: last.members, Assets: last.assets, Venues: last.venues}
 }
 
-// reasonFrom is reason for an obligation that may have come from a venue.
+// reasonFrom says why an obligation that was saved for a cycle is barred, if it is.
 func (last lastBars) reasonFrom(cycle uint64, o netting.Obligation, venue protocol.Venue) protocol.Reason {
-	if last.members == nil {
-		return protocol.OK
-	}
-	reason := last.reason(cycle, o)
-	if reason == protocol.OK && cycle < last.venues[venue] {
-		return protocol.VenueSuspended
-	}
-	return reason
+	return last.ofLots().Reason(cycle, o, venue)
 }
 
 // heedNews makes the next attempt go by every suspension and delisting so far, and from version 3 by every outage and end of a mandate.

@@ -6,8 +6,6 @@ import (
 
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/core/lots"
-	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -32,12 +30,12 @@ type placedConditions struct {
 func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b.Ref) }
 
 // endHolds takes out of an opening the holds that a motion has ended with the last cut.
-func (b *Backlog) endHolds(records machine.Records, o Opening) Opening {
-	enacted := false
-	for member := range b.rules.Members {
-		enacted = enacted || b.rules.HoldsReleased(protocol.Member(member)) == b.cycle
+func (b *Backlog) endHolds(o Opening) Opening {
+	released := make([]bool, len(b.rules.Members))
+	for member := range released {
+		released[member] = b.rules.HoldsReleased(protocol.Member(member)) == b.cycle
 	}
-	if !enacted {
+	if !slices.Contains(released, true) {
 		return o
 	}
 	before := o.carried
@@ -46,9 +44,7 @@ func (b *Backlog) endHolds(records machine.Records, o Opening) Opening {
 		e.heldBy &^= b.rules.HoldsEndingIn(b.cycle, e.terms.Buyer, e.terms.Seller)
 		return e
 	})
-	o.waiting.lots = o.waiting.lots.EndHolds(records, func(r *lots.Row) protocol.Party {
-		return b.rules.HoldsEndingIn(b.cycle, r.Terms.Buyer, r.Terms.Seller)
-	})
+	o.waiting.lots = o.waiting.lots.EndHolds(released)
 	return o
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -67,7 +66,7 @@ type carrying struct {
 	cycles uint64
 	spared []sparing // by position
 	// swept has the dated ones that it settles without a turn.
-	swept lots.Refs
+	swept sweptSet
 }
 
 // A sparing names an obligation that an attempt spares, and the party to which its place is charged.

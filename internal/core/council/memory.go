@@ -34,7 +34,6 @@ func senderKinds(rules *protocol.Network) int64 { return int64(1 + min(1, len(ru
 
 // WorstMemory estimates the most live bytes that some rules let members and venues make a council hold.
 // That includes drafts, a checkpoint, which shares the lots' names, and a cycle that changes every group of those.
-// It leaves out a cycle that gives outcomes on millions of pages (journal/bugs/worst-case-memory.md).
 func WorstMemory(rules *protocol.Network) int64 {
 	const dates = protocol.MaxDays + 1
 	waiting := rules.DatedTotal * senderKinds(rules)

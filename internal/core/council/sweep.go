@@ -21,7 +21,7 @@ import (
 
 // A sweep is what that has settled.
 type sweep struct {
-	settled lots.Refs
+	settled sweptSet
 	// debited has the sorted accounts that any of them draws on, and unfunded says that some did not fit.
 	debited  []protocol.Account
 	unfunded bool
@@ -60,14 +60,13 @@ func (d *due) endsTurns() bool { return d.waiting.deferred > 0 && d.dates.day < 
 
 func (d *due) sweeps() bool { return d.endsTurns() && d.dates.rules.SweepsLastTurns() }
 
-// maySweep reports whether an obligation in a lot would be rejected only for want of a turn, given the cycle's last modification of each.
+// maySweep reports whether an obligation whose last day ends in its lot would be rejected only for want of a turn, given the cycle's last modification of each.
 func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 	heldBy := r.HeldBy
 	if i, found := slices.BinarySearchFunc(modified, intake.Modification{Ref: r.Ref}, compareModifications); found {
 		heldBy = modified[i].HeldBy
 	}
-	_, cancelled := slices.BinarySearchFunc(d.cancelledInLots, r.Ref, intake.Ref.Compare)
-	return heldBy == 0 && r.Due <= d.dates.day && d.dates.day <= r.Last && d.endInLot(r, cancelled) == protocol.LastDayOver
+	return heldBy == 0 && r.Due <= d.dates.day && d.dates.day <= r.Last
 }
 
 // before sweeps ahead of the fit.
@@ -138,8 +137,18 @@ func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, blamed func(p
 func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse) (settled bool) {
 	s.unfunded = false
 	modified := sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications)
+	var strand intake.Ref
+	var number int
 	for r := range d.dates.waiting.lots.DueBefore(d.history, d.nextDay) {
-		if s.settled.Has(r.Ref) || !d.maySweep(r, modified) {
+		if d.withdrawal.Reason(r) != protocol.LastDayOver {
+			continue
+		}
+		number++
+		if first := (intake.Ref{Cycle: r.Ref.Cycle, Shard: r.Ref.Shard}); first != strand {
+			strand = first
+			number = 0
+		}
+		if s.settled.of(strand).has(number) || !d.maySweep(r, modified) {
 			continue
 		}
 		o := &r.Terms
@@ -151,7 +160,7 @@ func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse) (settled boo
 		}
 		payer.pay(payee, o.Cash)
 		purseOf(from).pay(purseOf(to), o.Quantity)
-		s.settled.Add(r.Ref)
+		s.settled.add(strand, number)
 		s.value = s.value.Plus(o.Cash)
 		settled = true
 	}
@@ -180,12 +189,12 @@ func (s *settlement) outflows() []protocol.Leg {
 }
 
 func (s *sweep) append(b []byte) []byte {
-	return wire.AppendBool(protocol.AppendAccounts(s.settled.Append(b), s.debited), s.unfunded)
+	return wire.AppendBool(protocol.AppendAccounts(s.settled.append(b), s.debited), s.unfunded)
 }
 
 func readSweep(r *wire.Reader) sweep {
 	return sweep{
-		settled:  lots.ReadRefs(r),
+		settled:  readSweptSet(r),
 		debited:  protocol.ReadAccounts(r),
 		unfunded: r.Bool(),
 	}

@@ -85,7 +85,7 @@ func TestATallyDoesNotDependOnHowItsChunksCame(t *testing.T) {
 				}
 			}
 			fit := d.book.Fit(netting.Request{})
-			results[i] = []any{fit, d.hashOutcomes(fit.Excluded, carrying{cycles: 3}), d.outcomesOf(&fit, d.hashOutcomes(fit.Excluded, carrying{cycles: 3}))}
+			results[i] = []any{fit, d.hashOutcomes(fit.Excluded, carrying{cycles: 3}), d.outcomesOf(&fit), &d.history}
 		}
 		if !reflect.DeepEqual(results[0], results[1]) {
 			t.Fatalf("seed %d: the cycle ends differently if its contributions come in small chunks", seed)

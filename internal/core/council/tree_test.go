@@ -17,7 +17,7 @@ import (
 
 // dueOf returns cycle 1 of some shards, each of which has saved its obligations in one block.
 func dueOf(contributions ...[]netting.Obligation) *due {
-	t := &Tally{cycle: 1, limits: netting.DefaultLimits(), shards: make([]inflow, len(contributions))}
+	t := &Tally{cycle: 1, history: machine.Memory{}, limits: netting.DefaultLimits(), shards: make([]inflow, len(contributions))}
 	for shard, terms := range contributions {
 		t.Add(shard, intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(shard), Count: len(terms)}}, Last: true})
 	}
@@ -45,9 +45,10 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 	return dueOf(contributions...), fit
 }
 
-func (d *due) outcomesOf(fit *netting.Fit, leaves []outcome.Branch) cycleOutcomes {
+func (d *due) outcomesOf(fit *netting.Fit) cycleOutcomes {
+	d.history = machine.Memory{}
 	failed := d.failures(fit.Excluded)
-	return d.decideOutcomes(failed.shortfalls, failed.rootCauses(), leaves, carrying{cycles: 3})
+	return d.decideOutcomes(failed.shortfalls, failed.rootCauses(), carrying{cycles: 3})
 }
 
 // Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.
@@ -87,17 +88,15 @@ func TestRootCausesDoNotDependOnHowTheSecuritiesAreDivided(t *testing.T) {
 
 func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	d, fit := randomCycle(600*protocol.PagePositions, 2, 300)
-	records := machine.Memory{}
-	for _, r := range d.outcomesOf(fit, d.hashOutcomes(fit.Excluded, carrying{cycles: 3})).records {
-		records.Put(r.Key, r.Value)
-	}
+	d.outcomesOf(fit)
+	records := d.history
 	var tree outcome.Tree
 	for i := range d.strands {
-		d.rulings(&d.strands[i], fit.Excluded, carrying{cycles: 3}, func(r *ruling) { tree.Add(&r.Outcome) })
+		d.rulings(records, &d.strands[i], fit.Excluded, carrying{cycles: 3}, func(r *ruling) { tree.Add(&r.Outcome) })
 	}
 	leaves := tree.Finish(1)
 	whole := outcome.TreeOver(leaves)
-	if len(leaves) <= outcome.SubtreeLeaves || len(leaves) >= 600 || whole.Head() != outcome.TreeOver(d.hashOutcomes(fit.Excluded, carrying{cycles: 3})).Head() {
+	if len(leaves) <= outcome.SubtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.Excluded, carrying{cycles: 3}) {
 		t.Fatalf("the tree has %d leaves, or is not the proposal's", len(leaves))
 	}
 	for page := range 600 {
@@ -125,9 +124,8 @@ func BenchmarkOutcomes(b *testing.B) {
 				}
 			})
 			b.Run("conclude", func(b *testing.B) {
-				leaves := d.hashOutcomes(fit.Excluded, carrying{cycles: 3})
 				for b.Loop() {
-					d.outcomesOf(fit, leaves)
+					d.outcomesOf(fit)
 				}
 			})
 		})

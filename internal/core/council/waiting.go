@@ -16,7 +16,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const dayMS = 24 * 60 * 60 * 1000
+const (
+	dayMS = 24 * 60 * 60 * 1000
+	// endingBytes is the memory, for each place in the book, for the list of what a cycle ends in its lots.
+	endingBytes = 4
+	// A cycle keeps the lengths of leastTrails trails in memory, and of one more for every rowsPerTrail carried obligations.
+	leastTrails, rowsPerTrail = 1 << 12, 32
+)
 
 // waiting is the obligations that wait on disk, for their settlement dates or for their turns.
 // A commit replaces it, and changes nothing in it, so a tally can share it.
@@ -100,15 +106,15 @@ func (b *Backlog) Open(records machine.Records) Opening {
 	if b.carried.len()+b.waiting.size == 0 {
 		return Opening{}
 	}
-	o := b.endHolds(records, b.draw(records))
+	o := b.endHolds(b.draw(records))
 	o.carried.trails = o.carried.measureTrails(records, b.carried.trails, b.cycle, b.net.Shards)
 	return o
 }
 
-// measureTrails returns, in order, the lengths of the trails to which a cycle may add for its carried obligations.
+// measureTrails returns, in order, the lengths of the first trails to which a cycle may add for its carried obligations.
 func (c *carried) measureTrails(records machine.Records, known []outcome.TrailLength, cycle uint64, shards int) (trails []outcome.TrailLength) {
 	last := make([]intake.Ref, shards)
-	for i := range c.len() {
+	for i := 0; i < c.len() && len(trails) < leastTrails+c.len()/rowsPerTrail; i++ {
 		if page := c.ref(i).Page(); page != last[page.Shard] && new(c.note(i)).dated() {
 			last[page.Shard] = page
 			trails = append(trails, outcome.TrailLength{Page: page})
@@ -166,53 +172,31 @@ func (d *drawing) Grow(places int)             { d.after = newPacker(places) }
 func (d *drawing) Keep(place, position int)    { d.after.set(place, new(d.before.at(position))) }
 func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(r))) }
 
-// endings has, by [lots.Cause], the reasons for which an obligation is rejected while it waits.
-var endings = [...]protocol.Reason{protocol.OK, protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
-
-// endInLot says why the cycle rejects a waiting obligation, if it does. The sweep may yet settle one whose last day is over.
-func (d *due) endInLot(r *lots.Row, cancelled bool) protocol.Reason {
-	if cancelled {
-		return protocol.Cancelled
-	}
-	reason := d.bars.reasonFrom(r.Ref.Cycle, r.Terms, r.Venue)
-	if reason == protocol.OK && d.endsTurns() && r.Last < d.nextDay {
-		return protocol.LastDayOver
-	}
-	return reason
-}
-
 // withdraw finds the waiting obligations that the cycle rejects: those that are cancelled or barred, and those that have
 // no turn as their last day ends. Unless there is a bar or such an end, it reads only the lots that a cancellation names.
 func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(cancelled, intake.Ref.Compare)
 	d.waiting = d.dates.waiting
-	d.cancelledInLots = cancelled
-	w := lots.Withdrawal{Named: cancelled}
-	switch {
-	case d.bars.members != nil:
-		w.DueBefore = math.MaxUint32
-	case d.endsTurns():
-		w.DueBefore = d.nextDay
-	}
-	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && w.DueBefore == 0 {
-		return
-	}
-	d.waiting.loads = d.waiting.loads.clone()
-	x := &Exposures{net: d.backlog.net}
-	w.Judge = func(r *lots.Row, cancelled bool) lots.Cause {
-		return lots.Cause(slices.Index(endings[:], d.endInLot(r, cancelled)))
-	}
-	w.Ended = func(rows []lots.Row) {
-		for i := range rows {
-			d.waiting.unload(x, &rows[i])
-		}
-		d.withdrawn += len(rows)
+	w := &lots.Withdrawal{Cancelled: cancelled, Bars: d.bars.ofLots()}
+	if d.endsTurns() {
+		w.LastBefore = d.nextDay // The sweep may yet settle some of those.
 	}
 	if !d.takesTurns {
 		w.RewriteIn = d.cycle
 	}
+	d.withdrawal = w
+	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && d.bars.members == nil && w.LastBefore == 0 {
+		return
+	}
+	d.waiting.loads = d.waiting.loads.clone()
+	x := &Exposures{net: d.backlog.net}
 	var ended []lots.Endings
-	d.waiting.lots, ended = d.waiting.lots.Withdraw(d.history, w)
+	d.waiting.lots, ended = d.waiting.lots.Withdraw(d.history, w, endingBytes*d.dates.rules.BookLimit(), func(rows []lots.Row) {
+		for i := range rows {
+			d.waiting.unload(x, &rows[i])
+		}
+		d.withdrawn += len(rows)
+	})
 
 	// Each needs a strand, though it has no position.
 	known := len(d.strands)
@@ -227,9 +211,9 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
 }
 
-// stillWaiting returns what waits after a commit of the cycle, and the records of its new lots. It takes the writers of the cycle's early obligations.
-func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Record) {
-	w = d.waiting
+// stillWaiting returns what waits after a commit of the cycle, and puts the records of its new lots. It takes the writers of the cycle's early obligations.
+func (d *due) stillWaiting(records machine.Records, added []lots.Writer) waiting {
+	w := d.waiting
 	w.loads = w.loads.clone()
 	x := &Exposures{net: d.backlog.net}
 	for i := range added {
@@ -237,22 +221,15 @@ func (d *due) stillWaiting(added []lots.Writer) (w waiting, records []machine.Re
 			w.load(x, r)
 		}
 	}
-	w.lots = w.lots.Modify(d.history, sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
+	w.lots = w.lots.Modify(sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications))
 
 	rules := d.dates.rules
 	stale := func(written uint64) bool {
 		return rules.Elapsed(d.cycle)-rules.Elapsed(written) > int64(rules.TradeDays)*dayMS
 	}
-	var written, catalogues []lots.Record
-	w.lots, written = w.lots.Commit(d.history, d.cycle, added, stale)
-	if d.packsSnapshots {
-		w.lots, catalogues = w.lots.Catalogue(d.history, d.cycle, stale)
-	}
+	w.lots = w.lots.Commit(records, lots.Commit{Cycle: d.cycle, Added: added, Stale: stale, Catalogues: d.packsSnapshots})
 	w.size = w.lots.Len()
-	for _, r := range append(written, catalogues...) {
-		records = append(records, machine.Record(r))
-	}
-	return w, records
+	return w
 }
 
 // encode returns some parts that it shares with w, and then the rest.

@@ -18,7 +18,7 @@ const (
 	// A group may keep keptBytes in memory, and one part in changedDivisor of its catalogue's size besides.
 	keptBytes      = 2 << 10
 	changedDivisor = 16
-	// cataloguedBytes is about the most that one commit writes, so that members cannot have all of them written at once.
+	// cataloguedBytes is about the most that one commit writes of those that can wait, so that members cannot have all of them written at once.
 	cataloguedBytes = 128 << 20
 )
 
@@ -104,13 +104,16 @@ func pairUp(a, b []lot, visit func(a, b *lot)) {
 	}
 }
 
-// Catalogue follows Commit, and returns the catalogues that the cycle puts as well. It renews those that are stale, and then those that have changed most.
-func (s Set) Catalogue(records machine.Records, cycle uint64, stale func(written uint64) bool) (Set, []Record) {
+// mostChanged returns how many bytes of changes make a group due for a new catalogue. With twice as many it gets one at once.
+func (c catalogue) mostChanged() int { return keptBytes + c.size/changedDivisor }
+
+// renewCatalogues renews, in place, those that are stale, and then those that have changed most.
+func (s Set) renewCatalogues(records machine.Records, c Commit) {
 	var chosen, changed []int
 	for i, g := range s.groups {
-		if g.catalogue.written != 0 && stale(g.catalogue.written) {
+		if g.catalogue.written != 0 && c.Stale(g.catalogue.written) {
 			chosen = append(chosen, i)
-		} else if len(g.packed) > keptBytes+g.catalogue.size/changedDivisor {
+		} else if len(g.packed) > g.catalogue.mostChanged() {
 			changed = append(changed, i)
 		}
 	}
@@ -123,18 +126,14 @@ func (s Set) Catalogue(records machine.Records, cycle uint64, stale func(written
 		room -= g.catalogue.size + len(g.packed)
 		chosen = append(chosen, changed[0])
 	}
-	if len(chosen) == 0 {
-		return s, nil
-	}
-	s.groups = slices.Clone(s.groups)
-	written := make([]Record, len(chosen))
-	parallel.Each(len(chosen), func(n int) {
-		g := *s.groups[chosen[n]]
-		names := packNames(g.cycle, g.unpack(records))
-		g.catalogue = catalogue{written: cycle, size: len(names)}
-		g.packed = nil
-		s.groups[chosen[n]] = &g
-		written[n] = Record{Key: g.catalogue.key(g.cycle), Value: names}
-	})
-	return s, written
+	parallel.Each(len(chosen), func(n int) { s.groups[chosen[n]] = s.groups[chosen[n]].catalogued(records, c.Cycle) })
+}
+
+// catalogued returns the group with a new catalogue, which it puts.
+func (g group) catalogued(records machine.Records, cycle uint64) *group {
+	names := packNames(g.cycle, g.unpack(records))
+	g.catalogue = catalogue{written: cycle, size: len(names)}
+	g.packed = nil
+	records.Put(g.catalogue.key(g.cycle), names)
+	return &g
 }

@@ -44,7 +44,7 @@ func (k *keeper) play(t *testing.T, cycle uint64) ([]Row, int) {
 	}
 	var book drawnBook
 	s, _ := k.Draw(k.records, cycle, firstDay.AddDays(int(cycle)), Room{Total: 200, Signed: make([]int64, 2)}, &book)
-	s, _ = s.Withdraw(k.records, Withdrawal{Named: some(50), Ended: func([]Row) {}, Judge: func(_ *Row, named bool) Cause { return Cause(flagIf(named, 1)) }})
+	s, _ = s.Withdraw(k.records, &Withdrawal{Cancelled: some(50)}, 0, func([]Row) {})
 	var modifications []intake.Modification
 	for _, ref := range some(dice.IntN(2000)) {
 		modifications = append(modifications, intake.Modification{Ref: ref, HeldBy: protocol.Party(dice.IntN(4)), UrgentBy: protocol.Party(dice.IntN(4))})
@@ -55,15 +55,7 @@ func (k *keeper) play(t *testing.T, cycle uint64) ([]Row, int) {
 		added.Add(&Row{Ref: intake.Ref{Cycle: cycle, Index: index}, Age: index, Due: due, Last: due.AddDays(protocol.MaxDays), HeldBy: protocol.BuyerParty})
 	}
 	stale := func(written uint64) bool { return cycle-written > 6 }
-	s, written := s.Modify(k.records, modifications).Commit(k.records, cycle, []Writer{added}, stale)
-	if k.catalogues {
-		var more []Record
-		s, more = s.Catalogue(k.records, cycle, stale)
-		written = append(written, more...)
-	}
-	for _, r := range written {
-		k.records.Put(r.Key, r.Value)
-	}
+	s = s.Modify(modifications).Commit(machine.Shared(k.records), Commit{Cycle: cycle, Added: []Writer{added}, Stale: stale, Catalogues: k.catalogues})
 	for key := range k.records {
 		if stale(uint64(key[8])) { // It may have gone to cold storage.
 			delete(k.records, key)

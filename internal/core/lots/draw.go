@@ -2,7 +2,6 @@ package lots
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -35,14 +34,29 @@ type Book interface {
 type cohort struct {
 	cycle    uint64
 	group    *group // nil unless some lot is due
-	index    int    // the group's in the set
 	from, to int    // among the carried
 
-	// ages has those that the cycle tries, and first is the place in the book of the oldest.
-	ages  rankedSet
+	// ages has, sorted, those that the cycle tries, and first is the place in the book of the oldest.
+	ages  []uint32
 	first int
-	// deferred takes the carried ones that it does not try.
-	deferred Writer
+	// excess counts the others, and owed says that the last call has yet to reach some of them.
+	excess int
+	owed   bool
+}
+
+// place returns where an obligation goes in the book, if the cycle tries it.
+func (c *cohort) place(age uint32) (_ int, tried bool) {
+	rank, tried := slices.BinarySearch(c.ages, age)
+	return c.first + rank, tried
+}
+
+// try adds to the ages.
+func (c *cohort) try(ages []uint32) {
+	c.ages = slices.Concat(c.ages, ages)
+	slices.Sort(c.ages)
+	if len(slices.Compact(c.ages)) < len(c.ages) {
+		panic("two open obligations of one cycle have the same age")
+	}
 }
 
 // A draw is one call of Draw.
@@ -51,48 +65,40 @@ type draw struct {
 	book    Book
 	day     protocol.Date
 	cohorts []cohort
-	// deferred has the obligations that wait for a later turn.
-	deferred Refs
 }
 
 // Draw fills a cycle's book with all that is due on its day, or with as much as there is room for. It returns what stays
-// in lots, and how many of those are due. Its memory goes by what the cycle tries, and one bit for each other that is due.
+// in lots, and how many of those are due. Its memory goes by what the cycle tries.
 func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room Room, book Book) (rest Set, deferred int) {
 	d := draw{records: records, book: book, day: day}
 	fallen := d.gather(s)
 	before := s.turns
 	s.turns = turns{}
 	if int64(fallen+book.Carried()) > room.Total {
-		d.deferred, s.turns = d.takeTurns(cycle, room, before)
+		deferred, s.turns = d.takeTurns(cycle, room, before)
 	}
-	deferred = d.deferred.len()
 	if fallen+deferred == 0 {
 		return s, 0
 	}
-
-	parallel.Each(len(d.cohorts), func(i int) { d.measure(&d.cohorts[i]) })
-	places := 0
+	if deferred == 0 {
+		parallel.Each(len(d.cohorts), func(i int) { d.tryAll(&d.cohorts[i]) })
+	}
+	places, cycles := 0, make([]uint64, len(d.cohorts))
 	for i := range d.cohorts {
 		c := &d.cohorts[i]
 		c.first = places
-		c.deferred.Cycle = cycle
-		places += c.ages.size
+		places += len(c.ages)
+		cycles[i] = c.cycle
 	}
 	book.Grow(places)
-	s.groups = slices.Clone(s.groups)
-	parallel.Each(len(d.cohorts), func(i int) {
+	return s.renew(cycles, func(i int, g *group) *group {
 		c := &d.cohorts[i]
-		d.keep(c)
-		if c.group != nil && c.ages.size > 0 {
-			s.groups[c.index] = c.group.edited(records, func(lots []lot) []lot { return d.take(c, lots) })
+		put, kept := d.keep(c, cycle)
+		if kept < len(c.ages) {
+			g = g.edited(records, func(lots []lot) []lot { return d.take(c, lots) })
 		}
-	})
-	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool { return g == nil })
-	var added []lot
-	for i := range d.cohorts {
-		added = append(added, d.cohorts[i].deferred.lots...)
-	}
-	return s.with(added), deferred
+		return g.with(put)
+	}), deferred
 }
 
 // gather finds the cohorts, and counts the obligations in lots that are due.
@@ -104,14 +110,14 @@ func (d *draw) gather(s Set) (fallen int) {
 		c.to = next
 		d.cohorts = append(d.cohorts, c)
 	}
-	for i, g := range s.groups {
+	for _, g := range s.groups {
 		if g.firstDue > d.day {
 			continue
 		}
 		for next < carried && d.book.RefAt(next).Cycle < g.cycle {
 			add(cohort{cycle: d.book.RefAt(next).Cycle})
 		}
-		add(cohort{cycle: g.cycle, group: g, index: i})
+		add(cohort{cycle: g.cycle, group: g})
 		for _, l := range g.unpack(d.records) {
 			if l.due <= d.day {
 				fallen += int(l.count)
@@ -137,39 +143,37 @@ func (d *draw) carriedByRef(c *cohort) []int32 {
 	return order
 }
 
-// measure finds the ages of what the cycle tries. An obligation's place then follows from its age, with no sorting.
-func (d *draw) measure(c *cohort) {
+// tryAll has the cycle try the whole of a cohort.
+func (d *draw) tryAll(c *cohort) {
+	var ages []uint32
 	for carried := c.from; carried < c.to; carried++ {
-		if r := d.book.RowAt(carried); !d.deferred.Has(r.Ref) {
-			c.ages.add(r.Age)
-		}
+		ages = append(ages, d.book.RowAt(carried).Age)
 	}
 	for _, l := range c.group.unpack(d.records) {
-		if l.due > d.day {
-			continue
-		}
-		deferred := d.deferred.on(l.page)
-		for r := range l.rows(l.read(d.records)) {
-			if !deferred.has(offsetOf(r.Ref)) {
-				c.ages.add(r.Age)
+		if l.due <= d.day {
+			for r := range l.rows(l.read(d.records)) {
+				ages = append(ages, r.Age)
 			}
 		}
 	}
-	c.ages.seal()
+	c.ages = nil
+	c.try(ages)
 }
 
-// keep puts each of a cohort's carried obligations in the book, or else in a lot.
-func (d *draw) keep(c *cohort) {
+// keep puts each of a cohort's carried obligations in the book, or else in a lot that a cycle is to write.
+func (d *draw) keep(c *cohort, cycle uint64) (_ []lot, kept int) {
+	deferred := Writer{Cycle: cycle}
 	for _, carried := range d.carriedByRef(c) {
-		if r := d.book.RowAt(int(carried)); d.deferred.Has(r.Ref) {
-			c.deferred.Add(&r)
+		r := d.book.RowAt(int(carried))
+		if place, tried := c.place(r.Age); tried {
+			d.book.Keep(place, int(carried))
+			kept++
 		} else {
-			d.book.Keep(c.first+c.ages.rank(r.Age), int(carried))
+			deferred.Add(&r)
 		}
 	}
-	for i, l := range c.deferred.lots {
-		c.deferred.lots[i].data = slices.Clone(l.data) // It has room to spare, and stays for the whole cycle.
-	}
+	slices.SortStableFunc(deferred.lots, compareLots)
+	return deferred.lots, kept
 }
 
 // take moves what the cycle tries from a cohort's lots to the book, and returns the lots without it.
@@ -180,13 +184,12 @@ func (d *draw) take(c *cohort, lots []lot) []lot {
 			if l.due > d.day {
 				continue
 			}
-			deferred := d.deferred.on(l.page)
 			l.remove(l.read(d.records), func(r *Row) bool {
-				if deferred.has(offsetOf(r.Ref)) {
-					return false
+				place, tried := c.place(r.Age)
+				if tried {
+					d.book.Take(place, r)
 				}
-				d.book.Take(c.first+c.ages.rank(r.Age), r)
-				return true
+				return tried
 			})
 		}
 	})
@@ -195,34 +198,3 @@ func (d *draw) take(c *cohort, lots []lot) []lot {
 
 // lotsPerCore is the fewest lots that are worth waking another core for.
 const lotsPerCore = 256
-
-// A rankedSet is a set of small numbers. Once it is sealed, it says at once how many are below any one.
-type rankedSet struct {
-	words []uint64
-	below []uint32 // by word
-	size  int
-}
-
-func (s *rankedSet) add(n uint32) {
-	for int(n/64) >= len(s.words) {
-		s.words = append(s.words, 0)
-	}
-	s.words[n/64] |= 1 << (n % 64)
-	s.size++
-}
-
-func (s *rankedSet) seal() {
-	s.below = make([]uint32, len(s.words))
-	count := 0
-	for i, word := range s.words {
-		s.below[i] = uint32(count)
-		count += bits.OnesCount64(word)
-	}
-	if count != s.size {
-		panic("two open obligations of one cycle have the same age")
-	}
-}
-
-func (s *rankedSet) rank(n uint32) int {
-	return int(s.below[n/64]) + bits.OnesCount64(s.words[n/64]&(1<<(n%64)-1))
-}

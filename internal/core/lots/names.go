@@ -41,6 +41,25 @@ func unpackNames(r *wire.Reader, cycle uint64) (lots []lot) {
 	return lots
 }
 
+// packLots is packNames for lots that have no records yet, with their data. There may be one for each obligation of a book.
+func packLots(cycle uint64, lots []lot) []byte {
+	b := wire.AppendBytes(nil, packNames(cycle, lots))
+	for i := range lots {
+		b = wire.AppendBytes(b, lots[i].data)
+	}
+	return slices.Clone(b)
+}
+
+// unpackLots undoes packLots.
+func unpackLots(packed []byte, cycle uint64) []lot {
+	r := wire.NewReader(packed)
+	lots := unpackNames(wire.NewReader(r.Bytes()), cycle)
+	for i := range lots {
+		lots[i].data = slices.Clip(r.Bytes())
+	}
+	return lots
+}
+
 func firstName(cycle uint64) lot { return lot{page: protocol.Position{Cycle: cycle}, written: cycle} }
 
 func flagIf(set bool, flag uint64) uint64 {

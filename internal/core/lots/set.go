@@ -34,45 +34,37 @@ func (s Set) LastPages() (pages []intake.Ref) {
 	return pages
 }
 
-// change returns a set in which some groups are made anew, side by side. edit is given a copy of the lots of each.
-func (s Set) change(records machine.Records, wanted func(*group) bool, edit func(index int, lots []lot) []lot) Set {
-	var indexes []int
+// change returns a set in which some groups have one more edit.
+func (s Set) change(wanted func(index int, g *group) bool, e edit) Set {
+	s.groups = slices.Clone(s.groups)
 	for i, g := range s.groups {
-		if wanted(g) {
-			indexes = append(indexes, i)
+		if wanted(i, g) {
+			s.groups[i] = new(*g)
+			s.groups[i].edits = append(slices.Clip(g.edits), e)
 		}
 	}
-	if len(indexes) == 0 {
-		return s
-	}
-	groups := slices.Clone(s.groups)
-	parallel.Each(len(indexes), func(n int) {
-		i := indexes[n]
-		groups[i] = groups[i].edited(records, func(lots []lot) []lot { return edit(i, lots) })
-	})
-	s.groups = slices.DeleteFunc(groups, func(g *group) bool { return g == nil })
 	return s
 }
 
-// with returns a set that has some more lots, which await their commit.
-func (s Set) with(added []lot) Set {
-	slices.SortStableFunc(added, compareLots)
-	groups, rest := make([]*group, 0, len(s.groups)+1), s.groups
-	for len(added) > 0 {
-		cycle := added[0].page.Cycle
-		own := added[:sort.Search(len(added), func(i int) bool { return added[i].page.Cycle > cycle })]
-		added = added[len(own):]
-		at, found := slices.BinarySearchFunc(rest, cycle, func(g *group, cycle uint64) int { return cmp.Compare(g.cycle, cycle) })
-		groups = append(groups, rest[:at]...)
-		rest = rest[at:]
-		if found {
-			groups = append(groups, rest[0].with(own))
-			rest = rest[1:]
-		} else {
-			groups = append(groups, newGroup(own))
+// find returns the group of a cycle, or nil.
+func (s Set) find(cycle uint64) *group {
+	if at, found := slices.BinarySearchFunc(s.groups, cycle, func(g *group, cycle uint64) int { return cmp.Compare(g.cycle, cycle) }); found {
+		return s.groups[at]
+	}
+	return nil
+}
+
+// renew returns a set in which the groups of some sorted cycles are made anew, side by side. Before or after, a group may be nil.
+func (s Set) renew(cycles []uint64, anew func(index int, g *group) *group) Set {
+	groups := make([]*group, len(cycles), len(cycles)+len(s.groups))
+	parallel.Each(len(cycles), func(i int) { groups[i] = anew(i, s.find(cycles[i])) })
+	for _, g := range s.groups {
+		if _, renewed := slices.BinarySearch(cycles, g.cycle); !renewed {
+			groups = append(groups, g)
 		}
 	}
-	s.groups = append(groups, rest...)
+	s.groups = slices.DeleteFunc(groups, func(g *group) bool { return g == nil })
+	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.cycle, b.cycle) })
 	return s
 }
 
@@ -91,60 +83,93 @@ func onPage[T any](list []T, refOf func(T) intake.Ref, page intake.Ref) []T {
 }
 
 // Modify gives new conditions to obligations. The modifications are sorted, and one that names nothing in a lot has no effect.
-func (s Set) Modify(records machine.Records, modifications []intake.Modification) Set {
-	refOf := func(m intake.Modification) intake.Ref { return m.Ref }
-	return s.change(records, func(g *group) bool { return len(ofCycle(modifications, refOf, g.cycle)) > 0 }, func(_ int, lots []lot) []lot {
-		for i := range lots {
-			l := &lots[i]
-			own := onPage(modifications, refOf, l.page)
-			if len(own) == 0 {
-				continue
-			}
-			var present pageSet
-			for r := range l.rows(l.read(records)) {
-				present.add(offsetOf(r.Ref))
-			}
-			table := l.marks.table()
-			for _, m := range own {
-				if offset := offsetOf(m.Ref); present.has(offset) {
-					table[offset] = conditionsMark(m.HeldBy, m.UrgentBy)
-				}
-			}
-			l.marks = table.marks()
-		}
-		return lots
-	})
+func (s Set) Modify(modifications []intake.Modification) Set {
+	return s.change(func(_ int, g *group) bool { return len(ofCycle(modifications, modifiedRef, g.cycle)) > 0 }, edit{modifications: modifications})
 }
 
-// A Record is what a commit must put in the council's records.
-type Record struct{ Key, Value []byte }
+func modifiedRef(m intake.Modification) intake.Ref { return m.Ref }
 
-// Commit returns the set as a cycle's commit leaves it, with the lots of some writers. It can be read once the records have been put.
-// A lot is written anew if the cycle that last wrote it is stale, so that none is ever in cold storage.
-func (s Set) Commit(records machine.Records, cycle uint64, writers []Writer, stale func(written uint64) bool) (Set, []Record) {
+func modify(records machine.Records, lots []lot, modifications []intake.Modification) {
+	for i := range lots {
+		l := &lots[i]
+		own := onPage(modifications, modifiedRef, l.page)
+		if len(own) == 0 {
+			continue
+		}
+		var present pageSet
+		for r := range l.rows(l.read(records)) {
+			present.add(offsetOf(r.Ref))
+		}
+		table := l.marks.table()
+		for _, m := range own {
+			if offset := offsetOf(m.Ref); present.has(offset) {
+				table[offset] = conditionsMark(m.HeldBy, m.UrgentBy)
+			}
+		}
+		l.marks = table.marks()
+	}
+}
+
+// A Commit is what one cycle writes.
+type Commit struct {
+	Cycle uint64
+	// Added has the obligations of its book that are to wait for their dates.
+	Added []Writer
+	// A record is written anew if the cycle that last wrote it is Stale, so that none is ever in cold storage.
+	Stale      func(written uint64) bool
+	Catalogues bool
+}
+
+// Commit returns the set as a cycle's commit leaves it. It puts each group's records as it goes, from several goroutines at once.
+func (s Set) Commit(records machine.Records, c Commit) Set {
 	var added []lot
-	for _, w := range writers {
+	for _, w := range c.Added {
 		added = append(added, w.lots...)
 	}
-	s = s.with(added)
-	written := make([][]Record, len(s.groups))
-	s = s.change(records, func(g *group) bool { return g.unwritten != nil || stale(g.firstWritten) }, func(index int, lots []lot) []lot {
-		for i := range lots {
-			if l := &lots[i]; l.data == nil && stale(l.written) {
-				*l = l.rewritten(l.read(records), cycle)
-			}
-		}
-		lots = join(lots)
-		for i := range lots {
-			if l := &lots[i]; l.data != nil {
-				written[index] = append(written[index], Record{Key: l.key(), Value: l.data})
-				l.data = nil
-				l.marks = slices.Sorted(slices.Values(l.marks))
-			}
-		}
-		return lots
+	slices.SortStableFunc(added, compareLots)
+	var firstCycles []uint64
+	for i := range added {
+		firstCycles = append(firstCycles, added[i].page.Cycle)
+	}
+	firstCycles = slices.Compact(firstCycles)
+	s = s.renew(firstCycles, func(i int, g *group) *group {
+		return g.with(ofCycle(added, func(l lot) intake.Ref { return l.page }, firstCycles[i]))
 	})
-	return s, slices.Concat(written...)
+	var changed []uint64
+	for _, g := range s.groups {
+		if len(g.unwritten)+len(g.edits) > 0 || c.Stale(g.firstWritten) {
+			changed = append(changed, g.cycle)
+		}
+	}
+	s = s.renew(changed, func(_ int, g *group) *group {
+		g = g.edited(records, func(lots []lot) []lot { return c.write(records, lots) })
+		if c.Catalogues && g != nil && len(g.packed) > 2*g.catalogue.mostChanged() {
+			return g.catalogued(records, c.Cycle)
+		}
+		return g
+	})
+	if c.Catalogues {
+		s.renewCatalogues(records, c)
+	}
+	return s
+}
+
+// write puts the records of a group's lots that are new or stale.
+func (c Commit) write(records machine.Records, lots []lot) []lot {
+	for i := range lots {
+		if l := &lots[i]; l.data == nil && c.Stale(l.written) {
+			*l = l.rewritten(l.read(records), c.Cycle)
+		}
+	}
+	lots = join(lots)
+	for i := range lots {
+		if l := &lots[i]; l.data != nil {
+			records.Put(l.key(), l.data)
+			l.data = nil
+			l.marks = slices.Sorted(slices.Values(l.marks))
+		}
+	}
+	return lots
 }
 
 // DueBefore yields the obligations that are due before a day, in the order of their Refs. Each is valid only until the next.

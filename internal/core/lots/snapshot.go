@@ -123,7 +123,10 @@ func ReadFirstVersion(r *wire.Reader, records machine.Records) Set {
 	if r.Failed() {
 		return Set{}
 	}
-	s = s.Modify(records, modified)
+	s = s.Modify(modified)
+	for i, g := range s.groups {
+		s.groups[i] = g.edited(records, func(lots []lot) []lot { return lots })
+	}
 	r.Require(slices.Equal(s.conditions(), modified))
 	return s
 }

@@ -29,6 +29,7 @@ type claim struct {
 	buyer, seller protocol.Member
 	venue         protocol.Venue
 	last          protocol.Date
+	age           uint32
 }
 
 // take reports whether a claim finds a place in a portion, and takes it if so.
@@ -67,72 +68,113 @@ func (c lastCall) owes(ref intake.Ref, last protocol.Date) bool {
 	return last <= c.day && ref.Cycle < c.cycle && ref.Compare(c.upTo) > 0
 }
 
-// takeTurns returns the obligations that a cycle does not try, and how far it takes the turns.
-func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred Refs, _ turns) {
+// takeTurns chooses what a cycle tries. It returns how many it leaves, and how far it takes the turns. If it would leave none, it chooses nothing.
+func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred int, _ turns) {
 	if t.call.day != d.day {
 		t.call = lastCall{day: d.day, cycle: cycle}
 	}
 	room := places{Room: whole}
 	room.left[0] = slices.Clone(whole.Signed)
-	var owed Refs
 	for i := range d.cohorts {
-		for ref, c := range d.claims(&d.cohorts[i]) {
-			if room.take(c) {
-				continue
-			}
-			deferred.Add(ref)
-			if t.call.owes(ref, c.last) {
-				owed.Add(ref)
-			}
+		d.placeInPortions(&d.cohorts[i], &room, t.call)
+		deferred += d.cohorts[i].excess
+	}
+	left := int(room.Total)
+	if deferred <= left {
+		return 0, turns{}
+	}
+	deferred -= left
+	for i := range d.cohorts {
+		if c := &d.cohorts[i]; c.owed && left > 0 {
+			d.pick(c, func(ref intake.Ref, last protocol.Date) bool {
+				picked := left > 0 && t.call.owes(ref, last)
+				if picked {
+					left--
+					t.call.upTo = ref
+				}
+				return picked
+			})
 		}
 	}
-	if int64(deferred.len()) <= room.Total {
-		return nil, turns{}
-	}
-	for ref := range owed.all() {
-		if room.Total == 0 {
-			break
-		}
-		room.Total--
-		deferred.remove(ref)
-		t.call.upTo = ref
-	}
-	if room.Total > 0 {
-		t.began = deferred.removeTurn(room.Total, t.began)
+	if left > 0 {
+		t.began = d.ordinaryTurn(left, deferred+left, t.began)
 	}
 	return deferred, t
 }
 
-// removeTurn takes the next ordinary turn out of an excess that is larger, and returns where it begins, given where the last one did.
+// placeInPortions has the cycle try those of a cohort that may not wait, and those that find a place.
+func (d *draw) placeInPortions(c *cohort, room *places, call lastCall) {
+	var ages []uint32
+	for carried := c.from; carried < c.to; carried++ {
+		if !d.book.MayWait(carried) {
+			ages = append(ages, d.book.RowAt(carried).Age)
+		}
+	}
+	for ref, claim := range d.claims(c) {
+		if room.take(claim) {
+			ages = append(ages, claim.age)
+		} else {
+			c.excess++
+			c.owed = c.owed || call.owes(ref, claim.last)
+		}
+	}
+	c.try(ages)
+}
+
+// pick goes through a cohort's excess in the order of its Refs, and has the cycle try some. It reads the lots again, since no memory could list every excess.
+func (d *draw) pick(c *cohort, picks func(_ intake.Ref, last protocol.Date) bool) {
+	var ages []uint32
+	for ref, claim := range d.claims(c) {
+		if _, tried := c.place(claim.age); !tried && picks(ref, claim.last) {
+			ages = append(ages, claim.age)
+		}
+	}
+	c.excess -= len(ages)
+	c.try(ages)
+}
+
+// ordinaryTurn takes the next one out of an excess that is larger, and returns where it begins, given where the last one did.
 //
 // The first turn goes to the oldest. Each later one goes to those just before the last turn, and from the oldest round to
 // the newest. Turns that moved towards the newest might never come round, if the excess grew as fast as they moved.
-func (s Refs) removeTurn(size int64, last intake.Ref) (began intake.Ref) {
-	excess := int64(s.len())
-	var first int64
+func (d *draw) ordinaryTurn(size, excess int, last intake.Ref) (began intake.Ref) {
+	sinceFirst := 0
 	if last != (intake.Ref{}) {
-		for ref := range s.all() {
-			if ref.Compare(last) >= 0 {
-				break
-			}
-			first++
-		}
-		first = (first + excess - size) % excess
+		sinceFirst = (excess + size - d.excessBefore(last)) % excess
 	}
-	sinceFirst := (excess - first) % excess
-	for ref := range s.all() {
-		if sinceFirst == 0 {
-			began = ref
+	for i := range d.cohorts {
+		c := &d.cohorts[i]
+		if c.excess == 0 || sinceFirst >= size && sinceFirst+c.excess <= excess {
+			sinceFirst = (sinceFirst + c.excess) % excess
+			continue
 		}
-		if sinceFirst < size {
-			s.remove(ref)
-		}
-		sinceFirst++
-		if sinceFirst == excess {
-			sinceFirst = 0
-		}
+		d.pick(c, func(ref intake.Ref, _ protocol.Date) bool {
+			if sinceFirst == 0 {
+				began = ref
+			}
+			picked := sinceFirst < size
+			sinceFirst = (sinceFirst + 1) % excess
+			return picked
+		})
 	}
 	return began
+}
+
+// excessBefore counts the excess that comes before an obligation.
+func (d *draw) excessBefore(end intake.Ref) (count int) {
+	for i := range d.cohorts {
+		if c := &d.cohorts[i]; c.cycle < end.Cycle {
+			count += c.excess
+		} else if c.cycle == end.Cycle {
+			d.pick(c, func(ref intake.Ref, _ protocol.Date) bool {
+				if ref.Compare(end) < 0 {
+					count++
+				}
+				return false
+			})
+		}
+	}
+	return count
 }
 
 // claims yields those of a cohort's obligations that count against the room, in the order of their Refs.
@@ -151,7 +193,7 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 			var present pageSet
 			note := func(r *Row) {
 				present.add(offsetOf(r.Ref))
-				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue, last: r.Last}
+				claims[offsetOf(r.Ref)] = claim{buyer: r.Terms.Buyer, seller: r.Terms.Seller, venue: r.Venue, last: r.Last, age: r.Age}
 			}
 			for ; len(carried) > 0 && d.book.RefAt(int(carried[0])).Page() == page; carried = carried[1:] {
 				if i := int(carried[0]); d.book.MayWait(i) {

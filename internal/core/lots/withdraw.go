@@ -6,94 +6,172 @@ import (
 	"slices"
 	"sync"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
-// A Cause is the caller's number, below 8, for why an obligation ends. Zero says that it does not.
-type Cause uint8
+// reasons has all for which an obligation may end in its lot. A list of endings has their indexes.
+var reasons = [1 << reasonBits]protocol.Reason{protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
 
-const causeBits = 3
+const reasonBits = 3
 
-// A Withdrawal says which obligations a cycle ends while they are in lots.
+// Bars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero. All are nil if none was.
+type Bars struct{ Members, Assets, Venues []uint64 }
+
+// Reason says why an obligation that was saved for a cycle is rejected, if it was saved before a bar.
+// That holds even if the bar has been lifted since: a thief may have signed it.
+func (b Bars) Reason(cycle uint64, o netting.Obligation, venue protocol.Venue) protocol.Reason {
+	switch {
+	case b.Members == nil:
+	case cycle < max(b.Members[o.Buyer], b.Members[o.Seller]):
+		return protocol.MemberSuspended
+	case cycle < b.Assets[o.Security]:
+		return protocol.SecurityDelisted
+	case cycle < b.Venues[venue]:
+		return protocol.VenueSuspended
+	}
+	return protocol.OK
+}
+
+// A Withdrawal says which obligations a cycle ends while they are in lots. It must not change before the commit.
 type Withdrawal struct {
-	// Named is sorted. The lots on the pages of those obligations are read, and so are all that are due before the day DueBefore.
-	Named     []intake.Ref
-	DueBefore protocol.Date
-	// Judge is called from several goroutines at once.
-	Judge func(r *Row, named bool) Cause
-	// Ended is given the obligations that end, a few at a time and in no order, on one goroutine at a time.
-	Ended func([]Row)
+	Cancelled []intake.Ref // sorted
+	Bars      Bars
+	// Those also end whose last day is before this one.
+	LastBefore protocol.Date
 	// RewriteIn, unless it is zero, is the cycle that writes anew each lot that loses any. Version 1 does that.
 	RewriteIn uint64
 }
 
+// Reason says why an obligation ends, if it does.
+func (w *Withdrawal) Reason(r *Row) protocol.Reason { return w.reasonAmong(r, w.Cancelled) }
+
+func (w *Withdrawal) reasonAmong(r *Row, cancelled []intake.Ref) protocol.Reason {
+	if _, found := slices.BinarySearchFunc(cancelled, r.Ref, intake.Ref.Compare); found {
+		return protocol.Cancelled
+	}
+	reason := w.Bars.Reason(r.Ref.Cycle, r.Terms, r.Venue)
+	if reason == protocol.OK && r.Last < w.LastBefore {
+		return protocol.LastDayOver
+	}
+	return reason
+}
+
+// reads reports whether lots of a settlement date must be read, though no cancellation names them.
+func (w *Withdrawal) reads(due protocol.Date) bool {
+	return w.Bars.Members != nil || due < w.LastBefore
+}
+
 type ending struct {
-	index uint32
-	shard uint16
-	cause Cause
+	index  uint32
+	shard  uint16
+	reason uint8
 }
 
 // Endings are the obligations of one shard and first cycle that a cycle ends in their lots, in order.
-// A suspension may end hundreds of millions, so each takes about a byte.
+// Each takes a byte or two.
 type Endings struct {
 	// Last is the obligation that Next last gave, and at first the shard's first of that cycle.
 	Last intake.Ref
 	list []byte
+	// These are set if the list has not been kept.
+	group      *group
+	withdrawal *Withdrawal
 }
 
-// Next moves to the next obligation and returns its cause, if it is below an index. Otherwise it returns zero.
-func (e *Endings) Next(below uint32) Cause {
+// Open returns a copy for calls of Next.
+func (e Endings) Open(records machine.Records) Endings {
+	if e.group != nil {
+		own := slices.DeleteFunc(e.group.unpack(records), func(l lot) bool { return l.page.Shard != e.Last.Shard })
+		e.list = e.withdrawal.list(records, e.Last.Cycle, own, func([]Row) {})[0].list
+	}
+	return e
+}
+
+// Next moves to the next obligation and returns its reason, if it is below an index. Otherwise it returns OK.
+func (e *Endings) Next(below uint32) protocol.Reason {
 	step, size := binary.Uvarint(e.list)
-	index := e.Last.Index + uint32(step>>causeBits)
+	index := e.Last.Index + uint32(step>>reasonBits)
 	if size == 0 || index >= below {
-		return 0
+		return protocol.OK
 	}
 	e.Last.Index = index
 	e.list = e.list[size:]
-	return Cause(step % (1 << causeBits))
+	return reasons[step%(1<<reasonBits)]
 }
 
-// Withdraw returns the set without the obligations that end, and lists those in order.
-func (s Set) Withdraw(records machine.Records, w Withdrawal) (Set, []Endings) {
-	itself := func(ref intake.Ref) intake.Ref { return ref }
+// Withdraw returns the set without the obligations that end, and lists those in order. The set's length has them until its commit.
+// The lists take at most so many bytes, and the others are found anew each time that they are opened.
+// Ended is given the obligations, a few at a time and in no order, on one goroutine at a time.
+func (s Set) Withdraw(records machine.Records, w *Withdrawal, room int64, ended func([]Row)) (Set, []Endings) {
 	endings := make([][]Endings, len(s.groups))
-	var telling sync.Mutex
-	rest := s.change(records, func(g *group) bool { return g.firstDue < w.DueBefore || len(ofCycle(w.Named, itself, g.cycle)) > 0 }, func(index int, lots []lot) []lot {
-		var list []ending
-		var rows []Row
-		for i := range lots {
-			l := &lots[i]
-			var named pageSet
-			for _, ref := range onPage(w.Named, itself, l.page) {
-				named.add(offsetOf(ref))
-			}
-			if l.due >= w.DueBefore && named == (pageSet{}) {
-				continue
-			}
-			data := l.read(records)
-			rows = rows[:0]
-			l.remove(data, func(r *Row) bool {
-				cause := w.Judge(r, named.has(offsetOf(r.Ref)))
-				if cause != 0 {
-					list = append(list, ending{index: r.Ref.Index, shard: r.Ref.Shard, cause: cause})
-					rows = append(rows, *r)
-				}
-				return cause != 0
-			})
-			if len(rows) > 0 && l.count > 0 && w.RewriteIn != 0 {
-				*l = l.rewritten(data, w.RewriteIn)
-			}
-			telling.Lock()
-			w.Ended(rows)
-			telling.Unlock()
+	var mu sync.Mutex
+	parallel.Each(len(s.groups), func(index int) {
+		g := s.groups[index]
+		if !w.reads(g.firstDue) && len(ofCycle(w.Cancelled, itself, g.cycle)) == 0 {
+			return
 		}
-		endings[index] = byShard(s.groups[index].cycle, list)
-		return lots
+		found := w.list(records, g.cycle, g.unpack(records), func(rows []Row) {
+			mu.Lock()
+			defer mu.Unlock()
+			ended(rows)
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		for i, e := range found {
+			room -= int64(cap(e.list))
+			if room < 0 {
+				found[i] = Endings{Last: e.Last, group: g, withdrawal: w}
+			}
+		}
+		endings[index] = found
 	})
+	rest := s.change(func(index int, _ *group) bool { return len(endings[index]) > 0 }, edit{withdrawal: w})
 	return rest, slices.Concat(endings...)
+}
+
+func itself(ref intake.Ref) intake.Ref { return ref }
+
+// list returns what ends in some lots of a cycle, and tells of those obligations.
+func (w *Withdrawal) list(records machine.Records, cycle uint64, lots []lot, tell func([]Row)) []Endings {
+	var list []ending
+	var rows []Row
+	w.remove(records, lots, func(r *Row, reason protocol.Reason) {
+		list = append(list, ending{index: r.Ref.Index, shard: r.Ref.Shard, reason: uint8(slices.Index(reasons[:], reason))})
+		rows = append(rows, *r)
+		if len(rows) == protocol.PagePositions {
+			tell(rows)
+			rows = rows[:0]
+		}
+	})
+	tell(rows)
+	return byShard(cycle, list)
+}
+
+// remove takes what ends out of some lots.
+func (w *Withdrawal) remove(records machine.Records, lots []lot, ended func(*Row, protocol.Reason)) {
+	for i := range lots {
+		l := &lots[i]
+		cancelled := onPage(w.Cancelled, itself, l.page)
+		if !w.reads(l.due) && len(cancelled) == 0 {
+			continue
+		}
+		data, before := l.read(records), l.count
+		l.remove(data, func(r *Row) bool {
+			reason := w.reasonAmong(r, cancelled)
+			if reason != protocol.OK {
+				ended(r, reason)
+			}
+			return reason != protocol.OK
+		})
+		if 0 < l.count && l.count < before && w.RewriteIn != 0 {
+			*l = l.rewritten(data, w.RewriteIn)
+		}
+	}
 }
 
 func byShard(cycle uint64, list []ending) (endings []Endings) {
@@ -105,26 +183,28 @@ func byShard(cycle uint64, list []ending) (endings []Endings) {
 			last = 0
 		}
 		own := &endings[len(endings)-1]
-		own.list = wire.AppendUint(own.list, uint64(e.index-last)<<causeBits|uint64(e.cause))
+		own.list = wire.AppendUint(own.list, uint64(e.index-last)<<reasonBits|uint64(e.reason))
 		last = e.index
 	}
 	return endings
 }
 
-// EndHolds returns the set without some holds. It reads only the lots that have marks.
-func (s Set) EndHolds(records machine.Records, ending func(*Row) protocol.Party) Set {
-	return s.change(records, func(*group) bool { return true }, func(_ int, lots []lot) []lot {
-		for i := range lots {
-			l := &lots[i]
-			if len(l.marks) == 0 {
-				continue
-			}
-			table := l.marks.table()
-			for r := range l.rows(l.read(records)) {
-				table[offsetOf(r.Ref)] = conditionsMark(r.HeldBy&^ending(r), r.UrgentBy)
-			}
-			l.marks = table.marks()
+// EndHolds returns the set without the holds of the members that are released. It reads only the lots that have marks.
+func (s Set) EndHolds(released []bool) Set {
+	return s.change(func(int, *group) bool { return true }, edit{released: released})
+}
+
+func endHolds(records machine.Records, lots []lot, released []bool) {
+	for i := range lots {
+		l := &lots[i]
+		if len(l.marks) == 0 {
+			continue
 		}
-		return lots
-	})
+		table := l.marks.table()
+		for r := range l.rows(l.read(records)) {
+			ending := flagIf(released[r.Terms.Buyer], uint64(protocol.BuyerParty)) | flagIf(released[r.Terms.Seller], uint64(protocol.SellerParty))
+			table[offsetOf(r.Ref)] = conditionsMark(r.HeldBy&^protocol.Party(ending), r.UrgentBy)
+		}
+		l.marks = table.marks()
+	}
 }

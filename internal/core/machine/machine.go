@@ -82,9 +82,6 @@ type Records interface {
 	Read(Excerpt) []byte
 }
 
-// A Record is one that has been prepared, and is yet to be put.
-type Record struct{ Key, Value []byte }
-
 // Lookup reads a record that the state machine wrote itself.
 func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T, ok bool) {
 	value, ok := records.Get(key)

@@ -39,7 +39,7 @@ type output struct {
 	idle bool
 }
 
-// records also sums what is put, in order, so that histories can be compared.
+// records also sums what is put, so that histories can be compared. As in an archive, the order makes no difference.
 type records struct {
 	machine.Memory
 	sum uint32
@@ -47,7 +47,7 @@ type records struct {
 
 func (r *records) Put(key, value []byte) {
 	r.Memory.Put(key, value)
-	r.sum = crc32.Update(crc32.Update(r.sum, crc32.IEEETable, key), crc32.IEEETable, value)
+	r.sum += crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
 }
 
 // A checkpoint is all of a follower that survives a crash. The zero value is genesis.

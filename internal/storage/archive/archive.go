@@ -1,7 +1,7 @@
 // Package archive is the write-once history of one deterministic state machine.
 //
 // New records wait in memory, in the open volume, because the log can replay
-// them. At a checkpoint the caller seals that volume, extends the [Contents] by
+// them. Very many wait in scratch files. At a checkpoint the caller seals that volume, extends the [Contents] by
 // it, loads those, and releases the memory. Volumes and contents are the same on
 // every replica, so a wiped node can fetch them by hash; the indexes on disk are
 // only a cache of them.
@@ -12,6 +12,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ import (
 type Archive struct {
 	// Series says which records are serial. Set it before any other use, and always the same.
 	Series Series
+	// MemoryBytes is about the most that the open volume keeps in memory. Zero stands for the default.
+	MemoryBytes int
 
 	dir       string
 	lock      io.Closer
@@ -42,6 +45,8 @@ type Archive struct {
 	mu     sync.RWMutex
 	open   *table
 	sealed []*Sealed // Oldest first.
+	// overflows counts those that have been made.
+	overflows int
 }
 
 // Open opens or creates the archive in dir. It answers truly only after Load,
@@ -82,10 +87,10 @@ func (a *Archive) Get(key []byte) ([]byte, bool) {
 // AtHand is Get without the archived days. It reports whether the record may be among those, and then knows nothing more.
 func (a *Archive) AtHand(key []byte) (value []byte, ok, archived bool) {
 	// Memory comes first: a record leaves it only after reaching an index.
-	if value, ok := a.unindexed(key); ok {
-		return value, true, false
+	value, ok, err := a.unindexed(key)
+	if !ok && err == nil {
+		value, ok, archived, err = a.indexed(key)
 	}
-	value, ok, archived, err := a.indexed(key)
 	a.insist(err)
 	return value, ok, archived
 }
@@ -135,14 +140,16 @@ func (a *Archive) MayHave(keys []byte, keySize int) []bool {
 	}
 	// Memory comes first: a record leaves it only after reaching an index.
 	a.mu.RLock()
-	a.open.mayHave(hashes, maybe)
-	for _, s := range a.sealed {
-		s.table.mayHave(hashes, maybe)
+	var err error
+	for _, t := range a.tables() {
+		t.mayHave(hashes, maybe)
+		if t.overflow != nil && err == nil {
+			err = t.overflow.index.MayHave(keys, keySize, maybe)
+		}
 	}
 	a.mu.RUnlock()
 
-	var err error
-	if anyLasting {
+	if anyLasting && err == nil {
 		err = a.lasting.MayHave(keys, keySize, maybe)
 	}
 	a.viewing.RLock()
@@ -182,23 +189,35 @@ func (a *Archive) indexed(key []byte) (value []byte, ok, archived bool, err erro
 	return value, ok, !ok && v.archived != nil && v.archived.ranges.hold(p), err
 }
 
-func (a *Archive) unindexed(key []byte) ([]byte, bool) {
+func (a *Archive) unindexed(key []byte) ([]byte, bool, error) {
 	hash := hashKey(key)
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	value, ok := a.open.get(hash, key)
-	for i := len(a.sealed) - 1; i >= 0 && !ok; i-- {
-		value, ok = a.sealed[i].table.get(hash, key)
+	value, ok, err := a.open.find(hash, key)
+	for i := len(a.sealed) - 1; i >= 0 && !ok && err == nil; i-- {
+		value, ok, err = a.sealed[i].table.find(hash, key)
 	}
-	return value, ok
+	return value, ok, err
+}
+
+// tables returns the open one and the sealed ones. It needs a.mu.
+func (a *Archive) tables() []*table {
+	all := []*table{a.open}
+	for _, s := range a.sealed {
+		all = append(all, s.table)
+	}
+	return all
 }
 
 // Put copies a record into the open volume. A key may be put only once in the state machine's life;
-// Put panics if it is already in the open volume.
+// Put panics if it is already in the open volume's memory.
 func (a *Archive) Put(key, value []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.open.put(key, value)
+	if a.open.memory() > cmp.Or(a.MemoryBytes, DefaultMemoryBytes) {
+		a.insist(a.overflowOpen())
+	}
 }
 
 // Keep notes in the open volume that history depends on a blob.
@@ -242,23 +261,27 @@ func (a *Archive) Seal() *Sealed {
 // Release drops s from memory. Contents that include it must have been loaded.
 func (a *Archive) Release(s *Sealed) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.sealed = slices.DeleteFunc(a.sealed, func(other *Sealed) bool { return other == s })
+	a.mu.Unlock()
+	a.insist(discard(s.table))
 }
 
 // DropUnindexed forgets the open and sealed records.
 func (a *Archive) DropUnindexed() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.insist(discard(a.tables()...))
 	a.open = new(table)
 	a.sealed = nil
 }
 
 // Close releases the directory. Readers must have stopped: a later Get is fatal.
 func (a *Archive) Close() error {
-	var err error
+	a.mu.Lock()
+	err := discard(a.tables()...)
+	a.mu.Unlock()
 	if a.lasting != nil {
-		err = a.lasting.Close()
+		err = errors.Join(err, a.lasting.Close())
 	}
 	for _, x := range a.days {
 		err = errors.Join(err, x.Close())

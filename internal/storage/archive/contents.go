@@ -168,6 +168,9 @@ func (c Contents) Extend(sealed *Sealed, today, from uint32, put func(...[]byte)
 			}
 		}
 	}
+	if err := sealed.Err(); err != nil {
+		return Contents{}, err
+	}
 	turned := today > c.Today.Date && len(c.Today.Lasting)+len(c.Today.Serial) > 0
 	if turned {
 		blobs = append(blobs, c.Today.append(nil))

@@ -36,6 +36,9 @@ func (a *Archive) dayDir(date uint32) string {
 }
 
 func (a *Archive) openIndexes() (err error) {
+	if err := vfs.RemoveAll(filepath.Join(a.dir, overflowName)); err != nil {
+		return err
+	}
 	a.lasting, err = index.Open(filepath.Join(a.dir, lastingName), a.fatal)
 	if err != nil {
 		return err
@@ -152,6 +155,9 @@ func (a *Archive) Spill(s *Sealed) error {
 		if err := a.lasting.Add(a.lasting.Count(), a.lasting.Count()+1, records); err != nil {
 			return err
 		}
+	}
+	if err := s.Err(); err != nil {
+		return err
 	}
 	a.Release(s)
 	return nil

@@ -19,6 +19,7 @@ type table struct {
 	expected int // How many records the volume before had.
 	kept     [][32]byte
 	size     int
+	overflow *overflow // or nil
 }
 
 // slot locates a record. It is empty if hash is 0.

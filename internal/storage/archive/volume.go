@@ -33,35 +33,42 @@ type Sealed struct {
 
 // Volumes encodes the lasting records, and apart from them the kept hashes and the
 // serial records. The bytes depend only on what was put and kept, not on the order.
-// It may run beside any other call. Each sequence serves once, and makes its volumes as they are asked for.
+// It may run beside any other call. Each sequence serves once, and makes its volumes as they are asked for. Check Err afterwards.
 func (s *Sealed) Volumes() (lasting, serial iter.Seq[[]byte]) {
-	kept := slices.Clone(s.table.kept)
-	slices.SortFunc(kept, compareHashes)
-	var few []index.Tag
-	many := make([]index.Tag, 0, s.table.count)
-	for number, chunk := range s.table.chunks {
+	t := s.table
+	kept := slices.Compact(slices.SortedFunc(slices.Values(t.kept), compareHashes))
+	if t.overflow != nil {
+		return t.bind(nil, t.merged(func(key []byte) bool { return !s.series.serial(key) })), t.bind(kept, t.merged(s.series.serial))
+	}
+	few, many := t.tags(s.series.serial)
+	return t.bind(nil, t.inOrder(few)), t.bind(kept, t.inOrder(many))
+}
+
+// Err says why some records are missing from the volumes, if any are.
+func (s *Sealed) Err() error { return s.table.overflow.failure() }
+
+// tags divides the records that are in memory.
+func (t *table) tags(usual func(key []byte) bool) (few, many []index.Tag) {
+	many = make([]index.Tag, 0, t.count)
+	for number, chunk := range t.chunks {
 		for rest := chunk; len(rest) > 0; {
 			e := index.Tag{Place: uint64(number)<<32 | uint64(len(chunk)-len(rest))}
 			var key []byte
 			key, _, rest, _ = index.Cut(rest)
 			e.Prefix = index.PrefixOf(key)
-			if s.series.serial(key) {
+			if usual(key) {
 				many = append(many, e)
 			} else {
 				few = append(few, e)
 			}
 		}
 	}
-	lasting = func(yield func([]byte) bool) { s.table.bind(nil, few, yield) }
-	serial = func(yield func([]byte) bool) { s.table.bind(slices.Compact(kept), many, yield) }
-	return lasting, serial
+	return few, many
 }
 
-// cut returns the record at a place, which is a chunk's number and an offset, and the size that it has before it is packed.
-func (t *table) cut(place uint64) (key, value []byte, size int) {
-	from := t.chunks[place>>32][uint32(place):]
-	key, value, rest, _ := index.Cut(from)
-	return key, value, len(from) - len(rest)
+// cut returns the record at a place, which is a chunk's number and an offset.
+func (t *table) cut(place uint64) (key, value []byte) {
+	return t.record(slot{chunk: uint32(place >> 32), offset: uint32(place)})
 }
 
 // fetch brings records into the processor's cache. Its loads depend on no branch, so they wait for memory together.
@@ -73,35 +80,59 @@ func (t *table) fetch(entries []index.Tag) {
 	runtime.KeepAlive(sum)
 }
 
-// bind encodes hashes and then records, in order, starting another volume whenever one
-// would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
-func (t *table) bind(kept []Hash, entries []index.Tag, yield func(volume []byte) (more bool)) {
-	index.Sort(entries, make([]index.Tag, len(entries)), func(place uint64) []byte {
-		key, _, _ := t.cut(place)
-		return key
-	})
-	for len(kept)+len(entries) > 0 {
-		hashes := min(len(kept), (volumeSize-headerSize)/hashSize)
-		volume := make([]byte, 0, min(headerSize+t.size, volumeSize))
-		volume = binary.BigEndian.AppendUint32(append(volume, magic...), uint32(hashes))
-		for _, hash := range kept[:hashes] {
-			volume = append(volume, hash[:]...)
-		}
-		kept = kept[hashes:]
-		var packer index.Packer
-		for size := len(volume); len(kept) == 0 && len(entries) > 0; entries = entries[1:] {
+// inOrder sorts some records, and yields them.
+func (t *table) inOrder(entries []index.Tag) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		index.Sort(entries, make([]index.Tag, len(entries)), func(place uint64) []byte {
+			key, _ := t.cut(place)
+			return key
+		})
+		for ; len(entries) > 0; entries = entries[1:] {
 			if len(entries)%atOnce == 0 {
 				t.fetch(entries[:atOnce])
 			}
-			key, value, more := t.cut(entries[0].Place)
-			if size+more > volumeSize && size > headerSize {
-				break
+			if !yield(t.cut(entries[0].Place)) {
+				return
+			}
+		}
+	}
+}
+
+// bind encodes hashes and then sorted records, starting another volume whenever one
+// would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
+func (t *table) bind(kept []Hash, records iter.Seq2[[]byte, []byte]) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var volume []byte
+		var size int // as it would be unpacked
+		var packer index.Packer
+		begin := func(hashes []Hash) (more bool) {
+			if volume != nil && !yield(volume) {
+				return false
+			}
+			volume = make([]byte, 0, min(headerSize+t.size, volumeSize))
+			volume = binary.BigEndian.AppendUint32(append(volume, magic...), uint32(len(hashes)))
+			for _, hash := range hashes {
+				volume = append(volume, hash[:]...)
+			}
+			size = len(volume)
+			packer = index.Packer{}
+			return true
+		}
+		for hashes := range slices.Chunk(kept, (volumeSize-headerSize)/hashSize) {
+			if !begin(hashes) {
+				return
+			}
+		}
+		for key, value := range records {
+			more := index.Size(key, value)
+			if (volume == nil || size+more > volumeSize) && !begin(nil) {
+				return
 			}
 			size += more
 			volume = packer.Append(volume, key, value)
 		}
-		if !yield(volume) {
-			return
+		if volume != nil {
+			yield(volume)
 		}
 	}
 }

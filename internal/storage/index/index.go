@@ -208,11 +208,7 @@ func (x *Index) Add(first, end int, batches ...[]byte) error {
 			return err
 		}
 		keys += int64(n)
-		sources[i] = func() (block []byte, _ error) {
-			block = batch
-			batch = nil
-			return block, nil
-		}
+		sources[i] = sourceOf(batch)
 	}
 
 	x.writing.Lock()
@@ -229,6 +225,29 @@ func (x *Index) Add(first, end int, batches ...[]byte) error {
 	x.runs = append(x.runs, added)
 	x.startMerge()
 	return nil
+}
+
+// Each visits the records of the index and of one more batch, in order of key. Nothing can be added afterwards.
+func (x *Index) Each(batch []byte, visit func(key, value []byte) error) error {
+	x.endMerges() // The end of one would hold up every Get until the last visit.
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.err != nil {
+		return x.err
+	}
+	var sources []source
+	for _, r := range x.runs {
+		sources = append(sources, r.blocks())
+	}
+	return merge(append(sources, sourceOf(batch)), visit)
+}
+
+func sourceOf(batch []byte) source {
+	return func() (block []byte, _ error) {
+		block = batch
+		batch = nil
+		return block, nil
+	}
 }
 
 // admit waits until there is room for another run, and checks that s is next.
@@ -340,12 +359,16 @@ func (x *Index) shed() {
 	}
 }
 
-// stop ends the merges and returns with mu locked and every run closed.
-func (x *Index) stop() (err error) {
+func (x *Index) endMerges() {
 	x.mu.Lock()
 	x.cancel()
 	x.mu.Unlock()
 	x.merges.Wait()
+}
+
+// stop ends the merges and returns with mu locked and every run closed.
+func (x *Index) stop() (err error) {
+	x.endMerges()
 	x.mu.Lock()
 	for _, r := range x.runs {
 		err = errors.Join(err, r.close())

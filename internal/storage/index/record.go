@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // Append adds one record to dst: the lengths of key and value as the shortest
@@ -12,6 +13,12 @@ func Append(dst, key, value []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(key)))
 	dst = binary.AppendUvarint(dst, uint64(len(value)))
 	return append(append(dst, key...), value...)
+}
+
+// Size returns how many bytes Append adds.
+func Size(key, value []byte) int {
+	prefixed := func(b []byte) int { return (bits.Len(uint(len(b))|1)+6)/7 + len(b) }
+	return prefixed(key) + prefixed(value)
 }
 
 // Cut splits the first record off records without copying. It accepts only

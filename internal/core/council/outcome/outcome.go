@@ -152,5 +152,5 @@ func StatusIn(records machine.Records, ref intake.Ref, settled uint64) Status {
 
 // ExceptionsIn returns the exceptions of a settled cycle, for one shard.
 func ExceptionsIn(records machine.Records, cycle uint64, shard int) Outcomes {
-	return outcomesOn(records, cycle, pagesIn(records, cycle, shard))
+	return outcomesOn(records, cycle, slices.Collect(pagesFrom(records, cycle, intake.Ref{Shard: uint16(shard)})))
 }

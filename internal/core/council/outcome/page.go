@@ -28,10 +28,6 @@ func pageKey(cycle uint64, page intake.Ref) []byte {
 	return page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), keyOutcome), cycle))
 }
 
-func contentsKey(cycle uint64, shard uint16) []byte {
-	return wire.AppendUint(binary.BigEndian.AppendUint64([]byte{keyContents}, cycle), shard)
-}
-
 // readPage visits a page's outcomes for as long as more are wanted.
 func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func(Outcome) (more bool)) {
 	data, _ := records.Get(pageKey(cycle, page))
@@ -76,8 +72,8 @@ func (o *Outcome) readAfter(r *wire.Reader, cycle uint64) {
 
 // A Pager turns a strand's outcomes, oldest first, into records.
 type Pager struct {
+	History machine.Records
 	Cycle   uint64
-	records []machine.Record
 	pages   []intake.Ref // of the records
 	page    intake.Ref
 	count   uint16
@@ -113,36 +109,10 @@ func (p *Pager) Turn() {
 		p.count |= tersePage
 	}
 	value := append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(p.body)), p.count), p.body...)
-	p.records = append(p.records, machine.Record{Key: pageKey(p.Cycle, p.page), Value: value})
+	p.History.Put(pageKey(p.Cycle, p.page), value)
 	p.count = 0
 	p.body = p.body[:0]
 	p.pages = append(p.pages, p.page)
-}
-
-// PageRecords returns the records of all the strands' pagers, and for each shard the list of its pages.
-func PageRecords(cycle uint64, pagers []Pager) (records []machine.Record) {
-	var contents [][]intake.Ref // by shard
-	for _, p := range pagers {
-		if len(p.pages) == 0 {
-			continue
-		}
-		records = append(records, p.records...)
-		for len(contents) <= int(p.page.Shard) {
-			contents = append(contents, nil)
-		}
-		contents[p.page.Shard] = append(contents[p.page.Shard], p.pages...)
-	}
-	for shard, pages := range contents {
-		if len(pages) > 0 {
-			records = append(records, machine.Record{Key: contentsKey(cycle, uint16(shard)), Value: wire.AppendList(nil, pages, intake.Ref.Append)})
-		}
-	}
-	return records
-}
-
-func pagesIn(records machine.Records, cycle uint64, shard int) []intake.Ref {
-	pages, _ := machine.Lookup(records, contentsKey(cycle, uint16(shard)), func(r *wire.Reader) []intake.Ref { return wire.List(r, 3, protocol.ReadPosition) })
-	return pages
 }
 
 func after(ref intake.Ref, n int) intake.Ref {

@@ -2,7 +2,6 @@ package outcome
 
 import (
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -73,21 +72,6 @@ func (t *Tree) turn(next intake.Ref) {
 	t.page.Exceptions = t.page.Exceptions[:0]
 }
 
-// Join adds the exceptions of another tree, which all come later and on other pages.
-func (t *Tree) Join(later *Tree) {
-	if len(later.leaves) == 0 {
-		return
-	}
-	// Every tree's first leaf is an empty page that leads up to its first exception.
-	first := later.page.First
-	if len(later.leaves) > 1 {
-		first = later.leaves[1].first
-	}
-	t.turn(first)
-	t.leaves = append(t.leaves, later.leaves[1:]...)
-	t.page = later.page
-}
-
 // Finish returns the leaves.
 func (t *Tree) Finish(cycle uint64) []Branch {
 	t.turn(intake.Ref{Cycle: cycle + 1})
@@ -109,14 +93,57 @@ type treeTop struct {
 	subtrees []Branch
 }
 
-func TreeRecords(cycle uint64, shards []protocol.Hash, leaves []Branch) (records []machine.Record) {
-	var subtrees []Branch
-	for some := range slices.Chunk(leaves, SubtreeLeaves) {
-		subtrees = append(subtrees, Branch{first: some[0].first, Hash: TreeOver(some).Head().Root})
-		records = append(records, machine.Record{Key: treeKey(cycle, len(subtrees)), Value: wire.AppendList(nil, some, Branch.append)})
+// A Joiner makes a cycle's tree of its strands' trees. It keeps only one hash for each subtree.
+type Joiner struct {
+	// History, unless it is nil, gets the tree's records.
+	History  machine.Records
+	Cycle    uint64
+	rest     Tree
+	subtrees []Branch
+	size     uint64
+}
+
+// Join adds the exceptions of a tree, which all come later and on other pages.
+func (j *Joiner) Join(later *Tree) {
+	if len(later.leaves) == 0 {
+		return
 	}
-	top := wire.AppendList(protocol.AppendHashes(nil, shards), subtrees, Branch.append)
-	return append(records, machine.Record{Key: treeKey(cycle, 0), Value: top})
+	// Every tree's first leaf is an empty page that leads up to its first exception.
+	first := later.page.First
+	if len(later.leaves) > 1 {
+		first = later.leaves[1].first
+	}
+	j.rest.turn(first)
+	j.rest.page = later.page
+	j.fold(SubtreeLeaves)
+	for _, leaf := range later.leaves[1:] {
+		j.rest.leaves = append(j.rest.leaves, leaf)
+		j.fold(SubtreeLeaves)
+	}
+}
+
+// fold makes a subtree of the leaves, if there are so many.
+func (j *Joiner) fold(least int) {
+	leaves := j.rest.leaves
+	if len(leaves) < least {
+		return
+	}
+	j.subtrees = append(j.subtrees, Branch{first: leaves[0].first, Hash: TreeOver(leaves).Head().Root})
+	j.size += uint64(len(leaves))
+	if j.History != nil {
+		j.History.Put(treeKey(j.Cycle, len(j.subtrees)), wire.AppendList(nil, leaves, Branch.append))
+	}
+	j.rest.leaves = leaves[:0]
+}
+
+// Finish returns the tree's head. It takes the leaves of the cycle's intake tree.
+func (j *Joiner) Finish(shards []protocol.Hash) protocol.TreeHead {
+	j.rest.Finish(j.Cycle)
+	j.fold(1)
+	if j.History != nil {
+		j.History.Put(treeKey(j.Cycle, 0), wire.AppendList(protocol.AppendHashes(nil, shards), j.subtrees, Branch.append))
+	}
+	return protocol.TreeHead{Size: j.size, Root: TreeOver(j.subtrees).Head().Root}
 }
 
 func treeTopIn(records machine.Records, cycle uint64) (treeTop, bool) {

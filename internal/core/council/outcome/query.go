@@ -1,8 +1,6 @@
 package outcome
 
 import (
-	"slices"
-
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
@@ -65,11 +63,12 @@ func (q Query) Answer(records machine.Records) Outcomes {
 		}
 		return list
 	case len(pages) == 0:
-		pages = pagesIn(records, q.Cycle, int(q.From.Shard))
-		first, _ := slices.BinarySearchFunc(pages, q.From, intake.Ref.Compare)
-		pages = pages[first:]
-		if end := slices.IndexFunc(pages, func(page intake.Ref) bool { return StretchOf(page) != StretchOf(pages[0]) }); end >= 0 {
-			pages = pages[:end]
+		pages = nil
+		for page := range pagesFrom(records, q.Cycle, q.From) {
+			if len(pages) > 0 && StretchOf(page) != StretchOf(pages[0]) {
+				break
+			}
+			pages = append(pages, page)
 		}
 	}
 	return outcomesOn(records, q.Cycle, pages)

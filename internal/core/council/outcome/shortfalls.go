@@ -62,7 +62,7 @@ func ShortfallsIn(records machine.Records, cycle uint64, rules *protocol.Network
 		}
 	}
 	for shard := range rules.Shards {
-		for _, page := range pagesIn(records, cycle, shard) {
+		for page := range pagesFrom(records, cycle, intake.Ref{Shard: uint16(shard)}) {
 			readPage(records, cycle, page, func(o Outcome) bool {
 				count(o)
 				return true

@@ -3,7 +3,6 @@ package outcome
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/base/wire"
@@ -107,8 +106,8 @@ type TrailWriter struct {
 	Cycle   uint64
 	Known   []TrailLength
 	page    Outcomes
-	Records []machine.Record
-	Grown   []TrailLength
+	// Grown has the new lengths of those that were known, and of the cycle's own.
+	Grown []TrailLength
 }
 
 // Add takes the next exception.
@@ -126,21 +125,23 @@ func (t *TrailWriter) Turn() {
 	}
 	page, outcomes := t.page[0].Ref.Page(), t.page
 	step := StepsBefore(t.History, t.Known, page, t.Cycle)
-	t.Grown = append(t.Grown, TrailLength{Page: page, Steps: step + 1})
+	if _, known := slices.BinarySearchFunc(t.Known, TrailLength{Page: page}, CompareTrails); known || page.Cycle == t.Cycle {
+		t.Grown = append(t.Grown, TrailLength{Page: page, Steps: step + 1})
+	}
 	if step%fullSteps == 0 {
 		outcomes = followTrail(t.History, page, step, outcomes)
 	}
-	t.Records = append(t.Records, machine.Record{Key: stepKey(page, step), Value: encodeStep(t.Cycle, outcomes)})
+	t.History.Put(stepKey(page, step), encodeStep(t.Cycle, outcomes))
 	t.page = t.page[:0]
 }
 
 func openKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyOpen}, cycle) }
 
-// OpenRecords returns the record that says where a cycle left dated obligations open, if it left any. For each
+// PutOpen puts the record that says where a cycle left dated obligations open, if it left any. For each
 // such stretch it has the last page with one. It takes some of those pages, in any order.
-func OpenRecords(cycle uint64, pages []intake.Ref) []machine.Record {
+func PutOpen(records machine.Records, cycle uint64, pages []intake.Ref) {
 	if len(pages) == 0 {
-		return nil
+		return
 	}
 	slices.SortFunc(pages, intake.Ref.Compare)
 	var b []byte
@@ -151,7 +152,7 @@ func OpenRecords(cycle uint64, pages []intake.Ref) []machine.Record {
 			before = page.Cycle
 		}
 	}
-	return []machine.Record{{Key: openKey(cycle), Value: b}}
+	records.Put(openKey(cycle), b)
 }
 
 // nextOpen returns the last page with open dated obligations in the first of a shard's stretches, from one on, that has any.
@@ -171,9 +172,7 @@ func nextOpen(records machine.Records, cycle uint64, from intake.Ref) (page inta
 // unsettledFrom returns the obligations that a cycle left open, in the first stretch from one on that has any.
 func unsettledFrom(records machine.Records, cycle uint64, from intake.Ref) (list Outcomes) {
 	last, anyDated := nextOpen(records, cycle, from)
-	pages := pagesIn(records, cycle, int(from.Shard))
-	pages = pages[sort.Search(len(pages), func(i int) bool { return pages[i].Compare(from) >= 0 }):]
-	for _, page := range pages {
+	for page := range pagesFrom(records, cycle, from) {
 		if anyDated && StretchOf(page).Compare(StretchOf(last)) > 0 || len(list) > 0 && StretchOf(page) != StretchOf(list[0].Ref) {
 			break
 		}
