@@ -109,6 +109,7 @@ type checkpoints struct {
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList
 	saving                     sync.WaitGroup
+	writing                    sync.Mutex         // held to write or remove a checkpoint's file
 	hurry                      context.CancelFunc // ends the wait before the last save
 
 	inventory inventory
@@ -304,6 +305,8 @@ func (c *checkpoints) warningOfWaits(fetch archive.Fetch) archive.Fetch {
 }
 
 func (c *checkpoints) write(next checkpoint) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	parts := next.parts()
 	if err := writeSealed(c.path(next.height), parts...); err != nil {
 		return err

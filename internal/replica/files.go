@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -43,6 +45,21 @@ func readSealed(path string, log *slog.Logger) ([]byte, error) {
 		return nil, err
 	}
 	return unseal(file), nil
+}
+
+// sealHolds reports whether a file with so many bytes of data can be read, and matches its seal. It holds little of it in memory.
+func sealHolds(path string, size int64) bool {
+	f, err := vfs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	sum, file := sha256.New(), io.NewSectionReader(f, 0, size+sha256.Size+1)
+	if _, err := io.CopyN(sum, file, size); err != nil {
+		return false
+	}
+	rest, err := io.ReadAll(file)
+	return err == nil && bytes.Equal(rest, sum.Sum(nil))
 }
 
 // readSealedIn is readSealed for a folder that is open.

@@ -13,10 +13,13 @@ type Followers struct {
 	orderer  *Orderer
 	siblings Siblings
 	byName   map[string]*checkpoints // fixed before the node runs
+
+	logRounds rounds
+	logSoon   chan struct{}
 }
 
 func newFollowers(self *Self, orderer *Orderer, siblings Siblings) *Followers {
-	all := &Followers{Self: self, orderer: orderer, siblings: siblings, byName: map[string]*checkpoints{}}
+	all := &Followers{Self: self, orderer: orderer, siblings: siblings, byName: map[string]*checkpoints{}, logSoon: make(chan struct{}, 1)}
 	self.Links.Serve(TopicOffers, self.ForPeers(all.serveOffers))
 	self.Links.Serve(TopicCheckpoint, all.serveCheckpoint)
 	return all

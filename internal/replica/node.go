@@ -166,6 +166,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
 	self.Go(func(ctx context.Context) error { return n.Followers.watchArchivedFiles(ctx, n.Fetcher.coldStorage) })
+	self.Go(n.Followers.scrubLog)
 	n.Attester = newAttester(self, n.Orderer, n.Evidence, role)
 	n.Registrar = newRegistrar(self, n.Attester, n.Evidence)
 	n.Health = newHealth(self, n.Followers, n.Registrar, role)

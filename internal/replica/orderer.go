@@ -36,6 +36,7 @@ type ownLog interface {
 	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
+	Scrub() (whole bool)
 	Applied(height uint64)
 }
 
@@ -56,6 +57,7 @@ func (mirroredLog) Withdraw([32]byte)        {}
 func (mirroredLog) StartVoting()             {}
 func (mirroredLog) Hold(bool)                {}
 func (mirroredLog) Applied(uint64)           {}
+func (mirroredLog) Scrub() bool              { return true }
 func (mirroredLog) Prune(uint64)             {}
 
 // An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.

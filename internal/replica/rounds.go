@@ -34,8 +34,11 @@ func (r *rounds) run(round func() (whole bool)) {
 func (c *checkpoints) scrubRecentRound(ctx context.Context) (err error) {
 	c.recentRounds.run(func() bool {
 		c.fetcher.Blobs.ForgetRecent() // A copy in memory says nothing of the disk.
-		err = c.scrubRecentDays(ctx)
-		return err == nil && len(c.recentWants.hashes) == 0
+		var sound bool
+		if err = c.scrubRecentDays(ctx); err == nil {
+			sound, err = c.scrubNewest(ctx)
+		}
+		return err == nil && sound && len(c.recentWants.hashes) == 0
 	})
 	return err
 }
@@ -66,7 +69,7 @@ func (r *rounds) wholeSince(t time.Time, soon chan<- struct{}) bool {
 
 // ReadWholeSince reports whether this process has read all its history since some time, and has it intact. If not, it sees to that.
 func (all *Followers) ReadWholeSince(t time.Time) bool {
-	whole := true
+	whole := all.logRounds.wholeSince(t, all.logSoon)
 	for _, c := range all.byName {
 		if c.awaited() {
 			recent, archived := c.recentRounds.wholeSince(t, c.recentSoon), c.archivedRounds.wholeSince(t, c.scrubSoon)

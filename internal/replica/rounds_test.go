@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"context"
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"korvane.example/korvane/internal/base/wire"
 )
 
 func TestRotInAnArchivedFileIsSeenBeforeADiskIsGivenUp(t *testing.T) {
@@ -21,6 +25,7 @@ func TestRotInAnArchivedFileIsSeenBeforeADiskIsGivenUp(t *testing.T) {
 			t.Fatal("the node vouches for what it has not read since it was asked")
 		}
 		<-p.scrubSoon
+		p.followers.logRounds.run(func() bool { return true })
 		must(0, p.scrubRecentRound(t.Context()))
 		must(0, p.scrubArchivedRound(t.Context()))
 		return p.followers.ReadWholeSince(asked)
@@ -33,5 +38,16 @@ func TestRotInAnArchivedFileIsSeenBeforeADiskIsGivenUp(t *testing.T) {
 	}
 	if saysWhole() || p.MissingDays() == 0 {
 		t.Error("the node says that it has a day that is lost")
+	}
+}
+
+func TestABlobThatNoCheckpointNamesYetIsReadToo(t *testing.T) {
+	p := newUnmovedPast(t, "")
+	lost := []byte("a batch of the open volume")
+	p.archive.Keep(sha256.Sum256(lost))
+	p.peers.serve = func(context.Context, []byte) ([]byte, error) { return wire.AppendChunks(nil, [][]byte{lost}), nil }
+	must(0, p.scrubRecentRound(t.Context()))
+	if !p.fetcher.hasAtHand(sha256.Sum256(lost)) {
+		t.Error("the scrub has passed over it")
 	}
 }

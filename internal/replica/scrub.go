@@ -35,8 +35,11 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 // scrubRecentDays makes one round.
 func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
 	finish := c.inventory.beginRecentRound(c.lossPath())
-	contents := c.loaded()
 	c.recentWants.hashes = nil
+	if err := c.scrubUnsealed(ctx); err != nil { // This comes first, or a checkpoint between the two could hide a blob from both.
+		return err
+	}
+	contents := c.loaded()
 	for _, day := range contents.Days() {
 		if day.Date < contents.From {
 			c.inventory.endRepair(day.Date) // The day is off the list, and the other scrub sees to it.

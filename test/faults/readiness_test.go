@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/core/intake"
@@ -305,4 +306,59 @@ func TestACouncilProcessNetsArchivedCyclesWithoutItsWorkers(t *testing.T) {
 			s.failf("%s synced its state past the cycles, and did not net them", victim)
 		}
 	})
+}
+
+// What the others would need for a restart rots while they run, and the last sound copy is on a disk that is to be given up.
+func TestNoDiskIsGivenUpWhileTheOthersCouldNotRestart(t *testing.T) {
+	for name, files := range map[string]string{"blocks": "log/blocks/*.blocks", "checkpoints": "*/checkpoints/*"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, program := protocol.DefaultGenesis("rot"), harness.Korvane(t)
+			tellOverDays(t, g, 0, 0, func(s *story) {
+				leaving, others := reserve[0], reserve[1:]
+				mayDestroyDisk := func() string {
+					return s.operate(program, "may-destroy", "disk", "--config", s.Local.ConfigPath(leaving))
+				}
+				s.skipTo(2)
+				mint := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 4711}}}
+				s.issue(mint)
+				filesOf := func(id protocol.NodeID) []string {
+					paths, err := filepath.Glob(filepath.Join(s.Local.DataDir(id), files))
+					s.must(err)
+					return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".tmp") })
+				}
+				s.await("all to have the same files", func() bool {
+					return !slices.ContainsFunc(others, func(id protocol.NodeID) bool {
+						own, theirs := filesOf(leaving), filesOf(id)
+						return s.height(id) != s.height(leaving) || len(own) == 0 || len(theirs) == 0 || filepath.Base(own[len(own)-1]) != filepath.Base(theirs[len(theirs)-1])
+					})
+				})
+				s.kill(leaving)
+				for _, id := range others {
+					for _, path := range filesOf(id) {
+						s.must(os.WriteFile(path, []byte("rot"), 0o600))
+					}
+				}
+				if !strings.HasPrefix(mayDestroyDisk(), "0 YES") {
+					s.start(leaving)
+					asked := time.Now()
+					for _, id := range others {
+						s.await("the others to repair themselves", func() bool {
+							whole, _ := s.client.UnconfirmedWholeSince(s.ctx, id, asked, protocol.Mark{})
+							return whole
+						})
+					}
+					s.kill(leaving)
+					s.await("the disk to be given up", func() bool { return strings.HasPrefix(mayDestroyDisk(), "0 YES") })
+				}
+				s.kill(others...)
+				s.must(s.processes(leaving)[0].Wipe())
+				s.start(reserve...)
+				s.await("the deposit to be read", func() bool {
+					held, err := s.as(outsider(1)).UnconfirmedPositions(s.ctx, leaving, client.Query{})
+					return err == nil && held.Of(protocol.CashName).Available == 4711
+				})
+			})
+		})
+	}
 }
