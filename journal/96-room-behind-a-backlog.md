@@ -1,5 +1,19 @@
 # 96. Room behind a backlog, held cuts, and the published bound
 
+## Lent room
+
+Under a limit of 100 and with a ledger away, a venue sends 10, 100 and 90 in three cycles. The second is over, and the third is not. When the first settles, V2 forbids the second, and V3 protects the third.
+
+| option | verdict |
+| --- | --- |
+| Judge each cycle as if it were on time | No. It was the rule, and needed a weaker V2. |
+| Count what waits against later trades | No. A revocation could then stop a trade that a read had counted as open, which was [a bug](bugs/queue-ousts-admitted-trade.md). |
+| Lend only room that later cycles cannot have had | No. Each commit frees room for the open cycle, so nearly none would be lent. |
+| Read the later cycles | Chosen |
+
+To read them for each cycle of a backlog would be quadratic. So each commit keeps the sums by cycle, and how far it has read. With nothing waiting, nothing is read.
+The audit needs the same rows, so a shard's report now has its open cycle too.
+
 ## Held cuts
 
 A trade that is saved while a cut is held belongs to a cycle whose time has passed, and so lost a try.

@@ -1,4 +1,4 @@
-# lent-room-passes-mandate: V2 did not allow for lent room
+# lent-room-passes-mandate: behind a backlog, a trade settled on room that another had
 
 The review of 761de822 found it.
 
@@ -8,13 +8,18 @@ In a ledger's outage, under a limit of 100, a trade of 100 settled in cycle 5 wh
 
 ## Cause
 
-A cycle lends room beside the trades of its own and earlier cycles. PROTOCOL.md said so, and V2 did not.
+A tally saw only its own cycle, so it lent room beside the trades of that and earlier ones. Nor did lent room count against a trade that was saved before the commit.
 
 ## Fix
 
-V2 now says it. The rule stays, since it is the order that the venue would have had without the outage: the first trade ends before the second's cycle begins. No cycle settles more than the limit, and what a revocation cannot stop never exceeds it.
-To count the later trade would make the earlier wait for a day, or lose its last day. To queue the later one would push out a trade that was within its mandate.
+A tally that has waiters reads the later cycles too, up to the last commit, and lent room counts until its cycle's commit ([entry 96](../96-room-behind-a-backlog.md#lent-room)). At first V2 was only reworded to allow for the bug. It is whole again.
+
+Reads of a mandate now count lent room. They also count a trade that stood by and got its room at the cut, which they had left out.
+
+## Cost
+
+A waiter whose room a later trade has taken settles after that one, and can [lose its last day](last-day-without-room.md) so. The council reads a backlog twice, if anything waits.
 
 ## Tests
 
-`TestATradeWithinItsMandateIsNeverPushedOut`.
+`TestNoRoomIsLentThatALaterCyclesTradeHas`, `TestLentRoomIsNotGivenToANewTrade`, `TestNoCommitOfARandomBacklogPassesAMandate`, `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` and `TestAReadCountsTheRoomThatWasGivenAtTheCut`. The simulator's model adds up all that is open afresh for each trade.

@@ -12,8 +12,8 @@ import (
 // is not open. Room comes back only with a commit, so those that wait are judged there: at the commit before their
 // cycle's, beside all that is open by then, and by the limits then in force. Those on their last day go first, and then the oldest.
 //
-// If their own cycle had been cut by then, later cycles may have open trades too, which its tally cannot see. The room is then only
-// lent: a trade that gets it and does not settle in that cycle is queued.
+// If their own cycle had been cut by then, later cycles may have open trades too (later.go). The room is then only lent, up to that cycle's
+// commit: a trade that gets it and does not settle is queued.
 
 // A waiter is a trade that waits for room.
 type waiter struct {
@@ -39,8 +39,12 @@ type admission struct {
 	// patience is what that commit left.
 	patience patience
 	// The waiters are the queued obligations among the carried, and then those that were saved up to that commit.
-	carried carried
-	saved   []waiter
+	carried   carried
+	anyQueued bool
+	saved     []waiter
+	// If the room is lent, later is what later cycles had open at that commit, and lent is what these waiters got.
+	later []cycleAmounts
+	lent  []mandateAmount
 	// revocable has the sorted positions of the waiters that got room, and that the end of a mandate still stops: the queued, and those to which it is lent.
 	revocable []uint32
 	// standby has those that are judged at the cut, and yielding those that may have to be judged again there (standby.go).
@@ -67,6 +71,12 @@ func (a *admission) presses(t protocol.Timing) bool {
 	return t.Dated() && a.rules.LastDayOf(t, a.day) <= a.day
 }
 
+// queuedAt returns one of the carried obligations.
+func (a *admission) queuedAt(position uint32) waiter {
+	e := a.carried.at(int(position))
+	return waiter{terms: e.terms, cycle: e.ref.Cycle, position: position, venue: e.venue, early: e.due > a.day, pressing: e.presses(a.day)}
+}
+
 // mayWait takes an obligation that is over at its place, if the last commit came after that.
 func (x *Exposures) mayWait(r *intake.Run, o *netting.Obligation, position int, buyerOver, sellerOver bool) bool {
 	a := &x.admission
@@ -87,11 +97,12 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 	}
 	x.seek(a.commit.mandates)
 	ended := x.log.ended(a.commit.mandates, x.net, x.net.ConfigVersionOf(a.commit.cycle))
-	counted := x
+	counted, lent := x, x.blank()
 	if x.lends() {
 		counted = x.clone()
+		counted.countAll(a.later)
 	}
-	admit := func(w *waiter) {
+	admit := func(w waiter) {
 		figures := func(member protocol.Member) (exposure, protocol.Limits) {
 			account := counted.of(w.venue)[member]
 			account.subtract(account.returning)
@@ -101,7 +112,7 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 		if w.cycle == x.cycle && (buyerOver || sellerOver) {
 			x.mayJoin(w.venue, &w.terms, w.position, figures)
 		}
-		refused := buyerOver || sellerOver || ended.stops(w) || w.early && x.lends()
+		refused := buyerOver || sellerOver || ended.stops(&w) || w.early && x.lends()
 		if w.cycle == x.cycle && (refused || x.lends()) { // A queued trade is in doubt by its status.
 			x.noteOver(x.cycle, w.venue, &w.terms, buyerOver || w.buyerWas, sellerOver || w.sellerWas)
 		}
@@ -110,11 +121,14 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 			return
 		}
 		counted.shift(w.venue, &w.terms, (*exposure).add)
+		if x.lends() {
+			lent.shift(w.venue, &w.terms, (*exposure).add)
+		}
 		if w.cycle < x.cycle || x.lends() {
 			a.revocable = append(a.revocable, w.position)
 		}
 		if w.cycle < x.cycle && !x.lends() && !w.pressing {
-			x.mayYield(w)
+			x.mayYield(&w)
 		}
 	}
 	for _, pressing := range [...]bool{true, false} {
@@ -124,21 +138,30 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 			case a.patience.spent(a.rules, x.cycle, e.waitedBefore(x.cycle)):
 				a.standby = append(a.standby, uint32(i))
 			default:
-				admit(&waiter{terms: e.terms, cycle: e.ref.Cycle, position: uint32(i), venue: e.venue, early: e.due > a.day, pressing: pressing})
+				admit(a.queuedAt(uint32(i)))
 			}
 		}
 		for i := range a.saved {
 			if a.saved[i].pressing == pressing {
-				admit(&a.saved[i])
+				admit(a.saved[i])
 			}
 		}
 	}
-	over = append(over, a.standby...)
+	for _, position := range a.standby {
+		if x.lends() { // Its cycle has no trade yet to come.
+			admit(a.queuedAt(position))
+		} else {
+			over = append(over, position)
+		}
+	}
 	slices.Sort(over)
 	slices.Sort(a.standby)
 	slices.Sort(a.revocable)
+	a.lent = lent.amounts()
 	a.pending = false
-	a.carried = carried{}
+	if len(a.standby)+len(a.yielding) == 0 {
+		a.carried = carried{}
+	}
 	a.saved = nil
 	return over
 }

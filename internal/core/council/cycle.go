@@ -348,7 +348,8 @@ func (c *Council) commit() {
 	c.settling = nil
 	c.carried = end.carried
 	c.waiting = end.waiting
-	c.mandates.commit(c.settled, end.released, c.net)
+	c.mandates.commit(c.settled, end.released, end.lent, c.net)
+	c.mandates.later = s.due.venues.later.after(c.settled + 1)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))

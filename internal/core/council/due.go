@@ -77,7 +77,7 @@ func (c *Council) unfinished() uint64 {
 }
 
 func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
-	d := &due{Tally: t, strands: t.strands(), room: t.roomAtCut(q.log), countsForWaits: !q.disturbed, hasCredit: q.patience.credit > 0, bars: bars, nextDay: nextDay}
+	d := &due{Tally: t, strands: t.strands(), room: t.venues.exposures.atCut(q.log, t.venues.over), countsForWaits: !q.disturbed, hasCredit: q.patience.credit > 0, bars: bars, nextDay: nextDay}
 	leaves := make([]protocol.Hash, len(t.shards))
 	var notDue []intake.Ref
 	for shard, in := range t.shards {
@@ -362,8 +362,9 @@ type cycleOutcomes struct {
 	summary  Cycle
 	carried  carried
 	waiting  waiting
-	released []releasedAmount
 	tree     protocol.TreeHead
+	released []mandateAmount
+	lent     []mandateAmount
 }
 
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
@@ -491,5 +492,6 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	contents.Finish()
 	c.tree = tree.Finish(d.intake[0])
 	c.released = d.room.released(c.carried, &c.waiting)
+	c.lent = d.lent()
 	return c
 }

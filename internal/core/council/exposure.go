@@ -84,13 +84,13 @@ func (c *Council) newExposures() Exposures {
 func (x *Exposures) begin(c carried, w *waiting) (over []uint32) {
 	x.shiftWaiting(w, (*exposure).add)
 	for _, r := range x.releases {
-		for _, a := range r.amounts {
-			x.of(a.venue)[a.member].add(a.exposure)
-			x.of(a.venue)[a.member].returning.add(a.exposure)
-		}
+		x.shiftReturning(r.amounts, (*exposure).add)
 	}
+	x.shiftReturning(x.loan(), (*exposure).add)
 	for _, e := range c.fromVenues() {
-		if !e.queued {
+		if e.queued {
+			x.admission.anyQueued = true
+		} else {
 			x.shift(e.venue, &e.terms, (*exposure).add)
 		}
 	}
@@ -142,11 +142,28 @@ func (x *Exposures) shift(venue protocol.Venue, o *netting.Obligation, by func(*
 
 // releaseBefore stops counting the obligations that blocks below this height settled or rejected.
 func (x *Exposures) releaseBefore(height uint64) {
-	for ; len(x.releases) > 0 && x.releases[0].height < height; x.releases = x.releases[1:] {
-		for _, a := range x.releases[0].amounts {
-			x.of(a.venue)[a.member].subtract(a.exposure)
-			x.of(a.venue)[a.member].returning.subtract(a.exposure)
-		}
+	for len(x.releases) > 0 && x.releases[0].height < height {
+		x.shiftReturning(x.releases[0].amounts, (*exposure).subtract)
+		x.shiftReturning(x.loan(), (*exposure).subtract)
+		x.releases = x.releases[1:]
+		x.shiftReturning(x.loan(), (*exposure).add)
+	}
+}
+
+// loan returns the room that is lent at the present place in the log.
+func (x *Exposures) loan() []mandateAmount {
+	if len(x.releases) > 0 {
+		return x.releases[0].lent
+	}
+	return x.admission.lent
+}
+
+// shiftReturning adds amounts that a commit gives back, or subtracts them.
+func (x *Exposures) shiftReturning(amounts []mandateAmount, by func(*exposure, exposure)) {
+	for _, a := range amounts {
+		account := &x.of(a.venue)[a.member]
+		by(&account.exposure, a.exposure)
+		by(&account.returning, a.exposure)
 	}
 }
 
@@ -166,7 +183,7 @@ func (x *Exposures) seek(taken uint64) {
 // judge counts a run of a venue's obligations of a cycle, but for those that would take a party over a limit.
 // It appends their positions to over, given that of the run's first.
 func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation, first int, over []uint32) []uint32 {
-	if cycle > x.cycle || r.Height > x.admission.commit.height {
+	if r.Height > x.admission.commit.height {
 		over = x.admitWaiters(over)
 	}
 	x.releaseBefore(r.Height)
@@ -186,7 +203,7 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 				buyerOver = false
 				sellerOver = false
 			}
-			if (buyerOver || sellerOver) && x.mayWait(&r, o, first+i, buyerOver, sellerOver) {
+			if (buyerOver || sellerOver) && cycle == x.cycle && x.mayWait(&r, o, first+i, buyerOver, sellerOver) {
 				continue
 			}
 		case cycle > x.cycle && x.net.HoldsTheMarket():
@@ -225,8 +242,9 @@ func (x *Exposures) clone() *Exposures {
 }
 
 // released returns what a commit gives back to the mandates: all that was open, and is neither carried on nor waiting.
-func (x *Exposures) released(kept carried, w *waiting) (amounts []releasedAmount) {
+func (x *Exposures) released(kept carried, w *waiting) []mandateAmount {
 	x = x.clone()
+	x.admission.lent = nil
 	x.releaseBefore(math.MaxUint64)
 	x.shiftWaiting(w, (*exposure).subtract)
 	for _, e := range kept.fromVenues() {
@@ -234,10 +252,18 @@ func (x *Exposures) released(kept carried, w *waiting) (amounts []releasedAmount
 			x.shift(e.venue, &e.terms, (*exposure).subtract)
 		}
 	}
+	return x.amounts()
+}
+
+// blank returns exposures in which nothing is counted, for adding up.
+func (x *Exposures) blank() *Exposures { return &Exposures{net: x.net, initial: x.initial} }
+
+// amounts lists all that is counted.
+func (x *Exposures) amounts() (amounts []mandateAmount) {
 	for venue, accounts := range x.accounts {
 		for member, a := range accounts {
 			if a.exposure != (exposure{}) {
-				amounts = append(amounts, releasedAmount{venue: protocol.Venue(venue), member: protocol.Member(member), exposure: a.exposure})
+				amounts = append(amounts, mandateAmount{venue: protocol.Venue(venue), member: protocol.Member(member), exposure: a.exposure})
 			}
 		}
 	}
@@ -263,6 +289,9 @@ type venueTally struct {
 	over []uint32
 	// stretches says from which venue each obligation came that is not carried. Those before the first came from none.
 	stretches []venueStretch
+	// scan is nil unless it is adding to later.
+	later laterCount
+	scan  *laterScan
 }
 
 // A venueStretch lasts until the next one's position.

@@ -171,6 +171,15 @@ func (c Inline) tallyAll() *Tally {
 			tally.Add(shard, contribution)
 			tally.Reached(shard, c.height)
 		}
+		var cycle uint64
+		var contributions []intake.Chunk
+		tally.SupplyFrom(func(shard int, n Lack) (intake.Chunk, bool) {
+			if n.Cycle != cycle {
+				cycle = n.Cycle
+				contributions = c.Contributions(cycle)
+			}
+			return contributions[shard].SavedUpTo(n.UpTo).After(n.From), true
+		})
 	}
 	for fit := tally.DraftDue(); fit != nil; fit = tally.DraftDue() {
 		tally.PassMark(fit())

@@ -21,6 +21,7 @@ type mandateHistory struct {
 	outages  outages       // of version 2
 	patience patience
 	counts   queueCounts
+	later    laterCount
 }
 
 // A limitChange is one mandate that the log has taken, with the cycle that was open.
@@ -35,10 +36,13 @@ type release struct {
 	height, cycle uint64
 	// mandates is how many the log had taken by the end of that block. It is zero under the first protocol version.
 	mandates uint64
-	amounts  []releasedAmount
+	amounts  []mandateAmount
+	// lent is the room that its cycle had lent, which was taken only from the commit before on.
+	lent []mandateAmount
 }
 
-type releasedAmount struct {
+// A mandateAmount is the sums of some of a member's trades from one venue.
+type mandateAmount struct {
 	venue  protocol.Venue
 	member protocol.Member
 	exposure
@@ -52,14 +56,14 @@ func (c *Council) takeMandates(height uint64, e machine.Entry) {
 }
 
 // commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
-func (h *mandateHistory) commit(settled uint64, released []releasedAmount, net *protocol.Network) {
+func (h *mandateHistory) commit(settled uint64, released, lent []mandateAmount, net *protocol.Network) {
 	h.outages.commit(settled)
 	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
 		h.changes = h.changes[1:]
 	}
 	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
 	if len(released) > 0 || len(h.releases) > 0 && net.HoldsTheMarket() || len(net.Venues) > 0 && net.MeasuresOutages() { // An empty one marks the end of a wait.
-		h.releases = append(h.releases, release{amounts: released})
+		h.releases = append(h.releases, release{amounts: released, lent: lent})
 	}
 }
 
@@ -79,14 +83,14 @@ func (h *mandateHistory) endBlock(height uint64, g *governance.StateMachine) {
 type MandateLog struct {
 	changes []limitChange
 	taken   uint64
-	// queues says that an outage lets that cycle queue what is over a mandate.
-	queues bool
+	// queues says that an outage lets that cycle queue what is over a mandate, and cut that it is closed.
+	queues, cut bool
 }
 
 // MandateLog returns the mandates that a tally needs, as far as the council has come.
 func (c *Council) MandateLog() MandateLog {
 	cycle := c.settled + 1
-	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.mandates.outages.before(cycle).lingers(cycle)}
+	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.mandates.outages.before(cycle).lingers(cycle), cut: c.closed >= cycle}
 }
 
 // Taken returns how many mandates the log had taken in all.
@@ -109,11 +113,17 @@ func (h *mandateHistory) append(b []byte) []byte {
 		return c.After.Append(c.Before.Append(b))
 	})
 	return wire.AppendList(b, h.releases, func(r release, b []byte) []byte {
-		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, r.height), r.cycle), r.amounts, func(a releasedAmount, b []byte) []byte {
-			return a.face.append(a.cash.append(wire.AppendUint(wire.AppendUint(b, a.venue), a.member)))
-		})
+		return appendAmounts(wire.AppendUint(wire.AppendUint(b, r.height), r.cycle), r.amounts)
 	})
 }
+
+func appendAmounts(b []byte, amounts []mandateAmount) []byte {
+	return wire.AppendList(b, amounts, func(a mandateAmount, b []byte) []byte {
+		return a.face.append(a.cash.append(wire.AppendUint(wire.AppendUint(b, a.venue), a.member)))
+	})
+}
+
+func readAmounts(r *wire.Reader) []mandateAmount { return wire.List(r, 6, readMandateAmount) }
 
 func readMandateHistory(r *wire.Reader) (h mandateHistory) {
 	h.changes = wire.List(r, 7, func(r *wire.Reader) (c limitChange) {
@@ -128,13 +138,13 @@ func readMandateHistory(r *wire.Reader) (h mandateHistory) {
 		return release{
 			height:  r.Uint(),
 			cycle:   r.Uint(),
-			amounts: wire.List(r, 6, readReleasedAmount),
+			amounts: readAmounts(r),
 		}
 	})
 	return h
 }
 
-func readReleasedAmount(r *wire.Reader) (a releasedAmount) {
+func readMandateAmount(r *wire.Reader) (a mandateAmount) {
 	a.venue = readVenue(r)
 	a.member = protocol.Member(r.Uint32())
 	a.cash = readTotal(r)

@@ -219,7 +219,7 @@ func (s *state) appendOutages(b []byte) []byte {
 	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
 	b = wire.AppendInt(wire.AppendUint(b, s.served.since), s.served.ms)
 	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
-	b = s.openCounts.append(b)
+	b = s.mandates.appendBacklog(s.openCounts.append(b))
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
 		b = t.sweep.append(t.owed.lastDay.append(t.owed.tries.append(b)))
@@ -239,6 +239,7 @@ func (s *state) readOutages(r *wire.Reader) {
 	s.mandates.counts.latest = intake.ReadQueueCount(r)
 	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
 	s.openCounts = readOpenCounts(r)
+	s.mandates.readBacklog(r, s.net.Shards)
 	if t := s.settling; t != nil {
 		t.mandates = r.UpTo(s.governance.Mandates().Changes())
 		t.disturbed = r.Bool()

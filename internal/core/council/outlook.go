@@ -71,11 +71,15 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 			complete = false
 			break
 		}
+		if cycle > ruled && ruled == o.cycle {
+			x.passCut()
+		}
 		if cycle > ruled {
 			o.dates.rules = net.ForCycle(cycle, o.dates.rules)
 			ruled = cycle
 		}
 		if cycle > o.cycle && r.height > height && o.overMandate == &x.lastOver {
+			x.admitWaiters(nil)
 			certain := x.lastOver.clone()
 			o.overMandate = &certain
 		}
@@ -87,9 +91,20 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 			o.judgeDated(cycle, r, over)
 		}
 	}
+	if log.cut && ruled == o.cycle {
+		x.passCut()
+	}
 	x.admitWaiters(nil)
 	x.releaseBefore(math.MaxUint64)
 	return x, complete
+}
+
+// passCut counts what gets its room only at the cut of the tally's cycle.
+func (x *Exposures) passCut() {
+	if !x.lends() {
+		x.admitWaiters(nil)
+		*x = *x.atCut(x.log, nil).Exposures
+	}
 }
 
 // judgeDated holds a run of dated obligations against their limits, but for those at the indexes in refused.

@@ -19,8 +19,8 @@ func savedSoFar(w *story.World, shard int, cycle uint64, from int) intake.Chunk 
 	return p
 }
 
-// finishedOutlook returns an outlook on all that is saved. It begins from a tally that has been given the first so many shards' chunks.
-func finishedOutlook(w *story.World, tallied int) *council.Outlook {
+// outlookOn returns an outlook on all that is saved. It begins from a tally that has been given the first so many shards' chunks.
+func outlookOn(w *story.World, tallied int) *council.Outlook {
 	tally := w.Council.NewTally()
 	for shard := range tallied {
 		tally.Add(shard, savedSoFar(w, shard, tally.Cycle(), 0))
@@ -31,6 +31,11 @@ func finishedOutlook(w *story.World, tallied int) *council.Outlook {
 			outlook.Add(shard, cycle, council.Pack(savedSoFar(w, shard, cycle, from)))
 		}
 	}
+	return outlook
+}
+
+func finishedOutlook(w *story.World, tallied int) *council.Outlook {
+	outlook := outlookOn(w, tallied)
 	outlook.Finish(w.Council.Network(), w.Council.MandateLog(), w.Height(protocol.Council))
 	return outlook
 }

@@ -106,9 +106,9 @@ func (x *Exposures) doubt(cycle uint64, venue protocol.Venue, o *netting.Obligat
 
 func (x *Exposures) noteOver(cycle uint64, venue protocol.Venue, o *netting.Obligation, buyerOver, sellerOver bool) {
 	if buyerOver {
-		*x.lastOver.at(venue, o.Buyer) = cycle
+		*x.lastOver.at(venue, o.Buyer) = max(cycle, x.lastOver.get(venue, o.Buyer))
 	}
 	if sellerOver {
-		*x.lastOver.at(venue, o.Seller) = cycle
+		*x.lastOver.at(venue, o.Seller) = max(cycle, x.lastOver.get(venue, o.Seller))
 	}
 }

@@ -43,46 +43,41 @@ type roomAtCut struct {
 	over, revocable []uint32
 }
 
-// roomAtCut needs a complete tally, and leaves it as it is.
-func (t *Tally) roomAtCut(log MandateLog) roomAtCut {
-	x := &t.venues.exposures
+// atCut needs exposures that have judged all their cycle's trades, and the positions of those without room. It leaves both as they are.
+func (x *Exposures) atCut(log MandateLog, over []uint32) roomAtCut {
 	a := &x.admission
 	yielded := slices.DeleteFunc(slices.Clone(a.yielding), func(position uint32) bool {
-		w := t.waiterAt(int(position))
+		w := a.queuedAt(position)
 		return !x.accounts[w.venue][w.terms.Buyer].pressed && !x.accounts[w.venue][w.terms.Seller].pressed
 	})
-	if len(a.standby)+len(yielded) == 0 {
-		return roomAtCut{Exposures: x, over: t.venues.over, revocable: a.revocable}
+	if x.lends() || len(a.standby)+len(yielded) == 0 {
+		return roomAtCut{Exposures: x, over: over, revocable: a.revocable}
 	}
-	counted := x.clone()
-	if log.taken > counted.log.taken {
-		counted.log = log
+	x = x.clone()
+	if log.taken > x.log.taken {
+		x.log = log
 	}
-	counted.releaseBefore(math.MaxUint64)
-	counted.seek(max(log.takenIn(t.cycle), a.commit.mandates))
-	shift := func(positions []uint32, by func(*exposure, exposure)) {
-		for _, position := range positions {
-			w := t.waiterAt(int(position))
-			counted.shift(w.venue, &w.terms, by)
+	x.releaseBefore(math.MaxUint64)
+	x.seek(log.takenIn(x.cycle))
+	for _, position := range yielded {
+		w := a.queuedAt(position)
+		x.shift(w.venue, &w.terms, (*exposure).subtract)
+	}
+	for _, accounts := range x.accounts {
+		for member := range accounts {
+			accounts[member].pressed = false
 		}
 	}
-	shift(yielded, (*exposure).subtract)
-	if x.lends() {
-		shift(a.revocable, (*exposure).add)
-	} else {
-		x = counted
-	}
-	admitted := t.admitAtCut(counted, union(yielded, a.standby))
-	return roomAtCut{Exposures: x, over: sorted.Without(union(yielded, t.venues.over), admitted), revocable: union(admitted, sorted.Without(a.revocable, yielded))}
+	admitted := x.admitAtCut(union(yielded, a.standby))
+	return roomAtCut{Exposures: x, over: sorted.Without(union(yielded, over), admitted), revocable: union(admitted, sorted.Without(a.revocable, yielded))}
 }
 
 // admitAtCut counts those of some queued trades that fit, and returns them.
-func (t *Tally) admitAtCut(counted *Exposures, queued []uint32) (admitted []uint32) {
+func (x *Exposures) admitAtCut(queued []uint32) (admitted []uint32) {
 	for _, pressing := range [...]bool{true, false} {
 		for _, position := range queued {
-			n, w := t.carried.note(int(position)), t.waiterAt(int(position))
-			if n.presses(t.dates.day) == pressing && n.due <= t.dates.day && !counted.exceeds(w.venue, &w.terms) {
-				counted.shift(w.venue, &w.terms, (*exposure).add)
+			if w := x.admission.queuedAt(position); w.pressing == pressing && !w.early && !x.exceeds(w.venue, &w.terms) {
+				x.shift(w.venue, &w.terms, (*exposure).add)
 				admitted = append(admitted, position)
 			}
 		}

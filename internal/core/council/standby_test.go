@@ -153,3 +153,13 @@ func TestATradeThatHoldsUpTheQueueItAwaitsIsSparedOnlyOnCredit(t *testing.T) {
 	makeUpAll(w)
 	settleAndWant(t, w, trades, "rs")
 }
+
+// The patience is four cycles, so the sixth trade stands by, and gets its room at the sixth cut.
+func TestAReadCountsTheRoomThatWasGivenAtTheCut(t *testing.T) {
+	w := roomForOne(t, carry(0))
+	w.Away(1)
+	settleAndWant(t, w, sendQueue(w, 6, protocol.Timing{})[5:], "q", "q", "q", "q", "q")
+	story.Want(t, "what is open before it", adasOpenCash(w), 0)
+	w.Cut()
+	story.Want(t, "and after it", adasOpenCash(w), 10)
+}

@@ -30,7 +30,7 @@ type Tally struct {
 	takesTurns, packsSnapshots bool
 	// carried is the backlog's, and once the tally has begun, all that the cycle tries of the backlog.
 	carried carried
-	shards  []inflow
+	shards  inflows
 	// rows is made by Begin, since many carried obligations take a while to add.
 	rows *netting.Tally
 	// runs says where each obligation that is not carried was saved. It is in order of age.
@@ -59,6 +59,39 @@ type inflow struct {
 	reached uint64
 }
 
+// push queues a chunk's obligations.
+func (in *inflow) push(p intake.Chunk) {
+	if len(p.Terms) > 0 {
+		in.queue = append(in.queue, intake.Chunk{Terms: p.Terms, Runs: p.Runs})
+		in.queued += len(p.Terms)
+		in.reached = max(in.reached+1, p.Runs[len(p.Runs)-1].Height) - 1
+	}
+}
+
+// pop takes the first run off the queue.
+func (in *inflow) pop() (intake.Run, []netting.Obligation) {
+	p := &in.queue[0]
+	r := p.Runs[0]
+	terms := p.Terms[:r.Count]
+	in.tallied += uint32(r.Count)
+	in.queued -= r.Count
+	p.Terms = p.Terms[r.Count:]
+	p.Runs = p.Runs[1:]
+	if len(p.Runs) == 0 {
+		*p = intake.Chunk{}
+		in.queue = in.queue[1:]
+	}
+	return r, terms
+}
+
+// inflows has those of one cycle, by shard.
+type inflows []inflow
+
+// drained reports whether every shard's last obligation has been taken.
+func (shards inflows) drained() bool {
+	return !slices.ContainsFunc(shards, func(in inflow) bool { return !in.ended || in.queued > 0 })
+}
+
 // A run is obligations of one shard and cycle that follow each other, both there and in the tally.
 type run struct {
 	position uint32 // the first one's, in the tally
@@ -74,7 +107,7 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 // NewTally returns an empty tally for the oldest cycle without a commit.
 func (c *Council) NewTally() *Tally {
 	return &Tally{
-		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
+		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), later: c.mandates.later},
 		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
 		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.PacksSnapshots(), drafting: drafting{rules: c.rules},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
@@ -89,7 +122,7 @@ func (t *Tally) Queued(shard int) int { return t.shards[shard].queued }
 
 // Complete reports whether the tally has taken every shard's last chunk, and has passed every mark.
 func (t *Tally) Complete() bool {
-	return t.drafting.horizon() == math.MaxUint64 && !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended || in.queued > 0 })
+	return t.drafting.horizon() == math.MaxUint64 && t.shards.drained() && !t.MayNeed()
 }
 
 // Backlog returns what earlier cycles left open. It may be called at any time, from any goroutine.
@@ -121,11 +154,7 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 	if in.ended {
 		panic("the tally was given a chunk after a shard's last")
 	}
-	if len(p.Terms) > 0 {
-		in.queue = append(in.queue, intake.Chunk{Terms: p.Terms, Runs: p.Runs})
-		in.queued += len(p.Terms)
-		in.reached = max(in.reached+1, p.Runs[len(p.Runs)-1].Height) - 1
-	}
+	in.push(p)
 	in.cancelled = append(in.cancelled, p.Cancelled...)
 	in.modified = append(in.modified, p.Modified...)
 	in.ended = p.Last
@@ -135,13 +164,13 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 
 // drain tallies the queued obligations, for as long as it is certain which is next and by which mandates it is judged.
 func (t *Tally) drain() {
-	for next, known := t.oldest(); known; next, known = t.oldest() {
+	for next, known := t.shards.oldest(); known; next, known = t.shards.oldest() {
 		if run := &t.shards[next].queue[0].Runs[0]; run.Mandates > t.venues.exposures.log.taken || run.Height > t.drafting.horizon() {
 			break
 		}
 		t.take(next)
 	}
-	if x := &t.venues.exposures; x.admission.pending && t.HasAllUpTo(x.admission.commit.height) {
+	if x := &t.venues.exposures; x.admission.pending && t.HasAllUpTo(x.admission.commit.height) && t.venues.countLater() {
 		t.venues.over = x.admitWaiters(t.venues.over)
 	}
 }
@@ -162,12 +191,12 @@ func turnOf(shard, shards int, height uint64) int {
 }
 
 // oldest returns the shard that has the oldest obligation not yet tallied, if there is one and that is certain.
-func (t *Tally) oldest() (shard int, known bool) {
+func (shards inflows) oldest() (shard int, known bool) {
 	var height uint64
 	var turn int
 	certain := uint64(math.MaxUint64)
-	for i := range t.shards {
-		in := &t.shards[i]
+	for i := range shards {
+		in := &shards[i]
 		if len(in.queue) == 0 {
 			certain = min(certain, in.whole())
 			continue
@@ -176,7 +205,7 @@ func (t *Tally) oldest() (shard int, known bool) {
 		if known && h > height {
 			continue
 		}
-		own := turnOf(i, len(t.shards), h)
+		own := turnOf(i, len(shards), h)
 		if !known || h < height || own < turn {
 			shard = i
 			known = true
@@ -190,26 +219,17 @@ func (t *Tally) oldest() (shard int, known bool) {
 // take tallies the first run in a shard's queue.
 func (t *Tally) take(shard int) {
 	in := &t.shards[shard]
-	p := &in.queue[0]
-	count := p.Runs[0].Count
 	if len(t.runs) == 0 || int(t.runs[len(t.runs)-1].shard) != shard {
 		t.runs = append(t.runs, run{position: uint32(t.rows.Len()), index: in.tallied, shard: uint16(shard)})
 	}
-	t.runs[len(t.runs)-1].length += uint32(count)
-	t.venues.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len())
+	r, terms := in.pop()
+	t.runs[len(t.runs)-1].length += uint32(r.Count)
+	t.venues.add(t.cycle, r, terms, t.rows.Len())
 	overBefore, _ := slices.BinarySearch(t.venues.over, uint32(t.rows.Len()))
-	t.dates.add(t.cycle, p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
-	t.stakes.add(t.dates.timingAt(t.rows.Len()).last, p.Runs[0].Venue != 0)
-	t.rows.Add(p.Terms[:count])
+	t.dates.add(t.cycle, r, terms, t.rows.Len(), t.venues.over[overBefore:])
+	t.stakes.add(t.dates.timingAt(t.rows.Len()).last, r.Venue != 0)
+	t.rows.Add(terms)
 	t.rows.StrikeEarly(t.venues.over)
-	in.tallied += uint32(count)
-	in.queued -= count
-	p.Terms = p.Terms[count:]
-	p.Runs = p.Runs[1:]
-	if len(p.Runs) == 0 {
-		*p = intake.Chunk{}
-		in.queue = in.queue[1:]
-	}
 }
 
 // firstCycleAt returns the cycle for which the obligation at a position was saved.

@@ -53,6 +53,20 @@ func (p Chunk) SavedUpTo(height uint64) Chunk {
 	return Chunk{Terms: p.Terms[:terms], Runs: p.Runs[:runs]}
 }
 
+// After returns a chunk's obligations, but for the first so many.
+func (p Chunk) After(count int) Chunk {
+	rest := Chunk{Terms: p.Terms[min(count, len(p.Terms)):]}
+	for _, run := range p.Runs {
+		skipped := min(count, run.Count)
+		count -= skipped
+		run.Count -= skipped
+		if run.Count > 0 {
+			rest.Runs = append(rest.Runs, run)
+		}
+	}
+	return rest
+}
+
 // add appends some of the obligations of a run.
 func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	if len(terms) == 0 {

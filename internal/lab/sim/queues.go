@@ -36,6 +36,14 @@ type wait struct {
 	revocable bool
 	// borrowed says that its room was only lent, and endedBefore that a mandate had ended before the present block.
 	borrowed, endedBefore bool
+	// loans has the heights of the commits between which it has been lent room.
+	loans [][2]uint64
+}
+
+// takesRoomAt reports whether a trade counts against one that is saved in a block.
+func (o *saved) takesRoomAt(height uint64) bool {
+	return o.judged && !o.over && !o.borrowed && (o.final.State == 0 || o.endedAt >= height) ||
+		slices.ContainsFunc(o.loans, func(loan [2]uint64) bool { return loan[0] < height && height <= loan[1] })
 }
 
 func (c *checker) noteRevocation(m protocol.Mandate) {
@@ -62,7 +70,7 @@ func (c *checker) noteCut(last uint64) {
 
 // noteCommit is called at the end of each block that has one.
 func (c *checker) noteCommit() {
-	if c.patience.credit == 0 && !slices.ContainsFunc(c.queue, func(o *saved) bool { return o.over && o.final.State == 0 }) {
+	if c.patience.credit == 0 && !slices.ContainsFunc(c.queue, func(o *saved) bool { return o.over && o.final.State == 0 && o.first <= c.committed }) {
 		c.patience = patience{}
 	}
 	c.lastCommit = lastCommit{height: c.height, mandates: maps.Clone(c.mandates), lends: c.closed > c.committed}
@@ -71,7 +79,7 @@ func (c *checker) noteCommit() {
 	}
 }
 
-// judgeWaits judges a cycle's new trades, which are in order of age, and those that are queued.
+// judgeWaits judges a cycle's new trades and any later ones up to the last commit, which are in order of age, and those that are queued.
 func (c *checker) judgeWaits(due []*saved) {
 	at := &c.lastCommit
 	if at.judged {
@@ -94,7 +102,7 @@ func (c *checker) judgeWaits(due []*saved) {
 	var standby, yielding []*saved
 	for _, o := range c.lastDaysFirst(c.queue) {
 		switch p := c.patience; {
-		case !o.over:
+		case !o.over || o.first > cycle:
 		case o.queuedFor > 0 && (o.waited >= max(p.cycles, 2*c.lawOf(cycle).carry+2) || cycle > p.last+16*p.cycles):
 			standby = append(standby, o)
 		default:
@@ -132,7 +140,7 @@ func (c *checker) judgeWaits(due []*saved) {
 	for _, o := range c.lastDaysFirst(c.queue) {
 		if slices.Contains(standby, o) || slices.Contains(yielding, o) {
 			judge(o, math.MaxUint64, limitsIn(mandates, o))
-			o.over = o.over || c.early(o, cycle)
+			o.over = o.over || c.early(o, cycle) || at.lends && o.stopped
 			o.revocable = !o.over
 		}
 	}
@@ -206,6 +214,9 @@ func (c *checker) concludeWait(o *saved, number uint64, status outcome.Status) b
 	borrows := revocable && c.lastCommit.lends
 	o.revocable = false
 	o.borrowed = borrows
+	if borrows {
+		o.loans = append(o.loans, [2]uint64{c.lastCommit.height, c.height})
+	}
 	switch struck := c.strikes(o, number); {
 	case status.Queued():
 		if !borrows && (!o.over || o.stopped || o.queuedFor == 0 && c.lateCycles(1, number) == 0) || o.cancelled == number {

@@ -208,8 +208,13 @@ func (c *checker) lowerWaiting(m protocol.Mandate) {
 func (c *checker) judgeLimits(cycle uint64) {
 	shards := uint64(c.Net.Shards)
 	turn := func(o *saved) uint64 { return (uint64(c.Net.Shard(&o.Identity)) + shards - o.height%shards) % shards }
-	due := slices.DeleteFunc(slices.Clone(c.saved), func(o *saved) bool { return o.first != cycle || !o.FromVenue() || o.judged })
-	slices.SortStableFunc(due, func(a, b *saved) int { return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b))) })
+	due := slices.DeleteFunc(slices.Clone(c.saved), func(o *saved) bool {
+		counts := o.first == cycle || c.Net.MeasuresOutages() && o.first > cycle && o.height <= c.lastCommit.height
+		return !counts || !o.FromVenue() || o.judged
+	})
+	slices.SortStableFunc(due, func(a, b *saved) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b)))
+	})
 	if c.Net.MeasuresOutages() {
 		c.judgeWaits(due)
 		return
@@ -229,7 +234,7 @@ func (c *checker) judgeLimits(cycle uint64) {
 func (c *checker) passes(o *saved, height uint64, limits [2]protocol.Limits) (buyer, seller bool) {
 	var bought, sold, face big.Int
 	for _, other := range c.saved {
-		if !other.judged || other.over || other.borrowed || other.Venue != o.Venue || other.final.State != 0 && other.endedAt < height {
+		if other.Venue != o.Venue || !other.takesRoomAt(height) {
 			continue
 		}
 		if other.final.State != 0 {

@@ -108,10 +108,35 @@ func (c *collector) collect(ctx context.Context, g *gathering) error {
 		}
 		g.onceBegun(ctx, func(t *council.Tally) { t.Add(c.shard, p) })
 		if p.Last {
-			break
+			return c.collectLater(ctx, g)
 		}
 		q.From += p.Len()
 		q.Count = min(2*q.Count, maxChunk)
+	}
+	return nil
+}
+
+// collectLater gives a tally what it needs of the shard's later cycles, while settlement is behind.
+func (c *collector) collectLater(ctx context.Context, g *gathering) error {
+	for ctx.Err() == nil && g.awaitRoom(ctx, c.shard) {
+		g.mu.Lock()
+		need, found := g.tally.Needs(c.shard)
+		mayNeed, added := g.tally.MayNeed(), g.added
+		g.mu.Unlock()
+		if !mayNeed {
+			break
+		}
+		if found {
+			q := shards.ChunkRequest{Shard: c.shard, Cycle: need.Cycle, From: need.From, Count: maxChunk, UpTo: need.UpTo}
+			if err := c.fetchUpTo(ctx, g, q, func(t *council.Tally, p intake.Chunk) { t.Supply(c.shard, p, p.Len() < q.Count) }); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-added:
+		case <-g.replaced:
+		case <-ctx.Done():
+		}
 	}
 	return nil
 }

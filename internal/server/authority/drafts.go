@@ -141,6 +141,18 @@ func (g *gathering) awaits(shard int) uint64 {
 
 // collectUpTo gives a tally the next chunk of what the shard saved up to a mark, however short that is, and returns its length.
 func (c *collector) collectUpTo(ctx context.Context, g *gathering, q shards.ChunkRequest) (taken int, _ error) {
+	err := c.fetchUpTo(ctx, g, q, func(t *council.Tally, p intake.Chunk) {
+		taken = p.Len()
+		t.Add(c.shard, p)
+		if taken < q.Count {
+			t.Reached(c.shard, q.UpTo)
+		}
+	})
+	return taken, err
+}
+
+// fetchUpTo asks for a chunk of what the shard saved up to a height until it has one to give the tally, or the council has moved on.
+func (c *collector) fetchUpTo(ctx context.Context, g *gathering, q shards.ChunkRequest, give func(*council.Tally, intake.Chunk)) error {
 	own := q
 	own.Wait = true
 	for since := time.Now(); ctx.Err() == nil && g.awaitRoom(ctx, c.shard); {
@@ -156,15 +168,10 @@ func (c *collector) collectUpTo(ctx context.Context, g *gathering, q shards.Chun
 		}
 		p, err := wire.Parse(data, intake.ReadChunk)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		g.onceBegun(ctx, func(t *council.Tally) {
-			t.Add(c.shard, p)
-			if p.Len() < q.Count {
-				t.Reached(c.shard, q.UpTo)
-			}
-		})
-		return p.Len(), nil
+		g.onceBegun(ctx, func(t *council.Tally) { give(t, p) })
+		return nil
 	}
-	return 0, nil
+	return nil
 }

@@ -94,14 +94,8 @@ func newCouncil(r *replayedLog) *councilAudit {
 func (c *councilAudit) fill(tally *council.Tally) {
 	readers := make([]*partReader, len(c.audit.shards))
 	for i, s := range c.audit.shards {
-		switch {
-		case tally.Cycle() <= uint64(len(s.report.Cycles)):
-			readers[i] = s.report.cycle(tally.Cycle())
-		case s.finding != nil:
-			panic(blocked{error: errBlocked})
-		default:
-			panic(blocked{error: fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
-		}
+		s.require(tally.Cycle() <= uint64(len(s.report.Cycles)), "this cycle's cut")
+		readers[i] = s.report.cycle(tally.Cycle())
 	}
 	c.cancelled = map[uint64]map[intake.Ref]bool{c.cycle: c.cancelled[c.cycle]}
 	c.cancelled[tally.Cycle()] = map[intake.Ref]bool{}
@@ -123,6 +117,40 @@ func (c *councilAudit) fill(tally *council.Tally) {
 			}
 		}
 	}
+	c.supply(tally)
+}
+
+// require ends the audit of the council unless the shard's report reaches some place.
+func (s *shardPart) require(reached bool, place string) {
+	switch {
+	case reached:
+	case s.finding != nil:
+		panic(blocked{error: errBlocked})
+	default:
+		panic(blocked{error: fmt.Errorf("%s ends before %s: part of the export is missing", s.name.File(), place)})
+	}
+}
+
+// supply streams what a tally needs of later cycles.
+func (c *councilAudit) supply(tally *council.Tally) {
+	type cursor struct {
+		*partReader
+		cycle uint64
+		read  int
+	}
+	cursors := make([]cursor, len(c.audit.shards))
+	tally.SupplyFrom(func(shard int, n council.Lack) (intake.Chunk, bool) {
+		s, at := c.audit.shards[shard], &cursors[shard]
+		if closed := uint64(len(s.report.Cycles)); at.cycle != n.Cycle {
+			s.require(n.Cycle <= closed || n.Cycle == closed+1 && s.report.Open > 0, "the last cycle's commit")
+			*at = cursor{partReader: s.report.cycle(n.Cycle), cycle: n.Cycle}
+		}
+		chunk, err := at.chunk()
+		c.mustHaveRead(err)
+		wanted, had := chunk.SavedUpTo(n.UpTo), n.From-at.read
+		at.read += len(chunk.Terms)
+		return wanted.After(had), chunk.Last || len(wanted.Terms) < len(chunk.Terms)
+	})
 }
 
 // hungriest returns the shard, of those that still have a reader, of which the fewest obligations wait in the tally.

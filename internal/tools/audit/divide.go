@@ -139,6 +139,9 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 		}
 		played := newShard(s.replayedLog, s.index, out)
 		s.run(ctx, played)
+		if s.finding == nil && ctx.Err() == nil {
+			c.Open = played.writeOpenCycle()
+		}
 		if err := s.records.remove(); err != nil {
 			return ShardResult{}, err
 		}

@@ -164,3 +164,19 @@ func TestAHistoryWithAQueueThatStandsByPasses(t *testing.T) {
 	story.Want(t, "the sale", w.Status(sale), outcome.Status{State: outcome.Settled, Cycle: 3})
 	story.Want(t, "the last of the flood", w.Status(last), outcome.Status{State: outcome.Rejected, Cycle: 33, Reason: protocol.OverMandate})
 }
+
+// The limit is 100. The waiter gets no room, for the sake of a trade whose cycle is never cut.
+func TestAHistoryThatEndsJustBehindABacklogPasses(t *testing.T) {
+	w := withVenue(t)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 10)
+	w.Cut()
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 100)
+	w.Cut()
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 90)
+	w.Run()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "settled", report.Figures.Settled, 1)
+}

@@ -227,6 +227,14 @@ func (s *shardAudit) cut(governed protocol.Hash) error {
 	return nil
 }
 
+// writeOpenCycle ends the report with the rest of the open cycle's obligations, which count against the mandates of a backlog. It returns that cycle's offset.
+func (s *shardAudit) writeOpenCycle() int64 {
+	chunk, _ := s.Contribution(s.cycle).Chunk(s.records, s.open.written, len(s.open.trades)) // If it has fewer, the council's audit fails.
+	chunk.Last = true
+	s.out.part(chunk.Encode())
+	return s.open.offset
+}
+
 // writeChunk puts the next chunk of the state machine's contribution in the report. It holds the chunk, as it will be read
 // back, against the audit's own books. So the audit of the council can use the report's terms for its own sums.
 func (s *shardAudit) writeChunk() (last bool, _ error) {

@@ -23,10 +23,10 @@ import (
 
 // A shard report is what the audit of one shard hands to the audit of the council. Its file is a title, and then parts, each
 // after its length in four bytes. A closed cycle has one part for each chunk of its contribution, and then one with the
-// cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
+// cancellations that the audit itself counted. The open cycle has only the chunks. The last part is the conclusion, in JSON. The file ends with that part's
 // offset in eight bytes, the hash of all before the hash, and the auditor's signature of that hash.
 const (
-	shardReportTitle = "korvane shard report 5\n"
+	shardReportTitle = "korvane shard report 6\n"
 	shardReportTail  = 8 + sha256.Size + ed25519.SignatureSize
 )
 
@@ -42,6 +42,8 @@ type conclusion struct {
 	Finding *Finding `json:"finding"`
 	// Cycles has the offset of each closed cycle's first part.
 	Cycles []int64 `json:"cycles"`
+	// Open is that of the open cycle, or zero if there is a finding.
+	Open int64 `json:"open"`
 	// Governed has the hash of all amendments and mandates at each closed cycle's cut.
 	Governed []protocol.Key `json:"governed"`
 	// Amendments has all that the shard had where its audit log ends.
@@ -182,6 +184,9 @@ type partReader struct {
 
 // cycle returns a reader at the first chunk of a cycle that the report has.
 func (r *shardReport) cycle(cycle uint64) *partReader {
+	if cycle > uint64(len(r.Cycles)) {
+		return &partReader{report: r, offset: r.Open}
+	}
 	return &partReader{report: r, offset: r.Cycles[cycle-1]}
 }
 
