@@ -29,7 +29,7 @@ type note struct {
 	told       outcome.State
 	toldHeldBy protocol.Party
 	anyShort   bool
-	// queued says that it waits for room under a mandate (patience.go). From version 3, wasQueued says that it has.
+	// queued says that it waits for room under a mandate (patience.go). From version 3, wasQueued says that it has, or may have passed a queue (dequeued.go).
 	queued, wasQueued bool
 	// spared is how many cycles have not counted among its tries. Once a late one has not, it holds a place of the charged party (late.go).
 	// While it is queued none has, and spared is how many have not counted towards its wait.

@@ -7,8 +7,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A trade that came from a queue might have been rejected without the outage, and may stay open for a month. So a new trade
-// is queued, even without credit, if it would have been within its mandates but for those. Any other is over as usual.
+// A trade that came from a queue, or got in while there could be one, might have been rejected without the outage, and may stay open for a month.
+// So a new trade is queued, even without credit, if it would have been within its mandates but for those. Any other is over as usual.
 
 // A shadow is how a member's exposure would differ without the outage.
 type shadow struct {
@@ -42,6 +42,14 @@ func (x *Exposures) beginShadows(c carried, w *waiting) {
 			}
 		}
 	}
+}
+
+// mayHavePassedQueue reports whether the obligation at a position is a venue's new trade, and has come with credit or behind a queue.
+func (d *due) mayHavePassedQueue(position int) bool {
+	if !d.room.admission.inForce || position < d.carried.len() || d.venueAt(position) == 0 {
+		return false
+	}
+	return d.hasCredit || d.room.isBehind(new(d.waiterAt(position)))
 }
 
 // parts yields what an obligation adds to each party's exposure.

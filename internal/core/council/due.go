@@ -316,6 +316,7 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 				o.Reason = protocol.OverMandate
 				o.HeldBy = 0
 			}
+			o.note.wasQueued = o.note.wasQueued || d.mayHavePassedQueue(position)
 			o.remember()
 			if o.note.queued && d.venues.exposures.admission.inForce {
 				d.noteWait(&o)

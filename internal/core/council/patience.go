@@ -78,8 +78,6 @@ type waitJudge struct {
 	queueing
 	// limits has those at the cut, and counts nothing.
 	limits *Exposures
-	// behind marks the members that have a queue which may still grow, as the cycle opens.
-	behind byVenue[bool]
 }
 
 // sortWaiters finds which obligations the cycle queues, and which it rejects though they had found room.
@@ -93,8 +91,8 @@ func (d *due) sortWaiters(q queueing) {
 	for position := range d.carried.len() {
 		if d.carried.note(position).queued && q.patience.lingers(d.cycle) {
 			w := d.waiterAt(position)
-			*j.behind.at(w.venue, w.terms.Buyer) = true
-			*j.behind.at(w.venue, w.terms.Seller) = true
+			*d.room.behind.at(w.venue, w.terms.Buyer) = true
+			*d.room.behind.at(w.venue, w.terms.Seller) = true
 		}
 	}
 	for _, position := range d.room.revocable {
@@ -119,7 +117,7 @@ func (d *due) rejectsForMandates() bool {
 // mayQueue rules on a trade that has no room.
 func (j *waitJudge) mayQueue(w *waiter) bool {
 	_, joins := slices.BinarySearch(j.room.admission.joining, w.position)
-	if w.cycle == j.cycle && j.patience.credit == 0 && !joins && !j.behind.get(w.venue, w.terms.Buyer) && !j.behind.get(w.venue, w.terms.Seller) {
+	if w.cycle == j.cycle && j.patience.credit == 0 && !joins && !j.room.isBehind(w) {
 		return false
 	}
 	return !j.endsAnyway(int(w.position)) && !j.hopeless(w) && !j.tooOld(w)

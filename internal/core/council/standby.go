@@ -41,6 +41,12 @@ func (x *Exposures) press(venue protocol.Venue, o *netting.Obligation, buyerOver
 type roomAtCut struct {
 	*Exposures
 	over, revocable []uint32
+	// behind marks the members that have a queue which may still grow, as the cycle opens.
+	behind byVenue[bool]
+}
+
+func (r *roomAtCut) isBehind(w *waiter) bool {
+	return r.behind.get(w.venue, w.terms.Buyer) || r.behind.get(w.venue, w.terms.Seller)
 }
 
 // atCut needs exposures that have judged all their cycle's trades, and the positions of those without room. It leaves both as they are.

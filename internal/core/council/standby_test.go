@@ -163,3 +163,16 @@ func TestAReadCountsTheRoomThatWasGivenAtTheCut(t *testing.T) {
 	w.Cut()
 	story.Want(t, "and after it", adasOpenCash(w), 10)
 }
+
+// The dated trade is within the mandate only because the second is queued.
+func TestATradeWaitsBehindOneThatGotInBesideAQueue(t *testing.T) {
+	w := roomForOne(t, oneADay, carry(0))
+	w.Away(1)
+	trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "GILT", 1, 5), w.VenueTrade(xams, "ada", "bob", "GILT", 1, 10), w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 5)}
+	trades[2].SettlementDate = w.Today().AddDays(7)
+	w.SubmitBundle(trades[2])
+	settleAndWant(t, w, trades, "sqw", "sqw", "sqw", "sqw", "sqw", "sqw")
+	cancel(w, trades[1])
+	w.Settle()
+	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "qo", "so")
+}

@@ -61,7 +61,7 @@ type due struct {
 	tries   tries
 	// deferred says that it was due, and had no turn in the last cycle in which it was.
 	deferred bool
-	// queued says that the last cycle left it waiting for room under a mandate, and dequeued that an earlier one did.
+	// queued says that the last cycle left it waiting for room under a mandate, and dequeued that an earlier one did, or could have.
 	queued, dequeued bool
 	// waited counts the cycles that have counted towards that wait.
 	waited uint32
@@ -524,6 +524,7 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 		return c.limits.queue(c.Network(), d, status)
 	}
 	err := c.outages.checkFunding(d, status)
+	d.dequeued = d.dequeued || d.venue != 0 && d.ref.Cycle == c.cycle && (c.outages.letsQueue(d) || c.cycle <= c.outages.inheritedUpTo)
 	if err != nil || d.venue == 0 || !d.queued && status.Reason != protocol.OverMandate {
 		return err
 	}

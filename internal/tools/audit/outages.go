@@ -168,6 +168,11 @@ func endedAfter(cycle uint64, d *due, net *protocol.Network, revoked map[mandate
 	return false
 }
 
+// letsQueue reports whether the cycle queues a new trade of these parties if it is over.
+func (b *outageBook) letsQueue(d *due) bool {
+	return b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience
+}
+
 // A waitCase is what else is known of a trade that is queued or over a mandate, or was queued.
 type waitCase struct {
 	// behind says that its cycle may have been cut before the last commit, so that its room may only have been lent.
@@ -190,7 +195,7 @@ func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error 
 	if !b.disturbed {
 		d.waited++
 	}
-	joins := was || b.credit > 0 || hasParty(b.hadQueue, d) && b.cycle <= b.lastDisturbed+drainTimes*b.patience
+	joins := was || b.letsQueue(d)
 	followed := b.cycle > b.inheritedUpTo
 	switch {
 	case d.queued && followed && !joins && !c.behind && !hasParty(b.hadDequeued, d):

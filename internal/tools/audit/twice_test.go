@@ -462,6 +462,12 @@ func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
 	}
 }
 
+func TestATradeThatAQueueLetsInCostsNoLaterOne(t *testing.T) {
+	if _, faults := playTwice(t, protocol.Version, 1009, twists["plain"]); len(faults) > 0 {
+		t.Error(faults)
+	}
+}
+
 func TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime(t *testing.T) {
 	if _, faults := playTwice(t, protocol.Version, 56, twists["the end of a last day"]); len(faults) > 0 {
 		t.Error(faults)
