@@ -14,6 +14,8 @@ A tally saw only its own cycle, so it lent room beside the trades of that and ea
 
 A tally that has waiters reads the later cycles too, up to the last commit, and lent room counts until its cycle's commit ([entry 96](../96-room-behind-a-backlog.md#lent-room)). At first V2 was only reworded to allow for the bug. It is whole again.
 
+A waiter that would fit but for later cycles, or that is lent nothing before its date, is queued even without credit. On a network that was always behind, the second kind had been rejected.
+
 Reads of a mandate now count lent room. They also count a trade that stood by and got its room at the cut, which they had left out.
 
 ## Cost
@@ -22,4 +24,4 @@ A waiter whose room a later trade has taken settles after that one, and can [los
 
 ## Tests
 
-`TestNoRoomIsLentThatALaterCyclesTradeHas`, `TestLentRoomIsNotGivenToANewTrade`, `TestNoCommitOfARandomBacklogPassesAMandate`, `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` and `TestAReadCountsTheRoomThatWasGivenAtTheCut`. The simulator's model adds up all that is open afresh for each trade.
+`TestNoRoomIsLentThatALaterCyclesTradeHas`, `TestLentRoomIsNotGivenToANewTrade`, `TestAWaiterIsNotRejectedForALaterTradeOnANetworkThatIsAlwaysBehind`, `TestNoCommitOfARandomBacklogPassesAMandate`, `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` and `TestAReadCountsTheRoomThatWasGivenAtTheCut`. The simulator's model adds up all that is open afresh for each trade.

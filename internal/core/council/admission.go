@@ -101,6 +101,7 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 	if x.lends() {
 		counted = x.clone()
 		counted.countAll(a.later)
+		x.shadeLater()
 	}
 	admit := func(w waiter) {
 		figures := func(member protocol.Member) (exposure, protocol.Limits) {
@@ -109,10 +110,11 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 			return account.exposure, account.limits
 		}
 		buyerOver, sellerOver := x.passes(&w.terms, figures)
-		if w.cycle == x.cycle && (buyerOver || sellerOver) {
+		noRoom := buyerOver || sellerOver || w.early && x.lends()
+		if w.cycle == x.cycle && noRoom {
 			x.mayJoin(w.venue, &w.terms, w.position, figures)
 		}
-		refused := buyerOver || sellerOver || ended.stops(&w) || w.early && x.lends()
+		refused := noRoom || ended.stops(&w)
 		if w.cycle == x.cycle && (refused || x.lends()) { // A queued trade is in doubt by its status.
 			x.noteOver(x.cycle, w.venue, &w.terms, buyerOver || w.buyerWas, sellerOver || w.sellerWas)
 		}
@@ -155,6 +157,7 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 		}
 	}
 	slices.Sort(over)
+	slices.Sort(a.joining)
 	slices.Sort(a.standby)
 	slices.Sort(a.revocable)
 	a.lent = lent.amounts()

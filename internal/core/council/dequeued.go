@@ -44,6 +44,15 @@ func (x *Exposures) beginShadows(c carried, w *waiting) {
 	}
 }
 
+// shadeLater counts later cycles' open trades in the same way, since they would not be open yet if settlement were on time.
+func (x *Exposures) shadeLater() {
+	for _, c := range x.admission.later {
+		for _, a := range c.amounts {
+			x.editShadow(a.venue, a.member, func(s *shadow) { s.dequeued.add(a.exposure) })
+		}
+	}
+}
+
 // mayHavePassedQueue reports whether the obligation at a position is a venue's new trade, and has come with credit or behind a queue.
 func (d *due) mayHavePassedQueue(position int) bool {
 	if !d.room.admission.inForce || position < d.carried.len() || d.venueAt(position) == 0 {
@@ -63,7 +72,7 @@ func (x *Exposures) parts(o *netting.Obligation) iter.Seq2[protocol.Member, expo
 // mayJoin takes a new trade that is over by some figures, and notes it if only trades from a queue have made it so.
 func (x *Exposures) mayJoin(venue protocol.Venue, o *netting.Obligation, position uint32, figures func(protocol.Member) (exposure, protocol.Limits)) {
 	a := &x.admission
-	if len(a.shadows) == 0 {
+	if len(a.shadows) == 0 && !x.lends() {
 		return
 	}
 	buyerOver, sellerOver := x.passes(o, func(member protocol.Member) (exposure, protocol.Limits) {

@@ -119,3 +119,32 @@ func checkCommit(t *testing.T, w *story.World, counted map[protocol.Obligation]b
 		t.Fatalf("%d were in flight at the commit of cycle %d, and a read gave %d", inFlight, w.Council.Settled(), read)
 	}
 }
+
+// A cycle is cut before each commit, until the score of slowness is full and the credit is gone.
+func TestAWaiterIsNotRejectedForALaterTradeOnANetworkThatIsAlwaysBehind(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		w, _ := behindALedger(t)
+		lagUpTo := func(cycle uint64) {
+			for w.Council.Settled() < cycle {
+				w.Cut()
+				commitUpTo(w, w.Council.Settled()+1)
+			}
+		}
+		w.Cut()
+		lagUpTo(100)
+		w.VenueTrade(xams, "ada", "bob", "GILT", 1, 10)
+		w.Cut()
+		waiter := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 100)
+		if early {
+			waiter.SettlementDate = tomorrow
+		}
+		cycle := w.SubmitBundle(waiter)[0].Cycle
+		w.Cut()
+		if !early {
+			w.VenueTrade(xams, "ada", "bob", "GILT", 1, 90)
+		}
+		lagUpTo(cycle)
+		story.Want(t, "that its cycle is disturbed", w.Council.Cycle(cycle).Disturbed, false)
+		story.Want(t, "that it is queued", w.Status(waiter).Queued(), true)
+	}
+}
