@@ -108,7 +108,7 @@ func (c *Council) heedNews() {
 	s := c.settling
 	_, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1)
 	if c.rules.MeasuresOutages() {
-		news = news || s.due != nil && s.due.hasWaiters() && (c.mayHaveEndedMandates() || c.disturbed() != s.disturbed)
+		news = news || s.due != nil && (s.due.hasWaiters() || len(s.due.venues.stretches) > 0) && (c.mayHaveEndedMandates() || c.disturbed() != s.disturbed)
 		s.mandates = c.governance.Mandates().Changes()
 		s.disturbed = c.disturbed()
 	}
