@@ -63,6 +63,7 @@ type Client struct {
 	refreshes   refreshes
 	news        configVersionNews
 	probes      probes
+	seals       sync.Map // the attestation of each amendment's claim
 
 	proofsOnDemand bool
 

@@ -106,6 +106,7 @@ func (c *Client) adoptSealed(net *protocol.Network, amendments []*pb.SealedAmend
 		if err != nil {
 			return net, err
 		}
+		c.seals.Store(amendment.Claim(), seal)
 		net = next
 		c.adopt(net)
 	}

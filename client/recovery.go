@@ -83,11 +83,56 @@ func (c *Client) checkGaps(ctx context.Context, m protocol.Motion) error {
 			}
 		}
 	}
+	return c.CheckReceipts(ctx, m)
+}
+
+// ErrOvertakenPlan means that the council would not heed a ledger's recovery.
+var ErrOvertakenPlan = errors.New("the lost replicas have answered the council since its export: enact shut-out, and plan again")
+
+// CheckReceipts fails with [ErrOvertakenPlan] if the council has a receipt that a motion's recovery, which has had no handover, does not account for.
+func (c *Client) CheckReceipts(ctx context.Context, m protocol.Motion) error {
+	for _, change := range m.Changes {
+		r, ok := change.(protocol.Recovery)
+		if !ok {
+			continue
+		}
+		received, err := c.reached(ctx, protocol.Council, nil, func(ctx context.Context, n *node) (uint64, error) {
+			response, err := n.recovery.GetKeptHeads(ctx, &pb.GetKeptHeadsRequest{Group: uint32(r.Group)})
+			return response.GetTaken(), err
+		})
+		if err == nil && received > r.Taken[r.Group] {
+			if err = c.Refresh(ctx); err == nil && !slices.Contains(c.Network().Recoveries(), r) {
+				err = ErrOvertakenPlan
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// checkDecree fails if it recovers the council from behind a signed head, and does not say so. Once ReserveLedger has ordered a recovery, no other can be.
+func (c *Client) checkDecree(ctx context.Context, d protocol.Decree) error {
+	if d.Transition == nil {
+		return nil
+	}
+	witnessed, err := c.reached(ctx, protocol.ReserveLedger, nil, func(ctx context.Context, n *node) (uint64, error) {
+		response, err := n.recovery.GetKeptHeads(ctx, &pb.GetKeptHeadsRequest{})
+		return response.GetWitnessed(), err
+	})
+	if err != nil || witnessed > uint64(d.Epoch) {
+		return err
+	}
+	marks, err := c.KeptHeads(ctx, protocol.Council)
+	return cmp.Or(err, d.Transition.Recovery.OwnsUpTo(marks))
 }
 
 // Decree has both ledgers order what five operators have decreed. If that is a recovery, it then gives them its handover. It is safe to repeat.
 func (c *Client) Decree(ctx context.Context, d protocol.Decree) error {
+	if err := c.checkDecree(ctx, d); err != nil {
+		return err
+	}
 	d.Witnesses = nil
 	for _, ledger := range protocol.Ledgers {
 		shares, err := c.putDecree(ctx, ledger, d)

@@ -74,6 +74,9 @@ func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
 // ShutsOutLedgers reports whether a motion can have the council stop hearing a ledger that is to be recovered.
 func (n *Network) ShutsOutLedgers() bool { return n.ProtocolVersion() >= 3 }
 
+// TakesNotices reports whether anybody can tell a ledger of an amendment, and replicas that are thought lost take no ledger transaction.
+func (n *Network) TakesNotices() bool { return n.ProtocolVersion() >= 3 }
+
 // BlursItsRoom reports whether the count of accounts at which a ledger refuses a transfer is a secret, and another for each.
 func (n *Network) BlursItsRoom() bool { return n.ProtocolVersion() >= 3 }
 

@@ -80,7 +80,7 @@ func readRevokeIssuerKey(r *wire.Reader) RevokeIssuerKey {
 
 // String implements Change.
 func (c RevokeIssuerKey) String() string {
-	return fmt.Sprintf("Revoke the key of the issuer on %s, for good. Once that ledger has heard of it, nobody can mint, burn or export there until that key is replaced.", c.Ledger)
+	return fmt.Sprintf("Revoke the key of the issuer on %s, for good. Nobody can mint, burn or export there until that key is replaced.", c.Ledger)
 }
 
 func (c RevokeIssuerKey) check() error { return SetIssuerKey{Ledger: c.Ledger}.check() }

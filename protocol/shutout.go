@@ -31,7 +31,7 @@ func (c ShutOut) String() string {
 	if c.Lift {
 		return fmt.Sprintf("Hear the replicas of %s again.", c.Ledger)
 	}
-	return fmt.Sprintf("Shut out the replicas of %s. Nothing settles until that ledger is recovered, or let in again.", c.Ledger)
+	return fmt.Sprintf("Shut out the replicas of %s. Nothing settles, and that ledger takes no transaction, until it is recovered, or let in again.", c.Ledger)
 }
 
 func (c ShutOut) check() error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -277,13 +278,30 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 		look = v.operator.Await
 	}
 	d, err := look(ctx, digest)
+	if err == nil && v.votes && !v.wait && completesRevocation(d) {
+		v.cmd.PrintErrf("%s: waiting for the next cut, to make sure that the ledger hears of it.\n", v.cmd.CommandPath())
+		v.wait = true
+		return v.show(ctx, digest)
+	}
 	if err == nil {
 		err = v.printMotionStatus(d)
+	}
+	if err == nil && d.State == client.Enacted {
+		err = cmp.Or(v.checkHeeded(ctx, d.Motion), v.notify(d.Motion))
 	}
 	if err == nil && v.wait && d.State != client.Enacted {
 		err = exitError{error: fmt.Errorf("the motion is %s", d.State), code: exitNo}
 	}
 	return cutShort(v.notKnown(err))
+}
+
+// checkHeeded fails if an enacted motion has a recovery that has no effect.
+func (v *voter) checkHeeded(ctx context.Context, m protocol.Motion) error {
+	err := v.connections.CheckReceipts(ctx, m)
+	if errors.Is(err, client.ErrOvertakenPlan) {
+		return exitError{error: fmt.Errorf("the recovery has no effect, and its keys are used up: %w", err), code: exitNo}
+	}
+	return err
 }
 
 func refusedAs(err error, reason protocol.Reason) bool {

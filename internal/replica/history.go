@@ -95,6 +95,13 @@ func (s *Self) AwaitCovered(ctx context.Context, height uint64) error {
 	return nil
 }
 
+// Disown has this node tell another group that it is given up, until it has been recovered in some epoch or later. Zero undoes that.
+func (s *Self) Disown(g protocol.Group, until uint32) {
+	if s.heads != nil {
+		s.heads.Disown(g, until)
+	}
+}
+
 // BlockHash returns that of a block, which vouches for all before it. It is not for a node with a mirror.
 func (n *Node) BlockHash(height uint64) (protocol.Hash, error) { return n.history.log.Hash(height) }
 

@@ -14,6 +14,11 @@ func LastBlock(c *config.Node) (last protocol.Mark) {
 	if err != nil || marked != c.Network.Roster().Recovered(c.ID.Group()) {
 		return last
 	}
+	return logEnd(c, marked)
+}
+
+// logEnd is for a folder whose log began with an epoch.
+func logEnd(c *config.Node, marked uint32) (last protocol.Mark) {
 	last.Height, last.Hash = consensus.LastBlock(filepath.Join(c.DataDir, "log"))
 	if recovery := c.Network.RecoveryIn(marked); recovery != nil && last.Height > 0 {
 		last.Height += recovery.Height

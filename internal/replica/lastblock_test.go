@@ -27,3 +27,24 @@ func TestAPeerKnowsWhetherItHasTheLastBlockOfADisk(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatGoesBeyondARecoveryHasAGap(t *testing.T) {
+	for short := range uint64(2) {
+		onFakeClock(t, func(t *testing.T) {
+			disk := *runTitleNet(t, cast.New(), newMemoryLinks())[0].Config
+			time.Sleep(time.Minute)
+			c, kept := cast.New(), protocol.Extent{Height: LastBlock(&disk).Height - short}
+			r := protocol.Recovery{Group: protocol.TitleNet, Kept: kept, Signed: kept, Height: kept.Height + protocol.RecoveryLeap}
+			for i := range protocol.Replicas {
+				r.Nodes[i] = c.Successor(protocol.TitleNet.Node(i)).Info
+			}
+			r.Consent = c.SignAs("titlenet issuer", c.Net.RecoveryDigest(r))
+			transition := c.Net.TransitionOf(r)
+			must(0, c.Net.Follow(protocol.Handover{Attestation: c.Attest(transition.Claim(1)), Transition: transition}))
+			disk.Network = c.Net
+			if gap := must(GapSince(&disk)); (gap != nil) != (short > 0) {
+				t.Errorf("a recovery is %d blocks short of the disk, and its gap is %v", short, gap)
+			}
+		})
+	}
+}

@@ -47,11 +47,11 @@ func markedRecovery(dataDir string) (epoch uint32, _ error) {
 	return epoch, err
 }
 
-// GapSince returns a recovery of a process's group that came after its folder was in use, and has given up history. It is nil if there is none.
+// GapSince returns a recovery of a process's group that came after its folder was in use, and has given up history, if only some that this folder has. It is nil if there is none.
 func GapSince(c *config.Node) (*protocol.Recovery, error) {
 	marked, err := markedRecovery(c.DataDir)
 	for _, h := range c.Network.HandoversAfter(marked) {
-		if r := h.Recovery; r != nil && r.Group == c.ID.Group() && r.HasGap() {
+		if r := h.Recovery; r != nil && r.Group == c.ID.Group() && (r.HasGap() || logEnd(c, marked).Height > r.Kept.Height) {
 			return r, err
 		}
 	}

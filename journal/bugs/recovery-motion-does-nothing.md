@@ -12,10 +12,13 @@ Nothing shut them out before the plan was made.
 
 From version 3, a motion `shut-out` comes first. The council then takes no receipt from that ledger, so no later plan can be overtaken. `let-in` undoes it, and so it needs no rehearsal.
 
-Heeding a plan that lacks a receipt would not be safe: the new replicas would not be bound by that receipt, and the issuer has not signed for what it may take to fund it. Operators who leave out the first motion are as they were.
+Heeding a plan that lacks a receipt would not be safe: the new replicas would not be bound by that receipt, and the issuer has not signed for what it may take to fund it.
 
-It costs one more cut.
+Without that motion, each approval is refused once the plan is overtaken, so its keys can be used again. From the fifth approval on, the council takes no receipt.
+A receipt can still be ordered between the fifth operator's check and its ballot. `motion show` then says that the recovery has no effect. **That much is open.** The motion cannot be made void, since every shard enacts motions too, and shards read no receipts. To require `shut-out` would stop 0856bba's commands from recovering a ledger.
+
+`shut-out` costs one more cut.
 
 ## Tests
 
-`TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer`, `TestALedgerThatIsLetInAgainGoesOn`.
+`TestALedgersRecoveryHasEffectThoughItsLostReplicasAnswer`, `TestALedgerThatIsLetInAgainGoesOn`, `TestNoReceiptOvertakesARecoveryThatHasFiveApprovals`. `TestARecoveryThatIsOvertakenUsesUpNoKeys` is expected to fail.

@@ -16,4 +16,4 @@ Until such a member or a keeper is heard, the group cannot be told from one that
 ## Tests
 
 `TestAMembersCounterfoilStopsAGroupThatHasGoneBackOutOfReach`, and on real processes `TestAMemberStopsACouncilThatHasLostItsTrade`.
-They replace `TestAGroupThatHasGoneBackConfirmsNothingOutOfReach`, which wanted a group to stop with no evidence at all. No design can pass that beside `TestAForkOutOfReachIsFoundAfterPruningAndErasesNothing`, which wants the same nodes to sign.
+`TestAGroupThatHasGoneBackConfirmsNothingOutOfReach` is expected to fail. It wants a group to stop with no evidence at all. No design can pass that beside `TestAForkOutOfReachIsFoundAfterPruningAndErasesNothing`, which wants the same nodes to sign.

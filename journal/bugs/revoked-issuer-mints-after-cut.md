@@ -6,14 +6,13 @@ The review of 761de822 found it on running nodes. The motion said that nobody co
 
 ## Cause
 
-A ledger learns of an amendment only by an instruction. GOVERNANCE.md said so, and the other two did not.
+A ledger learnt of an amendment only by an instruction. A replaced key, a suspended member and a delisted security had the same gap.
 
 ## Fix
 
-The motion's words, A8 and the runbook now give the true rule, and the step for a ledger that is cut off. The behaviour is the same.
-
-A ledger that hears nobody cannot know of a revocation. It could only refuse all deposits whenever the council is out of reach, and members must be able to fund during an outage.
+At first only the words were changed. From version 3, anybody can bring a ledger [a notice](../97-notices.md) of a sealed amendment. The command that reports such a motion as enacted does so.
+The fifth approval of a revocation waits for its cut, and exits with 4 unless the ledger has it. A ledger that only the thief can reach can be told nothing, by any design.
 
 ## Tests
 
-None, since only words changed.
+ledger: `TestANoticeStopsAThiefAtALedgerThatHearsNoCouncil`, `TestANoticeNeedsItsSealItsApprovalsAndItsVersion`. test/faults: `TestDrillARevocationIsBroughtToALedgerThatHearsNoCouncil`.

@@ -280,6 +280,19 @@ func TestDrillAStolenIssuersKeyIsReplaced(t *testing.T) {
 	})
 }
 
+func TestDrillARevocationIsBroughtToALedgerThatHearsNoCouncil(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 0, func(d *drill) {
+		d.cut(authorities, reserve)
+		d.cut(reserve, authorities)
+		d.enact("halt")
+		d.enact("revoke-issuer reserve")
+		thief := fmt.Sprintf("--genesis %s --key %s", d.Local.GenesisPath(), d.Local.IssuerKeyPath(protocol.ReserveLedger))
+		d.refused("KEY_REPLACED", "mint %s --timeout %v --to %s --asset CASH --amount 5 --id stolen", thief, hung, strings.ReplaceAll(outsider(0), " ", "~"))
+		d.refused("NOT_READY", "export %s --timeout 3s --history stolen --as reserve", thief)
+	})
+}
+
 // nominateAll sets up a new node for each seat of a group, and describes them in the folder "new".
 func (d *drill) nominateAll(seats nodes) (heirs []*localnet.Successor) {
 	d.must(os.RemoveAll(filepath.Join(d.dir, "new")))

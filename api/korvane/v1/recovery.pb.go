@@ -70,8 +70,10 @@ type GetKeptHeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded signed heads that the group has left here, at most two from each seat. The node has not verified them.
 	Heads [][]byte `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
-	// How many instructions the node has taken, if it is a replica of a ledger.
-	Taken         uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	// How many instructions the node has taken, if it is a replica of a ledger. At an authority, how many of that group's receipts.
+	Taken uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The epoch that the last recovery of the council which this ledger has ordered is to begin, or 0.
+	Witnessed     uint64 `protobuf:"varint,3,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *GetKeptHeadsResponse) GetHeads() [][]byte {
 func (x *GetKeptHeadsResponse) GetTaken() uint64 {
 	if x != nil {
 		return x.Taken
+	}
+	return 0
+}
+
+func (x *GetKeptHeadsResponse) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
 	}
 	return 0
 }
@@ -503,6 +512,104 @@ func (*PutHandoverResponse) Descriptor() ([]byte, []int) {
 	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
+type PutNoticeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Notice        []byte                 `protobuf:"bytes,1,opt,name=notice,proto3" json:"notice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutNoticeRequest) Reset() {
+	*x = PutNoticeRequest{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutNoticeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutNoticeRequest) ProtoMessage() {}
+
+func (x *PutNoticeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutNoticeRequest.ProtoReflect.Descriptor instead.
+func (*PutNoticeRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PutNoticeRequest) GetNotice() []byte {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+type PutNoticeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest configuration version of which the ledger has heard.
+	Heard uint32 `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Why this replica would not order it, or nothing.
+	Objection     string `protobuf:"bytes,2,opt,name=objection,proto3" json:"objection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutNoticeResponse) Reset() {
+	*x = PutNoticeResponse{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutNoticeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutNoticeResponse) ProtoMessage() {}
+
+func (x *PutNoticeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutNoticeResponse.ProtoReflect.Descriptor instead.
+func (*PutNoticeResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PutNoticeResponse) GetHeard() uint32 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *PutNoticeResponse) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
 var File_korvane_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_recovery_proto_rawDesc = "" +
@@ -510,10 +617,11 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x19korvane/v1/recovery.proto\x12\n" +
 	"korvane.v1\"+\n" +
 	"\x13GetKeptHeadsRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"B\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"`\n" +
 	"\x14GetKeptHeadsResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12\x14\n" +
-	"\x05taken\x18\x02 \x01(\x04R\x05taken\"c\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x1c\n" +
+	"\twitnessed\x18\x03 \x01(\x04R\twitnessed\"c\n" +
 	"\x13CheckHistoryRequest\x12 \n" +
 	"\fasked_ms_ago\x18\x01 \x01(\rR\n" +
 	"askedMsAgo\x12\x16\n" +
@@ -534,13 +642,19 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"0\n" +
 	"\x12PutHandoverRequest\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\fR\bhandover\"\x15\n" +
-	"\x13PutHandoverResponse2\xa7\x03\n" +
+	"\x13PutHandoverResponse\"*\n" +
+	"\x10PutNoticeRequest\x12\x16\n" +
+	"\x06notice\x18\x01 \x01(\fR\x06notice\"G\n" +
+	"\x11PutNoticeResponse\x12\x14\n" +
+	"\x05heard\x18\x01 \x01(\rR\x05heard\x12\x1c\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection2\xf1\x03\n" +
 	"\x0fRecoveryService\x12Q\n" +
 	"\fGetKeptHeads\x12\x1f.korvane.v1.GetKeptHeadsRequest\x1a .korvane.v1.GetKeptHeadsResponse\x12Q\n" +
 	"\fCheckHistory\x12\x1f.korvane.v1.CheckHistoryRequest\x1a .korvane.v1.CheckHistoryResponse\x12T\n" +
 	"\rGetCommitPath\x12 .korvane.v1.GetCommitPathRequest\x1a!.korvane.v1.GetCommitPathResponse\x12H\n" +
 	"\tPutDecree\x12\x1c.korvane.v1.PutDecreeRequest\x1a\x1d.korvane.v1.PutDecreeResponse\x12N\n" +
-	"\vPutHandover\x12\x1e.korvane.v1.PutHandoverRequest\x1a\x1f.korvane.v1.PutHandoverResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\vPutHandover\x12\x1e.korvane.v1.PutHandoverRequest\x1a\x1f.korvane.v1.PutHandoverResponse\x12H\n" +
+	"\tPutNotice\x12\x1c.korvane.v1.PutNoticeRequest\x1a\x1d.korvane.v1.PutNoticeResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_recovery_proto_rawDescOnce sync.Once
@@ -554,7 +668,7 @@ func file_korvane_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_recovery_proto_rawDescData
 }
 
-var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_korvane_v1_recovery_proto_goTypes = []any{
 	(*GetKeptHeadsRequest)(nil),   // 0: korvane.v1.GetKeptHeadsRequest
 	(*GetKeptHeadsResponse)(nil),  // 1: korvane.v1.GetKeptHeadsResponse
@@ -566,23 +680,27 @@ var file_korvane_v1_recovery_proto_goTypes = []any{
 	(*PutDecreeResponse)(nil),     // 7: korvane.v1.PutDecreeResponse
 	(*PutHandoverRequest)(nil),    // 8: korvane.v1.PutHandoverRequest
 	(*PutHandoverResponse)(nil),   // 9: korvane.v1.PutHandoverResponse
+	(*PutNoticeRequest)(nil),      // 10: korvane.v1.PutNoticeRequest
+	(*PutNoticeResponse)(nil),     // 11: korvane.v1.PutNoticeResponse
 }
 var file_korvane_v1_recovery_proto_depIdxs = []int32{
-	0, // 0: korvane.v1.RecoveryService.GetKeptHeads:input_type -> korvane.v1.GetKeptHeadsRequest
-	2, // 1: korvane.v1.RecoveryService.CheckHistory:input_type -> korvane.v1.CheckHistoryRequest
-	4, // 2: korvane.v1.RecoveryService.GetCommitPath:input_type -> korvane.v1.GetCommitPathRequest
-	6, // 3: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
-	8, // 4: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
-	1, // 5: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
-	3, // 6: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
-	5, // 7: korvane.v1.RecoveryService.GetCommitPath:output_type -> korvane.v1.GetCommitPathResponse
-	7, // 8: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
-	9, // 9: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: korvane.v1.RecoveryService.GetKeptHeads:input_type -> korvane.v1.GetKeptHeadsRequest
+	2,  // 1: korvane.v1.RecoveryService.CheckHistory:input_type -> korvane.v1.CheckHistoryRequest
+	4,  // 2: korvane.v1.RecoveryService.GetCommitPath:input_type -> korvane.v1.GetCommitPathRequest
+	6,  // 3: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
+	8,  // 4: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
+	10, // 5: korvane.v1.RecoveryService.PutNotice:input_type -> korvane.v1.PutNoticeRequest
+	1,  // 6: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
+	3,  // 7: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
+	5,  // 8: korvane.v1.RecoveryService.GetCommitPath:output_type -> korvane.v1.GetCommitPathResponse
+	7,  // 9: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
+	9,  // 10: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
+	11, // 11: korvane.v1.RecoveryService.PutNotice:output_type -> korvane.v1.PutNoticeResponse
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_recovery_proto_init() }
@@ -596,7 +714,7 @@ func file_korvane_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_recovery_proto_rawDesc), len(file_korvane_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

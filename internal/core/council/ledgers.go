@@ -29,7 +29,7 @@ func (c *Council) takeClosing(e machine.Entry) {
 
 // receive takes a ledger's next receipt, and hands its results to those who wait for them.
 func (c *Council) receive(e machine.Entry) {
-	if ledger := e.Claim.Speaker(); c.Recovering(ledger) || c.net.ShutsOut(ledger) {
+	if c.GivesUp(e.Claim.Speaker()) {
 		e.Ignore()
 		return
 	}
@@ -54,7 +54,7 @@ func (c *Council) Took(q *protocol.Request) bool { return c.Reservations().Took(
 
 // ReceiptLimits returns the limits of up to so many of a ledger's next receipts, in order.
 func (c *Council) ReceiptLimits(ledger protocol.Group, count int) []protocol.ReceiptLimit {
-	if c.net.ShutsOut(ledger) {
+	if c.GivesUp(ledger) && c.net.ShutsOutLedgers() {
 		return nil
 	}
 	return c.ledgers.ReceiptLimits(c.net, ledger, count)

@@ -63,6 +63,14 @@ func (c *Council) Recovering(g protocol.Group) bool {
 	})
 }
 
+// GivesUp reports whether the council takes no receipt from a ledger's present replicas. From version 3 the fifth approval of their recovery is enough.
+func (c *Council) GivesUp(ledger protocol.Group) bool {
+	return c.Recovering(ledger) || c.net.ShutsOut(ledger) || c.net.ShutsOutLedgers() && c.governance.Approved(func(change protocol.Change) bool {
+		r, ok := change.(protocol.Recovery)
+		return ok && r.Group == ledger && r.Taken[ledger] == c.Received(ledger)
+	})
+}
+
 // succeed publishes the next handover, once both ledgers have answered.
 func (c *Council) succeed() {
 	s := &c.roster

@@ -126,6 +126,13 @@ func (c *StateMachine) MotionStatuses() []MotionStatus {
 	return motionStatuses
 }
 
+// Approved reports whether a motion that only awaits its cut has such a change.
+func (c *StateMachine) Approved(such func(protocol.Change) bool) bool {
+	return slices.ContainsFunc(c.motionStatuses, func(d *MotionStatus) bool {
+		return d.State == Open && len(d.Approvals) >= protocol.Council.Quorum() && slices.ContainsFunc(d.Motion.Changes, such)
+	})
+}
+
 // Apply takes the next entry that the governance state machine Reads, and returns the amendments that it brings about.
 func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 	if e.Claim.Kind == protocol.Cut {

@@ -12,7 +12,7 @@ type countersigning struct {
 	agreed *protocol.Handover
 	// lostAfter is, by ledger, the last cycle that had settled here when its latest recovery was enacted.
 	lostAfter [len(protocol.Groups)]uint64
-	// spoilt is the last block that had an offer before the protocol knew any. To earlier releases that is a forgery, which ends its stream.
+	// spoilt is the last block that had an offer or a notice before the protocol knew any. To earlier releases that is a forgery, which ends its stream.
 	spoilt uint64
 }
 

@@ -29,6 +29,17 @@ func (l *Ledger) Dismissed(epoch uint32) bool {
 	return roster.Recovered(protocol.Council) < l.dismissal.until
 }
 
+// DismissedUntil returns the first epoch whose recovery of the council ends its last dismissal, or 0.
+func (l *Ledger) DismissedUntil() uint32 { return l.dismissal.until }
+
+// Witnessed returns the epoch that the last recovery of the council for which the ledger may sign is to begin, or 0.
+func (l *Ledger) Witnessed() uint64 {
+	if len(l.dismissal.witnessed) == 0 {
+		return 0
+	}
+	return l.dismissal.witnessed[0].Number
+}
+
 // JudgeDecree says why a decree would have no effect in a block of some epoch, and whether it has had its effect.
 func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ error) {
 	recovers := d.Transition != nil
@@ -57,7 +68,7 @@ func (l *Ledger) JudgeDecree(epoch uint32, d protocol.Decree) (taken bool, _ err
 	return false, nil
 }
 
-// takeRecovering takes a replay, an offer or a decree.
+// takeRecovering takes a replay, an offer, a notice or a decree.
 func (l *Ledger) takeRecovering(e machine.Entry) {
 	if l.countersigning.spoilt == l.version {
 		e.Postpone()
@@ -65,6 +76,10 @@ func (l *Ledger) takeRecovering(e machine.Entry) {
 	}
 	if h, ok := machine.OfferIn(e); ok {
 		l.takeOffer(e, h)
+		return
+	}
+	if t, ok := machine.NoticeIn(e); ok {
+		l.takeNotice(e, t)
 		return
 	}
 	if p, ok := machine.ReplayIn(e); ok {

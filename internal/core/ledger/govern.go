@@ -41,6 +41,7 @@ func (l *Ledger) amend(a protocol.Amendment) {
 	}
 	before := l.net.ConfigVersion
 	l.net = net
+	l.overtakeNotices(a)
 	l.noteRecoveries(a)
 	l.dropReplaced(before)
 	if l.replaying() {
@@ -55,11 +56,11 @@ func lengthened[T any](s []T, length int) []T { return append(s, make([]T, lengt
 // bars says why the configuration version forbids a ledger transaction. A suspended member may be paid,
 // but moves nothing out. A delisted security may be moved and redeemed, but no more of it is issued.
 func (l *Ledger) bars(o *protocol.Transaction) protocol.Reason {
-	if payer, ok := l.net.Member(o.From); ok && l.net.Suspended(payer) {
+	if payer, ok := l.net.Member(o.From); ok && (l.net.Suspended(payer) || l.Heard().Suspended(payer)) {
 		return protocol.MemberSuspended
 	}
 	for _, p := range o.Postings {
-		if asset, _ := l.net.Asset(p.Asset); o.Kind == protocol.Mint && l.net.Delisted(asset) {
+		if asset, _ := l.net.Asset(p.Asset); o.Kind == protocol.Mint && (l.net.Delisted(asset) || l.Heard().Delisted(asset)) {
 			return protocol.SecurityDelisted
 		}
 	}

@@ -40,12 +40,13 @@ type Ledger struct {
 	issuerQuota uint64
 
 	books
-	taken          uint64        // the number of the last instruction
-	previous       protocol.Hash // the digest of the last commit
-	secret         protocol.Salt // that of the last lock, which no member has seen
-	balanceChecked bool          // whether the balance check of a cycle has come since then
-	usage          machine.Usage // of each member's quota of transfers
-	issuerUsage    uint64        // of the issuer's quota
+	noticed        *protocol.Network // what notices have told of beyond net, or nil
+	taken          uint64            // the number of the last instruction
+	previous       protocol.Hash     // the digest of the last commit
+	secret         protocol.Salt     // that of the last lock, which no member has seen
+	balanceChecked bool              // whether the balance check of a cycle has come since then
+	usage          machine.Usage     // of each member's quota of transfers
+	issuerUsage    uint64            // of the issuer's quota
 	pending        *pending
 	reservations   map[protocol.Hash]reservation
 	waiting        waitingQueue

@@ -16,7 +16,7 @@ import (
 // Postponed reports whether a ledger transaction's signer has spent its quota. Such a transaction gets no answer and
 // does not use up its id.
 func (l *Ledger) Postponed(o *protocol.Transaction) bool {
-	if l.Recovering() || l.traceIsFull(o) {
+	if l.Recovering() || l.ShutOut() || l.KeyStopped(o.From) || l.traceIsFull(o) {
 		return true
 	}
 	if o.Kind != protocol.Transfer {

@@ -31,7 +31,7 @@ func (l *Ledger) Snapshot() []byte {
 	if l.net.BlursItsRoom() {
 		b = append(b, l.secret[:]...)
 	}
-	b = l.appendRecovery(l.times.append(b))
+	b = l.appendNotices(l.appendRecovery(l.times.append(b)))
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
 	b = l.appendTotals(wire.AppendUint(l.usage.Append(b), l.issuerUsage))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
@@ -84,6 +84,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	n.times = readTimetable(r)
 	n.readRecovery(r)
+	n.readNotices(r)
 	n.past.oldest = n.version
 	n.unreported.queue = n.readAccounts(r)
 	for _, a := range n.readAccounts(r) {
@@ -138,6 +139,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
+	l.noticed = n.noticed
 	l.usage = n.usage
 	l.issuerUsage = n.issuerUsage
 	l.books = n.books

@@ -133,7 +133,7 @@ func (l *Ledger) decideFunded() {
 // TakesBack reports whether a row would take back one that waits. One that lost replicas have carried out must be made again.
 func (l *Ledger) TakesBack(void *protocol.Transaction) bool {
 	o, waits := l.waiting.ids[idOf(void)]
-	return waits && void.IsVoid() && l.net.EndsWaitsEarly() && !l.Recovering() && !l.lost(o)
+	return waits && void.IsVoid() && l.net.EndsWaitsEarly() && !l.Recovering() && !l.ShutOut() && !l.lost(o)
 }
 
 func (l *Ledger) takeBack(void *protocol.Transaction) {

@@ -220,7 +220,7 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 		return true
 	}
 	if a.Claim.Kind == protocol.Recovering {
-		return !earlyOffer(data, epoch)
+		return !signedLater(data, epoch)
 	}
 	holds := func(a protocol.Attestation) bool {
 		a.Epoch = epoch

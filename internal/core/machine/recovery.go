@@ -10,6 +10,7 @@ const (
 	replayNumber = iota
 	decreeNumber
 	offerNumber
+	noticeNumber
 )
 
 func recoveringEntry(number uint64, item []byte) Entry {
@@ -49,11 +50,20 @@ func OfferIn(e Entry) (protocol.Handover, bool) {
 	return recoveringIn(e, offerNumber, protocol.ReadHandover)
 }
 
-// earlyOffer reports whether an entry offers the handover of a later epoch than this.
-func earlyOffer(data []byte, epoch uint32) bool {
+// NoticeEntry returns the entry that tells a ledger of an amendment ahead of its instruction.
+func NoticeEntry(t protocol.Notice) Entry { return recoveringEntry(noticeNumber, t.Append(nil)) }
+
+// NoticeIn undoes NoticeEntry.
+func NoticeIn(e Entry) (protocol.Notice, bool) {
+	return recoveringIn(e, noticeNumber, protocol.ReadNotice)
+}
+
+// signedLater reports whether an entry is an offer or a notice of a later epoch than this.
+func signedLater(data []byte, epoch uint32) bool {
 	e, _ := ParseEntry(data)
-	h, ok := OfferIn(e)
-	return ok && h.Attestation.Epoch > epoch
+	h, offers := OfferIn(e)
+	t, notifies := NoticeIn(e)
+	return offers && h.Attestation.Epoch > epoch || notifies && t.Seal.Epoch > epoch
 }
 
 func (e *Entry) genuineRecovering(net *protocol.Network, g protocol.Group) bool {
@@ -63,6 +73,9 @@ func (e *Entry) genuineRecovering(net *protocol.Network, g protocol.Group) bool 
 	}
 	if h, ok := OfferIn(*e); ok {
 		return h.Attestation.Epoch <= e.Epoch && !h.RecoversCouncil() && net.CheckHandover(h) == nil
+	}
+	if t, ok := NoticeIn(*e); ok {
+		return t.Seal.Epoch <= e.Epoch && net.VerifyNotice(t) == nil
 	}
 	_, ok := DecreeIn(*e)
 	return ok

@@ -1,6 +1,7 @@
 package heads
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -34,10 +35,10 @@ type coverer struct {
 
 // Cover returns once keepers have saved a head that covers a block of this node's log, so that the group cannot lose it unnoticed.
 // The group's work must not depend on another's, so it also returns if no keeper is in reach, or they do not answer.
-// In either case it also waits for a [Guard.Counterfoil] that covers the block.
+// In either case it also waits for a [Guard.Counterfoil] that covers the block. It may end with [ErrDisowned].
 func (g *Guard) Cover(ctx context.Context, height uint64) error {
 	if height <= min(g.covered.Load(), g.Counterfoil().Height) {
-		return nil
+		return g.standing()
 	}
 	c := confirmation{height: height, since: time.Now(), done: make(chan struct{})}
 	select {
@@ -48,7 +49,7 @@ func (g *Guard) Cover(ctx context.Context, height uint64) error {
 	case <-c.done:
 	case <-ctx.Done():
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), g.standing())
 }
 
 // hurry asks for a head at once if a confirmation needs one. It reports whether it is too soon after the last.

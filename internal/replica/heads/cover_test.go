@@ -1,11 +1,14 @@
 package heads
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // confirm has a group order a block, and returns how long its first node holds the confirmation back.
@@ -89,5 +92,62 @@ func TestAConfirmationWaitsForKeepersThatHavePaused(t *testing.T) {
 		if took := w.confirm(reserve, 12); took > 0 {
 			t.Errorf("a confirmation waits for %v for keepers that have long been silent", took)
 		}
+	})
+}
+
+// disown has keepers give up a group, and returns what comes of its next confirmation.
+func (w *world) disown(g protocol.Group, until uint32, height uint64, keepers ...protocol.NodeID) error {
+	for _, id := range keepers {
+		w.nodes[id].guard.Disown(g, until)
+	}
+	w.grow(height, seats(g)...)
+	return w.nodes[g.Node(0)].guard.Cover(w.Context(), height)
+}
+
+func TestAGroupThatIsGivenUpConfirmsNothing(t *testing.T) {
+	for _, g := range protocol.Groups {
+		inWorld(t, func(w *world) {
+			keepers := keepersOf(g)
+			if err := w.disown(g, 1, 11, keepers[:keepers[0].Group().Faults()]...); err != nil {
+				t.Errorf("liars stop %s: %v", g, err)
+			}
+			if first, repeat := w.disown(g, 1, 12, keepers...), w.disown(g, 1, 12); !errors.Is(first, ErrDisowned) || !errors.Is(repeat, ErrDisowned) {
+				t.Errorf("%s is given up, and gets the errors %v and %v", g, first, repeat)
+			}
+			if err := w.disown(g, 0, 13, keepers...); err != nil {
+				t.Errorf("%s is let in again: %v", g, err)
+			}
+		})
+	}
+}
+
+func TestAGroupThatIsGivenUpConfirmsNothingOutOfReach(t *testing.T) {
+	knownbug.Expect(t, "returning-group-leaves-untold-gap", `it confirms`, func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			for _, id := range keepersOf(council) {
+				w.nodes[id].guard.Disown(council, 1)
+			}
+			w.kill(keepersOf(council)...)
+			if w.disown(council, 1, 11) == nil {
+				t.Error("it confirms")
+			}
+		})
+	})
+}
+
+func TestAGroupThatHasGoneBackConfirmsNothingOutOfReach(t *testing.T) {
+	knownbug.Expect(t, "restored-group-serves-unasked", `it confirms a second block 11`, func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.confirm(council, 11)
+			w.kill(keepersOf(council)...)
+			w.start(past{height: 10}, seats(council)...)
+			w.pass(time.Minute)
+			w.grow(11, seats(council)...)
+			ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+			defer cancel()
+			if w.nodes[0].guard.Cover(ctx, 11) == nil {
+				t.Error("it confirms a second block 11")
+			}
+		})
 	})
 }

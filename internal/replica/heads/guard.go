@@ -25,7 +25,7 @@ const (
 	msgDeposit               // to a keeper: its run, and the heads
 	msgAskAgain              // from a keeper: that deposit named another run
 	msgDepositNow            // as msgDeposit, after a height: save it at once
-	msgSaved                 // the reply: that height
+	msgSaved                 // the reply: that height, and whether the keeper has given the group up
 )
 
 // maxMessage is more than any honest one-way message.
@@ -75,6 +75,9 @@ type Guard struct {
 	kept       atomic.Uint64 // see Kept
 	carried    atomic.Uint32 // see Carried
 	heard      atomic.Bool   // see Heard
+
+	disownedUntil [len(protocol.Groups)]atomic.Uint32 // see Disown
+	disownedBy    [protocol.Nodes]atomic.Bool
 
 	mu       sync.Mutex
 	deposits [protocol.Nodes][]byte // of the other groups' seats, as they came, and this node's own
@@ -141,7 +144,9 @@ func (g *Guard) receive(from int, msg []byte) {
 	case kind == msgAskAgain:
 		m.askAgain = true
 	case kind == msgSaved:
-		m.saved = max(m.saved, wire.NewReader(body).Uint())
+		r := wire.NewReader(body)
+		m.saved = max(m.saved, r.Uint())
+		g.disownedBy[sender].Store(r.Bool() && g.keeps(sender))
 		signal(g.wake)
 	case kind == msgMarks && fromPeer:
 		m.marks = p.heads

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -9,11 +10,15 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/heads"
 	"korvane.example/korvane/protocol"
 )
 
 // confirming lists the calls that tell a caller that its write is saved. Submit knows its block, and waits for itself.
 var confirming = []string{"Reserve", "SubmitMandates", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
+
+// governing lists those that a group still answers once it is given up, since another may have to be recovered first.
+var governing = []string{"CastBallot", "PutDecree"}
 
 // AwaitCovered holds an answer back until another group could tell if this one lost a block.
 func AwaitCovered(ctx context.Context, n *replica.Node, height uint64) error {
@@ -26,8 +31,14 @@ func AwaitCovered(ctx context.Context, n *replica.Node, height uint64) error {
 func onceCovered(n *replica.Node) connect.ServerInterceptor {
 	return func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-			if slices.Contains(confirming, path.Base(spec.Procedure)) {
-				stream = heldBack{ServerStream: stream, await: func() error { return AwaitCovered(ctx, n, n.Orderer.Log().Height()) }}
+			if call := path.Base(spec.Procedure); slices.Contains(confirming, call) {
+				stream = heldBack{ServerStream: stream, await: func() error {
+					err := n.AwaitCovered(ctx, n.Orderer.Log().Height())
+					if err == nil || errors.Is(err, heads.ErrDisowned) && slices.Contains(governing, call) {
+						return nil
+					}
+					return api.Error(protocol.NotReady)
+				}}
 			}
 			return next(ctx, spec, stream)
 		}

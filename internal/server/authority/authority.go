@@ -155,6 +155,11 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 	a.node.ExpectSwitch(c.Governance().Switching())
 	for _, ledger := range protocol.Ledgers {
 		a.receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))
+		var until uint32
+		if c.GivesUp(ledger) {
+			until = c.Epoch() + 1
+		}
+		a.node.Disown(ledger, until)
 		a.receipts[ledger].Taken(c.Received(ledger))
 	}
 	a.gatherer.follow(c)

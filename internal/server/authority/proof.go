@@ -116,6 +116,14 @@ type commitPaths struct {
 	turns     apiserver.Turns
 }
 
+func (s commitPaths) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
+	response, err := s.Keeper.GetKeptHeads(ctx, request)
+	if g := protocol.Group(request.Group); err == nil && g.IsLedger() {
+		s.authority.council.View(func(c *council.Council) { response.Taken = c.Received(g) })
+	}
+	return response, err
+}
+
 func (s commitPaths) GetCommitPath(ctx context.Context, request *pb.GetCommitPathRequest) (*pb.GetCommitPathResponse, error) {
 	if err := s.turns.Await(ctx); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 // maxDecree is more bytes than any true decree or handover has.
 const maxDecree = 16 << 10
 
-// decrees serves the recovery of the council.
+// decrees serves the recovery of the council, and takes notices.
 type decrees struct {
 	apiserver.Keeper
 	books    *follower
@@ -31,22 +31,37 @@ func newDecrees(n *replica.Node, books *follower) *decrees {
 func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
 	response, err := s.Keeper.GetKeptHeads(ctx, request)
 	if err == nil {
-		s.books.View(func(l *ledger.Ledger) { response.Taken = l.Taken() })
+		s.books.View(func(l *ledger.Ledger) {
+			response.Taken = l.Taken()
+			response.Witnessed = l.Witnessed()
+		})
 	}
 	return response, err
 }
 
 // awaitTurn lets callers through one at a time, in the order in which they came.
-func (s *decrees) awaitTurn(ctx context.Context, request []byte) error {
-	if len(request) > maxDecree {
+func (s *decrees) awaitTurn(ctx context.Context, request []byte, limit int) error {
+	if len(request) > limit {
 		return api.Error(protocol.TooLarge)
 	}
 	return s.checking.Await(ctx)
 }
 
+// order submits an entry until it is decided.
+func (s *decrees) order(ctx context.Context, e machine.Entry, decided func(*ledger.Ledger) bool) error {
+	submit := func() {
+		var done bool
+		s.books.View(func(l *ledger.Ledger) { done = decided(l) })
+		if !done {
+			_ = s.Node.Orderer.Submit(e) // If the pool is full, the next turn tries again.
+		}
+	}
+	return apiserver.Insist(ctx, submit, func(ctx context.Context) error { return s.books.Await(ctx, decided) })
+}
+
 func (s *decrees) PutDecree(ctx context.Context, request *pb.PutDecreeRequest) (*pb.PutDecreeResponse, error) {
 	n := s.Node
-	if err := s.awaitTurn(ctx, request.Decree); err != nil {
+	if err := s.awaitTurn(ctx, request.Decree, maxDecree); err != nil {
 		return nil, err
 	}
 	d, err := wire.Parse(request.Decree, protocol.ReadDecree)
@@ -67,14 +82,7 @@ func (s *decrees) PutDecree(ctx context.Context, request *pb.PutDecreeRequest) (
 		}
 		return taken || objection != nil
 	}
-	submit := func() {
-		var done bool
-		s.books.View(func(l *ledger.Ledger) { done = decided(l) })
-		if !done {
-			_ = n.Orderer.Submit(machine.DecreeEntry(d)) // If the pool is full, the next turn tries again.
-		}
-	}
-	if err := apiserver.Insist(ctx, submit, func(ctx context.Context) error { return s.books.Await(ctx, decided) }); err != nil {
+	if err := s.order(ctx, machine.DecreeEntry(d), decided); err != nil {
 		return nil, err
 	}
 	switch {
@@ -91,7 +99,7 @@ func (s *decrees) PutDecree(ctx context.Context, request *pb.PutDecreeRequest) (
 }
 
 func (s *decrees) PutHandover(ctx context.Context, request *pb.PutHandoverRequest) (*pb.PutHandoverResponse, error) {
-	if err := s.awaitTurn(ctx, request.Handover); err != nil {
+	if err := s.awaitTurn(ctx, request.Handover, maxDecree); err != nil {
 		return nil, err
 	}
 	h, err := wire.Parse(request.Handover, protocol.ReadHandover)

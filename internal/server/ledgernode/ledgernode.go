@@ -22,14 +22,15 @@ import (
 
 // A process is one replica's parts, and its [replica.Role].
 type process struct {
-	node         *replica.Node
-	books        *follower
-	instructions *replica.Inbox
-	timekeeper   *timekeeper
-	closer       *closer
-	progress     progress
-	recovering   atomic.Bool
-	scheduler    *apiserver.Scheduler
+	node          *replica.Node
+	books         *follower
+	instructions  *replica.Inbox
+	timekeeper    *timekeeper
+	closer        *closer
+	progress      progress
+	recovering    atomic.Bool
+	issuerStopped atomic.Bool // by a notice
+	scheduler     *apiserver.Scheduler
 }
 
 // Run runs the replica until ctx ends or it fails.
@@ -71,10 +72,13 @@ func Run(ctx context.Context, options replica.Options) error {
 }
 
 // unlessRecovering keeps members from a ledger that has been recovered, until it has caught up with the council.
+// Exports wait too, and also after a notice of the end of the issuer's key, since auth tokens are still checked by that key.
 func (p *process) unlessRecovering(next connect.ServerFunc) connect.ServerFunc {
 	forMembers := []string{korvanev1connect.LedgerServiceName, korvanev1connect.StatementServiceName}
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if p.recovering.Load() && slices.Contains(forMembers, path.Base(path.Dir(spec.Procedure))) {
+		service := path.Base(path.Dir(spec.Procedure))
+		exports := service == korvanev1connect.HistoryServiceName
+		if p.recovering.Load() && (exports || slices.Contains(forMembers, service)) || exports && p.issuerStopped.Load() {
 			return api.Error(protocol.NotReady)
 		}
 		return next(ctx, spec, stream)
@@ -85,6 +89,8 @@ func (p *process) unlessRecovering(next connect.ServerFunc) connect.ServerFunc {
 func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 	n := p.node
 	p.recovering.Store(l.Recovering())
+	p.issuerStopped.Store(l.KeyStopped(""))
+	n.Disown(protocol.Council, l.DismissedUntil())
 	for _, receipt := range receipts {
 		if receipt.Claim.Number > l.Replayed() {
 			n.Attester.Announce(receipt)

@@ -23,6 +23,7 @@ const (
 
 	outstanding = "This is not a refusal: the payment was made before the ledger's recovery, and its payer cannot make it again yet. " +
 		"Send it again, under the same id, once what funded it has been sent again."
+	shutOut = "This is not a refusal: these replicas are shut out, and take nothing. Send it again, under the same id, once the ledger is recovered or let in."
 )
 
 type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
@@ -76,6 +77,10 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 		switch {
 		case ok:
 			return resultOf(answer), true
+		case l.KeyStopped(o.From):
+			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
+		case l.ShutOut():
+			return &pb.Result{Refusal: &pb.Refusal{Reason: string(protocol.QuotaSpent), Message: shutOut}}, true
 		case l.TakesBack(o):
 			return nil, false
 		case l.Waiting(o):

@@ -63,3 +63,11 @@ func TestNoDismissalIsRehearsedOnOldExportsOfTheLedgers(t *testing.T) {
 	s.Settle()
 	wantError(t, s.rehearse(), "export it again")
 }
+
+func TestANetworkThatBeganWithVersionOneIsRestored(t *testing.T) {
+	s := newScene(t, func(g *protocol.Genesis) { g.Version = protocol.FirstVersion })
+	s.Enact(protocol.SetVersion{Version: 2})
+	s.Run()
+	s.export(protocol.Groups[:]...)
+	must(t, s.rehearse())
+}

@@ -38,6 +38,8 @@ const (
 	// RecoveryServicePutHandoverProcedure is the procedure name of the RecoveryService's PutHandover
 	// RPC.
 	RecoveryServicePutHandoverProcedure = "/korvane.v1.RecoveryService/PutHandover"
+	// RecoveryServicePutNoticeProcedure is the procedure name of the RecoveryService's PutNotice RPC.
+	RecoveryServicePutNoticeProcedure = "/korvane.v1.RecoveryService/PutNotice"
 )
 
 var (
@@ -76,6 +78,13 @@ var (
 			Procedure:  RecoveryServicePutHandoverProcedure,
 		}
 	})
+	recoveryServicePutNoticeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("PutNotice"),
+			Procedure:  RecoveryServicePutNoticeProcedure,
+		}
+	})
 )
 
 // RecoveryServiceClient is a client for the korvane.v1.RecoveryService service.
@@ -89,6 +98,8 @@ type RecoveryServiceClient interface {
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
+	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
+	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
 }
 
 // NewRecoveryServiceClient constructs a client for the korvane.v1.RecoveryService service. Multiple
@@ -108,6 +119,8 @@ type RecoveryServiceHandler interface {
 	PutDecree(context.Context, *v1.PutDecreeRequest) (*v1.PutDecreeResponse, error)
 	// Only a ledger's replica serves this. It gives the handover by which the council is recovered.
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
+	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
+	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
 }
 
 // RegisterRecoveryServiceHandler registers svc as the korvane.v1.RecoveryService implementation on
@@ -120,6 +133,7 @@ func RegisterRecoveryServiceHandler(server *connect.Server, svc RecoveryServiceH
 		connect.Method{Spec: recoveryServiceGetCommitPathSpec(), Handler: adapter.getCommitPath},
 		connect.Method{Spec: recoveryServicePutDecreeSpec(), Handler: adapter.putDecree},
 		connect.Method{Spec: recoveryServicePutHandoverSpec(), Handler: adapter.putHandover},
+		connect.Method{Spec: recoveryServicePutNoticeSpec(), Handler: adapter.putNotice},
 	)
 }
 
@@ -144,6 +158,10 @@ func (UnimplementedRecoveryServiceHandler) PutDecree(context.Context, *v1.PutDec
 
 func (UnimplementedRecoveryServiceHandler) PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.PutHandover is not implemented")
+}
+
+func (UnimplementedRecoveryServiceHandler) PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.PutNotice is not implemented")
 }
 
 type recoveryServiceClient struct {
@@ -185,6 +203,14 @@ func (c *recoveryServiceClient) PutDecree(ctx context.Context, req *v1.PutDecree
 func (c *recoveryServiceClient) PutHandover(ctx context.Context, req *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error) {
 	var res v1.PutHandoverResponse
 	if err := c.client.CallUnary(ctx, recoveryServicePutHandoverSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recoveryServiceClient) PutNotice(ctx context.Context, req *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error) {
+	var res v1.PutNoticeResponse
+	if err := c.client.CallUnary(ctx, recoveryServicePutNoticeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -246,6 +272,18 @@ func (h recoveryServiceHandler) putHandover(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.PutHandover(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recoveryServiceHandler) putNotice(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.PutNoticeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PutNotice(ctx, &req)
 	if err != nil {
 		return err
 	}

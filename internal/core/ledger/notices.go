@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A ledger that cannot hear the council goes on serving. Notices let others tell it what it must stop meanwhile.
+
+// Heard returns the latest configuration version that an instruction or a notice has told of.
+func (l *Ledger) Heard() *protocol.Network { return cmp.Or(l.noticed, l.net) }
+
+// JudgeNotice returns what the ledger would have heard of after a sealed notice in a block of some epoch, or why that would have no effect.
+func (l *Ledger) JudgeNotice(epoch uint32, t protocol.Notice) (*protocol.Network, error) {
+	switch {
+	case !l.net.TakesNotices():
+		return nil, errors.New("it has not heard of the switch to protocol version 3")
+	case t.Seal.Epoch != epoch:
+		return nil, fmt.Errorf("the seal is of epoch %d, and the ledger is in epoch %d", t.Seal.Epoch, epoch)
+	}
+	return l.Heard().Amend(t.Amendment)
+}
+
+func (l *Ledger) takeNotice(e machine.Entry, t protocol.Notice) {
+	if !l.net.TakesNotices() {
+		l.countersigning.spoilt = l.version
+	}
+	next, err := l.JudgeNotice(e.Epoch, t)
+	if err != nil {
+		e.Ignore()
+		return
+	}
+	l.noticed = next
+	l.waiting.keep(func(o *protocol.Transaction) bool { return !l.KeyStopped(o.From) })
+}
+
+// overtakeNotices follows each amendment. A recovered council may have lost the one that a notice told of, and enacted another.
+func (l *Ledger) overtakeNotices(a protocol.Amendment) {
+	if heard := l.Heard(); heard.ConfigVersion <= a.ConfigVersion || heard.Amendments()[a.ConfigVersion-1].Claim() != a.Claim() {
+		l.noticed = nil
+	}
+}
+
+// KeyStopped reports whether a notice has told of the end of a signer's present key. The issuer has no name.
+func (l *Ledger) KeyStopped(signer string) bool {
+	return l.noticed != nil && l.noticed.SignerReplaced(l.group, signer, l.net.ConfigVersion)
+}
+
+// ShutOut reports whether these replicas are thought lost, so that whatever they did now would be left out of their recovery.
+// A council that goes on settling with them shows that the recovery had no effect.
+func (l *Ledger) ShutOut() bool {
+	heard, enacted := l.Heard(), l.net.RecoveriesEnacted(l.group)
+	replaced := enacted > l.replay.enacted && l.settled <= l.countersigning.lostAfter[l.group]+1
+	return l.net.TakesNotices() && (replaced || heard.ShutsOut(l.group) || heard.RecoveriesEnacted(l.group) > enacted)
+}
+
+func (l *Ledger) appendNotices(b []byte) []byte {
+	if !l.net.TakesNotices() {
+		return b
+	}
+	return wire.AppendList(b, l.Heard().Amendments()[l.net.ConfigVersion:], protocol.Amendment.Append)
+}
+
+func (l *Ledger) readNotices(r *wire.Reader) {
+	if !l.net.TakesNotices() {
+		return
+	}
+	for _, a := range wire.List(r, 65, protocol.ReadAmendment) {
+		if !r.Failed() {
+			next, err := l.Heard().Amend(a)
+			r.Require(err == nil)
+			l.noticed = next
+		}
+	}
+}
