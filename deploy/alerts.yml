@@ -97,12 +97,12 @@ groups:
           action: Its operator should look at its host, its disk and its links.
 
       - alert: KorvaneArchiveIncomplete
-        expr: korvane_archive_missing_dates > 0
+        expr: korvane_archive_missing_dates > 0 or korvane_archive_move_failing > 0
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} lacks {{ $value }} days of archived history."
-          action: It fetches them from its peers. Until it has them, give up no disk of its group without korvane may-destroy disk.
+          summary: "{{ $labels.instance }} lacks archived history, or cannot write to its archive folder."
+          action: Look at its log. It fetches missing days from its peers. Until it has them, give up no disk of its group without korvane may-destroy disk.
 
       - alert: KorvaneIntakeSlow
         expr: korvane_intake_oldest_wait_seconds > 5

@@ -208,12 +208,25 @@ func (o *order) save() error {
 		strings.Join(slices.Sorted(maps.Keys(o.MadeUp)), " and --"), errors.Join(failures...))
 }
 
+const draftPrefix = "draft-"
+
+// removeOldDrafts clears up after commands that were killed before they had a note, and so had sent nothing. A failure does no harm.
+func removeOldDrafts(place string) {
+	entries, _ := os.ReadDir(place)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && strings.HasPrefix(e.Name(), draftPrefix) && time.Since(info.ModTime()) > 24*time.Hour {
+			_ = os.RemoveAll(filepath.Join(place, e.Name()))
+		}
+	}
+}
+
 // saveIn gives the note its name only once it is whole and locked.
 func (o *order) saveIn(place string) error {
 	if err := disk.MkdirAll(place); err != nil {
 		return err
 	}
-	draft, err := os.MkdirTemp(place, "draft-")
+	removeOldDrafts(place)
+	draft, err := os.MkdirTemp(place, draftPrefix)
 	if err != nil {
 		return err
 	}

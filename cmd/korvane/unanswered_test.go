@@ -176,3 +176,15 @@ func TestOnlyTheNodesSilenceEndsAList(t *testing.T) {
 		})
 	})
 }
+
+func TestTheDraftOfANoteThatAKilledCommandLeftIsRemoved(t *testing.T) {
+	place := t.TempDir()
+	old, fresh, then := filepath.Join(place, "draft-old"), filepath.Join(place, "draft-fresh"), time.Now().Add(-48*time.Hour)
+	o := &order{line: "line-"}
+	if err := errors.Join(os.Mkdir(old, 0o700), os.Mkdir(fresh, 0o700), os.Chtimes(old, then, then), o.saveIn(place), o.end(true)); err != nil {
+		t.Fatal(err)
+	}
+	if isThere(old) || !isThere(fresh) {
+		t.Errorf("the old draft is there: %v; and that of a running command: %v", isThere(old), isThere(fresh))
+	}
+}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -52,14 +55,31 @@ func (f *Fetcher) watchColdStorage(ctx context.Context) error {
 	return nil
 }
 
+// pendingMoveFile has the time up to which files are to be moved, while that fails.
+const pendingMoveFile = "pending-move"
+
 // moveHistory moves old blobs to the archive folder, whenever a state machine has archived a day.
 func (all *Followers) moveHistory(ctx context.Context, f *Fetcher) error {
+	path := filepath.Join(all.Config.DataDir, pendingMoveFile)
+	pending, err := loadSealed(path, all.Log, (*wire.Reader).Int)
+	if err != nil {
+		return err
+	}
+	if pending != 0 {
+		f.coldStorage.archive(time.Unix(0, pending))
+	}
 	for {
 		select {
 		case before := <-f.coldStorage.archived:
 			for err := all.move(ctx, f, before); err != nil && ctx.Err() == nil; err = all.move(ctx, f, before) {
+				err = errors.Join(err, writeSealed(path, wire.AppendInt(nil, before.UnixNano())))
+				f.coldStorage.moveFails.Store(true)
 				all.Log.Error("cannot move history to the archive folder, and will try again", "folder", f.coldStorage.dir, "err", err)
 				idle.For(ctx, coldStorageRetry)
+			}
+			if ctx.Err() == nil {
+				_ = vfs.Remove(path) // If it stays, the next start finds nothing to move.
+				f.coldStorage.moveFails.Store(false)
 			}
 		case <-ctx.Done():
 			return nil

@@ -48,6 +48,7 @@ type coldStorage struct {
 	archived chan time.Time             // all that was written before this may move
 	// departures counts the times that an open folder has lost the path.
 	departures atomic.Uint64
+	moveFails  atomic.Bool
 
 	readers chan struct{}
 	mu      sync.Mutex

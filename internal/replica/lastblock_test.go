@@ -33,18 +33,23 @@ func TestADiskThatGoesBeyondARecoveryHasAGap(t *testing.T) {
 		onFakeClock(t, func(t *testing.T) {
 			disk := *runTitleNet(t, cast.New(), newMemoryLinks())[0].Config
 			time.Sleep(time.Minute)
-			c, kept := cast.New(), protocol.Extent{Height: LastBlock(&disk).Height - short}
-			r := protocol.Recovery{Group: protocol.TitleNet, Kept: kept, Signed: kept, Height: kept.Height + protocol.RecoveryLeap}
-			for i := range protocol.Replicas {
-				r.Nodes[i] = c.Successor(protocol.TitleNet.Node(i)).Info
-			}
-			r.Consent = c.SignAs("titlenet issuer", c.Net.RecoveryDigest(r))
-			transition := c.Net.TransitionOf(r)
-			must(0, c.Net.Follow(protocol.Handover{Attestation: c.Attest(transition.Claim(1)), Transition: transition}))
-			disk.Network = c.Net
+			disk.Network = afterRecoveryFrom(LastBlock(&disk).Height - short)
 			if gap := must(GapSince(&disk)); (gap != nil) != (short > 0) {
 				t.Errorf("a recovery is %d blocks short of the disk, and its gap is %v", short, gap)
 			}
 		})
 	}
+}
+
+// afterRecoveryFrom returns a network whose TitleNet is recovered from a block, with no gap stated.
+func afterRecoveryFrom(height uint64) *protocol.Network {
+	c, kept := cast.New(), protocol.Extent{Height: height}
+	r := protocol.Recovery{Group: protocol.TitleNet, Kept: kept, Signed: kept, Height: kept.Height + protocol.RecoveryLeap}
+	for i := range protocol.Replicas {
+		r.Nodes[i] = c.Successor(protocol.TitleNet.Node(i)).Info
+	}
+	r.Consent = c.SignAs("titlenet issuer", c.Net.RecoveryDigest(r))
+	transition := c.Net.TransitionOf(r)
+	must(0, c.Net.Follow(protocol.Handover{Attestation: c.Attest(transition.Claim(1)), Transition: transition}))
+	return c.Net
 }

@@ -13,6 +13,7 @@ func (n *Node) export() {
 	m.ReadyWhen(n.Health.Readiness)
 	m.Gauge("signing", "1 once the node has caught up after its start, and so votes, signs and answers.", func() float64 { return monitor.Bit(n.Ready()) })
 	m.Gauge("archive_missing_dates", "Days of archived history that this node is not known to have in full.", func() float64 { return float64(n.Followers.MissingDays()) })
+	m.Gauge("archive_move_failing", "1 while old history cannot be moved to the archive folder.", func() float64 { return monitor.Bit(n.Fetcher.coldStorage.moveFails.Load()) })
 	n.Proposers.export()
 	n.forwarders.export()
 	if n.mirror == nil {

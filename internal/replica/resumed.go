@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -14,7 +15,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// recoveryMark, and then an epoch, is the name of an empty folder. It says that the data folder's history goes on from that epoch's recovery.
+// recoveryMark, and then an epoch, is the name of a folder. It says that the data folder's history goes on from that epoch's recovery.
 const recoveryMark = "recovery-"
 
 // findRecovery returns the epoch of the recovery from which the folder's history goes on, or 0. It marks a new folder with the group's latest.
@@ -23,7 +24,7 @@ func (f *DataFolder) findRecovery() (marked uint32, _ error) {
 	latest := c.Network.Roster().Recovered(c.ID.Group())
 	marked, err := markedRecovery(c.DataDir)
 	if err != nil || marked == latest {
-		return marked, err
+		return marked, cmp.Or(err, markRecovery(c.DataDir, marked))
 	}
 	_, used, err := f.survey()
 	switch until, listed := c.HoldsSeat(); {
@@ -32,11 +33,23 @@ func (f *DataFolder) findRecovery() (marked uint32, _ error) {
 	case marked > latest:
 		return 0, fmt.Errorf("%s goes on from the recovery in epoch %d, which the genesis file lacks: bring that up to date with korvane roster --save", c.DataDir, marked)
 	case !used && marked == 0:
-		return latest, disk.MkdirAll(filepath.Join(c.DataDir, fmt.Sprint(recoveryMark, latest)))
+		return latest, markRecovery(c.DataDir, latest)
 	case listed && until == 0:
 		return 0, fmt.Errorf("%s is from before its group's recovery in epoch %d: keep it, and give this node an empty folder", c.DataDir, latest)
 	}
 	return marked, nil // Its node is retired, and is about to say so, or the folder is only being read.
+}
+
+// markRecovery puts a file in the mark, since some backups drop empty folders.
+func markRecovery(dataDir string, epoch uint32) error {
+	path := filepath.Join(dataDir, fmt.Sprint(recoveryMark, epoch), "keep")
+	if epoch == 0 {
+		return nil
+	}
+	if _, err := vfs.Stat(path); err == nil {
+		return nil
+	}
+	return cmp.Or(disk.MkdirAll(filepath.Dir(path)), disk.WriteFile(path, nil))
 }
 
 func markedRecovery(dataDir string) (epoch uint32, _ error) {

@@ -6,10 +6,17 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/test/knownbug"
 )
 
-// The node is put where a rebuild leaves it: its contents name an archived day, of which it has no blob.
-func TestANodeIsNotReadyWithoutItsArchivedHistory(t *testing.T) {
+func TestANodeThatCannotFetchItsArchivedHistoryIsNotReady(t *testing.T) {
+	knownbug.Expect(t, "ready-without-history", `the node is ready`, func(t *testing.T) { lackADay(t, time.Minute) })
+}
+
+func TestANodeIsNotReadyWithoutItsArchivedHistory(t *testing.T) { lackADay(t, leastPatience/2) }
+
+// lackADay wants a node not to be ready after some time. It is put where a rebuild leaves it: its contents name an archived day, of which it has no blob.
+func lackADay(t *testing.T, after time.Duration) {
 	onFakeClock(t, func(t *testing.T) {
 		r := runTitleNet(t, cast.New(), newMemoryLinks())[3]
 		time.Sleep(time.Minute)
@@ -21,7 +28,7 @@ func TestANodeIsNotReadyWithoutItsArchivedHistory(t *testing.T) {
 		c.contents.From = 2
 		c.mu.Unlock()
 		c.scrubArchivedSoon()
-		time.Sleep(leastPatience / 2)
+		time.Sleep(after)
 		if r.Health.Readiness() == nil {
 			t.Errorf("the node is ready, and lacks %d of its archived days", r.Followers.MissingDays())
 		}

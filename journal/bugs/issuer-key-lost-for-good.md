@@ -1,5 +1,7 @@
 # issuer-key-lost-for-good: an issuer's key that was lost before a recovery key was named could not be replaced
 
+**This bug is open in part.**
+
 ## How it showed
 
 The review of 0856bba found it by reading. That key signs all mints, burns and consents.
@@ -16,4 +18,4 @@ No fix is possible for a running network whose issuer has lost its only key. Who
 
 ## Tests
 
-deploy: `TestANetworkCanBeginWithAnIssuersRecoveryKey`.
+deploy: `TestANetworkCanBeginWithAnIssuersRecoveryKey`. `TestAnIssuerWithNoKeyLeftGetsANewOne` is expected to fail.

@@ -1,5 +1,7 @@
 # ready-without-history: a rebuilt node was ready before it had its archived history
 
+**This bug is open in part.**
+
 ## How it showed
 
 The review of 0856bba found it by reading. An operator who waited for `/readyz` could go on to the next node while this one still lacked most of its history.
@@ -16,4 +18,4 @@ Days that no peer gives, and an archive folder that is away or takes nothing, do
 
 ## Tests
 
-replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`.
+replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`. `TestANodeThatCannotFetchItsArchivedHistoryIsNotReady` is expected to fail.

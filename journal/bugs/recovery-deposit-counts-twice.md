@@ -1,5 +1,7 @@
 # recovery-deposit-counts-twice: a lost deposit that was sent again counted beside the issuer's advance
 
+**This bug is open in part.**
+
 ## How it showed
 
 The review of 0856bba found it by reading. A recovered ledger lacks a deposit, so the issuer advances the money. The deposit could still be sent again under its own id.
@@ -23,4 +25,4 @@ Twelve bytes in a receipt, and in the council's audit log, for each ledger trans
 
 ## Tests
 
-`TestWhatIsSentAgainAfterARecoveryCountsOnce`, `TestANewPaymentRepaysNoAdvance`, `TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain`, `TestALostPaymentIsNotRefusedForWantOfALostDeposit`.
+`TestWhatIsSentAgainAfterARecoveryCountsOnce`, `TestANewPaymentRepaysNoAdvance`, `TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain`, `TestALostPaymentIsNotRefusedForWantOfALostDeposit`. `TestADepositThatVersionTwoHasLostCountsOnce` is expected to fail.

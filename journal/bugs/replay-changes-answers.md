@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The eighth hunt suspected it, and stories showed it in four ways. Each needs a ledger that is recovered with a gap.
+The eighth hunt suspected it, the ninth showed the first case on running nodes, and stories showed all four. Each needs a ledger that is recovered with a gap.
 
 - A transfer waited for a lock where the surviving history ends, and was then taken back. The replay carried it out, though its payer may have paid anew.
 - A transfer that had been refused was carried out when a copy came again.

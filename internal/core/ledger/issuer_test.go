@@ -7,6 +7,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 const firstIssuer = "reserve issuer"
@@ -167,4 +168,11 @@ func TestOnlyANewIssuersKeyVoidsAnOpenRevocation(t *testing.T) {
 		w.Enact(issuerKey(w, "next", forRecovery, firstIssuer))
 		story.Want(t, "the revocation", w.Council.Governance().MotionStatuses()[0].State, want)
 	}
+}
+
+func TestAnIssuerWithNoKeyLeftGetsANewOne(t *testing.T) {
+	knownbug.Expect(t, "issuer-key-lost-for-good", `nor its recovery key has consented`, func(t *testing.T) {
+		w := story.New(t)
+		w.Enact(issuerKey(w, "second", false, "second"))
+	})
 }

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"math"
 	"testing"
 
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
 )
@@ -16,5 +18,34 @@ func TestACouncilIsRecoveredFromAnOldExport(t *testing.T) {
 		s.Settle()
 		s.export(bonds, cash)
 		must(t, s.rehearse())
+	})
+}
+
+func TestADepositThatVersionTwoHasLostCountsOnce(t *testing.T) {
+	knownbug.Expect(t, "recovery-deposit-counts-twice", `cyd's cash: got 90`, func(t *testing.T) {
+		s := newScene(t, func(g *protocol.Genesis) { g.Version = 2 })
+		s.export(cash)
+		lost := s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 90)
+		s.Place(lost)
+		s.Trade("cyd", "bob", "GILT", 1, 80)
+		s.Settle()
+		s.Enact(protocol.SetVersion{Version: 3})
+		s.Run()
+		l := s.recoverCash()
+		l.send(lost)
+		story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, 10)
+	})
+}
+
+func TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply(t *testing.T) {
+	knownbug.Expect(t, "advance-overflows-supply", `no supply overflows`, func(t *testing.T) {
+		s := newScene(t)
+		s.Deposit("dee", "CASH", math.MaxInt64-100)
+		s.export(cash)
+		s.Withdraw("dee", "CASH", math.MaxInt64-100)
+		s.Deposit("cyd", "CASH", 80)
+		s.Trade("cyd", "bob", "GILT", 1, 80)
+		s.Settle()
+		s.recoverCash()
 	})
 }
