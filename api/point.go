@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,31 +71,82 @@ func (m Mark) Shard() (shard int, ok bool) { return int(m) - int(firstBatch), m 
 
 // A Point is a place in the logs: a count for each of some marks. The zero Point is the beginning.
 // Points never change, and can be compared with ==. As text, one is like "cycle:7,log:310,shard0:42".
+//
+// A recovery takes counts back, or has them leap. So a point keeps apart what was counted after different numbers of
+// recoveries, lest a later count hide a lost one. As text, each recovery puts a zero before a pair's first digit.
 type Point struct {
-	// counts has each mark that is not at zero, in order, with its count.
+	// counts has each entry that is not at zero, in order, with its count.
 	counts string
 }
 
-const markSize, countSize = 2, 8
+// An entry is a mark in its upper half, and a number of recoveries in its lower.
+type entry uint32
 
-// PointOf returns the point with these counts.
-func PointOf(counts map[Mark]uint64) Point {
+const entrySize, countSize = 4, 8
+
+func entryOf(mark Mark, recoveries uint8) entry { return entry(mark)<<16 | entry(recoveries) }
+func (e entry) mark() Mark                      { return Mark(e >> 16) }
+func (e entry) recoveries() uint8               { return uint8(e) }
+
+func pointOf(counts map[entry]uint64) Point {
 	var b []byte
-	for _, mark := range slices.Sorted(maps.Keys(counts)) {
-		if counts[mark] > 0 {
-			b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, uint16(mark)), counts[mark])
+	for _, e := range slices.Sorted(maps.Keys(counts)) {
+		if counts[e] > 0 {
+			b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, uint32(e)), counts[e])
 		}
 	}
 	return Point{counts: string(b)}
 }
 
-// Counts yields the marks that are not at zero, in order.
+func (p Point) entries(yield func(entry, uint64) bool) {
+	for pair := range slices.Chunk([]byte(p.counts), entrySize+countSize) {
+		if !yield(entry(binary.BigEndian.Uint32(pair)), binary.BigEndian.Uint64(pair[entrySize:])) {
+			return
+		}
+	}
+}
+
+// PointOf returns the point with these counts.
+func PointOf(counts map[Mark]uint64) Point { return PointAfter(0, counts) }
+
+// PointAfter is [PointOf] for counts that have outlasted so many recoveries.
+func PointAfter(recoveries uint8, counts map[Mark]uint64) Point {
+	entries := make(map[entry]uint64, len(counts))
+	for mark, count := range counts {
+		entries[entryOf(mark, recoveries)] = count
+	}
+	return pointOf(entries)
+}
+
+// ByRecoveries returns the counts that a point keeps apart.
+func (p Point) ByRecoveries() map[uint8]map[Mark]uint64 {
+	parts := map[uint8]map[Mark]uint64{}
+	for e, count := range p.entries {
+		if parts[e.recoveries()] == nil {
+			parts[e.recoveries()] = map[Mark]uint64{}
+		}
+		parts[e.recoveries()][e.mark()] = count
+	}
+	return parts
+}
+
+// Counts yields the marks that are not at zero, in order, each with its highest count.
 func (p Point) Counts() iter.Seq2[Mark, uint64] {
 	return func(yield func(Mark, uint64) bool) {
-		for pair := range slices.Chunk([]byte(p.counts), markSize+countSize) {
-			if !yield(Mark(binary.BigEndian.Uint16(pair)), binary.BigEndian.Uint64(pair[markSize:])) {
-				return
+		var mark Mark
+		var highest uint64
+		for e, count := range p.entries {
+			if e.mark() != mark && highest > 0 {
+				if !yield(mark, highest) {
+					return
+				}
+				highest = 0
 			}
+			mark = e.mark()
+			highest = max(highest, count)
+		}
+		if highest > 0 {
+			yield(mark, highest)
 		}
 	}
 }
@@ -111,27 +163,48 @@ func (p Point) At(wanted Mark) uint64 {
 
 // Join returns the earliest point that includes both.
 func (p Point) Join(other Point) Point {
-	counts := maps.Collect(p.Counts())
-	for mark, count := range other.Counts() {
-		counts[mark] = max(counts[mark], count)
+	counts := maps.Collect(p.entries)
+	for e, count := range other.entries {
+		counts[e] = max(counts[e], count)
 	}
-	return PointOf(counts)
+	return pointOf(counts)
 }
 
-// Includes reports whether all that had happened at the other point has happened at this one.
-func (p Point) Includes(other Point) bool { return p.Join(other) == p }
+// Includes reports whether all that had happened at the other point has happened at this one, unless a recovery has lost it.
+func (p Point) Includes(other Point) bool {
+	own := maps.Collect(p.Counts())
+	for mark, count := range other.Counts() {
+		if own[mark] < count {
+			return false
+		}
+	}
+	return true
+}
+
+const digits = "0123456789"
 
 func (p Point) String() string {
 	var pairs []string
-	for mark, count := range p.Counts() {
-		pairs = append(pairs, mark.String()+":"+strconv.FormatUint(count, 10))
+	for e, count := range p.entries {
+		pair := e.mark().String() + ":" + strconv.FormatUint(count, 10)
+		if e.recoveries() > 0 {
+			first := strings.IndexAny(pair, digits)
+			pair = pair[:first] + strings.Repeat("0", int(e.recoveries())) + pair[first:]
+		}
+		pairs = append(pairs, pair)
 	}
 	return strings.Join(pairs, ",")
 }
 
+// leadingZeros counts the needless ones in the first number of a pair.
+func leadingZeros(pair string) uint8 {
+	number, _, _ := strings.Cut(pair[strings.IndexAny(pair, digits):], ":")
+	return uint8(min(len(number)-max(1, len(strings.TrimLeft(number, "0"))), math.MaxUint8))
+}
+
 // ParsePoint undoes [Point.String]. Several points with commas between them read as their join.
 func ParsePoint(text string) (Point, error) {
-	counts := map[Mark]uint64{}
+	counts := map[entry]uint64{}
 	for pair := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ' ' }) {
 		name, number, _ := strings.Cut(pair, ":")
 		mark, known := parseMark(name)
@@ -139,9 +212,10 @@ func ParsePoint(text string) (Point, error) {
 		if !known || err != nil {
 			return Point{}, fmt.Errorf("%.40q is no part of a point such as cycle:7,log:310", pair)
 		}
-		counts[mark] = max(counts[mark], count)
+		e := entryOf(mark, leadingZeros(pair))
+		counts[e] = max(counts[e], count)
 	}
-	return PointOf(counts), nil
+	return pointOf(counts), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.

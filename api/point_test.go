@@ -13,7 +13,7 @@ func TestPointsSurviveTextAndJoinByMark(t *testing.T) {
 	counts := rapid.MapOf(marks, rapid.Uint64())
 	rapid.Check(t, func(t *rapid.T) {
 		one, other := counts.Draw(t, "one"), counts.Draw(t, "other")
-		a, b := PointOf(one), PointOf(other)
+		a, b := PointOf(one), PointAfter(rapid.Uint8Max(2).Draw(t, "recoveries"), other)
 		both := a.Join(b)
 		if read, err := ParsePoint(a.String() + ", " + b.String()); err != nil || read != both {
 			t.Fatalf("%v and %v read as %v: %v", a, b, read, err)

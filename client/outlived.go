@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math"
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/protocol"
@@ -12,22 +14,37 @@ import (
 // What was written up to there must be checked, and sent again. A [Reader] says so once, and then goes on from what has survived.
 var ErrLostPoint = errors.New("a recovery has given up history that this read was to include: read again without that point, and send again what is missing")
 
-// lostIn reports whether a recovery may have given up some of what a point has.
-func lostIn(r protocol.Recovery, counts map[api.Mark]uint64) bool {
+// lostIn reports whether a recovery, which followed so many others, may have given up some of what a point has.
+func lostIn(r protocol.Recovery, earlier int, point Point) bool {
 	inGap := func(height uint64) bool { return r.Kept.Height < height && height < r.Height }
-	if r.Group.IsLedger() {
-		return inGap(counts[api.VersionMark(r.Group)])
-	}
-	if inGap(counts[api.LogMark]) || inGap((counts[api.CouncilMark]+1)/2) {
-		return true
-	}
-	// The new council uses the numbers of lost batches again, so only a point's block tells whose they are.
-	for mark := range counts {
-		if _, ofShard := mark.Shard(); ofShard {
-			return r.HasGap() && counts[api.LogMark] < r.Height
+	parts := point.ByRecoveries()
+	for outlasted, counts := range parts {
+		if r.Group.IsLedger() {
+			if inGap(counts[api.VersionMark(r.Group)]) {
+				return true
+			}
+			continue
+		}
+		if inGap(counts[api.LogMark]) || inGap((counts[api.CouncilMark]+1)/2) {
+			return true
+		}
+		// The new council uses the numbers of lost batches again. In a node's own point, only the block tells whose they are.
+		ofNewCouncil := int(outlasted) > earlier || len(parts) == 1 && counts[api.LogMark] >= r.Height
+		for mark := range counts {
+			if _, ofShard := mark.Shard(); ofShard && r.HasGap() && !ofNewCouncil {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// MayHaveLost reports whether a read at a point would fail with [ErrLostPoint], by the recoveries that the client knows of.
+func (c *Client) MayHaveLost(point Point) bool {
+	var r Reader
+	r.given = point
+	r.heed(c.Network().Recoveries())
+	return r.lost != Point{}
 }
 
 // heedRecoveries has each of a program's readers forget what is lost, before any answer can hide that. For a read, it reports the loss.
@@ -38,17 +55,26 @@ func (all *readers) heedRecoveries(net *protocol.Network, read bool) (err error)
 	recoveries := net.Recoveries()
 	for r := all; r != nil; r = r.outer {
 		r.mu.Lock()
-		for _, recovery := range recoveries {
-			if r.lastRecovery == nil && lostIn(recovery, r.counts) {
-				r.lost = true
-				maps.DeleteFunc(r.counts, func(mark api.Mark, _ uint64) bool { return lostWith(recovery.Group, mark) })
-			}
+		if r.lastRecovery == nil {
+			r.heed(recoveries)
 		}
-		if r.lost && read {
+		if r.lost != (Point{}) && read {
 			err = ErrLostPoint
-			r.lost = !r.follows
+			if r.follows {
+				r.lost = Point{}
+			}
 		}
 		r.mu.Unlock()
 	}
 	return err
+}
+
+func (r *Reader) heed(recoveries []protocol.Recovery) {
+	for i, recovery := range recoveries {
+		if point := cmp.Or(r.given, api.PointAfter(r.heeded, r.counts)); lostIn(recovery, i, point) {
+			r.lost = r.lost.Join(point)
+			maps.DeleteFunc(r.counts, func(mark api.Mark, _ uint64) bool { return lostWith(recovery.Group, mark) })
+		}
+	}
+	r.heeded = max(r.heeded, uint8(min(len(recoveries), math.MaxUint8)))
 }

@@ -2,12 +2,10 @@ package client
 
 import (
 	"errors"
-	"maps"
 	"testing"
 	"time"
 
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // The ledger is recovered from before the reader's point, so its new replicas are never ready for that.
@@ -68,27 +66,43 @@ func TestWhichPointsACouncilsRecoveryLoses(t *testing.T) {
 		"council:21":                {true, true},
 		"shard0:5":                  {false, true},
 		"log:1000,shard0:5":         {false, false},
+		"shard00:5":                 {false, false},
+		// These are joined. The second's program has taken the highest number for each name.
+		"shard0:10,log:01000,shard00:5": {false, true},
+		"shard0:10,log:1000,shard00:50": {false, true},
+		"log:11,log:01000":              {true, true},
+		"log:10,log:01000":              {false, false},
 	} {
 		point, err := ParsePoint(text)
-		counts := maps.Collect(point.Counts())
-		if got := [2]bool{lostIn(whole, counts), lostIn(short, counts)}; err != nil || got != want {
+		if got := [2]bool{lostIn(whole, 0, point), lostIn(short, 0, point)}; err != nil || got != want {
 			t.Errorf("%s is lost without a gap and with one: %v, and should be %v (error: %v)", text, got, want, err)
 		}
 	}
 }
 
 func TestALostPointStaysLostWhenItIsJoinedWithALaterOne(t *testing.T) {
-	knownbug.Expect(t, "joined-point-hides-loss", "passes for a point of the new council", func(t *testing.T) {
-		recovery := protocol.Recovery{Kept: protocol.Extent{Height: 10}, Signed: protocol.Extent{Height: 12}, Height: 1000}
-		const lost, later = "shard0:10", "log:1000,shard0:5"
-		joined, err := ParsePoint(lost + "," + later)
-		if err != nil {
-			t.Fatal(err)
+	t.Parallel()
+	w := newWorld(t)
+	readAt := func(version uint64) Point {
+		for _, ledger := range protocol.Ledgers {
+			for i := range ledger.Size() {
+				w.fakes[ledger.Node(i)].version.Store(version)
+			}
 		}
-		if !lostIn(recovery, maps.Collect(joined.Counts())) {
-			t.Errorf("%v passes for a point of the new council", joined)
-		}
-	})
+		var reader Reader
+		_, err := w.alice.Positions(w.ctx, Query{Reader: &reader})
+		w.must(err)
+		return reader.Point()
+	}
+	lost := readAt(5)
+	w.must(w.Network().Learn(w.recoveryOfCashFromNothing()))
+	var writer Reader
+	w.alice.saw(WithReader(w.ctx, &writer), floor{version: 2 * protocol.RecoveryLeap}.counts(cash))
+	joined, err := ParsePoint(lost.Join(writer.Point()).String())
+	w.must(err)
+	if _, err := w.alice.Positions(AtLeast(w.briefly(), joined), Query{}); !errors.Is(err, ErrLostPoint) {
+		t.Errorf("a read at %v is told %v", joined, err)
+	}
 }
 
 // The rival begins the same epoch as the recovery, so the epoch alone tells the client of nothing new.

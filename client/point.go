@@ -25,8 +25,12 @@ func ParsePoint(text string) (Point, error) { return api.ParsePoint(text) }
 type Reader struct {
 	mu     sync.Mutex
 	counts map[api.Mark]uint64
-	// lost says that it has forgotten some for a recovery, and no read has been told yet.
-	lost bool
+	// given is the point of [AtLeast], for a reader that never moves.
+	given Point
+	// heeded is the number of recoveries that the counts have outlasted.
+	heeded uint8
+	// lost has those that it has forgotten for a recovery, until a read has been told.
+	lost Point
 
 	// lastRecovery, which only a handle's own reader has, gives the epoch of a group's last recovery. The counts are since those in recovered.
 	lastRecovery func(protocol.Group) uint32
@@ -60,7 +64,7 @@ func lostWith(g protocol.Group, mark api.Mark) bool {
 func (r *Reader) Point() Point {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return api.PointOf(r.counts)
+	return api.PointAfter(r.heeded, r.counts).Join(r.lost)
 }
 
 func (r *Reader) advance(counts iter.Seq2[api.Mark, uint64]) {
@@ -88,7 +92,7 @@ func WithReader(ctx context.Context, r *Reader) context.Context {
 // AtLeast returns a context under which every read includes all that had happened at the point.
 // Such a read waits for nodes that have come so far, so a point that was made up may never be answered. One that was lost gives [ErrLostPoint].
 func AtLeast(ctx context.Context, point Point) context.Context {
-	r := new(Reader)
+	r := &Reader{given: point}
 	r.advance(point.Counts())
 	return r.floorOf(ctx)
 }
@@ -145,6 +149,7 @@ func (all *readers) saw(counts iter.Seq2[api.Mark, uint64]) {
 // saw moves the handle's own reader, and those of the context.
 func (h *Handle) saw(ctx context.Context, counts iter.Seq2[api.Mark, uint64]) {
 	h.seen.advance(counts)
+	_ = readersIn(ctx).heedRecoveries(h.client.Network(), false) // Only a read is told.
 	readersIn(ctx).saw(counts)
 }
 

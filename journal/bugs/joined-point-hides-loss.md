@@ -1,25 +1,8 @@
-# joined-point-hides-loss: a lost point passes once it is joined with a later one
+# joined-point-hides-loss: a lost point passed once it was joined with a later one
 
-The attempt to break [reads-wait-for-lost-history](reads-wait-for-lost-history.md)'s fix found it. It is open.
+The attempt to break [reads-wait-for-lost-history](reads-wait-for-lost-history.md)'s fix found it. Reads at a back office's running point got `NOT_READY` until the new batches had passed the lost ones, and none was told of the loss.
 
-## How it showed
-
-A back office keeps a running point. After a council's recovery with a gap it writes first, and joins the answer's point with its own. Reads at that point get `NOT_READY` until the new batches pass the lost ones, and none is told of the loss.
-
-## Cause
-
-The new council uses the numbers of lost batches again, so only a point's `log` tells whose they are. A join takes the later `log`.
-
-## Options
-
-None has been built.
-
-| option | drawback |
-| --- | --- |
-| The gateway refuses a write with a lost point | A write need not name a point. |
-| Batches' numbers leap, as heights do | The wait ends, but a join still hides the loss. |
-| A mark for each recovery's batches | A join would keep both, but 0856bba's SDK refuses a mark that it does not know. |
-
-## Tests
-
-`TestALostPointStaysLostWhenItIsJoinedWithALaterOne` is expected to fail.
+- **Cause.** A join took each mark's highest count, and a recovery uses batches' numbers again and has blocks and versions leap. A `Reader` that submitted first hid its own loss in the same way.
+- **Fix.** A point keeps apart what was counted after different numbers of recoveries. In text that number is a run of leading zeros, which 0856bba reads as before. A reader's point keeps what it has lost until a read has been told. See [the design](../95-marks-that-outlast.md).
+- **Cost.** A running point gains a few pairs with each recovery. A program that drops the zeros itself is still told of lost batches, but not of lost blocks or versions.
+- **Test.** `TestALostPointStaysLostWhenItIsJoinedWithALaterOne`, which now takes both points from the SDK, and `TestWhichPointsACouncilsRecoveryLoses`.

@@ -27,9 +27,6 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer leave()
-	if err := s.set.verdicts.awaitCertified(ctx); err != nil {
-		return nil, err
-	}
 	identities := make([]protocol.Identity, len(request.Identities))
 	for i, id := range request.Identities {
 		identities[i] = api.ToIdentity(id)
@@ -57,6 +54,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 
 // gatherStatuses asks each shard once, wherever it is.
 func (s *Service) gatherStatuses(ctx context.Context, parts *apiserver.Parts, request *pb.GetStatusRequest, identities []protocol.Identity, rows split) (_ *pb.GetStatusResponse, err error) {
+	if err := s.set.verdicts.awaitCertified(ctx); err != nil {
+		return nil, err
+	}
 	statuses, settled := make([]*pb.Status, len(identities)), s.set.verdicts.settled()
 	response := &pb.GetStatusResponse{Statuses: statuses, SettledCycle: settled}
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
 )
 
@@ -50,12 +52,16 @@ func TestNoStatusIsGivenBetweenACommitAndItsOutcomes(t *testing.T) {
 		set := &Set{verdicts: newVerdicts(nil, nil)}
 		set.LearnCycles(5, 4)
 		set.LearnOfCommit(5)
-		if err := set.verdicts.awaitCertified(t.Context()); api.ReasonOf(err) != protocol.NotReady {
+		// Every response of GetStatus is made there.
+		ask := func() (*pb.GetStatusResponse, error) {
+			return (&Service{set: set}).gatherStatuses(t.Context(), new(apiserver.Parts), new(pb.GetStatusRequest), nil, split{})
+		}
+		if _, err := ask(); api.ReasonOf(err) != protocol.NotReady {
 			t.Errorf("while the outcomes do not come: %v", err)
 		}
 		time.AfterFunc(time.Second, func() { set.LearnCycles(5, 5) })
-		if err := set.verdicts.awaitCertified(t.Context()); err != nil || set.verdicts.settled() != 5 {
-			t.Errorf("it answers from cycle %d: %v", set.verdicts.settled(), err)
+		if response, err := ask(); err != nil || response.SettledCycle != 5 {
+			t.Errorf("it answers from cycle %d: %v", response.GetSettledCycle(), err)
 		}
 	})
 }

@@ -16,7 +16,7 @@ func TestACallerWhoIsRemovedDuringItsCallDoesNothing(t *testing.T) {
 	f.ask(Instruct, "Instruct", `{"instructions": [{"reference": "P", `+largePayment+`}]}`, 200, "awaiting_approval")
 	list, err := f.callers.list()
 	f.must(err)
-	ctx := withPoints(context.WithValue(t.Context(), callerKey{}, list.byName["all"]))
+	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, list.byName["all"]))
 	small := &gw.Instruction{Reference: "Q", Kind: &gw.Instruction_Transfer{Transfer: &gw.Transfer{To: "Bob", Asset: "CASH", Amount: "1.00"}}}
 	for _, rights := range [][]string{{Read, Instruct, Approve}, nil} { // The first gives it a new token.
 		_, err = SetCaller(t.Context(), f.store, "test", "all", rights, nil)

@@ -112,7 +112,7 @@ func (g *Gateway) watch(ctx context.Context) {
 	var reconciled time.Time
 	for idle.For(ctx, probeInterval) == nil {
 		if g.heard.Load() && (after != 0 || time.Since(reconciled) > reconcileInterval) {
-			after = g.reconcile(withPoints(context.WithValue(ctx, callerKey{}, unasked)), after)
+			after = g.reconcile(g.withPoints(context.WithValue(ctx, callerKey{}, unasked)), after)
 			reconciled = time.Now()
 		}
 	}

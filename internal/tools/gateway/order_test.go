@@ -111,7 +111,7 @@ func TestNoNameIsBelievedUnknownBeforeTheAmendmentsAreRead(t *testing.T) {
 	f.give("end", `"cancel": {"reference": "P"}`, `"unknown"`)
 	e, err := f.entry(t.Context(), "P")
 	f.must(err)
-	f.finish(withPoints(context.WithValue(t.Context(), callerKey{}, unasked)), []*order{f.orderOf(e)})
+	f.finish(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)), []*order{f.orderOf(e)})
 	f.recorded("P", store.Stopped)
 }
 
@@ -315,7 +315,7 @@ func TestAStalledSignerDoesNotOutlastTheCall(t *testing.T) {
 		f.must(err)
 		orders = append(orders, stalled.orderOf(e))
 	}
-	ctx, cancel := context.WithTimeout(withPoints(t.Context()), 200*time.Millisecond)
+	ctx, cancel := context.WithTimeout(f.withPoints(t.Context()), 200*time.Millisecond)
 	defer cancel()
 	stalled.carryOut(ctx, orders) // The key answers only once the test has ended.
 	for _, o := range orders {

@@ -11,6 +11,7 @@ import (
 
 // points gathers the places in the network's logs of all that one call answers with.
 type points struct {
+	client *client.Client
 	reader client.Reader
 
 	mu       sync.Mutex
@@ -19,8 +20,8 @@ type points struct {
 
 type pointsKey struct{}
 
-func withPoints(ctx context.Context) context.Context {
-	p := new(points)
+func (g *Gateway) withPoints(ctx context.Context) context.Context {
+	p := &points{client: g.client}
 	return context.WithValue(client.WithReader(ctx, &p.reader), pointsKey{}, p)
 }
 
@@ -29,6 +30,9 @@ func pointsOf(ctx context.Context) *points { return ctx.Value(pointsKey{}).(*poi
 // recall adds the point of a result that comes from the store, so that a retry's answer is as good as the first.
 func (p *points) recall(e *store.Entry) {
 	earlier, _ := client.ParsePoint(e.Point) // An entry that the network has not answered has none.
+	if p.client.MayHaveLost(earlier) {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.recalled = p.recalled.Join(earlier)

@@ -169,20 +169,20 @@ func (g *Gateway) identify(sessions *site.Sessions, r *http.Request) (caller *st
 }
 
 // call runs a caller's call, if it has the right. The call reads no earlier than a point, and its own is returned.
-func (g *Gateway) call(ctx context.Context, right, atLeast string, run func(context.Context) error) (point string, _ error) {
+func (g *Gateway) call(ctx context.Context, right string, atLeast []string, run func(context.Context) error) (point string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
 	if err := g.require(ctx, right); err != nil {
 		return "", err
 	}
-	if atLeast != "" {
-		earliest, err := client.ParsePoint(atLeast)
+	if len(atLeast) > 0 {
+		earliest, err := client.ParsePoint(strings.Join(atLeast, ","))
 		if err != nil {
 			return "", coded(refuse(badField, "%s must be an earlier answer's %s.", api.AtLeastHeader, api.PointHeader))
 		}
 		ctx = client.AtLeast(ctx, earliest)
 	}
-	ctx = withPoints(ctx)
+	ctx = g.withPoints(ctx)
 	if err := run(ctx); err != nil {
 		return "", coded(err)
 	}
@@ -197,7 +197,7 @@ func (g *Gateway) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		info, _ := connect.CallInfoForServerContext(ctx) // A server always has it.
 		e := &exchange{ServerStream: stream, recheck: func() error { return g.callers.check(callerOf(ctx)) }}
-		point, err := g.call(ctx, right, info.RequestHeader().Get(api.AtLeastHeader), func(ctx context.Context) error { return next(ctx, spec, e) })
+		point, err := g.call(ctx, right, info.RequestHeader().Values(api.AtLeastHeader), func(ctx context.Context) error { return next(ctx, spec, e) })
 		if err != nil {
 			return err
 		}
@@ -234,7 +234,7 @@ func (g *Gateway) serveXML(right string, write func(context.Context, io.Writer, 
 	return func(w http.ResponseWriter, r *http.Request) {
 		var message bytes.Buffer
 		var status int
-		point, err := g.call(r.Context(), right, r.Header.Get(api.AtLeastHeader), func(ctx context.Context) (err error) {
+		point, err := g.call(r.Context(), right, r.Header.Values(api.AtLeastHeader), func(ctx context.Context) (err error) {
 			status, err = write(ctx, &message, r)
 			return err
 		})
