@@ -103,3 +103,11 @@ func ParseNodeID(name string) (NodeID, error) {
 	}
 	return 0, fmt.Errorf("%q is no node: use authority/0-6, titlenet/0-3 or reserve/0-3", name)
 }
+
+// LedgerOf returns the ledger that has the asset with a name.
+func LedgerOf(asset string) Group {
+	if asset == CashName {
+		return ReserveLedger
+	}
+	return TitleNet
+}

@@ -136,7 +136,7 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 		if err != nil {
 			return err
 		}
-		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
+		o := protocol.Transaction{Ledger: protocol.LedgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
 		err = c.settleMeaning(ctx, payment{id: chosen, asset: p.Asset, arrived: func(ctx context.Context) (bool, error) {
 			statuses, err := c.Transactions(ctx, o.Ledger, chosen)
 			return statuses[0].State != client.Unknown, err

@@ -40,7 +40,7 @@ func (c *caller) settleMeaning(ctx context.Context, p payment) error {
 	_, named := c.order.Given["id"]
 	switch {
 	case named && !c.order.recalled && madeUpID.MatchString(p.id):
-		return c.send(ctx, ledgerOf(p.asset), func(ctx context.Context) error { return c.markTold(ctx, p) })
+		return c.send(ctx, protocol.LedgerOf(p.asset), func(ctx context.Context) error { return c.markTold(ctx, p) })
 	case named || !c.order.recalled:
 		return nil
 	}
@@ -51,7 +51,7 @@ func (c *caller) settleMeaning(ctx context.Context, p payment) error {
 			"If you mean that order, add --id %s: that prints its result, and never pays twice. After that, or with an --id of your own, this line is a new order",
 			c.order.Since.Format(time.RFC3339), why, p.id)}
 	}
-	switch told, err := c.Transactions(ctx, ledgerOf(p.asset), toldID(p.id)); {
+	switch told, err := c.Transactions(ctx, protocol.LedgerOf(p.asset), toldID(p.id)); {
 	case client.NodesTooOld(err):
 		return doubt("the ledger's release cannot say what became of it")
 	case err != nil:
@@ -72,7 +72,7 @@ func (c *caller) settleMeaning(ctx context.Context, p payment) error {
 func (c *caller) markTold(ctx context.Context, p payment) error {
 	other := c.network.Members[max(0, slices.IndexFunc(c.network.Members, func(m protocol.MemberInfo) bool { return m.Name != c.member }))]
 	void := protocol.Transaction{
-		Ledger: ledgerOf(p.asset), Kind: protocol.Transfer, ID: toldID(p.id), From: c.member, Postings: []protocol.Posting{{Member: other.Name, Asset: p.asset}},
+		Ledger: protocol.LedgerOf(p.asset), Kind: protocol.Transfer, ID: toldID(p.id), From: c.member, Postings: []protocol.Posting{{Member: other.Name, Asset: p.asset}},
 	}.Void()
 	if c.issues != nil {
 		void.Kind = protocol.Burn
@@ -80,7 +80,7 @@ func (c *caller) markTold(ctx context.Context, p payment) error {
 	if err := c.SignTransaction(&void); err != nil {
 		return err
 	}
-	_, err := c.SubmitTransactions(ctx, ledgerOf(p.asset), void)
+	_, err := c.SubmitTransactions(ctx, protocol.LedgerOf(p.asset), void)
 	return err
 }
 

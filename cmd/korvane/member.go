@@ -133,7 +133,7 @@ func (c *caller) identify() error {
 	var listed protocol.Key
 	var owner, path string
 	if c.issues != nil {
-		ledger := ledgerOf(*c.issues)
+		ledger := protocol.LedgerOf(*c.issues)
 		owner = "the issuer on " + ledger.String()
 		path = filepath.Join("issuers", ledger.String()+".key")
 		listed = c.network.Reserve.Issuer
@@ -178,13 +178,6 @@ func (c *caller) requireAccounts() error {
 		return usageErrorf("%s is a venue, and has no accounts: 'korvane outcomes --exceptions' and 'korvane mandates' are for venues", c.member)
 	}
 	return nil
-}
-
-func ledgerOf(asset string) protocol.Group {
-	if asset == protocol.CashName {
-		return protocol.ReserveLedger
-	}
-	return protocol.TitleNet
 }
 
 // print writes the value as JSON if that was asked for, and otherwise has text

@@ -18,6 +18,7 @@ import (
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
@@ -440,4 +441,58 @@ func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
 	// A new instruction does.
 	seller.instruct("E", "trade", countersigned(deal("E"), buyer.instruct("E-anew", "trade", deal("E"), "signed")), "saved")
 	buyer.instruct("F-anew", "trade", countersigned(deal("F"), seller.instruct("F", "trade", deal("F"), "signed")), "saved")
+}
+
+// After a restore the firm sends again, in order, all that it has instructed since the copy.
+func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 100_00)
+	m := plainMarket(c)
+	buyer, seller := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung)
+	deal := func(id, cash string) string {
+		return m.terms(ada, 1, cash, fmt.Sprintf(`"tradeId": %q`, id), inAWeek())
+	}
+	byID := func(id string) string {
+		return fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": %q}`, m.today, id)
+	}
+	seller.instruct("C", "side", deal("C", "1.00"), "saved UNMATCHED")
+	whole := countersigned(deal("W", "1.00"), seller.instruct("W", "trade", deal("W", "1.00"), "signed"))
+	other := countersigned(deal("X", "1.00"), seller.instruct("X", "trade", deal("X", "1.00"), "signed"))
+	margin := func(to string) string {
+		return fmt.Sprintf(`{"beneficiary": %q, "asset": "CASH", "amount": "2.00"}`, to)
+	}
+	day := []struct{ reference, kind, fields, first, again string }{
+		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED", "refused SIDE_WITHDRAWN"},
+		{"C1-end", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
+		{"C2", "side", deal("C", "1.00"), "saved", "saved"},
+		{"W1", "trade", onHold(whole), "withheld HELD", "withheld HELD"},
+		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
+		{"W2", "trade", whole, "saved", "saved"},
+		{"X1", "trade", deal("X", "9.00"), "signed", "cancelled"},
+		{"X1-end", "cancel", byID("X"), "noted CANCELLED", "refused OVERTAKEN"},
+		{"X2", "trade", other, "saved", "saved"},
+		{"P", "transfer", payment("Eve", "1.00"), "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"},
+		{"G", "margin", margin("Eve"), "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"},
+		{"M", "margin", margin(bob), "saved", "saved"},
+	}
+	buyer = buyer.forgetting(func(g gateway) {
+		for _, in := range day {
+			g.instruct(in.reference, in.kind, in.fields, in.first)
+		}
+	})
+	seller.instruct("M-draw", "draw", `{"member": "Ada", "id": "M", "asset": "CASH", "amount": "2.00"}`, "saved")
+	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+	for _, in := range day {
+		r := call[gw.InstructResponse](buyer, "%s", instruction(in.reference, in.kind, in.fields)).Results[0]
+		if got := strings.TrimSpace(r.Outcome + " " + r.Reason); got != in.again {
+			t.Errorf("%s is now %s, and not %s", in.reference, got, in.again)
+		}
+	}
+	buyer.instruct("P-anew", "transfer", payment("Eve", "1.00"), "saved")
+	if left := buyer.cash(); left != 97_00 {
+		t.Errorf("%d cents are left", left)
+	}
+	buyer.instruct("C2-end", "cancel", byID("C"), "saved CANCELLATION_REQUESTED")
 }

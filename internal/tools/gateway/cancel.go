@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -91,13 +92,16 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	if err := g.refuseReplays(ctx, orders, found); err != nil {
+		return err
+	}
 	var withdrawing, asking []*order
 	var sides []protocol.SideID
 	var theirs []*finding
 	var trades []protocol.Identity
 	for i, o := range orders {
 		f := found[i]
-		o.result = g.cancelledAlready(o, f)
+		o.result = cmp.Or(g.cancelledAlready(o, f), o.result)
 		switch {
 		case o.result != nil:
 		case f.saved():
@@ -122,6 +126,40 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 		o.result = ofCancellation(requests[i], err)
 		if o.entry.Outcome == saved && o.result.Outcome == refused {
 			o.result.Outcome = saved // The request was kept, though the counterparty's never came.
+		}
+	}
+	return nil
+}
+
+// refuseReplays is for cancellations by trade id, of trades that no instruction in the folder has made. If an earlier instruction
+// has been ended, and the folder has no other cancellation of that, then this one may have done it before a restore, and the trade be the correction.
+func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*finding) error {
+	var all []*order
+	uncancelled, err := store.View(ctx, g.store, func(tx *store.Tx) map[*order][]*order {
+		n, uncancelled := g.names(tx), map[*order][]*order{}
+		for i, o := range orders {
+			if f := found[i]; f.saved() && f.target.reference() == "" && f.maker == nil {
+				earlier := func(c *order) bool { return c.cancels && byNumber(c, o) < 0 }
+				uncancelled[o] = those(n.makersOf(f.id), func(m *order) bool {
+					byID := slices.ContainsFunc(n.About(store.ChangesOf(f.id), m.entry.Number), func(e *store.Entry) bool { return earlier(n.order(e)) })
+					return byNumber(m, o) < 0 && !byID && !slices.ContainsFunc(n.changesOf(m, m.entry.Number), earlier)
+				})
+				all = append(all, uncancelled[o]...)
+			}
+		}
+		return uncancelled
+	})
+	if err != nil {
+		return err
+	}
+	sides := sidesAmong(uncancelled)
+	vetoed, err := g.everVetoed(ctx, all)
+	if err := cmp.Or(err, fill(ctx, sides, g.network.SideStatus)); err != nil {
+		return err
+	}
+	for o, makers := range uncancelled {
+		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
+			o.result = result(refused, overtaken, "What was instructed with this id has been cancelled, and something else has made the trade. To cancel that too, give a new instruction.")
 		}
 	}
 	return nil

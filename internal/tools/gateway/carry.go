@@ -151,12 +151,7 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 // sendEarlier sends instructions that were taken earlier, if they are due to be sent. Each then has its result.
 func (g *Gateway) sendEarlier(ctx context.Context, orders []*order) {
 	g.refresh(ctx, orders)
-	fail(orders, g.update(ctx, orders, func(n *names, orders []*order) {
-		for _, o := range orders {
-			n.reload(o)
-			n.resume(o)
-		}
-	}))
+	fail(orders, g.update(ctx, orders, (*names).resumeAll))
 	g.carryOut(ctx, orders)
 	for _, o := range orders {
 		pointsOf(ctx).recall(&o.entry)

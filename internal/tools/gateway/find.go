@@ -35,6 +35,8 @@ type finding struct {
 	trade client.Trade
 	// taken is the refusal of an instruction under whose name the network has something else.
 	taken error
+	// vetoed says that this is because the instruction was cancelled, and another has let its trade in again.
+	vetoed bool
 	// duplicate is the refusal of one whose very trade is saved or signed under another reference.
 	duplicate error
 	// namesake has the target's reference and a trade id, while the network has a side with that reference and none.
@@ -75,6 +77,8 @@ func (f *finding) whyNoTrade() error {
 // shows returns the result that the network shows for a side or a trade which was named by its reference, or nil if it has not had it.
 func (f *finding) shows() *gw.Result {
 	switch {
+	case f.vetoed:
+		return barred(&f.maker.entry)
 	case f.taken != nil:
 		return ofError(f.taken)
 	case f.forgotten():
@@ -146,6 +150,16 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 	if err := fill(ctx, trades, g.network.Trades); err != nil {
 		return err
 	}
+	var unconfirmed []*order
+	for id, trade := range trades {
+		if trade.FirstCycle != 0 && !trade.Matched && !slices.ContainsFunc(claimants[id], func(m *order) bool { return m.entry.Outcome == saved }) {
+			unconfirmed = append(unconfirmed, claimants[id]...)
+		}
+	}
+	vetoed, err := g.everVetoed(ctx, unconfirmed)
+	if err != nil {
+		return err
+	}
 	for _, f := range findings {
 		if f.namesTrade() {
 			f.trade = trades[f.id]
@@ -153,7 +167,8 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 		if f.side.State == client.Matched && !f.saved() && !f.forgotten() {
 			return errors.New("the authorities do not yet show the trade of a side that has matched")
 		}
-		f.attribute(claimants[f.name.Identity], sides)
+		f.vetoed = f.target.reference() != "" && f.maker != nil && vetoed[f.maker.entry.Number]
+		f.attribute(those(claimants[f.name.Identity], func(m *order) bool { return !vetoed[m.entry.Number] }), sides)
 	}
 	return nil
 }
@@ -162,7 +177,7 @@ func (f *finding) namesTrade() bool {
 	return f.side.State == client.Matched || f.name.Reference == "" && f.name.TradeID != ""
 }
 
-func sidesAmong(claimants map[protocol.Identity][]*order) map[protocol.SideID]client.SideStatus {
+func sidesAmong[K comparable](claimants map[K][]*order) map[protocol.SideID]client.SideStatus {
 	sides := map[protocol.SideID]client.SideStatus{}
 	for _, makers := range claimants {
 		for _, m := range makers {

@@ -108,6 +108,13 @@ func (g *Gateway) watch(ctx context.Context) {
 			g.probe(ctx)
 		}
 	})
+	probing.Go(func() {
+		for idle.For(ctx, probeInterval) == nil {
+			for more := true; more && g.reachable.Load(); {
+				more = g.sweep(g.withPoints(context.WithValue(ctx, callerKey{}, unasked)))
+			}
+		}
+	})
 	var after uint64
 	var reconciled time.Time
 	for idle.For(ctx, probeInterval) == nil {

@@ -14,12 +14,11 @@ import (
 
 func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 	posting := protocol.Posting{Member: t.To, Asset: t.Asset, Amount: f.amount(t.Asset, t.Amount)}
-	o := protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Transfer, ID: reference, From: g.firm.Name(), Postings: []protocol.Posting{posting}}
-	if t.Asset == protocol.CashName {
-		o.Ledger = protocol.ReserveLedger
-	}
+	o := protocol.Transaction{Ledger: protocol.LedgerOf(t.Asset), Kind: protocol.Transfer, ID: reference, From: g.firm.Name(), Postings: []protocol.Posting{posting}}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
-	return plan{worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(o.Void()), g.readTransfer(o, true))}
+	return g.payment(o.Ledger, plan{
+		worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(o.Void()), g.readTransfer(o, true)),
+	})
 }
 
 func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
@@ -75,7 +74,9 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	if !action.Reserves() {
 		whose = g.request(q) // No read tells its id. But that is used, so to send it can do nothing except get its answer.
 	}
-	return plan{worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(q.Void()), whose)}
+	return g.payment(protocol.LedgerOf(q.Asset), plan{
+		worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(q.Void()), whose),
+	})
 }
 
 func (g *Gateway) request(unsigned protocol.Request) sender {

@@ -83,6 +83,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		g.sendEarlier(ctx, remembered)
 	}
 	g.refreshSides(ctx, remembered)
+	g.markRefusals(ctx, orders)
 	return resultsOf(ctx, inPlace), nil
 }
 
@@ -309,6 +310,13 @@ func (n *names) repeat(o *order, old *store.Entry) {
 	n.resume(o)
 }
 
+func (n *names) resumeAll(orders []*order) {
+	for _, o := range orders {
+		n.reload(o)
+		n.resume(o)
+	}
+}
+
 // resume goes on with an order whose entry is up to date, or gives it the result that it has.
 func (n *names) resume(o *order) {
 	e := &o.entry
@@ -317,6 +325,9 @@ func (n *names) resume(o *order) {
 	switch {
 	case e.Outcome == signed && o.fault == nil:
 		return // It is signed again, since the key may be another.
+	case o.fault == nil && n.barMayBeLost(o):
+		stop(e, map[string]protocol.Reason{declined: declining, cancelled: cancelling}[e.Outcome])
+		n.Save(e)
 	case !lost && o.cancels && o.fault == nil && waitsForOther(e):
 	case !lost && e.Outcome != store.Unknown && e.Outcome != provisional && e.Outcome != store.Stopped:
 		o.result = resultOf(e)

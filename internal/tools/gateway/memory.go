@@ -25,6 +25,11 @@ func (n *names) mayBeLost(o *order) bool {
 	return o.entry.Outcome == saved && n.SentBefore(&o.entry, n.g.lastRecovery(&o.plan))
 }
 
+// barMayBeLost is the same for the withdrawal or the veto that has ended a side or a trade.
+func (n *names) barMayBeLost(o *order) bool {
+	return o.row != nil && ended(&o.entry) && n.SentBefore(&o.entry, n.g.lastRecovery(&o.plan))
+}
+
 func mayBeLost() *gw.Result {
 	return result(store.Unknown, protocol.OK, "It was saved, but the network has been recovered since, and may have lost it. Send the same again.")
 }

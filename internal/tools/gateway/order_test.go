@@ -419,3 +419,23 @@ func TestACancellationByAPairsIDOutlastsARecovery(t *testing.T) {
 	f.recovered = func(protocol.Group) uint32 { return 1 }
 	f.give("S", side(1, "1.00"), "cancelled")
 }
+
+func TestWhatARecoveryHasLostIsListedAndBarredAgain(t *testing.T) {
+	f := start(t)
+	empty := f.network
+	f.give("W", `"trade": {"tradeDate": "2027-01-04", "buyer": "Ada", "seller": "Bob", "isin": "XS0000000009", "quantity": 1, "cash": "1.00", "hold": true}`, "withheld")
+	f.give("END", `"cancel": {"reference": "W"}`, "noted")
+	f.network = new(countingNetwork)
+	f.give("P", strings.Replace(largePayment, "500", "5", 1), "saved")
+	f.signatures(0, 1)
+	f.network = empty
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, "incomplete")
+	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	if !f.sweep(ctx) || f.sweep(ctx) {
+		t.Error("the sweep does not take one page")
+	}
+	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, `"P"`, "recovered")
+	f.ask(Read, "Find", `{"target": {"reference": "W"}}`, 200, "cancelled")
+	f.signatures(0, 2)
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,12 +19,14 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 	} else if !slices.Contains([]string{"", store.AwaitingApproval, store.Withheld, store.Unknown}, request.Outcome) {
 		return nil, refuse(badField, "outcome must be awaiting_approval, withheld, unknown, provisional or refused.")
 	}
-	var more bool
+	var more, unswept bool
 	entries, err := store.View(ctx, g.store, func(tx *store.Tx) (page []*store.Entry) {
 		page, more = list(tx, request.Outcome, request.After, pageSize)
+		_, below := g.sweptDownTo(tx)
+		unswept = below > 1
 		return page
 	})
-	response := new(gw.ListOpenResponse)
+	response := &gw.ListOpenResponse{Incomplete: unswept && cmp.Or(request.Outcome, store.Unknown) == store.Unknown}
 	if more && err == nil {
 		response.Next = entries[len(entries)-1].Number
 	}

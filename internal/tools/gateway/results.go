@@ -30,6 +30,7 @@ const (
 	badField         protocol.Reason = "BAD_FIELD"
 	referenceReused  protocol.Reason = "REFERENCE_REUSED"
 	tradeRepeated    protocol.Reason = "TRADE_REPEATED"
+	refusedBefore    protocol.Reason = "REFUSED_BEFORE"
 	unknownReference protocol.Reason = "UNKNOWN_REFERENCE"
 	samePerson       protocol.Reason = "SAME_PERSON"
 	notAwaiting      protocol.Reason = "NOT_AWAITING_APPROVAL"

@@ -91,6 +91,7 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 	for i, o := range orders {
 		o.result = found[i].shows()
 		switch {
+		case found[i].vetoed:
 		case found[i].duplicate != nil && o.result.GetOutcome() != saved:
 			o.result = ofError(found[i].duplicate)
 		case found[i].taken != nil:

@@ -93,11 +93,25 @@ func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
 	if possible, err := g.takesProvisos(ctx, []*order{o}); err != nil || !possible {
 		return nil, err
 	}
-	statuses, err := g.network.Vetoes(ctx, g.proviso(o, protocol.Veto))
+	statuses, err := g.network.Vetoes(ctx, g.provisos([]*order{o}, protocol.Veto)...)
 	if err != nil || !statuses[0].InForce || !statuses[0].ReferenceUsed {
 		return nil, err
 	}
 	return barred(&o.entry), nil
+}
+
+// everVetoed reports, by number, which of some instructions' whole trades have had a veto in their names.
+func (g *Gateway) everVetoed(ctx context.Context, orders []*order) (map[uint64]bool, error) {
+	orders = those(orders, func(o *order) bool { return !o.row.IsSide() })
+	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
+		return nil, err
+	}
+	statuses, err := g.network.Vetoes(ctx, g.provisos(orders, protocol.Veto)...)
+	vetoed := map[uint64]bool{}
+	for i, s := range statuses {
+		vetoed[orders[i].entry.Number] = s.ReferenceUsed
+	}
+	return vetoed, err
 }
 
 // takesProvisos reports whether there are orders, and the network's version has provisos.
@@ -128,8 +142,12 @@ func underWay(e *store.Entry) bool {
 	return stopReason(e) == protocol.OK && (e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == signed || e.Outcome == saved)
 }
 
-func (g *Gateway) proviso(o *order, p protocol.Proviso) protocol.Obligation {
-	return o.row.WithProviso(p, o.row.SignerOf(g.firm.Name()), pseudonym(o.entry.Reference), 0)
+func (g *Gateway) provisos(orders []*order, p protocol.Proviso) []protocol.Obligation {
+	rows := make([]protocol.Obligation, len(orders))
+	for i, o := range orders {
+		rows[i] = o.row.WithProviso(p, o.row.SignerOf(g.firm.Name()), pseudonym(o.entry.Reference), 0)
+	}
+	return rows
 }
 
 // A provisoStep says whether an order needs a proviso, or has a result without.
@@ -143,10 +161,7 @@ type provisoStep struct {
 func (g *Gateway) setProvisos(ctx context.Context, orders []*order, p protocol.Proviso,
 	next func(*names, *order, client.VetoStatus) provisoStep, resultOf func(*order, client.Answer) *gw.Result) error {
 	for orders != nil {
-		rows := make([]protocol.Obligation, len(orders))
-		for i, o := range orders {
-			rows[i] = g.proviso(o, p)
-		}
+		rows := g.provisos(orders, p)
 		statuses, err := g.network.Vetoes(ctx, rows...)
 		if err != nil {
 			return err

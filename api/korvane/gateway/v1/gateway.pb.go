@@ -1525,7 +1525,9 @@ type ListOpenResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// If there are more, give this as after.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The gateway is still looking for what a recovery of the network has lost, so more may become unknown.
+	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1574,13 @@ func (x *ListOpenResponse) GetNext() uint64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *ListOpenResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type ListSidesRequest struct {
@@ -3423,10 +3432,13 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\"A\n" +
 	"\x0fListOpenRequest\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\\\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"|\n" +
 	"\x10ListOpenResponse\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.RecordR\arecords\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"n\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x03 \x01(\bR\n" +
+	"incomplete\"n\n" +
 	"\x10ListSidesRequest\x12 \n" +
 	"\vallegements\x18\x01 \x01(\bR\vallegements\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12\x14\n" +

@@ -82,6 +82,12 @@ func (tx *Tx) follow() {
 	}
 }
 
+// LastNumber returns that of the newest entry, or 0.
+func (tx *Tx) LastNumber() (number uint64) {
+	tx.get("SELECT coalesce(max(number), 0) FROM entries", nil, &number)
+	return number
+}
+
 // Numbered returns the entry with a number, or nil.
 func (tx *Tx) Numbered(number uint64) *Entry {
 	if number == 0 {

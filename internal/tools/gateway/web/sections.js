@@ -123,10 +123,11 @@ const statuses = (all = [], more, none, info) => list(["Reference", "Trade", "Wh
   `${sentence(s.state === "rejected" && `rejected in cycle ${s.cycle}`, s.why) || stateOf(s)}${s.reason ? ` (${s.reason})` : ""}`, statusButtons(s, info),
 ]), more, none);
 
-function records({ records = [], next }, none, info, explained) {
-  return list(["Reference", "Instruction", ...explained ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
+function records({ records = [], next, incomplete }, none, info, explained) {
+  const found = list(["Reference", "Instruction", ...explained ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
     r.instruction.reference, describe(r, info), ...explained ? [explain(r)] : [], `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
   ]), Boolean(next), none);
+  return incomplete ? [h("p", "The gateway is still looking for what a recovery has lost."), found] : found;
 }
 
 // listed returns every side and trade that the page shows.

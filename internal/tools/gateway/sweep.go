@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/gateway/store"
+)
+
+// After a recovery the gateway holds all its earlier results against the network, newest first, since those are the ones that a gap
+// loses. What the network lacks is open again, and so is listed. What was cancelled is barred again.
+
+// sweptDownTo returns the subject of the last recovery's tries, and the number below which entries are yet to be checked. That is 1 if none is.
+func (g *Gateway) sweptDownTo(tx *store.Tx) (subject string, number uint64) {
+	epoch := g.lastRecovery(&plan{atLedger: true})
+	subject = fmt.Sprint("swept ", epoch)
+	if epoch == 0 {
+		return subject, 1
+	}
+	if tries := tx.Tries(subject); tries != nil {
+		return subject, tries[0].Version
+	}
+	return subject, tx.LastNumber() + 1
+}
+
+// sweep checks the next page, and reports whether it has, and there may be more.
+func (g *Gateway) sweep(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	var subject string
+	var from, to uint64
+	doubted, err := store.View(ctx, g.store, func(tx *store.Tx) (doubted []*order) {
+		n := g.names(tx)
+		subject, to = g.sweptDownTo(tx)
+		from = to - min(to-1, pageSize)
+		for number := from; number < to; number++ {
+			if e := tx.Numbered(number); e != nil && (n.mayBeLost(n.order(e)) || n.barMayBeLost(n.order(e))) {
+				doubted = append(doubted, n.order(e))
+			}
+		}
+		return doubted
+	})
+	if err != nil || from == to {
+		return false
+	}
+	g.refresh(ctx, doubted)
+	lost, err := g.missing(ctx, doubted)
+	if err == nil {
+		err = g.update(ctx, lost, (*names).resumeAll)
+	}
+	if err == nil {
+		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
+			tx.AddTry(subject, store.Try{Version: from})
+			return true
+		})
+		g.finish(ctx, those(unanswered(lost), isStopped))
+	}
+	return err == nil
+}
+
+// missing returns those of some instructions that the network does not show, and that can still matter.
+func (g *Gateway) missing(ctx context.Context, orders []*order) (lost []*order, _ error) {
+	named := those(orders, func(o *order) bool { return o.row != nil || o.target != nil })
+	found, err := g.findEach(ctx, named, func(o *order) target { return *cmp.Or(o.target, new(itself(o))) })
+	if err != nil {
+		return nil, err
+	}
+	for i, o := range named {
+		f := found[i]
+		over := f.forgotten() || f.side.State == client.Withdrawn || f.side.State == client.Expired || f.maker != nil && f.maker.row == nil
+		switch {
+		case over, o.row != nil && f.shows().GetOutcome() == saved && !ended(&o.entry):
+		case o.target != nil && f.saved() && (f.trade.Final() || o.cancels && g.hasAskedToCancel(f) || !o.cancels && *o.mark.in(&f.trade.Own) == o.on):
+		default:
+			lost = append(lost, o)
+		}
+	}
+	others := those(orders, func(o *order) bool { return o.row == nil && o.target == nil && o.send != nil })
+	each(ctx, others, func(o *order) sender {
+		if o.mandate != nil {
+			return g.readNumber(o.mandate.Venue)
+		}
+		return o.read
+	})
+	// Until the time is up, a read says unknown only of what is under way, or of a reservation that has ended.
+	return append(lost, those(others, func(o *order) bool { return o.result == nil || o.result.Outcome == refused })...), ctx.Err()
+}
+
+// readNumber shows a mandate or a revocation as saved if the network has come to each number that it has tried.
+func (g *Gateway) readNumber(venue string) sender {
+	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		last, err := g.lastMandate(ctx, venue)
+		tries, unread := store.View(ctx, g.store, func(tx *store.Tx) []store.Try { return tx.Tries(triesFor(venue)) })
+		beyond := func(t store.Try) bool { return t.Entry == e.Number && t.Version > last.Number }
+		if err != nil || unread != nil || e.Basis != store.NoBasis && e.Basis > last.Number || slices.ContainsFunc(tries, beyond) {
+			return nil
+		}
+		return ofMandate(nil)
+	}
+}
