@@ -145,7 +145,8 @@ func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
 	if !failedForGood(status) || b.madeUp == b.cycle {
 		return nil
 	}
-	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.before.first && d.ref.Cycle > b.servedSince
+	// A new absence in this block may have come before the commit. The last one's time has then been served.
+	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.after.first && d.ref.Cycle > b.servedSince
 	if d.queued || d.dequeued { // Its tries began only when it had room.
 		owed = owed && b.cycle <= b.before.last+b.carry
 	}

@@ -1,0 +1,36 @@
+package audit_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func passedAudit(t *testing.T, w *story.World) (settled, rejected uint64) {
+	t.Helper()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	return report.Figures.Settled, report.Figures.Rejected
+}
+
+// Late cycles spare the trade until its outage is long past. Word of another comes in the block that rejects it.
+func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Away(1)
+	w.Cut()
+	w.Cut()
+	w.Settle()
+	w.Cut()
+	w.Exchange()
+	w.Instruct(protocol.Ledgers[:]...)
+	w.Report(protocol.TitleNet)
+	receipts := w.Receipts[protocol.ReserveLedger]
+	w.Block(protocol.Council, w.ClockVote(protocol.Away, 5), w.Entry(receipts[len(receipts)-1]))
+	w.Run()
+	_, rejected := passedAudit(t, w)
+	story.Want(t, "rejected", rejected, 1)
+}
