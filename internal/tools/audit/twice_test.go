@@ -241,7 +241,7 @@ func (w *performance) step() {
 		w.Approve(w.Motion(map[bool]protocol.Change{true: protocol.Halt{}, false: protocol.Resume{}}[w.tick == o.from]), 0, 1, 2, 3, 4)
 	}
 	if w.tick == o.to && (o.backlogFirst || w.lastCut() < uint64(w.tick/ticksInCycle)) {
-		w.act()
+		w.act(w.tick - 1)
 	}
 	for due := w.lastCut(); w.Council.Closed() < due; w.noteNewKey() {
 		if o.kind == disksHang {
@@ -254,7 +254,7 @@ func (w *performance) step() {
 		w.Away(present)
 	}
 	w.settle()
-	w.act()
+	w.act(w.tick)
 }
 
 // lastCut returns the last cycle that the authorities would cut now. A wait of less than a tick takes a whole one.
@@ -284,9 +284,9 @@ func (w *performance) settle() {
 	}
 }
 
-// act does, in their order, all that members and the venue meant to have done by now.
-func (w *performance) act() {
-	for tick := range w.tick + 1 {
+// act does, in their order, all that members and the venue meant to have done by a tick, and makes the deposits that are due.
+func (w *performance) act(upTo int) {
+	for tick := range upTo + 1 {
 		for i, t := range w.trades {
 			if t.tick == tick && !w.offered[i] {
 				w.offered[i] = true
