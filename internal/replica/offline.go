@@ -126,12 +126,19 @@ var errOnNoDisk = errors.New("is missing or damaged in every folder that was giv
 
 // block returns a block from whichever log has it intact.
 func (w *Workshop) block(ctx context.Context, height uint64) (consensus.Block, error) {
+	if block, err := w.blockWithin(ctx, height, 0); err == nil {
+		return block, nil
+	}
+	return w.blockWithin(ctx, height, damagePatience)
+}
+
+func (w *Workshop) blockWithin(ctx context.Context, height uint64, patience time.Duration) (consensus.Block, error) {
 	failure := io.EOF
 	for _, n := range w.voters {
 		if n.history.log.Height() < height {
 			continue
 		}
-		reading, cancel := context.WithTimeout(ctx, damagePatience)
+		reading, cancel := context.WithTimeout(ctx, patience)
 		block, err := n.history.log.Read(reading, height)
 		cancel()
 		if err == nil {

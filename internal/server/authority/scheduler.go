@@ -256,7 +256,10 @@ func (f *scheduler) staffing() (s apiserver.Staffing) {
 		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
 		for shard := range served {
 			batcher, _ := w.ShardProgress(shard)
-			served[shard] = served[shard] || batcher.CaughtUp
+			if batcher.CaughtUp {
+				served[shard] = true
+				s.MissingDays = max(s.MissingDays, batcher.MissingDays) // It may be a standby.
+			}
 		}
 	}
 	s.StoredCycle = math.MaxUint64

@@ -75,3 +75,19 @@ func TestTheLogIsNotPrunedOnTheWordOfARetiredKeyThatIsYetToBeForgotten(t *testin
 		t.Errorf("the log may be pruned below %d", floor)
 	}
 }
+
+func TestAStandbysMissingDaysAreShown(t *testing.T) {
+	for _, byWorker := range [][]uint32{{0, 3}, {3, 0}} {
+		f, _ := toldOfAFloor(t, cast.New().Net)
+		for worker, missing := range byWorker {
+			report := placement.Report{Shards: []placement.ShardProgress{{CaughtUp: true, MissingDays: missing}}}
+			report.Worker = 1 + worker
+			f.placement.Hear(report, time.Now())
+			f.routes[0] = f.placement.Assign(time.Now())
+			f.own.Store(new(f.routes[0]))
+		}
+		if missing := f.staffing().MissingDays; missing != 3 {
+			t.Errorf("the authority is said to lack %d days", missing)
+		}
+	}
+}
