@@ -16,7 +16,6 @@ import (
 
 // govern hands a ballot, a cut or a renewal to the governance state machine.
 func (c *Council) govern(height uint64, e machine.Entry) {
-	BeforeCut(c)
 	amendments := c.governance.Apply(height, e)
 	if c.governance.Closed() > c.closed {
 		c.reservations.RenewQuotas()
