@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -38,4 +39,25 @@ func TestAForgottenTradeCanLeaveTheDataFolder(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A shard waits for any archived record that it reads, so a cure must not have it read one.
+func TestARetryOfAnOpenForwardNeedsNoArchivedRecord(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() })
+	forward := bargain("FORWARD", 100)
+	forward.SettlementDate = cast.Today.AddDays(20)
+	trade := w.Obligation(forward)
+	first := w.Submit(trade)
+	shard := w.Shards[w.Net.Shard(&trade.Identity)]
+	records := w.Records[shard].(machine.Memory)
+	ofThatDay := slices.Collect(maps.Keys(records))
+	w.SettleUntil(cast.Today.AddDays(19))
+	_, kept := shard.Days()
+	story.Want(t, "that its day is archived", kept > cast.Today.AddDays(1), true)
+	for _, key := range ofThatDay {
+		if slices.Contains(shard.Serials(), key[0]) {
+			delete(records, key)
+		}
+	}
+	story.Want(t, "a retry", w.Submit(trade), first)
 }
