@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"encoding/binary"
-
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
@@ -12,7 +10,7 @@ import (
 // not hold back the retention of others. So the shard keeps a copy of its row in a record that is never archived, and of each side that is acknowledged with it.
 
 func lastingKey(row *Row) []byte {
-	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 32+len(row.TradeID)), keyLasting), uint64(row.TradeDate))
+	key := wire.AppendUint(append(make([]byte, 0, 24+len(row.TradeID)), keyLasting), row.TradeDate)
 	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(key, row.Buyer), row.Seller), row.Venue), row.TradeID...)
 }
 
