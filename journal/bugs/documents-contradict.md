@@ -1,6 +1,6 @@
 # documents-contradict: seventeen places where two documents disagreed
 
-Partly settled. Found by reading, in the review of 0856bba. The numbers are that review's.
+Found by reading, in the review of 0856bba. The numbers are that review's.
 
 | | about | state |
 | --- | --- | --- |
@@ -13,7 +13,8 @@ Partly settled. Found by reading, in the review of 0856bba. The numbers are that
 | 15 | a sender's limit of sides, and equal portions | Both follow PROTOCOL.md's table of totals. |
 | 17 | whether there has been a release | The README names both. |
 
-The program was right in each of these, and one of the two texts was old. The others go with their bugs:
+The program was right in each of these, and one of the two texts was old. The others were settled by fixing the program, but that 2 still has [peers-beyond-five-seconds](peers-beyond-five-seconds.md).
+For 7, R1 and R5 also name recovery, and for 14, STATEMENTS.md speaks of periods that are over.
 
 | | bug |
 | --- | --- |
@@ -25,3 +26,6 @@ The program was right in each of these, and one of the two texts was old. The ot
 | 8 | [queue-ousts-admitted-trade](queue-ousts-admitted-trade.md) |
 | 9 | [wrong-clock-settles-early](wrong-clock-settles-early.md) |
 | 14 | [day-statement-changes](day-statement-changes.md) |
+
+The same review suspected one more: a repair of the schedule lapses an open `version` motion, though GOVERNANCE.md said that open motions stay open. Such a motion is in no log until it is enacted,
+so the council cannot tell it from one that had expired before the repair. Its state is reported truly, and the text now says so.

@@ -16,3 +16,8 @@ A node is not reported for the two heights after it has said that it does not vo
 ## Tests
 
 `TestAForgeryBehindAStreamsLimitIsReported` and `TestTwoVotesAtOneStepAreReported`.
+
+## A lead that is no bug
+
+A later review suspected that a liar could replay a drill's vote, and so get an honest node named. The report holds two votes of one step, each signed for this network by that node's key, so it is true:
+a copy of the key has been run. A rehearsal by the runbook has other seeds, so its votes do not verify.

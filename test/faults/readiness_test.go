@@ -319,6 +319,7 @@ func TestNoDiskIsGivenUpWhileTheOthersCouldNotRestart(t *testing.T) {
 				mayDestroyDisk := func() string {
 					return s.operate(program, "may-destroy", "disk", "--config", s.Local.ConfigPath(leaving))
 				}
+				s.pruneLogs(protocol.ReserveLedger)
 				s.skipTo(2)
 				mint := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 4711}}}
 				s.issue(mint)
