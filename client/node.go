@@ -291,6 +291,8 @@ type Info struct {
 	JunkProposers [protocol.Nodes]bool
 	// Withholders says which of its peers are linked to it, and have long sent it no signature.
 	Withholders [protocol.Nodes]bool
+	// HasDismissed says that its ledger has dismissed the present council.
+	HasDismissed bool
 	// SlowNodes says, by NodeID, which of its peers have long been passed over as slow.
 	SlowNodes [protocol.Nodes]bool
 	// An authority has so many workers, of which those listed are silent. No process of its answers for an unserved shard.
@@ -343,6 +345,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
 		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
 		Hears: namedNodes(m.Hears), JunkProposers: namedNodes(m.JunkProposers), SlowNodes: namedNodes(m.SlowNodes), Withholders: namedNodes(m.Withholders),
+		HasDismissed: m.HasDismissed,
 	}
 	copy(info.GenesisHash[:], m.GenesisHash)
 	return info, nil

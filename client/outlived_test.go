@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // The ledger is recovered from before the reader's point, so its new replicas are never ready for that.
@@ -41,6 +42,27 @@ func TestAReadDoesNotWaitForAPointThatWasLost(t *testing.T) {
 	}
 	_, err = w.alice.Positions(w.ctx, Query{Reader: &reader})
 	w.must(err)
+}
+
+func TestAReaderIsToldThatAllNodesHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "reads-wait-for-lost-history", `the reader is told no agreed answer`, func(t *testing.T) {
+		w := newWorld(t)
+		var err error
+		for _, version := range []uint64{5, 0} {
+			for id := bonds.Node(0); id < protocol.Nodes; id++ {
+				w.fakes[id].version.Store(version)
+			}
+			ctx := w.ctx
+			if version == 0 {
+				ctx = w.briefly()
+			}
+			_, err = w.alice.Positions(ctx, Query{})
+		}
+		if !errors.Is(err, ErrLostPoint) {
+			t.Errorf("the reader is told %v", err)
+		}
+	})
 }
 
 // recoveryOfCashFromNothing is a first handover, which gives up all of that ledger's history.

@@ -136,6 +136,12 @@ func (c *Client) Decree(ctx context.Context, d protocol.Decree) error {
 	d.Witnesses = nil
 	for _, ledger := range protocol.Ledgers {
 		shares, err := c.putDecree(ctx, ledger, d)
+		if _, unanswered := errors.AsType[*UnansweredError](err); unanswered {
+			err = AfterSending(ledger, err)
+		}
+		if err != nil && ledger != protocol.TitleNet {
+			err = fmt.Errorf("%s has ordered it, but: %w", protocol.TitleNet, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -150,7 +156,7 @@ func (c *Client) Decree(ctx context.Context, d protocol.Decree) error {
 			_, err := n.recovery.PutHandover(ctx, &pb.PutHandoverRequest{Handover: h.Append(nil)})
 			return "", err
 		}); err != nil {
-			return err
+			return AfterSending(ledger, err)
 		}
 	}
 	return c.Network().Follow(h)

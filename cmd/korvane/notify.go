@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,7 +37,7 @@ func (v *voter) notify(m protocol.Motion) (unheard error) {
 		err := v.connections.Refresh(ctx)
 		for err == nil && !v.connections.Network().Enacted(v.connections.Network().MotionDigest(m)) { // Its seal takes a moment more.
 			time.Sleep(20 * time.Millisecond)
-			err = v.connections.Refresh(ctx)
+			err = cmp.Or(v.connections.Refresh(ctx), ctx.Err())
 		}
 		if err == nil {
 			err = v.connections.Notify(ctx, ledger)

@@ -102,6 +102,9 @@ func (s *Self) Disown(g protocol.Group, until uint32) {
 	}
 }
 
+// Disowns reports whether that is in force.
+func (s *Self) Disowns(g protocol.Group) bool { return s.heads != nil && s.heads.Disowns(g) }
+
 // BlockHash returns that of a block, which vouches for all before it. It is not for a node with a mirror.
 func (n *Node) BlockHash(height uint64) (protocol.Hash, error) { return n.history.log.Hash(height) }
 

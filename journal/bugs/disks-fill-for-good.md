@@ -4,7 +4,9 @@
 
 The records of trades with distant last days are never archived (intake/lasting.go). A Byzantine authority can also add 20 replayed rows a second to history. A node that cannot write stops.
 
-Two cures were weighed, and neither was built:
+One cure was tried, at d76cbce9: the record's key began with its trade date, and it was archived with that day. The expected failure passed. But a retry of a trade that is still open then reads an archived record, and a shard waits for that. So any member could have stopped it while the archive was away. `TestARetryOfAnOpenForwardNeedsNoArchivedRecord` now guards against that.
+
+Two more were weighed, and neither was built:
 
 - Records could be written anew before their day is archived, as lots are. But a lasting record is found by its identity alone, so nothing lists those that are still needed, and there can be 800 million.
 - A third kind of volume could be archived two months after its day. That changes the contents of every checkpoint, and so the rebuild, the scrub, the export and recovery.

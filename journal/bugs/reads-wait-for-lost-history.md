@@ -1,5 +1,7 @@
 # reads-wait-for-lost-history: a read at a point that was lost went unanswered
 
+**This bug is open in part.**
+
 ## How it showed
 
 The review of 0856bba found it by reading. A read at a lost batch waited until its deadline. One at a lost block was answered as if it included that, since the new log begins far above.
@@ -14,6 +16,8 @@ The SDK returns `ErrLostPoint` at once, and the gateway `BAD_FIELD`. A block or 
 Batches' numbers are used again, so an acknowledgement's point now also has the block of its council's recovery. A point with batches from before a recovery with a gap counts as lost.
 A `Reader` reports its loss once, and goes on from what has survived.
 
+If all nodes go back with no recovery, a writer is told by its counterfoil. A handle that has only read has no evidence, and cannot tell them from nodes that lag. It still waits.
+
 ## Tests
 
-`TestAReadDoesNotWaitForAPointThatWasLost`, `TestWhichPointsACouncilsRecoveryLoses`.
+`TestAReadDoesNotWaitForAPointThatWasLost`, `TestWhichPointsACouncilsRecoveryLoses`. `TestAReaderIsToldThatAllNodesHaveGoneBack` is expected to fail.

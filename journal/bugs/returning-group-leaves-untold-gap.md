@@ -25,4 +25,4 @@ One byte in a keeper's answer.
 
 ## Tests
 
-`TestAGroupThatIsGivenUpConfirmsNothing`, `TestReplicasThatAreThoughtLostTakeNoPayment`, `TestADiskThatGoesBeyondARecoveryHasAGap`. `TestAGroupThatIsGivenUpConfirmsNothingOutOfReach` is expected to fail.
+`TestAGroupThatIsGivenUpConfirmsNothing`, `TestReplicasThatAreThoughtLostTakeNoPayment`, `TestADiskThatGoesBeyondARecoveryHasAGap`, `TestDrillAHalfDismissalAndAnOvertakenPlanAreTold`. `TestAGroupThatIsGivenUpConfirmsNothingOutOfReach` is expected to fail.

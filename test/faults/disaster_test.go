@@ -466,6 +466,48 @@ func (d *drill) decree(file string) {
 	}
 }
 
+func TestDrillAHalfDismissalAndAnOvertakenPlanAreTold(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 0, func(d *drill) {
+		genesis := d.Local.GenesisPath()
+		sign := func(file string) {
+			for authority := range protocol.Council.Quorum() {
+				d.korvane("recover sign --genesis %s --history history --authority %d --key %s %s", genesis, authority, d.Local.OperatorKeyPath(authority), file)
+			}
+		}
+		d.kill(authorities...)
+		var disks string
+		for _, id := range authorities {
+			disks += d.disks("--disk", id)
+		}
+		d.korvane("export --history history%s", disks)
+		d.korvane("recover dismiss --genesis %s dismissal.json", genesis)
+		sign("dismissal.json")
+		d.kill(reserve...)
+		if _, errs, code := d.try("recover order --genesis %s --timeout 5s dismissal.json", genesis); code != 5 {
+			d.failf("a dismissal that TitleNet was sent exits with %d: %s", code, errs)
+		}
+		d.start(reserve...)
+		d.awaitReady(reserve...)
+		d.korvane("recover order --genesis %s dismissal.json", genesis)
+		d.await("status to tell of it", func() bool {
+			out, _, _ := d.try("status --genesis %s", genesis)
+			return strings.Contains(out, "TitleNet has dismissed the council")
+		})
+
+		d.nominateAll(authorities)
+		d.export("history", protocol.Ledgers[:]...)
+		d.korvane("recover plan --genesis %s --history history plan.json new", genesis)
+		sign("plan.json")
+		d.start(authorities...)
+		d.await("the old council to leave a later head", func() bool {
+			_, errs, _ := d.try("recover show --genesis %s plan.json", genesis)
+			return strings.Contains(errs, "does not own up")
+		})
+		d.refused("does not own up", "recover order --genesis %s plan.json", genesis)
+	})
+}
+
 // The survivor stopped with the locks held. The others went on to certify a commit, which only TitleNet has applied.
 func TestDrillTheCouncilIsRecoveredFromADiskThatLacksACertificate(t *testing.T) {
 	t.Parallel()

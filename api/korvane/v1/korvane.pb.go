@@ -3858,6 +3858,8 @@ type GetInfoResponse struct {
 	SlowNodes []string `protobuf:"bytes,51,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// Its peers that are linked to it, and have signed nothing for three cycles and 20 s. Believe as many.
 	Withholders []string `protobuf:"bytes,52,rep,name=withholders,proto3" json:"withholders,omitempty"`
+	// Whether this replica's ledger has dismissed the present council.
+	HasDismissed bool `protobuf:"varint,137,opt,name=has_dismissed,json=hasDismissed,proto3" json:"has_dismissed,omitempty"`
 	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
 	Signing bool `protobuf:"varint,60,opt,name=signing,proto3" json:"signing,omitempty"`
 	// Whether it signs, and is two cycles behind its peers, or long behind them or its own log in applying blocks.
@@ -4058,6 +4060,13 @@ func (x *GetInfoResponse) GetWithholders() []string {
 		return x.Withholders
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetHasDismissed() bool {
+	if x != nil {
+		return x.HasDismissed
+	}
+	return false
 }
 
 func (x *GetInfoResponse) GetSigning() bool {
@@ -4689,7 +4698,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\x84\b\n" +
+	"\x0eGetInfoRequest\"\xaa\b\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4712,7 +4721,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x1d\n" +
 	"\n" +
 	"slow_nodes\x183 \x03(\tR\tslowNodes\x12 \n" +
-	"\vwithholders\x184 \x03(\tR\vwithholders\x12\x18\n" +
+	"\vwithholders\x184 \x03(\tR\vwithholders\x12$\n" +
+	"\rhas_dismissed\x18\x89\x01 \x01(\bR\fhasDismissed\x12\x18\n" +
 	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +

@@ -15,7 +15,8 @@ var ErrDisowned = errors.New("another group has given this one up")
 // Disown has this keeper give up a group, until that has been recovered in some epoch or later. Zero undoes it.
 func (g *Guard) Disown(owners protocol.Group, until uint32) { g.disownedUntil[owners].Store(until) }
 
-func (g *Guard) disowns(owners protocol.Group) bool {
+// Disowns reports whether that is in force.
+func (g *Guard) Disowns(owners protocol.Group) bool {
 	return g.Net().Roster().Recovered(owners) < g.disownedUntil[owners].Load()
 }
 

@@ -72,7 +72,7 @@ func (g *Guard) Keep(ctx context.Context) error {
 		}
 		for seat, height := range owed {
 			if height > 0 && err == nil {
-				g.send(protocol.NodeID(seat), msgSaved, wire.AppendBool(wire.AppendUint(nil, height), g.disowns(protocol.NodeID(seat).Group())))
+				g.send(protocol.NodeID(seat), msgSaved, wire.AppendBool(wire.AppendUint(nil, height), g.Disowns(protocol.NodeID(seat).Group())))
 			}
 		}
 		if err != nil && !failing {

@@ -187,6 +187,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	for _, id := range n.Proposers.OfJunk() {
 		info.JunkProposers = append(info.JunkProposers, id.String())
 	}
+	info.HasDismissed = n.Disowns(protocol.Council)
 	for _, id := range n.Attester.Withholders() {
 		info.Withholders = append(info.Withholders, id.String())
 	}

@@ -183,6 +183,12 @@ func (s *observations) judge() Report {
 		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", awaited, late.Round(time.Second))
 	}
 	halted := s.vouched(protocol.Council, func(i client.Info) uint64 { return map[bool]uint64{true: 1}[i.Halted] }) == 1
+	for _, g := range protocol.Ledgers {
+		if len(nodesOf(g, func(id protocol.NodeID) bool { return s.ready(id) && s.infos[id].HasDismissed })) > g.Faults() {
+			r.State = Stalled
+			r.WaitingFor = append(r.WaitingFor, fmt.Sprintf("%s has dismissed the council for good. Go on with its recovery.", titles[g]))
+		}
+	}
 	switch {
 	case !slices.Contains(s.errs[:], nil):
 		r.State = Unreachable
