@@ -1,6 +1,6 @@
 # last-day-without-room: a queued trade's last day can end before it has room
 
-It was foreseen in fixing [outage-at-last-cut](outage-at-last-cut.md).
+It was foreseen in fixing [outage-at-last-cut](outage-at-last-cut.md). **It is fixed only in part.**
 
 ## How it showed
 
@@ -8,12 +8,27 @@ A mandate has room for one trade. An outage spares a short one, which keeps that
 
 ## Cause
 
-Room comes back only with a commit, an open trade is never pushed out (V3), and no cycle of a later day may settle the second (D2).
+Room comes back only with a commit, and a backlog's cycles commit with no time to fund between them.
 
 ## Fix
 
-**There is none.** Each cure that we found breaks one of those promises, or the schedule that clients compute ([entry 90](../90-outages-in-full.md)).
+If an outage reaches a day's last cycle, an earlier cycle waits for funding before it lets a venue's short trade keep its room. That mends the case above.
+
+## Cost
+
+Such a backlog can begin up to a cycle later, whether or not any trade is on its last day.
+
+## What no fix can mend
+
+The day has a fixed number of commits, none may pass a mandate (V2), and no later day may settle the trade (D2). So it can have room only in another's place.
+
+| the other trade | why it cannot give way |
+| --- | --- |
+| is never funded | It is open (V3), and a late cycle may not use up its tries (promise 11). |
+| is funded only in a later try | Until then it looks like the first kind. Waiting for all its tries would mend this case, but would stop all settlement for `carry_cycles` + 1 cycles, where D2 allows one. |
+| would have been over without the outage | Trades carry no time. Of three that were held up, the first two may have been meant for one cycle, or the last two. The log is the same, and another trade would have settled. |
+| was sent later, and was within the mandate | It is open (V3). This case came with the fix of [lent-room-passes-mandate](lent-room-passes-mandate.md). |
 
 ## Tests
 
-`TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay` is expected to fail.
+`TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay` was expected to fail, and passes. `TestNoTradeTakesTheRoomOfAnothersLastDayInAnOutage` is expected to fail.

@@ -87,6 +87,8 @@ func (c *Council) debt() (owed debt) {
 	if s.madeUp || c.unfinished() > c.away.last {
 		return debt{}
 	}
+	// If the outage reaches the end of the day, a venue's trade that fails may keep its room through the last day of another.
+	endsDay := d.cycle < c.away.last && d.nextDay == d.dates.day && c.net.Day(c.away.last+1) > d.dates.day
 	fail := func(position int) {
 		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
 		s.carry.apply(&n, position)
@@ -101,6 +103,9 @@ func (c *Council) debt() (owed debt) {
 			if tries := c.away.Took(n.firstTry(first, d.cycle, s.carry.cycles), s.carry.cycles); tries.Last >= owed.tries.Last {
 				owed.tries = tries
 			}
+		}
+		if endsDay && d.cycle == max(first, c.away.first) && !ends && d.venueAt(position) != 0 && !d.borrows(position) {
+			owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 		}
 	}
 	for _, short := range s.fit.Excluded {

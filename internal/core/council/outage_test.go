@@ -174,3 +174,25 @@ func TestEarlierVersionsTakeNoWordOfAnOutage(t *testing.T) {
 	w.Settle()
 	wantStates(t, w, outcome.Rejected, o)
 }
+
+// awayAtTheEndOfADay opens tomorrow's last cycle but one. An outage covers that and the last.
+func awayAtTheEndOfADay(t *testing.T, edits ...func(*protocol.Genesis)) *story.World {
+	w := roomForOne(t, append(edits, fourADay)...)
+	for w.Net.Day(w.Council.Closed()+3) <= tomorrow {
+		w.Settle()
+	}
+	w.Away(w.Council.Closed() + 2)
+	return w
+}
+
+// Without the outage, Bob would have delivered in the first cycle, and the second trade would have had the room in the day's last.
+func TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay(t *testing.T) {
+	w := awayAtTheEndOfADay(t)
+	w.VenueTrade(xams, "ada", "bob", "BUND", 1, 10)
+	w.Cut()
+	second := sendQueue(w, 1, until(tomorrow))[0]
+	w.Settle()
+	w.Deposit("bob", "BUND", 1)
+	makeUpAll(w)
+	story.Want(t, "the second trade", w.Status(second).State, outcome.Settled)
+}

@@ -523,7 +523,7 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 	if !c.dates.rules.MeasuresOutages() {
 		return c.limits.queue(c.Network(), d, status)
 	}
-	err := c.outages.checkFunding(d, status)
+	err := cmp.Or(c.outages.checkFunding(d, status), c.outages.checkKeptRoom(d, status, &c.dates))
 	d.dequeued = d.dequeued || d.venue != 0 && d.ref.Cycle == c.cycle && (c.outages.letsQueue(d) || c.cycle <= c.outages.inheritedUpTo)
 	if err != nil || d.venue == 0 || !d.queued && status.Reason != protocol.OverMandate {
 		return err

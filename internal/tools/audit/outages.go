@@ -159,6 +159,18 @@ func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
 	return nil
 }
 
+// checkKeptRoom holds a venue's new trade to its time to fund, if an outage reaches the end of the day. An error completes a sentence about it.
+func (b *outageBook) checkKeptRoom(d *due, status outcome.Status, dates *dateBook) error {
+	keeps := d.venue != 0 && d.ref.Cycle == b.cycle && status.State == outcome.Carried && !status.Queued()
+	if !keeps || b.cycle >= b.before.last || b.madeUp == b.cycle || b.cycle <= b.servedSince {
+		return nil
+	}
+	if dates.nextDay == dates.day && b.net.Day(b.before.last+1) > dates.day {
+		return errors.New("keeps its room at the end of a day, without the time to fund that an outage took from it")
+	}
+	return nil
+}
+
 // endedAfter reports whether a mandate of a trade was revoked or lost its key after a cycle's cut, by what a block's start or end knew.
 func endedAfter(cycle uint64, d *due, net *protocol.Network, revoked map[mandateKey]uint64) bool {
 	for _, member := range [...]protocol.Member{d.buyer, d.seller} {

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -33,4 +34,18 @@ func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
 	w.Run()
 	_, rejected := passedAudit(t, w)
 	story.Want(t, "rejected", rejected, 1)
+}
+
+// Today has eleven cycles.
+func TestAHistoryWithAnOutageToTheEndOfADayPasses(t *testing.T) {
+	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() })
+	w.VenueTrade("XAMS", "ada", "bob", "BUND", 1, 10)
+	w.Away(11)
+	w.Settle()
+	passedAudit(t, w)
+	w.Deposit("bob", "BUND", 1)
+	w.MakeUp()
+	w.Run()
+	settled, _ := passedAudit(t, w)
+	story.Want(t, "settled", settled, 1)
 }
