@@ -82,6 +82,14 @@ func (c *catchUp) weigh(net *protocol.Network) {
 	}
 }
 
+// missedUpTo returns how many cycles hand on their room at a cut.
+func (s *Shard) missedUpTo(cycle uint64) uint64 {
+	if cycle < s.catchUp.upTo {
+		return 1 // The next cut is overdue too, so this one lets no room lapse.
+	}
+	return cycle - max(s.Open(), s.catchUp.upTo)
+}
+
 // handOn takes from the room what the open cycle has used of it, and adds that of the cycles which are closed with it.
 // Room that nobody uses lapses, by one cycle's at each cut.
 func (s *Shard) handOn(missed uint64) {

@@ -138,3 +138,12 @@ func TestAHeldCutTakesNoRowAfterItsTimeForAcceptance(t *testing.T) {
 	miss(w, 40)
 	story.Want(t, "that row after the cuts", w.Submit(doubtful)[0].Reason, protocol.OK)
 }
+
+func TestMissedCyclesKeepTheirRoomThoughTheyAreCutOneByOne(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.ObligationLimit, g.Shards = 2, 1 })
+	w.Away(7)
+	for range 6 {
+		w.Cut()
+	}
+	story.Want(t, "saved for the seven cycles", countOf(w.Submit(between(w, "ada", "bob", 20)...), protocol.OK), 12)
+}

@@ -186,7 +186,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 	if s.closed >= cycle {
 		return
 	}
-	s.handOn(cycle - min(cycle, max(s.Open(), s.catchUp.upTo)))
+	s.handOn(s.missedUpTo(cycle))
 	for s.closed < cycle {
 		s.cut()
 	}
