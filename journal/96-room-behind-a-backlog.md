@@ -33,3 +33,14 @@ Only that one was built.
 | Publish it if many members are short | No. A league that knows its own balances can be any number. |
 | Round it, or add noise | No. A seller can move the step by its own trades, and a dated trade is tried 288 times a day. |
 | Give members all that was due, and operators the real bound | Chosen. Only a figure that depends on no balance tells none. |
+
+## The council's old leads
+
+| lead from the review of 0856bba | result |
+| --- | --- |
+| A lower total rejects what is queued | Not in version 3: `TestALowerTotalRejectsNothingThatIsQueued`. |
+| The first 32 short cycles of an outage queue nothing | The same: `TestPatienceCountsEveryCycleOfAnOutage`. |
+| A new key in a halt, or a raise and then a revocation | The same: `TestTheEndOfAMandateInAHaltStopsWhatWasNeverWithinIt`. |
+| A revocation and a new mandate before a trade is saved | The same: `TestARevocationBeforeATradeWasSavedDoesNotStopIt`. |
+| Cuts that come one by one hand on no room | [A bug](bugs/single-cuts-lose-room.md) |
+| Over 65,536 sides, with restarts and an archive | No bug: `TestSidesNeedNoArchivedDayThroughRestartsAndWipedDisks` has 80,000. |

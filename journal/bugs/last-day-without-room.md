@@ -29,6 +29,8 @@ The day has a fixed number of commits, none may pass a mandate (V2), and no late
 | would have been over without the outage | Trades carry no time. Of three that were held up, the first two may have been meant for one cycle, or the last two. The log is the same, and another trade would have settled. |
 | was sent later, and was within the mandate | It is open (V3). This case came with the fix of [lent-room-passes-mandate](lent-room-passes-mandate.md). |
 
+A venue that takes over 10 s to send again also finds the missed cycles cut. Any wait for it has some bound, and delays everybody whenever no venue has anything to send.
+
 ## Tests
 
 `TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay` was expected to fail, and passes. `TestNoTradeTakesTheRoomOfAnothersLastDayInAnOutage` is expected to fail.

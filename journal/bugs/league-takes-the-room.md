@@ -23,6 +23,9 @@ No cycle is larger than before. A large league still leaves a member no more tha
 The spare shrinks after 8 missed cycles, and is gone after 16, since the other room then fills the largest cycle. 34a895fd took a spare out of that room instead. But ten hours of trades then no longer
 fitted in one cycle, which `TestTenHoursOfOutageAreClearedByOneCycle` showed, so that was undone. A spare on top (5a46f71d) does not fit in 8 GB.
 
+No rule for one cycle can have both. Ten hours of the market are 4.84 million trades, of the 5.1 million that a cycle may hold, and that test has two pairs send them all. A shard knows nothing of funds,
+so to it those are the league. Only weights tell them apart.
+
 ## Tests
 
 `TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` and `TestNoLeagueTakesAMembersPortionOfTheSpare`. The first has a case of a long outage, which is expected to fail.

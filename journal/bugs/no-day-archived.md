@@ -8,11 +8,16 @@ The review of 0856bba found it.
 
 ## Cause
 
-Its date is kept until a day after it ends. Promise 7 requires that, so the product is right, and the set-up was wrong to count on nine days.
+Its date is kept until a day after it ends. Promise 7 requires that, so the set-up was wrong to count on nine days.
 
 ## Fix
 
 The set-up cancels such trades, which changes its workload, and not what is asserted. We tried letting further days pass instead. That looked only at the first day's trades, and the test failed as before, so it is undone.
+
+## What is still open
+
+Promise 7 does not require that all later dates stay too, but the retention cut-off is one date. A cure would keep such a trade apart, as one with a distant last day is. A shard decides that as it saves a trade, and never hears which are queued. Nobody has tried it.
+`TestAQueuedTradeKeepsNoLaterDateFromTheArchive` is expected to fail.
 
 ## Tests
 

@@ -5,5 +5,6 @@ A mandate that a restored folder has forgotten fares the same.
 
 - **Cause.** A mandate has no time, and the gateway could not read the last number. So it sees the same whether that mandate came before the outage or after.
 - **Fix.** Each authority says how long ago it first saw a mandate, or else when the mandate's cycle opened. If five lacked it when the revocation was recorded, it had not been acknowledged then, and the revocation is `OVERTAKEN`. See [the design](../89-vetoes-and-repeats.md).
-- **Cost.** One read in such a repeat. Without that evidence the revocation still goes ahead: if both came in one cycle, and three authorities have been restarted or are away since the mandate.
+- **Cost.** One read in such a repeat.
+- **Still open.** Without that evidence the revocation still goes ahead: if both came in one cycle, and three authorities have been restarted or are away since the mandate. Keeping the ages on disk, which nobody has tried, would mend only the restarts. `TestARevocationFromAnOutageSparesALaterMandateAfterARestart` is expected to fail.
 - **Test.** `TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate`.

@@ -18,6 +18,11 @@ A trade that is out of patience is no longer rejected. It stands by, and has the
 
 A runaway file that comes around an outage settles at a limit a cycle, unless the member revokes. A queue can hold back archiving for 32 days, where that was seven.
 
+## What is still open
+
+If new trades leave too little room for 32 days, the good trade is rejected with the flood. It cannot be told from them, so only a wait without end would save it, and that would [stop archiving](no-day-archived.md) for good.
+`TestATradeBehindAFloodOutlastsAMonthOfFullCycles` is expected to fail.
+
 ## Tests
 
 `TestAFloodInAnOutageCostsNoLaterTrade`, `TestAQueueThatNeverDrainsCostsNoNewTrade`, `TestATradeKeepsItsTriesWhileAQueueKeepsItShort`, and a twist of `TestAnOutageCostsNoTradeAndPassesNoMandate`.

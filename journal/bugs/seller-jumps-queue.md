@@ -16,7 +16,11 @@ A carried delivery whose buyer can pay displaces any number of newer debits, and
 
 ## Cost
 
-Up to 0.9 points more value is late in tight markets. A ring of five can still get ahead, and so can a sale that its seller marks urgent, as H5 promises.
+Up to 0.9 points more value is late in tight markets. A sale that its seller marks urgent still gets ahead, as H5 promises.
+
+## What is still open
+
+So does a ring of five. Netting cannot tell it from an honest chain, and without some bound one small trade could unravel a whole market. `TestARingOfFiveCannotPassOverAnOlderBuyer` is expected to fail.
 
 ## Tests
 
