@@ -77,7 +77,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		c.connections = client.New(c.network, append(withCounterfoils(cmd, c.genesis, c.options...), client.FailFast())...)
 		defer c.connections.Close()
 		if err := c.identifyAsAmended(cmd.Context()); err != nil {
-			return err
+			return c.conclude(err)
 		}
 		return c.conclude(act(cmd.Context(), args))
 	}
@@ -110,7 +110,7 @@ func (c *caller) identifyAsAmended(ctx context.Context) error {
 	case err == nil:
 		return c.identify()
 	case c.holdsUnlistedKey(genesis):
-		return withExitCode(fmt.Errorf("%s does not list %q with this key, and the authorities could not be asked whether an amendment does: %w", c.genesis, cmp.Or(c.member, "the issuer"), err))
+		return fmt.Errorf("%s does not list %q with this key, and the authorities could not be asked whether an amendment does: %w", c.genesis, cmp.Or(c.member, "the issuer"), err)
 	}
 	return fault
 }

@@ -62,6 +62,9 @@ func (c *caller) conclude(err error) error {
 		_ = c.order.end(false) // That only unlocks the note.
 		return err
 	}
+	if chosen.code == exitNoAnswer && c.order == nil && !c.sent && c.mayRepeat() {
+		return exitError{error: fmt.Errorf("%w; but an earlier run of this command is unanswered, and may have been saved: repeat the command", err), code: exitMaybeSaved}
+	}
 	told := err == nil || chosen.code == exitNo || chosen.code == exitForgotten
 	c.answered = c.answered || chosen.code == exitForgotten // No repeat could learn more.
 	if c.order != nil && c.order.recalled && !c.overtaken {

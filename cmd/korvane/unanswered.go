@@ -78,9 +78,7 @@ func placesOfNotes(genesis string) []string {
 	return places
 }
 
-// recall must come before any value is made up. If the same order is unanswered, it gives the command
-// that order's values as flags. The subject is what the order says apart from its flags.
-func (c *caller) recall(subject any) error {
+func (c *caller) orderOfFlags() *order {
 	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, Where: c.whereabouts(), places: placesOfNotes(c.genesis)}
 	c.cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch value := flag.Value.String(); {
@@ -91,6 +89,27 @@ func (c *caller) recall(subject any) error {
 			o.Command += fmt.Sprintf(" --%s=%q", flag.Name, value)
 		}
 	})
+	return o
+}
+
+// mayRepeat is for a command that has failed before recall. It reports whether one with the same flags is unanswered.
+func (c *caller) mayRepeat() bool {
+	o := c.orderOfFlags()
+	for _, place := range o.places {
+		notes, _ := os.ReadDir(place)
+		for _, note := range notes {
+			if earlier, err := readNote(filepath.Join(place, note.Name())); err == nil && earlier.Command == o.Command && o.repeats(earlier) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recall must come before any value is made up. If the same order is unanswered, it gives the command
+// that order's values as flags. The subject is what the order says apart from its flags.
+func (c *caller) recall(subject any) error {
+	o := c.orderOfFlags()
 	hash := sha256.New()
 	if err := json.NewEncoder(hash).Encode([]any{c.network.ID, o.Command, subject}); err != nil {
 		return err

@@ -188,3 +188,15 @@ func TestTheDraftOfANoteThatAKilledCommandLeftIsRemoved(t *testing.T) {
 		t.Errorf("the old draft is there: %v; and that of a running command: %v", isThere(old), isThere(fresh))
 	}
 }
+
+// A command may need the council before it knows which order it is, as when a motion has admitted its member.
+func TestARepeatThatFailsBeforeItFindsItsNoteMayStillBeSaved(t *testing.T) {
+	first, _, err := sendUnanswered(t.TempDir())
+	_ = first.conclude(err)
+	for command, want := range map[string]int{"transfer": exitMaybeSaved, "reserve": exitNoAnswer} {
+		again := &caller{cmd: &cobra.Command{Use: command}, genesis: first.genesis, network: first.network}
+		if got, _ := errors.AsType[exitError](again.conclude(&client.UnansweredError{Cause: context.DeadlineExceeded})); got.code != want {
+			t.Errorf("with a transfer unanswered, %s exits with %d, and not %d", command, got.code, want)
+		}
+	}
+}
