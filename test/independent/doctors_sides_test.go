@@ -83,3 +83,32 @@ var doctorsOfSides = []doctor{
 	})},
 	{"a stranger reads a side", ownBusiness, alterSideStatuses(func(s *pb.SideStatus) { s.Terms = new(pb.Obligation) })},
 }
+
+// alterAnswers gives another reason to each row that is wanted, and that had one reason.
+func alterAnswers(from, to string, wanted func(*pb.Obligation) bool) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x submitCall) {
+			for i, o := range x.q.Obligations {
+				if a := x.r.Answers[i]; a.Attestation != nil && reasonOf(a) == from && wanted(o) {
+					if a.Refusal = nil; to != "" {
+						a.Refusal = &pb.Refusal{Reason: to, Message: "So it is."}
+					}
+				}
+			}
+		})
+	}
+}
+
+func isWhole(o *pb.Obligation) bool { return !oneSided(o) }
+
+func says(word pb.Proviso) func(*pb.Obligation) bool {
+	return func(o *pb.Obligation) bool { return o.Proviso == word }
+}
+
+var doctorsOfProvisos = []doctor{
+	{"a vetoed trade is saved", provisosHold, alterAnswers("NOT_SAVED", "", isWhole)},
+	{"a trade is vetoed by nobody", provisosHold, alterAnswers("CONFLICT", "NOT_SAVED", isWhole)},
+	{"an old version of a proviso is taken", provisosHold, alterAnswers("STALE_VERSION", "", says(letIn))},
+	{"a proviso jumps ahead", provisosHold, alterAnswers("FUTURE_VERSION", "", says(letIn))},
+	{"a veto is said to be too late for a trade that is not saved", provisosHold, alterAnswers("", "ALREADY_SAVED", says(veto))},
+}

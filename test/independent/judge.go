@@ -56,6 +56,7 @@ type judge struct {
 	sideChecks      []func()
 	requested       map[requestID]int64 // when each request to cancel was first sent
 	modified        map[version]acknowledgement
+	provisos        map[identity][]*proviso
 	relisted        map[turn]bool
 }
 

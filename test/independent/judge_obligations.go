@@ -99,6 +99,10 @@ func (j *judge) submissions() {
 				j.claim(proof, x.entry)
 			}
 			born[proof.slot] = max(born[proof.slot], t.firstSent)
+			if o.Proviso != 0 {
+				j.provisoAnswer(x.entry, o, a, proof.number)
+				continue
+			}
 			if oneSided(o) {
 				o = j.oneSidedAnswer(x.entry, o, a)
 				if o == nil {
@@ -120,6 +124,8 @@ func (j *judge) submissions() {
 				afterwards = append(afterwards, func() { j.unmandated(x.entry, o, proof.number, born[proof.slot]) })
 			case reasonOf(a) == "TOO_LATE":
 				afterwards = append(afterwards, func() { j.tooLate(x.entry, o, proof.number) })
+			case reasonOf(a) == "NOT_SAVED":
+				afterwards = append(afterwards, func() { j.vetoed(x.entry, o, proof.number) })
 			case reasonOf(a) != "":
 			case o.Cancel && t.cancelled.terms == nil:
 				t.cancelled = acknowledgement{o, a.Cycle, proof.number}
@@ -216,7 +222,7 @@ func (j *judge) tradeDate(e *entry, o *pb.Obligation, reason string) {
 	case o.TradeDate > day(2):
 		j.hold(badInput, rule, reason == "FUTURE_TRADE_DATE", e, o, reason)
 	case o.TradeDate > day(-j.net.TradeDays) && o.TradeDate <= day(0):
-		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || reason == "NO_MANDATE" || reason == "TOO_LATE" || isBar(reason), e, o, reason)
+		j.hold(badInput, rule, slices.Contains([]string{"", "CONFLICT", "KEY_REPLACED", "NO_MANDATE", "TOO_LATE", "NOT_SAVED"}, reason) || isBar(reason), e, o, reason)
 	}
 }
 

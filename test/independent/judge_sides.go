@@ -32,11 +32,15 @@ type requestID struct {
 // collectSides notes every one-sided row that its sender has signed. The load sends other terms under a reference only after the first have had their answer.
 func (j *judge) collectSides() {
 	j.sides, j.requested = map[sideID]*sideFacts{}, map[requestID]int64{}
-	j.modified = map[version]acknowledgement{}
+	j.modified, j.provisos = map[version]acknowledgement{}, map[identity][]*proviso{}
 	earliest := func(known, at int64) int64 { return min(cmp.Or(known, at), at) }
 	for x := range sent[*pb.SubmitRequest, *pb.SubmitResponse](j) {
 		for _, o := range x.q.Obligations {
-			if !oneSided(o) || o.Modify || j.earned(j.net.latest(), o) != "" {
+			if !oneSided(o) || o.Modify && o.Proviso == 0 || j.earned(j.net.latest(), o) != "" {
+				continue
+			}
+			if o.Modify {
+				j.provisoSent(o, x.Sent)
 				continue
 			}
 			if o.Cancel {
@@ -150,6 +154,7 @@ func (j *judge) requestAnswer(e *entry, o *pb.Obligation, reason string) *pb.Obl
 
 // pairs holds the sides' fates against each other, once each has had its last answer.
 func (j *judge) pairs() {
+	j.noteHoldsOnArrival()
 	for _, check := range j.sideChecks {
 		check()
 	}

@@ -37,7 +37,7 @@ func senderOf(o *pb.Obligation) (name string, signature []byte) {
 
 func sideTerms(o *pb.Obligation) enc {
 	stray := !o.Modify && (o.Replaces != 0 || o.Hold || o.Urgent)
-	e := enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw) + 2*flag01(o.Modify) + 4*flag01(stray) + 8*flag01(o.FirstCycle != 0))
+	e := enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw) + 2*flag01(o.Modify) + 4*flag01(stray) + 8*flag01(o.FirstCycle != 0) + 16*int(o.Proviso))
 	if o.Modify || stray {
 		e = e.uint(o.Replaces).byte(flag01(o.Hold)).byte(flag01(o.Urgent))
 	}
@@ -51,6 +51,8 @@ func (n *network) sideDigest(o *pb.Obligation) hash {
 	switch {
 	case o.Cancel:
 		return n.digest("cancellation-request", sideTerms(o))
+	case o.Proviso != 0:
+		return n.digest("proviso", sideTerms(o))
 	case o.Modify:
 		return n.digest("modification", sideTerms(o))
 	case o.Withdraw:
@@ -121,7 +123,7 @@ func (n *network) checkOneSided(ed *configVersion, o *pb.Obligation) string {
 	named := proto.CloneOf(o)
 	named.TradeId = cmp.Or(o.TradeId, "any")
 	terms := ed.checkIdentity(identityOf(named).message())
-	if isSide(o) {
+	if isSide(o) || o.Proviso != 0 {
 		terms = ed.checkTerms(named)
 	}
 	name, signature := senderOf(o)
