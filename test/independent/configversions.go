@@ -39,6 +39,8 @@ const (
 	setVenueLimit       = 36
 	setTotal            = 50
 	setVersion          = 64 // Its name is the bytes of the version, and of the list of those who are left behind.
+	recoverGroup        = 67 // These two also have all their bytes for a name.
+	shutOut             = 70
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
@@ -54,7 +56,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	admitVenue:          {"admit venue", "tku"}, suspendVenue: {"suspend venue", "t"}, reinstateVenue: {"reinstate venue", "t"},
 	replaceVenueKey: {"replace venue key", "tk"}, setVenueLimit: {"venue limit", "tu"},
 	setTotal:   {"total", "wu"},
-	setVersion: {"protocol version", "t"},
+	setVersion: {"protocol version", "t"}, recoverGroup: {"recovery", "t"}, shutOut: {"shut out", "t"},
 }
 
 type change struct {
@@ -115,7 +117,7 @@ func (d *dec) change() (c change) {
 		case 'b':
 			c.number = uint64(d.byte())
 		case 's':
-			c.heir = genesisNode{Attest: d.raw(32), Vote: d.raw(32), Link: d.raw(32), Peer: d.text(), Address: d.text()}
+			c.heir = d.node()
 			c.consent = d.raw(64)
 		case 'c':
 			c.cutoffMS = d.uint()
@@ -251,7 +253,7 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 			ed.halted = c.kind == halt
 		case replaceOperator:
 			ed.keys[operatorName(int(c.number))] = c.key
-		case replaceNode:
+		case replaceNode, recoverGroup:
 			possible = n.consented(c)
 		case repairSchedule:
 			cutoff := int64(c.cutoffMS)
@@ -284,7 +286,10 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 }
 
 func (n *network) consented(c change) bool {
-	if c.number >= nodeCount {
+	if b, ok := c.rebirth(); ok {
+		return b.group == council || n.verify(n.key(nil, "", b.group), n.digest("recovery", b.terms), b.consent)
+	}
+	if c.kind != replaceNode || c.number >= nodeCount {
 		return false
 	}
 	if group := groupOf(int(c.number)); group != council {
@@ -345,7 +350,7 @@ func (n *network) enacting(digest hash) *configVersion {
 // A roster says who holds the seats in an epoch, and by what change.
 type roster struct {
 	nodes               []genesisNode
-	change              enc
+	change              change
 	root                hash // of the handover's claim
 	commits, amendments treeHead
 }
@@ -364,10 +369,10 @@ func (n *network) handedOver(d *dec) (*network, error) {
 		c, previous, commits = d.change(), hash(d.raw(32)), d.treeHead()
 		amendments = d.treeHead()
 	})
-	if err := n.holds(a, a.epoch, 5); err != nil {
+	if err := n.vouchedFor(a, c); err != nil {
 		return n, err
 	}
-	if d.bad || c.kind != replaceNode || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != enc(transition).leaf() || previous != n.rosters[a.epoch].root || !n.consented(c) {
+	if d.bad || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != enc(transition).leaf() || previous != n.rosters[a.epoch].root || !n.consented(c) {
 		return n, errors.New("it is malformed, is not what was signed, or lacks consent")
 	}
 	if a.epoch < n.epoch() {
@@ -382,15 +387,17 @@ func (n *network) handedOver(d *dec) (*network, error) {
 			keys[string(node.Attest)], keys[string(node.Vote)], keys[string(node.Link)] = true, true, true
 		}
 	}
-	for _, key := range [][]byte{c.heir.Attest, c.heir.Vote, c.heir.Link} {
-		if keys[string(key)] {
-			return n, errors.New("a key is not new")
-		}
-		keys[string(key)] = true
-	}
 	nodes, next := slices.Clone(n.rosters[a.epoch].nodes), *n
-	nodes[c.number] = c.heir
-	next.rosters = append(slices.Clip(n.rosters), roster{nodes: nodes, change: c.encode(), root: a.root, commits: commits, amendments: amendments})
+	for seat, heir := range c.heirs() {
+		for _, key := range [][]byte{heir.Attest, heir.Vote, heir.Link} {
+			if keys[string(key)] {
+				return n, errors.New("a key is not new")
+			}
+			keys[string(key)] = true
+		}
+		nodes[seat] = heir
+	}
+	next.rosters = append(slices.Clip(n.rosters), roster{nodes: nodes, change: c, root: a.root, commits: commits, amendments: amendments})
 	return &next, nil
 }
 

@@ -118,8 +118,9 @@ func (r *run) playDays(outer context.Context) error {
 	}
 	if r.world != nil && endsInDisaster(r.seed) && c.err == nil {
 		c.within("the last business", c.business)
-		d := r.newRescue(outer, protocol.Council) // A ledger's recovery would wait for a cut-off.
+		d := r.newRescue(outer, abandon, protocol.Council) // A ledger's recovery would wait for a cut-off.
 		d.strike()
+		d.endRecord()
 		return errors.Join(c.err, d.recover())
 	}
 	// What is left of a cycle may have no cut-off, so it has no business.

@@ -31,25 +31,11 @@ const disaster = "disaster"
 // endsInDisaster leaves the low seeds as they are, since they find old bugs.
 func endsInDisaster(seed uint64) bool { return seed >= 1e6 && seed%8 == 0 }
 
-// playDisaster has the usual load and faults, and then the loss. The judge is given all that came before that.
-func (r *run) playDisaster(outer context.Context) error {
-	ctx, abandon := context.WithCancel(outer)
-	r.ctx = ctx
-	defer func() {
-		abandon()
-		r.close()
-		r.sdk.Close()
-	}()
-	if err := r.await("the opening balances", r.fund); err != nil {
-		return ignoreStall(err)
-	}
-	r.startWriters(ctx)
-	r.startReaders(ctx, &r.writers)
-	r.writers.Go(func() { r.govern(ctx) })
-	if err := r.inflictFaults(); err != nil {
-		return ignoreStall(err)
-	}
-	d := r.newRescue(outer, pick(r.dice("lost"), []protocol.Group{protocol.Council, protocol.Council, protocol.TitleNet, protocol.ReserveLedger}))
+// loseAGroup comes after the usual faults. The members insist on their answers through the recovery, and every rule then applies to the whole record.
+// But the run is abandoned if the operators have other business, or the plan has a gap. The judge is then given all that came before that.
+func (r *run) loseAGroup(outer context.Context, stopWriting, abandon func()) error {
+	ctx := r.ctx
+	d := r.newRescue(outer, abandon, pick(r.dice("lost"), []protocol.Group{protocol.Council, protocol.Council, protocol.TitleNet, protocol.ReserveLedger}))
 	if d.dice.IntN(3) == 0 {
 		var c change
 		d.newcomer, c = d.nominate(pick(d.dice, without(everyNode, groups[d.lost])))
@@ -61,8 +47,9 @@ func (r *run) playDisaster(outer context.Context) error {
 		sleep(ctx, upTo(d.dice, 2*cycle))
 	}
 	d.strike()
-	abandon()
-	r.writers.Wait()
+	if stopWriting(); len(r.agenda) > 0 {
+		d.endRecord()
+	}
 	return d.recover()
 }
 
@@ -79,14 +66,22 @@ type rescue struct {
 	client    *client.Client
 	warnings  *slog.Logger
 	plan      *recovery.Plan
+	abandon   func()
 }
 
-func (r *run) newRescue(ctx context.Context, lost protocol.Group) *rescue {
+// endRecord stops the load, and tells the judge not to expect a final state.
+func (d *rescue) endRecord() {
+	d.record.add(entry{Kind: noteBeyondBudget, Nodes: groups[d.lost]})
+	d.abandon()
+	d.writers.Wait()
+}
+
+func (r *run) newRescue(ctx context.Context, abandon func(), lost protocol.Group) *rescue {
 	if r.drafts {
 		ctx = recovery.DraftingEveryBook(ctx)
 	}
 	return &rescue{
-		episode: &episode{run: r, dice: r.dice(disaster)}, outer: ctx, lost: lost,
+		episode: &episode{run: r, dice: r.dice(disaster)}, outer: ctx, abandon: abandon, lost: lost,
 		warnings: slog.New(slog.NewTextHandler(r.log, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 }
@@ -107,7 +102,7 @@ func (d *rescue) strike() {
 		}
 	}
 	d.kill(nodes)
-	d.record.add(entry{Kind: noteBeyondBudget, Nodes: nodes})
+	d.record.add(entry{Kind: noteLost, Nodes: nodes})
 	fmt.Fprintf(d.log, "%s is lost, but for the disks of %v\n", d.lost, ids(d.survivors))
 }
 
@@ -227,10 +222,22 @@ func (d *rescue) keepOperatorKeys() (err error) {
 	return err
 }
 
+// move has a change enacted. While the record goes on, it must have every ballot.
+func (d *rescue) move(ctx context.Context, c protocol.Change) error {
+	if d.ctx.Err() != nil {
+		return d.cluster.Enact(ctx, d.client, c)
+	}
+	d.enact(ctx, d.run.dice("rescue's motions"), (&dec{rest: c.Append(nil)}).change())
+	for d.client.Network().ConfigVersion < uint32(d.known().latest().number) && sleep(ctx, cycle/10) {
+		_ = d.client.Refresh(ctx) // It is tried again.
+	}
+	return ctx.Err()
+}
+
 func (d *rescue) draft(ctx context.Context) (err error) {
 	sleep(ctx, 2*longestCycle()) // Any motion that has its approvals is then enacted.
 	if d.lost.IsLedger() {
-		err = errors.Join(d.client.Refresh(ctx), d.keepOperatorKeys(), d.cluster.Enact(ctx, d.client, protocol.ShutOut{Ledger: d.lost}))
+		err = errors.Join(d.client.Refresh(ctx), d.keepOperatorKeys(), d.move(ctx, protocol.ShutOut{Ledger: d.lost}))
 	} else {
 		err = d.dismiss(ctx)
 	}
@@ -258,6 +265,7 @@ func (d *rescue) draft(ctx context.Context) (err error) {
 	case gap && len(d.survivors) == d.lost.Size():
 		return errors.New("every disk has survived, and yet the plan has a gap")
 	case gap:
+		d.endRecord()
 		return nil
 	}
 	return d.tryToCheat(ctx, q)
@@ -318,7 +326,7 @@ func (d *rescue) approve(ctx context.Context) error {
 		err = d.plan.Consent(d.client.Network(), issuer)
 	}
 	if err == nil {
-		err = d.cluster.Enact(ctx, d.client, *d.plan.Recovery())
+		err = d.move(ctx, *d.plan.Recovery())
 	}
 	for err == nil && d.client.Network().Roster().Recovered(d.lost) == 0 {
 		sleep(ctx, cycle/10)
@@ -349,6 +357,9 @@ func (d *rescue) restore(ctx context.Context) error {
 		if err := errors.Join(heir.Start(), heir.Seat(ctx, d.client)); err != nil {
 			return err
 		}
+	}
+	for d.ctx.Err() == nil && d.known().holder(groups[d.lost][0]).Address != d.heirs[0].Change.Info.APIAddress && sleep(ctx, cycle/10) {
+		d.learn(ctx, groups[(d.lost+1)%3][0])
 	}
 	if d.newcomer != nil {
 		return d.newcomer.Seat(ctx, d.client)

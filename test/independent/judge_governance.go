@@ -78,15 +78,20 @@ func (j *judge) configVersionsShown() {
 	for _, ed := range j.net.configVersions {
 		for _, c := range ed.motion.changes {
 			j.saw(fiveOperators, "enacted: "+changeKinds[c.kind].name, true)
-			if c.kind == replaceNode {
+			if len(c.heirs()) > 0 {
 				enacted = append(enacted, c.encode())
+			}
+			if c.kind == replaceNode {
 				j.saw(seatsByAmendment, "an authority replaced", groupOf(int(c.number)) == council)
 				j.saw(seatsByAmendment, "a replica replaced", groupOf(int(c.number)) != council)
 			}
 		}
 	}
 	for i, r := range j.net.rosters[1:] {
-		j.hold(seatsByAmendment, "handovers are the replacements that were enacted, in order", i < len(enacted) && bytes.Equal(r.change, enacted[i]), "epoch", i+1)
+		if r.change.recoversCouncil() && len(j.notesOf(noteLost)) > 0 {
+			enacted = slices.Insert(enacted, min(i, len(enacted)), []byte(r.change.encode()))
+		}
+		j.hold(seatsByAmendment, "handovers are the replacements that were enacted, in order", i < len(enacted) && bytes.Equal(r.change.encode(), enacted[i]), "epoch", i+1)
 	}
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
 		j.hold(fiveOperators, "no configuration version is reached before its cut-off, or without an amendment", j.quiet == 0 || int(x.r.Edition) <= j.newest(x.Got).number, x.entry, x.r.Edition)

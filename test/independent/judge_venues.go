@@ -532,7 +532,7 @@ func (j *judge) amendmentPaths() {
 		heads[size] = r.amendments
 		if j.quiet != 0 {
 			j.hold(pastProved, "a handover's accumulator is of all the amendments so far, with its own",
-				size >= enactedBy[string(r.change)] && size <= uint64(len(leaves)) && treeOver(leaves[:size]) == r.amendments, "epoch", i+1, "size", size)
+				size >= enactedBy[string(r.change.encode())] && size <= uint64(len(leaves)) && treeOver(leaves[:size]) == r.amendments, "epoch", i+1, "size", size)
 		}
 	}
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {

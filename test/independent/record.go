@@ -29,6 +29,7 @@ const (
 	noteCrash        = "crash"         // A node ended by itself.
 	noteStall        = "stall"         // With every fault undone, the run gave up waiting for Text.
 	noteBeyondBudget = "beyond budget" // Nodes, more than the budget allows, got empty disks. Their group stood still, and the run ended.
+	noteLost         = "lost"          // Nodes, which are a whole group, were lost for good.
 	noteQuiet        = "quiet"         // Everything is answered and settled, so reads from here on are final.
 	sdkPositions     = "SDK"           // One ledger's half of a read through the SDK, by the reader in Stream.
 	sdkFeed          = "SDK feed"      // The next page of a member's feed through the SDK.

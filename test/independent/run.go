@@ -157,7 +157,6 @@ func play(ctx context.Context, s settings) (err error) {
 		if s.world == nil {
 			return errors.New("only -simulate plays a disaster")
 		}
-		perform = r.playDisaster
 	case dusk:
 		if s.world == nil {
 			return errors.New("only -simulate plays dusk")
@@ -393,7 +392,11 @@ func (r *run) perform(outer context.Context) error {
 			r.govern(governing)
 			adjourned.Store(true)
 		})
-		err = r.inflictFaults()
+		if err = r.inflictFaults(); err == nil && r.scene == disaster {
+			if err = r.loseAGroup(outer, stopWriting, abandon); ctx.Err() != nil {
+				return err
+			}
+		}
 		for stopGoverning(); err == nil && !adjourned.Load(); {
 			err = r.await("the operators' next item", func(ctx context.Context) {
 				for done := r.itemsDone.Load(); done == r.itemsDone.Load() && !adjourned.Load() && sleep(ctx, 20*time.Millisecond); {
