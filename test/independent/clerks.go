@@ -291,7 +291,7 @@ func (r *run) closeBooks(last uint64) error {
 	fmt.Fprintln(r.log, "reading the clerks' books at every node")
 	readers := clerks
 	if r.scene == clerical {
-		readers = append([]string{teller}, clerks...)
+		readers = append([]string{teller, dealer}, clerks...)
 	}
 	for _, member := range readers {
 		if err := r.await("the books of "+member, func(ctx context.Context) {

@@ -41,6 +41,19 @@ func forgetPayments(member string) func(*judge) {
 	}
 }
 
+// saveAfterAll has the feeds list what a clerk takes to be stopped.
+func saveAfterAll(buyer string) func(*judge) {
+	return func(j *judge) {
+		for _, b := range notesAs[belief](j, noteBelief) {
+			if b.Deal.Buyer == buyer && b.Ending == neverSaved {
+				alterAll(j, func(x pageCall) {
+					x.r.Outcomes = append(x.r.Outcomes, &pb.Outcome{Obligation: &pb.Obligation{TradeId: b.Deal.ID}, Status: &pb.Status{State: pb.Status_STATE_CARRIED}})
+				})
+			}
+		}
+	}
+}
+
 var doctorsOfClerks = []doctor{
 	{"a payment is made twice", exitCodes, forgetPayments(payer)},
 	{"a gateway pays twice", gatewaySaves, forgetPayments(teller)},
@@ -52,14 +65,20 @@ var doctorsOfClerks = []doctor{
 	{"a member that funded is short", previewsTrue, alterEndings(funder, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) {
 		o.Status.State, o.Status.Refusal = pb.Status_STATE_REJECTED, &pb.Refusal{Reason: "SHORTFALL"}
 	})},
-	{"a withdrawn side matches", withdrawnForGood, func(j *judge) {
-		for _, b := range notesAs[belief](j, noteBelief) {
-			if b.Deal.Buyer == matcher && b.Ending == neverSaved {
-				alterAll(j, func(x pageCall) {
-					x.r.Outcomes = append(x.r.Outcomes, &pb.Outcome{Obligation: &pb.Obligation{TradeId: b.Deal.ID}, Status: &pb.Status{State: pb.Status_STATE_CARRIED}})
-				})
-			}
+	{"a withdrawn side matches", withdrawnForGood, saveAfterAll(matcher)},
+	{"what was cancelled at a gateway is saved", gatewaySaves, saveAfterAll(dealer)},
+	{"a gateway names another cycle", gatewaySaves, alterEndings(dealer, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) { o.Status.Cycle++ })},
+	{"a gateway lets an old release end a hold", gatewaySaves, alterEndings(dealer, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) {
+		if o.Obligation.LastDay != 0 {
+			settle(nil, o.Status)
 		}
+	})},
+	{"a gateway pledges twice", gatewaySaves, func(j *judge) {
+		alterAll(j, func(x positionsCall) {
+			if x.q.Pass.GetMember() == dealer && len(x.r.Positions) > 0 {
+				x.r.Positions[0].Locked++
+			}
+		})
 	}},
 	{"one authority has lost a clerk's trades", feedsWhole, func(j *judge) {
 		alterAll(j, func(x pageCall) {

@@ -40,6 +40,7 @@ func daysGenesis() protocol.Genesis {
 	g.CycleMS, g.TradeDays = longCycle.Milliseconds(), 1
 	g.DeadlineMS = protocol.DefaultGenesis("").DeadlineMS
 	g.DatedLimit, g.DatedTotal = datedLimit, datedTotal
+	g.Weights = map[string]int64{rich[8]: 6, rich[10]: 3}
 	return g
 }
 

@@ -23,8 +23,8 @@ const datedLimit, datedTotal = 100, 400
 // league has pairs of members sign more dated trades than their limits and the total allow. An outsider must still have its portion.
 func (c *calendar) league() {
 	var all []*pb.Obligation
-	// open returns how many of some pairs' new trades are acknowledged. Each pair sends enough to fill its limit in every shard.
-	open := func(pairs ...[]string) (count int) {
+	// open returns how many of each pair's new trades are acknowledged. Each pair sends enough to fill its limit in every shard.
+	open := func(pairs ...[]string) (counts []int) {
 		saved := make([][]*pb.Obligation, len(pairs))
 		for i, pair := range pairs {
 			var rows []*pb.Obligation
@@ -60,16 +60,22 @@ func (c *calendar) league() {
 			for _, s := range statuses {
 				c.observe(datedBounded, "no limit rejects what was acknowledged", s.State == pb.Status_STATE_WAITING, s)
 			}
-			count += len(trades)
+			counts = append(counts, len(trades))
 			all = append(all, trades...)
 		}
-		return count
+		return counts
 	}
-	first := open(rich[:2])
+	first := open(rich[:2])[0]
 	c.observe(datedBounded, "a member has exactly its limit open, if it signs more", first == datedLimit, first)
-	portion := datedTotal / 2 / len(c.net.Members)
-	more := open(rich[2:4], rich[4:6], rich[6:8])
+	shards := uint64(c.net.Shards)
+	portionOf := func(member string) int { return int(shards * max(1, c.net.portions(datedTotal / shards)[member])) }
+	portion := portionOf(rich[0])
+	counts := open(rich[2:4], rich[4:6], rich[6:8], rich[8:10], rich[10:12])
+	more := counts[0] + counts[1] + counts[2]
 	c.observe(totalsHold, "a league has no more open than the common half, and its members' portions", more > 0 && first+more <= datedTotal/2+8*portion, first, more)
+	// The league has the common half, so others have only their portions. Those of a pair's lighter party add nothing.
+	want := []int{portionOf(rich[8]), portionOf(rich[10])}
+	c.observe(portionsKept, "beside a league, members have exactly the portions of their weights", slices.Equal(counts[3:], want), counts[3:], "of", want)
 
 	d := c.purchase(canceller, 1, 1)
 	d.Due = daysAfter(d.Date, 1)

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica/config"
@@ -32,7 +33,7 @@ const disaster = "disaster"
 func endsInDisaster(seed uint64) bool { return seed >= 1e6 && seed%8 == 0 }
 
 // loseAGroup comes after the usual faults. The members insist on their answers through the recovery, and every rule then applies to the whole record.
-// But the run is abandoned if the operators have other business, or the plan has a gap. The judge is then given all that came before that.
+// But the run is abandoned if the operators have other business, or the plan has a gap. Only some rules can then be applied.
 func (r *run) loseAGroup(outer context.Context, stopWriting, abandon func()) error {
 	ctx := r.ctx
 	d := r.newRescue(outer, abandon, pick(r.dice("lost"), []protocol.Group{protocol.Council, protocol.Council, protocol.TitleNet, protocol.ReserveLedger}))
@@ -112,7 +113,7 @@ func (d *rescue) recover() error {
 	for _, step := range []struct {
 		what string
 		do   func(context.Context) error
-	}{{"salvage", d.salvage}, {"plan", d.draft}, {"approve", d.approve}, {"restore", d.restore}, {"check", d.check}} {
+	}{{"salvage", d.salvage}, {"plan", d.draft}, {"approve", d.approve}, {"restore", d.restore}, {"check", d.check}, {"read back", d.readBack}} {
 		ctx, cancel := context.WithTimeout(d.outer, timeout)
 		err := errors.Join(d.err, step.do(ctx))
 		if cancel(); err != nil {
@@ -358,7 +359,7 @@ func (d *rescue) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	for d.ctx.Err() == nil && d.known().holder(groups[d.lost][0]).Address != d.heirs[0].Change.Info.APIAddress && sleep(ctx, cycle/10) {
+	for d.known().holder(groups[d.lost][0]).Address != d.heirs[0].Change.Info.APIAddress && sleep(ctx, cycle/10) {
 		d.learn(ctx, groups[(d.lost+1)%3][0])
 	}
 	if d.newcomer != nil {
@@ -418,4 +419,43 @@ func (d *rescue) findAcknowledged(ctx context.Context) error {
 		return fmt.Errorf("%+v was acknowledged, and is lost with no gap stated", own[i])
 	}
 	return err
+}
+
+// readBack has the checker's own client ask for all that was acknowledged, and for every replica's verdicts.
+func (d *rescue) readBack(ctx context.Context) error {
+	if d.scene == days {
+		return nil // Its trades went through the SDK.
+	}
+	d.record.add(entry{Kind: noteRecovered})
+	sleep(ctx, time.Millisecond)
+	d.mu.Lock()
+	acknowledged := d.acknowledged
+	d.mu.Unlock()
+	for _, member := range slices.Concat(rich, thin) {
+		var own []*pb.Identity
+		for _, id := range acknowledged {
+			if id.buyer == member {
+				own = append(own, id.message())
+			}
+		}
+		for page := range slices.Chunk(own, 2048) {
+			d.insist(ctx, groups[council], 1, 1, &pb.GetStatusRequest{Pass: d.authToken(member, council), Identities: page})
+		}
+	}
+	for _, node := range without(everyNode, groups[council]) {
+		var last, reached uint64
+		d.until(ctx, node, func(info *pb.GetInfoResponse) bool { last = info.SettledCycle; return true })
+		for reached < last && sleep(ctx, 10*time.Millisecond) {
+			d.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: d.authToken(rich[0], groupOf(node)), FromCycle: 1}, func(v *pb.WatchVerdictsResponse) bool {
+				if v.Verdict == commit {
+					reached = v.Cycle
+				}
+				return reached < last
+			})
+		}
+	}
+	for _, node := range groups[council] {
+		d.learn(ctx, node)
+	}
+	return ctx.Err()
 }

@@ -122,7 +122,7 @@ func (v *evening) strike() error {
 
 // row returns a deal as its parties or its venue would send it.
 func (v *evening) row(d deal) *pb.Obligation {
-	o := &pb.Obligation{Venue: d.Venue, TradeDate: d.Date, Buyer: d.Buyer, Seller: d.Seller, TradeId: d.ID, Isin: d.ISIN, Quantity: d.Quantity, Cash: d.Cash, LastDay: d.LastDay}
+	o := d.unsigned()
 	if d.Venue != "" {
 		return o
 	}

@@ -2,12 +2,7 @@
 
 package main
 
-import (
-	"errors"
-	"path/filepath"
-
-	pb "korvane.example/korvane/api/korvane/v1"
-)
+import pb "korvane.example/korvane/api/korvane/v1"
 
 // doctorsOfDusk are for firstDuskSeed. That draws an outage by kills, a venue without dates, and a trader who pays before the last cycle.
 var doctorsOfDusk = []doctor{
@@ -25,6 +20,7 @@ var doctorsOfDusk = []doctor{
 	{"an outage takes the time to fund", excludedFairly, alterEndings(payer, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) {
 		o.Status.State, o.Status.Refusal = pb.Status_STATE_REJECTED, &pb.Refusal{Reason: "SHORTFALL"}
 	})},
+	{"portions go by other weights", triedToTheEnd, func(j *judge) { j.net.Weights[trader] *= 10 }}, // It is last, since the network is not copied.
 }
 
 func alterReason(from, to string) func(*judge) {
@@ -33,17 +29,4 @@ func alterReason(from, to string) func(*judge) {
 			o.Status.Refusal.Reason = to
 		}
 	})
-}
-
-// tryDoctorsOfDusk runs in the simulation's own program, since no other can verify its signatures.
-func tryDoctorsOfDusk(dir string) error {
-	n, entries, err := readRecord(filepath.Join(dir, recordName))
-	if err != nil {
-		return err
-	}
-	for _, d := range doctorsOfDusk {
-		err = errors.Join(err, d.try(n, entries))
-	}
-	n.Weights[trader] *= 10
-	return errors.Join(err, doctor{"portions go by other weights", triedToTheEnd, func(*judge) {}}.try(n, entries))
 }

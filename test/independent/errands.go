@@ -37,6 +37,7 @@ var errands = []struct {
 	{rich[0], (*clerk).askStatus, 1, 4},
 	{bank, (*clerk).fileStatement, 1, 8},
 	{teller, (*clerk).payThroughGateways, 2, 6},
+	{dealer, (*clerk).tradeThroughGateways, len(dealings), 2},
 }
 
 var namedID = regexp.MustCompile(`--id "?([\w-]+)`)

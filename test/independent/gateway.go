@@ -51,7 +51,22 @@ func (c *clerk) startGateway(dir string) gateway {
 }
 
 // A reply is a gateway's result for one instruction. The outcome of a call that has failed for good is its HTTP status.
-type reply struct{ Outcome, Reason string }
+type reply struct {
+	Outcome, Reason string
+	Cycle           uint64 `json:",string"`
+	Signature       []byte
+	// Only reads have the rest.
+	Status   standing
+	Outcomes []standing
+	Next     string
+}
+
+// A standing is what a gateway says of a trade.
+type standing struct {
+	Reference, State string
+	Cycle            uint64 `json:",string"`
+	Trade            struct{ TradeID, Quantity, Cash string }
+}
 
 func (g gateway) ask(ctx context.Context, token, method, body string) reply {
 	unknown := reply{Outcome: "unknown"}
@@ -66,7 +81,8 @@ func (g gateway) ask(ctx context.Context, token, method, body string) reply {
 	}
 	defer response.Body.Close()
 	var said struct {
-		Result  reply
+		reply
+		Result  *reply
 		Results []reply
 		Message string
 	}
@@ -77,61 +93,108 @@ func (g gateway) ask(ctx context.Context, token, method, body string) reply {
 		return reply{Outcome: response.Status, Reason: said.Message}
 	case len(said.Results) == 1:
 		return said.Results[0]
+	case said.Result != nil:
+		return *said.Result
 	}
-	return said.Result
+	return said.reply
 }
 
 func (g gateway) insist(ctx context.Context, token, method, body string) reply {
 	for {
-		if r := g.ask(ctx, token, method, body); r.Outcome != "unknown" || !sleep(ctx, cycle/5) {
+		if r := g.ask(ctx, token, method, body); r.Outcome != "unknown" && r.Outcome != "provisional" || !sleep(ctx, cycle/5) {
 			return r
 		}
 	}
 }
 
-// payThroughGateways has two gateways share a new folder, so that each round has the whole daily sum.
-func (c *clerk) payThroughGateways(round int) {
-	const small, large = 7, 1001
-	dir := filepath.Join(c.dir, fmt.Sprint("gateway", round))
+// A desk is a clerk with two gateways on one folder, and two callers.
+type desk struct {
+	*clerk
+	doomed, survivor gateway
+	token, chief     string
+}
+
+// openDesk takes a new folder, so that each round has the whole daily sums.
+func (c *clerk) openDesk(round int, sum string) *desk {
+	dir := filepath.Join(c.dir, fmt.Sprint("gateway-", c.name, "-", round))
 	caller := func(name string) string {
 		return strings.TrimSpace(c.atGatewayFolder(dir, "caller", name, "--may", "read,instruct,approve"))
 	}
-	desk, chief := caller("desk"), caller("chief")
-	c.atGatewayFolder(dir, "sums", "--cash", "10.00", "--face", "0.00", "--genesis", c.door.genesis)
-	c.deposit(c.ctx, c.name, cash, 10*large)
-	transfer := func(reference string, cents int) string {
-		return fmt.Sprintf(`{"instructions": [{"reference": %q, "transfer": {"to": %q, "asset": %q, "amount": "%d.%02d"}}]}`, reference, bank, cash, cents/100, cents%100)
-	}
-	doomed, g := c.startGateway(dir), c.startGateway(dir)
-	defer g.kill()
+	k := &desk{clerk: c, token: caller("desk"), chief: caller("chief")}
+	c.atGatewayFolder(dir, "sums", "--cash", sum, "--face", sum, "--genesis", c.door.genesis)
+	k.doomed, k.survivor = c.startGateway(dir), c.startGateway(dir)
+	return k
+}
 
-	reference, life := c.newID("PAY"), upTo(c.dice, cycle/2)
-	c.door.losing.Store(c.dice.IntN(2) == 0)
-	race(func() { doomed.ask(c.ctx, desk, "Instruct", transfer(reference, small)) }, func() {
-		sleep(c.ctx, life)
-		doomed.kill()
+func (k *desk) close() {
+	k.doomed.kill()
+	k.survivor.kill()
+}
+
+// An instruction has its contents in JSON.
+type instruction struct{ reference, kind, contents string }
+
+func (k *desk) instruction(kind, contents string) instruction {
+	return instruction{reference: k.newID("REF"), kind: kind, contents: contents}
+}
+
+func (i instruction) target() string { return fmt.Sprintf(`{"reference": %q}`, i.reference) }
+
+func (i instruction) call() string {
+	return fmt.Sprintf(`{"instructions": [{"reference": %q, %q: %s}]}`, i.reference, i.kind, i.contents)
+}
+
+func (k *desk) instruct(i instruction) reply {
+	return k.survivor.insist(k.ctx, k.token, "Instruct", i.call())
+}
+
+// despiteAKill first gives an instruction to a gateway that dies, and may have its answers lost.
+func (k *desk) despiteAKill(i instruction) reply {
+	life := upTo(k.dice, cycle/2)
+	k.door.losing.Store(k.dice.IntN(2) == 0)
+	race(func() { k.doomed.ask(k.ctx, k.token, "Instruct", i.call()) }, func() {
+		sleep(k.ctx, life)
+		k.doomed.kill()
 	})
-	c.door.losing.Store(false)
-	for range 2 {
-		r := g.insist(c.ctx, desk, "Instruct", transfer(reference, small))
-		c.observe(gatewaySaves, "a transfer that is repeated after a kill is saved", r.Outcome == "saved", r)
+	k.door.losing.Store(false)
+	return k.instruct(i)
+}
+
+// approve has the second caller do so, and returns the result of a repeat.
+func (k *desk) approve(i instruction) reply {
+	for {
+		k.survivor.ask(k.ctx, k.chief, "Approve", i.target())
+		if r := k.instruct(i); r.Outcome != "awaiting_approval" || !sleep(k.ctx, cycle/5) {
+			return r
+		}
 	}
+}
+
+func (c *clerk) payThroughGateways(round int) {
+	const small, large = 7, 1001
+	k := c.openDesk(round, "10.00")
+	defer k.close()
+	c.deposit(c.ctx, c.name, cash, 10*large)
+	transfer := func(cents uint64) string {
+		return fmt.Sprintf(`{"to": %q, "asset": %q, "amount": %q}`, bank, cash, decimal(cents))
+	}
+
+	i := k.instruction("transfer", transfer(small))
+	k.mustSave(k.despiteAKill, i)
+	k.mustSave(k.instruct, i)
 	c.noteJSON(notePayment, payment{From: c.name, To: bank, Asset: cash, Amount: small})
-	r := g.insist(c.ctx, desk, "Instruct", transfer(reference, small+1))
+	i.contents = transfer(small + 1)
+	r := k.instruct(i)
 	c.observe(gatewaySaves, "a reference names one instruction", r.Reason == "REFERENCE_REUSED", r)
 
-	reference = c.newID("PAY")
-	approval := fmt.Sprintf(`{"reference": %q}`, reference)
+	i = k.instruction("transfer", transfer(large))
 	for range 2 {
-		r = g.insist(c.ctx, desk, "Instruct", transfer(reference, large))
+		r = k.instruct(i)
 		c.observe(twoPersons, "what passes the daily sum awaits an approval, which its own caller cannot give", r.Outcome == "awaiting_approval", r)
-		g.insist(c.ctx, desk, "Approve", approval)
+		k.survivor.insist(c.ctx, k.token, "Approve", i.target())
 	}
 	if round%2 == 1 {
-		for r.Outcome == "awaiting_approval" && sleep(c.ctx, cycle/5) {
-			g.ask(c.ctx, chief, "Approve", approval)
-			r = g.insist(c.ctx, desk, "Instruct", transfer(reference, large))
-		}
+		r = k.approve(i)
 		c.observe(twoPersons, "a second caller's approval has it saved", r.Outcome == "saved", r)
 		c.noteJSON(notePayment, payment{From: c.name, To: bank, Asset: cash, Amount: large})
 	}

@@ -94,6 +94,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.afterForgetting()
 	j.readiness()
 	j.keptBlocks()
+	j.recovery()
 	if j.quiet != 0 {
 		j.pairs()
 		j.sideStatuses()

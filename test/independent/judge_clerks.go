@@ -57,6 +57,7 @@ func (j *judge) judgeClerks() {
 	}
 	if j.net.BookTotal != 0 {
 		j.turns()
+		j.fullMandate(j.venuesTrades())
 	}
 	fates, listed := j.finalFeeds()
 	for _, b := range beliefs {
@@ -94,7 +95,7 @@ func (j *judge) judgeClerks() {
 			continue
 		}
 		member, promised := x.q.Pass.GetMember(), exitCodes
-		if member == teller {
+		if member == teller || member == dealer {
 			promised = gatewaySaves
 		}
 		for _, asset := range j.assetsOf(groupOf(x.Node)) {

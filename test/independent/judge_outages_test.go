@@ -141,6 +141,13 @@ func TestTheJudgeNoticesEachWrongInAStoryOfAnOutage(t *testing.T) {
 			s.read(5, "cycle:4,log:7", &pb.GetStatusRequest{Identities: []*pb.Identity{identityOf(s.queued.saved).message()}},
 				&pb.GetStatusResponse{Statuses: []*pb.Status{{State: pb.Status_STATE_CARRIED, Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}}})
 		}},
+		{"a later trade jumps the queue", oldestFirst, func(s *story) {
+			later := *s.queued
+			later.saved, later.obligations = proto.CloneOf(later.saved), []*trade{&later}
+			later.saved.TradeId, later.firstSent = "later", later.acknowledged+1
+			later.queued, later.final = map[uint64]bool{3: false}, &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 4}
+			s.trades[identityOf(later.saved)] = &later
+		}},
 		{"a queue costs a try", "after all the carry cycles", func(s *story) { s.reliant.final.Cycle-- }},
 		{"a queue spares what does not await it", "carried past its limit", func(s *story) { s.short.final.Cycle++ }},
 		{"a row without a mandate is called a straggler", "straggler", func(s *story) {
@@ -182,6 +189,28 @@ func TestAnAbortForLatenessMustBeginTheAttempts(t *testing.T) {
 		}
 		if s.aborts(); (s.broken() == nil) != allowed {
 			t.Errorf("after aborts for %s, the judge finds %v broken", causes, s.broken())
+		}
+	}
+}
+
+// Each word is a trade, with a letter for each cycle: queued, settled, or not yet saved.
+func TestTheJudgeFollowsAQueueAtAFullMandate(t *testing.T) {
+	for story, allowed := range map[string]bool{
+		"s qs qqs": true, "s qqqs ..s": true,
+		"s qqs qs": false, "s qqs qqqs": false, "s qs qs": false,
+	} {
+		var all []course
+		for word := range strings.FieldsSeq(story) {
+			c, first := course{}, uint64(strings.Count(word, ".")+1)
+			for number := first; number < uint64(len(word)); number++ {
+				c[number] = &pb.Status{State: pb.Status_STATE_CARRIED, FirstCycle: first, Refusal: &pb.Refusal{Reason: "OVER_MANDATE"}}
+			}
+			c[uint64(len(word))] = &pb.Status{State: pb.Status_STATE_SETTLED, FirstCycle: first}
+			all = append(all, c)
+		}
+		var j judge
+		if j.fullMandate(all); (j.broken() == nil) != allowed {
+			t.Errorf("after %q, the judge finds %v broken", story, j.broken())
 		}
 	}
 }

@@ -98,8 +98,72 @@ func (j *judge) queues() {
 			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], sharesParty) || slices.ContainsFunc(everQueued, func(other *trade) bool {
 				return other.opens() < number && (other.final == nil || other.final.Cycle >= number) && sharesParty(other)
 			})
+			for _, later := range queuedIn[number-1] {
+				if !t.queued[number] && j.goesAhead(t, later) {
+					j.hold(limitsHold, oldestFirst, later.opens() > number || !within(later), later.saved, "passed", t.saved, "in cycle", number)
+				}
+			}
 			borrowed := reachedBy(j.committed, j.earliestCut(number)) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
 			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || c.credit.most > 0 || behindQueue || borrowed, t.saved, "cycle", number)
+		}
+	}
+}
+
+const oldestFirst = "a queue gives room to the oldest that fits"
+
+// goesAhead reports whether one queued trade is judged before another in every cycle, and fits wherever that does.
+func (j *judge) goesAhead(t, other *trade) bool {
+	a, b := t.saved, other.saved
+	return t.first == other.first && a.Venue == b.Venue && a.Buyer == b.Buyer && a.Seller == b.Seller && !isDated(a) && !isDated(b) &&
+		a.Cash <= b.Cash && j.exposureOf(a.Seller, t).face <= j.exposureOf(a.Seller, other).face && (j.before(a.Buyer, t, other) || j.before(a.Seller, t, other))
+}
+
+// A course is what each cycle has done with a trade.
+type course map[uint64]*pb.Status
+
+// venuesTrades returns those of dusk, in order of position.
+func (j *judge) venuesTrades() (all []course) {
+	byID := map[string]course{}
+	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
+		for _, outcome := range x.r.Outcomes {
+			o := outcome.Obligation
+			if !j.atRest(x.entry) || x.Node != 0 || x.q.Pass.GetMember() != bank || o.Venue == "" {
+				continue
+			}
+			if byID[o.TradeId] == nil {
+				byID[o.TradeId] = course{}
+				all = append(all, byID[o.TradeId])
+			}
+			byID[o.TradeId][outcome.Status.Cycle] = outcome.Status
+		}
+	}
+	return all
+}
+
+// fullMandate judges trades that are all funded, and of which each fills one mandate. A dated one may also wait for its turn.
+func (j *judge) fullMandate(all []course) {
+	settledIn, newest := map[uint64]int{}, uint64(0)
+	for _, c := range all {
+		for number, s := range c {
+			if newest = max(newest, s.FirstCycle); s.State == pb.Status_STATE_SETTLED {
+				settledIn[number]++
+				j.hold(limitsHold, "no cycle settles more than a mandate allows", settledIn[number] == 1, "cycle", number, all)
+			}
+		}
+	}
+	for i, c := range all {
+		for number, s := range c {
+			if !isQueued(s) || s.LastDay != 0 {
+				continue
+			}
+			if number >= newest { // Or a later cycle's trade may have the room.
+				j.hold(limitsHold, "a queue gets all the room that there is", settledIn[number] > 0, "cycle", number, all)
+			}
+			for _, later := range all[i+1:] {
+				if isQueued(later[number-1]) {
+					j.hold(limitsHold, oldestFirst, later[number].GetState() != pb.Status_STATE_SETTLED, "cycle", number, all)
+				}
+			}
 		}
 	}
 }

@@ -39,15 +39,15 @@ func (j *judge) contenders() (all []*contender, venuesFrom uint64) {
 	return all, venuesFrom
 }
 
-// portions returns each member's places among those that a cycle tries.
-func (n *network) portions() map[string]uint64 {
+// portions returns each member's places in a total.
+func (n *network) portions(total uint64) map[string]uint64 {
 	var sum uint64
 	for _, m := range n.Members {
 		sum += n.weight(m.Name)
 	}
 	places := map[string]uint64{}
 	for _, m := range n.Members {
-		places[m.Name] = n.BookTotal / 2 * n.weight(m.Name) / sum
+		places[m.Name] = total / 2 * n.weight(m.Name) / sum
 	}
 	return places
 }
@@ -57,7 +57,7 @@ type rota struct{ last *contender }
 
 // choose returns which of the obligations that earlier cycles left open are tried on a day.
 func (r *rota) choose(n *network, due []*contender, day uint32) map[*contender]bool {
-	tried, left := map[*contender]bool{}, n.portions()
+	tried, left := map[*contender]bool{}, n.portions(n.BookTotal)
 	var excess, rest []*contender
 	for _, c := range due {
 		party := c.Buyer

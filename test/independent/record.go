@@ -30,6 +30,7 @@ const (
 	noteStall        = "stall"         // With every fault undone, the run gave up waiting for Text.
 	noteBeyondBudget = "beyond budget" // Nodes, more than the budget allows, got empty disks. Their group stood still, and the run ended.
 	noteLost         = "lost"          // Nodes, which are a whole group, were lost for good.
+	noteRecovered    = "recovered"     // That group has been recovered, and every node has settled what was due.
 	noteQuiet        = "quiet"         // Everything is answered and settled, so reads from here on are final.
 	sdkPositions     = "SDK"           // One ledger's half of a read through the SDK, by the reader in Stream.
 	sdkFeed          = "SDK feed"      // The next page of a member's feed through the SDK.

@@ -5,10 +5,12 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"runtime"
 	"strings"
@@ -49,8 +51,8 @@ func TestSeed(t *testing.T) {
 			w.Packets = packets
 		}
 		kept, err := judgeRun(context.Background(), s, "")
-		if kept && err == nil && s.seed == firstDuskSeed {
-			err = tryDoctorsOfDusk(s.dir)
+		if doctors := doctorsOfSeeds[s.seed]; kept && err == nil && doctors != nil {
+			err = tryOnRecord(s.dir, doctors)
 		}
 		if err != nil {
 			fmt.Println("FAILED:", err)
@@ -62,6 +64,20 @@ func TestSeed(t *testing.T) {
 		}
 		os.Exit(0)
 	})
+}
+
+var doctorsOfSeeds = map[uint64][]doctor{firstDuskSeed: doctorsOfDusk, lostCouncilSeed: doctorsOfRecovery, lostLedgerSeed: doctorsOfRecovery}
+
+// tryOnRecord runs in the simulation's own program, since no other can verify its signatures.
+func tryOnRecord(dir string, doctors []doctor) error {
+	n, entries, err := readRecord(filepath.Join(dir, recordName))
+	if err != nil {
+		return err
+	}
+	for _, d := range doctors {
+		err = errors.Join(err, d.try(n, entries))
+	}
+	return err
 }
 
 // TestTimersThatAreDueTogether is a program too. It prints which of two timers wins, again and again.
@@ -129,7 +145,7 @@ func TestSimulatedSeeds(t *testing.T) {
 		t.Errorf("the order of timers depends on their addresses:\n%s%s", one, other)
 	}
 	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
-	seeds = append(seeds, 1000048, 1000112, firstDuskSeed, seeds[0]) // The first two lose the council and a ledger.
+	seeds = append(seeds, lostCouncilSeed, lostLedgerSeed, firstDuskSeed, seeds[0])
 	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {
 		_, trace, _ := strings.Cut(e.output, tracePrefix)
