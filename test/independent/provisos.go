@@ -66,8 +66,8 @@ func (r *run) vetoTrade(dice *rand.Rand, twist int) {
 		send(o)
 	case 3: // It stops neither other terms nor a cancellation.
 		send(first, pick(dice, []*pb.Obligation{r.rival(dice, o), r.cancellation(o)}), first)
-	default: // A hold takes its place.
-		send(first, word(signer, holdOnArrival, 1), o)
+	default: // A hold outlasts it.
+		send(word(signer, holdOnArrival, 0), first, word(signer, letIn, 1), o)
 		if dice.IntN(2) == 0 {
 			sleep(r.ctx, cycle+upTo(dice, cycle))
 			send(r.modification(o, signer, 1, false))
@@ -120,38 +120,40 @@ func (j *judge) provisoAnswer(e *entry, o *pb.Obligation, a *pb.Answer, batch ui
 		// own reports whether its sender had signed another that is wanted, by a time.
 		own := func(by int64, wanted func(*proviso) bool) bool {
 			return slices.ContainsFunc(j.provisos[identityOf(o)], func(other *proviso) bool {
-				return other != p && other.Sender == o.Sender && other.firstSent < by && wanted(other)
+				return other != p && other.Proviso != holdOnArrival && other.Sender == o.Sender && other.firstSent < by && wanted(other)
 			})
 		}
 		right := t.saved == nil || t.batch >= batch
-		switch reason {
-		case "":
-			right = right && a.Cycle == 0 && !j.replacedBefore(o, batch) &&
+		switch {
+		case reason == "" && o.Proviso == holdOnArrival:
+			right = t.saved == nil || p.firstSent < t.acknowledged
+		case reason == "":
+			right = (right || o.Proviso == letIn && p.firstSent < t.acknowledged) && a.Cycle == 0 && !j.replacedBefore(o, batch) &&
 				(o.Replaces == 0 || own(e.Got, func(last *proviso) bool { return last.Replaces+1 == o.Replaces })) &&
 				!own(e.Got, func(rival *proviso) bool { return rival.Replaces == o.Replaces && len(rival.batches) > 0 })
-		case "STALE_VERSION":
+		case reason == "STALE_VERSION":
 			right = right && own(e.Got, func(other *proviso) bool { return other.Replaces >= o.Replaces })
-		case "FUTURE_VERSION":
+		case reason == "FUTURE_VERSION":
 			right = right && o.Replaces > 0 && !own(e.Got, func(last *proviso) bool { return last.Replaces+1 >= o.Replaces && last.takenBefore(batch) })
 		default:
 			right = t.saved != nil && a.Differs == differences(o, t.saved) && reason == cmp.Or(unless(a.Differs == 0, "CONFLICT"), "ALREADY_SAVED")
 		}
 		j.hold(provisosHold, "a proviso is taken exactly if it has its turn and no trade is saved", right, e, o, a.Refusal, "in batch", batch)
 		j.saw(provisosHold, "a proviso that got "+reason, reason != "")
-		if reason != "" || t.saved == nil || differences(o, t.saved) != 0 || t.cancelled.terms != nil || own(t.acknowledged, func(next *proviso) bool { return next.Replaces == o.Replaces+1 }) {
-			return
+		if reason == "" && o.Proviso == veto {
+			lifted := own(t.acknowledged, func(next *proviso) bool { return next.Replaces == o.Replaces+1 })
+			j.hold(provisosHold, "no trade is saved while a veto stands", t.saved == nil || differences(o, t.saved) != 0 || t.cancelled.terms != nil || lifted, o, "cycle", t.first)
 		}
-		j.hold(provisosHold, "no trade is saved while a veto stands", o.Proviso != veto, o, "cycle", t.first)
-		j.saw(provisosHold, "a trade was saved on hold", o.Proviso == holdOnArrival)
 	})
 }
 
-// noteHoldsOnArrival takes each as its sender's first modification, to which the rules of holds then apply. The load replaces none.
+// noteHoldsOnArrival takes each as its sender's first modification, to which the rules of holds then apply.
 func (j *judge) noteHoldsOnArrival() {
 	for id, all := range j.provisos {
 		for _, p := range all {
 			if t := j.trades[id]; p.Proviso == holdOnArrival && len(p.batches) > 0 && t.saved != nil {
 				j.modified[version{requestID: requestID{identity: id, sender: p.Sender}}] = acknowledgement{terms: &pb.Obligation{Hold: true}, cycle: t.first}
+				j.saw(provisosHold, "a trade was saved on hold", true)
 			}
 		}
 	}

@@ -31,9 +31,10 @@ type register struct {
 	parts  map[protocol.Hash][]protocol.Leg
 	staged stagedLegs
 	// releases has the releases of reservations that have been enacted.
-	releases []protocol.ReleaseReservations
-	matching sideRegister
-	provisos map[provisoID]proviso
+	releases      []protocol.ReleaseReservations
+	matching      sideRegister
+	provisos      map[provisoID]proviso
+	arrivedOnHold map[provisoID]bool
 
 	lastCommit    lastCommit
 	patience      patience
@@ -104,7 +105,7 @@ func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()
 func newRegister() register {
 	return register{
 		mandates: map[[2]string]givenMandate{}, batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{},
-		provisos: map[provisoID]proviso{},
+		provisos: map[provisoID]proviso{}, arrivedOnHold: map[provisoID]bool{},
 	}
 }
 

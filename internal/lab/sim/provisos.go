@@ -28,7 +28,11 @@ func (m *members) tradeWithProvisos() {
 			o, from := pick(m.world, trade, trade, trade, rival), pick(m.world, protocol.BuyerParty, protocol.SellerParty)
 			version := m.check.provisoOf(o, from).version
 			word := pick(m.world, protocol.Veto, protocol.Veto, protocol.HoldOnArrival, protocol.LetIn)
-			row := o.WithProviso(word, from, fmt.Sprint("v", m.id()), pick(m.world, version, version, version, version+1, version/2))
+			replaces := pick(m.world, version, version, version, version+1, version/2)
+			if word == protocol.HoldOnArrival {
+				replaces = 0
+			}
+			row := o.WithProviso(word, from, fmt.Sprint("v", m.id()), replaces)
 			m.sendAlone(row)
 			if m.chance(30) {
 				soon(func() { m.sendAlone(row) })
@@ -51,10 +55,11 @@ type provisoID struct {
 	key string
 }
 
-// A proviso is the model of the one that is in force.
+// A proviso is the model of the version that is in force, and of the hold that stands apart from it.
 type proviso struct {
 	protocol.Side
 	version uint64
+	holds   bool
 }
 
 func (c *checker) provisoID(o protocol.Obligation, from protocol.Party) provisoID {
@@ -66,19 +71,23 @@ func (c *checker) provisoOf(o protocol.Obligation, from protocol.Party) proviso 
 }
 
 func (c *checker) takeProviso(o protocol.Obligation) protocol.Answer {
-	switch trade, last := c.identities[o.Identity], c.provisoOf(o, o.Side.From); {
+	id, holds := c.provisoID(o, o.Side.From), o.Side.Proviso == protocol.HoldOnArrival
+	switch trade, last := c.identities[o.Identity], c.provisos[id]; {
 	case trade != nil && trade.Terms != o.Terms:
 		return c.answerTo(o)
+	case holds && last.holds && (trade == nil || c.arrivedOnHold[id]), o.Side == last.Side && (trade == nil || o.Side.Proviso == protocol.LetIn):
+		c.note("proviso replayed", o.Identity)
 	case trade != nil:
 		return protocol.Answer{Reason: protocol.AlreadySaved}
-	case o.Side == last.Side:
-		c.note("proviso replayed", o.Identity)
+	case holds:
+		last.holds = true
+		c.provisos[id] = last
 	case o.Side.Replaces < last.version:
 		return protocol.Answer{Reason: protocol.StaleVersion}
 	case o.Side.Replaces > last.version:
 		return protocol.Answer{Reason: protocol.FutureVersion}
 	default:
-		c.provisos[c.provisoID(o, o.Side.From)] = proviso{Side: o.Side, version: last.version + 1}
+		c.provisos[id] = proviso{Side: o.Side, version: last.version + 1, holds: last.holds}
 	}
 	return protocol.Answer{}
 }
@@ -100,10 +109,11 @@ func (c *checker) vetoed(o protocol.Obligation) bool {
 // holdOnArrival is called for a signed trade that has just been saved.
 func (c *checker) holdOnArrival(o protocol.Obligation) {
 	for _, from := range []protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
-		if c.provisoOf(o, from).Proviso != protocol.HoldOnArrival || o.Cancel {
+		if !c.provisoOf(o, from).holds || o.Cancel {
 			continue
 		}
 		c.note("trade saved on hold", o.Identity)
+		c.arrivedOnHold[c.provisoID(o, from)] = true
 		for _, part := range c.identities[o.Identity].parts {
 			part.modifications = append(part.modifications, modification{Side: protocol.Side{From: from, Hold: true}, cycle: c.closed + 1})
 		}
