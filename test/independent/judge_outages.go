@@ -148,10 +148,10 @@ func (j *judge) disturbances() {
 				j.hold(limitsHold, "a cycle in which a group had no quorum for a second is disturbed", cycles[number].Disturbed, "cycle", number, "opened at", opened, s)
 			}
 		}
-		// A cut may be held for what a fault took from its cycle, or from earlier tries. After a second, that disturbs the next cycle too.
+		// A cut may be held for what a fault took from its cycle, or from earlier tries. After a second, that disturbs the cycle whose time it is.
 		calmSince := opened
-		if reachedBy(j.closed, opened+second-pulseSlack) < number-1 {
-			calmSince = j.net.cutoff(number - min(number, j.net.configVersionOf(number).carry+2))
+		if held := reachedBy(j.closed, opened) + 1; held < number-1 || reachedBy(j.closed, opened+second-pulseSlack) < number-1 {
+			calmSince = j.net.cutoff(held - min(held, j.net.configVersionOf(held).carry+1))
 		}
 		if j.timely(number) && !slices.ContainsFunc(troubles, func(s spell) bool { return s.overlap(calmSince, j.latestCommit(number)) > 0 }) {
 			j.hold(limitsHold, "a timely cycle with no fault or halt is not disturbed", !cycles[number].Disturbed, "cycle", number, "opened at", opened, troubles)

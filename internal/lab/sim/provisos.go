@@ -39,13 +39,20 @@ func (m *members) tradeWithProvisos() {
 			}
 		})
 	}
-	for range 1 + m.IntN(3) {
-		soon(func() {
-			o := m.sign(pick(m.world, trade, trade, trade, trade, trade, trade, rival, trade.Cancellation()))
-			m.unacked = append(m.unacked, o)
-			m.after(m.between(0, cycleTime), func() { m.submit([]protocol.Obligation{o}) })
-		})
+	send := func(o protocol.Obligation) {
+		o = m.sign(o)
+		m.unacked = append(m.unacked, o)
+		m.after(m.between(0, cycleTime), func() { m.submit([]protocol.Obligation{o}) })
 	}
+	for range 1 + m.IntN(3) {
+		soon(func() { send(pick(m.world, trade, trade, trade, trade, trade, trade, rival, trade.Cancellation())) })
+	}
+	m.after(m.healsAt-m.now-1, func() {
+		if last := m.check.provisoOf(trade, protocol.BuyerParty); last.Proviso == protocol.Veto {
+			m.sendAlone(trade.WithProviso(protocol.LetIn, protocol.BuyerParty, "last", last.version))
+			send(trade)
+		}
+	})
 }
 
 // A provisoID names one signer's provisos for a trade, under one of its keys.
