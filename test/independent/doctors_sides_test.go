@@ -3,6 +3,8 @@
 package main
 
 import (
+	"slices"
+
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
@@ -106,7 +108,12 @@ func says(word pb.Proviso) func(*pb.Obligation) bool {
 }
 
 var doctorsOfProvisos = []doctor{
-	{"a vetoed trade is saved", provisosHold, alterAnswers("NOT_SAVED", "", isWhole)},
+	{"a vetoed trade is saved", provisosHold, func(j *judge) {
+		j.entries = slices.DeleteFunc(j.entries, func(e *entry) bool {
+			q, _ := e.request.(*pb.SubmitRequest)
+			return slices.ContainsFunc(q.GetObligations(), says(letIn))
+		})
+	}},
 	{"a trade is vetoed by nobody", provisosHold, alterAnswers("CONFLICT", "NOT_SAVED", isWhole)},
 	{"an old version of a proviso is taken", provisosHold, alterAnswers("STALE_VERSION", "", says(letIn))},
 	{"a proviso jumps ahead", provisosHold, alterAnswers("FUTURE_VERSION", "", says(letIn))},

@@ -37,6 +37,7 @@ func newStory() *story {
 	}
 	for number := uint64(1); number <= 12; number++ {
 		s.cycles = append(s.cycles, &cycleFacts{GetCycleResponse: &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_COMMITTED, Attempts: []*pb.Attempt{{}}}})
+		s.closed = append(s.closed, mark{at: s.net.cutoff(number) + pulseSlack, value: number})
 		s.committed = append(s.committed, mark{at: s.net.cutoff(number) + second, value: number})
 		s.read(number, "", &pb.GetCycleRequest{Cycle: number}, s.cycles[number].GetCycleResponse)
 	}

@@ -66,9 +66,12 @@ func (j *judge) grantsAfterWaiting(member string, t *trade) []*grant {
 // queues holds every wait for room against the disturbed cycles.
 func (j *judge) queues() {
 	queuedIn := map[uint64][]*trade{}
-	var everQueued []*trade
+	var everQueued, neverQueued []*trade
 	for id, t := range j.obligations() {
 		if len(t.queued) == 0 {
+			if id.venue != "" {
+				neverQueued = append(neverQueued, t)
+			}
 			continue
 		}
 		cycles := slices.Sorted(maps.Keys(t.queued))
@@ -97,13 +100,18 @@ func (j *judge) queues() {
 			}
 			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], sharesParty) || slices.ContainsFunc(everQueued, func(other *trade) bool {
 				return other.opens() < number && (other.final == nil || other.final.Cycle >= number) && sharesParty(other)
+			}) || slices.ContainsFunc(neverQueued, func(other *trade) bool {
+				return other.first < number && other.final.GetCycle() >= number && sharesParty(other) && (j.cycles[other.first].credit.most > 0 || len(queuedIn[other.first-1]) > 0)
 			})
 			for _, later := range queuedIn[number-1] {
 				if !t.queued[number] && j.goesAhead(t, later) {
 					j.hold(limitsHold, oldestFirst, later.opens() > number || !within(later), later.saved, "passed", t.saved, "in cycle", number)
 				}
 			}
-			borrowed := reachedBy(j.committed, j.earliestCut(number)) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0)
+			yields := slices.ContainsFunc(neverQueued, func(other *trade) bool {
+				return other.first > number && other.firstSent < j.latestCommit(number-1) && sharesParty(other)
+			})
+			borrowed := reachedBy(j.committed, j.earliestCut(number)) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0 || yields || j.net.dayOf(number) < t.saved.SettlementDate)
 			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || c.credit.most > 0 || behindQueue || borrowed, t.saved, "cycle", number)
 		}
 	}
