@@ -63,6 +63,13 @@ func CheckOwner(c *config.Node) error {
 	return nil
 }
 
+// HasOnlyLostItsLabel reports whether the data folder has data and a format, and no whole label that could name another node. It changes nothing.
+func HasOnlyLostItsLabel(c *config.Node) bool {
+	marked, used, err := (&DataFolder{config: c}).survey()
+	label, _ := vfs.ReadFile(filepath.Join(c.DataDir, ownerFile)) // One that cannot be read is lost.
+	return err == nil && marked != 0 && used && unseal(label) == nil
+}
+
 // A DataFolder is a process's folder, which it has locked.
 type DataFolder struct {
 	io.Closer // of the lock

@@ -26,7 +26,7 @@ That skip was tried, at 4294f48f. The council took the ledgers' last digest and 
 
 So refusing is the safer course, and the skip was removed.
 
-To recover a council and a ledger together needs a handover that one ledger signs alone, which no released client would take.
+To recover a council and a ledger together needs a handover that one ledger signs alone, which no released client would take. With both ledgers lost, none is left to countersign.
 
 ## Tests
 

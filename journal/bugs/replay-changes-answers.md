@@ -18,6 +18,8 @@ Receipts named only the mints and transfers that were carried out. The replay de
 From version 3, receipts name every answer, and a refusal's tag covers its reason. A recovered ledger repeats that refusal, and treats a lost burn as any lost payment.
 After a gap, the queue keeps only what the receipts show to have been carried out, and that repays its advance. The rehearsal and the replay begin by one function.
 
+A lost payment does not pass a later suspension or delisting. Its signer could search for other terms with the same tag, and so pay anybody.
+
 What was answered after the last receipt is in the stated gap. The ledger does nothing about it unless it is sent again.
 
 ## Cost

@@ -22,7 +22,7 @@ const (
 	postingsPerRow = 8
 
 	outstanding = "This is not a refusal: the payment was made before the ledger's recovery, and its payer cannot make it again yet. " +
-		"Send it again, under the same id, once what funded it has been sent again."
+		"Send it again, under the same id, once what funded it has been sent again, and no suspension or delisting bars it."
 	shutOut = "This is not a refusal: these replicas are shut out, and take nothing. Send it again, under the same id, once the ledger is recovered or let in."
 )
 

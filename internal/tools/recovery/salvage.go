@@ -79,7 +79,7 @@ func (all Processes) inShadow(work func(Processes) error) error {
 	defer os.RemoveAll(dir)
 	var shadows Processes
 	for i, c := range all {
-		if err := replica.CheckOwner(c); err != nil {
+		if err := replica.CheckOwner(c); err != nil && !replica.HasOnlyLostItsLabel(c) {
 			return err
 		}
 		lock, err := disk.Lock(c.DataDir)

@@ -41,4 +41,12 @@ func TestADiskWithADamagedIndexIsExported(t *testing.T) {
 	found, err := Salvage(t.Context(), node, t.TempDir(), quiet)
 	must(t, err)
 	story.Want(t, "the audit records", found[0].AuditRecords, plan.Recovery().Kept.AuditRecords+1)
+
+	must(t, os.WriteFile(filepath.Join(node[0].DataDir, "owner"), []byte("rotten"), 0o600))
+	again, err := Salvage(t.Context(), node, t.TempDir(), quiet)
+	must(t, err)
+	story.Want(t, "what it gives with a damaged label too", again, found)
+	node[0].DataDir = t.TempDir()
+	_, err = Salvage(t.Context(), node, t.TempDir(), quiet)
+	wantError(t, err, "is not known to be the data folder")
 }
