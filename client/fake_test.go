@@ -67,6 +67,7 @@ type world struct {
 }
 
 type fake struct {
+	rpc.UnimplementedMatchingServiceHandler
 	id      protocol.NodeID
 	network *protocol.Network
 	server  *http.Server

@@ -27,6 +27,8 @@ type MandateStatus struct {
 	// Incomplete says that Open may be too low, because fewer than three authorities with a whole count gave that figure or less.
 	// A count is not whole if the authority's council is far behind its shards.
 	Incomplete bool
+	// Approximate says that no three authorities gave both figures of Open, which may then be of different moments.
+	Approximate bool
 }
 
 // Left returns the room that the mandate has for more trades.
@@ -294,7 +296,7 @@ func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.M
 // each. If a counterparty is named, it lists only the mandate with that venue or member, if there is one.
 //
 // Five authorities agree on the terms. Each open amount is the third highest of theirs, and so lies between two honest ones.
-// It asks again until three give the same amounts, which are then of one moment. While trades flow, it gives that up after a second.
+// It asks again until three give the same amounts, which are then of one moment. It gives that up after a second, and says so.
 func (h *Handle) Mandates(ctx context.Context, counterparty string) ([]MandateStatus, error) {
 	return h.listMandates(ctx, mandateQuery{counterparty: counterparty})
 }
@@ -320,7 +322,7 @@ func (h *Handle) listMandates(ctx context.Context, query mandateQuery) (all []Ma
 
 type mandateQuery struct {
 	counterparty, afterMember string
-	termsOnly                 bool
+	termsOnly, atRoundHeight  bool
 }
 
 type mandatePage struct {
@@ -343,6 +345,7 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		return inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
 	}
 	page, err := read(ctx)
+	query.atRoundHeight = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(lastFiguresPatience, cancel).Stop()
@@ -360,15 +363,15 @@ func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (manda
 	agreed, err := h.hearOfMandates(ctx, query, func(agreed mandatePage, said []mandatePage) bool {
 		// At least five have answered, so the third highest of all their figures lies between two honest ones.
 		mandates = withMiddleFigures(agreed.mandates, said)
-		blended = !saidByThree(mandates, said)
+		blended = !query.termsOnly && markApproximate(mandates, said)
 		// Two of five can call a whole count incomplete, but not two of seven.
 		return query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete })
 	})
 	return mandatePage{mandates: mandates, more: agreed.more, blended: blended}, err
 }
 
-// saidByThree reports whether three authorities gave both open amounts of each mandate just so.
-func saidByThree(mandates []MandateStatus, said []mandatePage) bool {
+// markApproximate marks each mandate of which no three authorities gave both open amounts just so, and reports whether there is any.
+func markApproximate(mandates []MandateStatus, said []mandatePage) (some bool) {
 	for i, m := range mandates {
 		count := 0
 		for _, page := range said {
@@ -376,11 +379,10 @@ func saidByThree(mandates []MandateStatus, said []mandatePage) bool {
 				count++
 			}
 		}
-		if count < believed(protocol.Council) {
-			return false
-		}
+		mandates[i].Approximate = count < believed(protocol.Council)
+		some = some || mandates[i].Approximate
 	}
-	return true
+	return some
 }
 
 // hearOfMandates returns the terms on which five authorities agree. Unless all that was said is enough, it asks the others too, and shows it again.
@@ -475,7 +477,7 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	}
 	asked := time.Now()
 	response, err := n.mandates.GetMandates(ctx, &pb.GetMandatesRequest{
-		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly,
+		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly, AtRoundHeight: query.atRoundHeight,
 	})
 	if err != nil {
 		return mandatePage{}, err

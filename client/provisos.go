@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -39,52 +38,16 @@ type VetoStatus struct {
 // Vetoes reads the handle's own vetoes of any number of trades. Each question's reference is in its Side. Five authorities
 // agree on each answer, so it includes every proviso that was acknowledged before the call.
 func (h *Handle) Vetoes(ctx context.Context, trades ...protocol.Obligation) ([]VetoStatus, error) {
-	statuses := make([]VetoStatus, len(trades))
-	messages := make([]*pb.Obligation, len(trades))
-	var sendable []int
-	for i := range trades {
-		o := &trades[i]
-		if carriable(o.Buyer, o.Seller, o.TradeID, o.Venue, o.ISIN, o.Side.Reference) {
-			messages[i] = api.FromObligation(&protocol.Obligation{Identity: o.Identity, Terms: o.Terms})
-			messages[i].Reference = cmp.Or(o.Side.Reference, "-")
-			sendable = append(sendable, i)
-		} else {
-			statuses[i].Reason = protocol.Malformed
+	return askOfOwnRows(ctx, h, trades, api.MaxRows, func(ctx context.Context, n *node, authToken *pb.Pass, shard uint32, rows []*pb.Obligation) ([]ballot[VetoStatus], error) {
+		response, err := n.matching.GetVetoes(ctx, &pb.GetVetoesRequest{Pass: authToken, Shard: shard, Trades: rows})
+		ballots := make([]ballot[VetoStatus], len(response.GetStatuses()))
+		for i, m := range response.GetStatuses() {
+			s := VetoStatus{Reason: reasonOf(m.GetRefusal())}
+			s.VetoStatus = protocol.VetoStatus{Version: m.GetVersion(), InForce: m.GetInForce(), ReferenceUsed: m.GetReferenceUsed()}
+			if !passing(s.Reason) {
+				ballots[i] = ballot[VetoStatus]{value: s, need: protocol.Council.Quorum(), dated: s.Reason.Dated()}
+			}
 		}
-	}
-	identity := func(row int) *protocol.Identity { return &trades[row].Identity }
-	return statuses, h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
-		p := poll[VetoStatus]{
-			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.readPace, rows: len(part),
-			need: protocol.Council.Quorum(), same: equal[VetoStatus],
-			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[VetoStatus], error) {
-				return h.vetoesAt(ctx, n, shard, pick(messages, pick(part, rows)))
-			},
-		}
-		got, err := p.run(ctx)
-		for i, row := range part {
-			statuses[row] = got[i]
-		}
-		return err
+		return ballots, err
 	})
-}
-
-func (h *Handle) vetoesAt(ctx context.Context, n *node, shard int, trades []*pb.Obligation) ([]ballot[VetoStatus], error) {
-	authToken, err := h.authToken(n)
-	if err != nil {
-		return nil, err
-	}
-	response, err := n.matching.GetVetoes(ctx, &pb.GetVetoesRequest{Pass: authToken, Shard: uint32(shard), Trades: trades})
-	if err != nil {
-		return nil, err
-	}
-	ballots := make([]ballot[VetoStatus], len(response.Statuses))
-	for i, m := range response.Statuses {
-		s := VetoStatus{Reason: reasonOf(m.GetRefusal())}
-		s.VetoStatus = protocol.VetoStatus{Version: m.GetVersion(), InForce: m.GetInForce(), ReferenceUsed: m.GetReferenceUsed()}
-		if !passing(s.Reason) {
-			ballots[i] = ballot[VetoStatus]{value: s, need: protocol.Council.Quorum(), dated: s.Reason.Dated()}
-		}
-	}
-	return ballots, nil
 }

@@ -12,7 +12,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/protocol"
 )
 
@@ -34,10 +33,6 @@ func (f *fake) ListSides(ctx context.Context, r *pb.ListSidesRequest) (*pb.ListS
 		response.Sides = append(response.Sides, allegement(number))
 	}
 	return respond(ctx, f, r.Pass, response)
-}
-
-func (f *fake) GetVetoes(ctx context.Context, r *pb.GetVetoesRequest) (*pb.GetVetoesResponse, error) {
-	return rpc.UnimplementedMatchingServiceHandler{}.GetVetoes(ctx, r)
 }
 
 func (f *fake) GetSides(ctx context.Context, r *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {

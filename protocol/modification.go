@@ -77,3 +77,9 @@ func (n *Network) HoldsEndingIn(cycle uint64, buyer, seller Member) (parties Par
 	}
 	return parties
 }
+
+// ModificationsSearched is how many versions of a trade's conditions a search by reference covers.
+const ModificationsSearched = 16
+
+// A FoundModification has the version that it replaced, and the first cycle that heeds it. That is 0 if none was found.
+type FoundModification struct{ Replaces, Cycle uint64 }

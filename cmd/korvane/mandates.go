@@ -178,17 +178,18 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 // A mandateLine is a client.MandateStatus as it is printed.
 type mandateLine struct {
 	mandateTerms
-	CashOpen   uint64 `json:"cash_open,string"`
-	FaceOpen   uint64 `json:"face_open,string"`
-	CashLeft   limit  `json:"cash_left"`
-	FaceLeft   limit  `json:"face_left"`
-	Incomplete bool   `json:"incomplete,omitzero"`
+	CashOpen    uint64 `json:"cash_open,string"`
+	FaceOpen    uint64 `json:"face_open,string"`
+	CashLeft    limit  `json:"cash_left"`
+	FaceLeft    limit  `json:"face_left"`
+	Incomplete  bool   `json:"incomplete,omitzero"`
+	Approximate bool   `json:"approximate,omitzero"`
 }
 
 func lineOfMandate(s client.MandateStatus) mandateLine {
 	return mandateLine{
 		mandateTerms: termsOfMandate(s.Mandate, s.Live), CashOpen: s.Open.Cash, FaceOpen: s.Open.Face,
-		CashLeft: limit(s.Left().Cash), FaceLeft: limit(s.Left().Face), Incomplete: s.Incomplete,
+		CashLeft: limit(s.Left().Cash), FaceLeft: limit(s.Left().Face), Incomplete: s.Incomplete, Approximate: s.Approximate,
 	}
 }
 
@@ -201,6 +202,9 @@ func (m mandateLine) text(w io.Writer) {
 	}
 	if m.Incomplete {
 		fmt.Fprint(w, " (the latest trades are not yet counted)")
+	}
+	if m.Approximate {
+		fmt.Fprint(w, " (the two amounts may be of different moments)")
 	}
 	fmt.Fprintln(w)
 }

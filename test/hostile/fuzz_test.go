@@ -164,6 +164,7 @@ func FuzzEndpoints(f *testing.F) {
 		}}},
 		{rpc.MatchingServiceGetSidesProcedure, authority, &pb.GetSidesRequest{Shard: 1, Sides: []*pb.SideId{api.FromSideID(side.SideID())}}},
 		{rpc.MatchingServiceGetVetoesProcedure, authority, &pb.GetVetoesRequest{Shard: 1, Trades: []*pb.Obligation{api.FromObligation(&side)}}},
+		{rpc.MatchingServiceFindModificationsProcedure, authority, &pb.FindModificationsRequest{Shard: 1, Modifications: []*pb.Obligation{api.FromObligation(&side)}}},
 		{rpc.MatchingServiceListSidesProcedure, authority, &pb.ListSidesRequest{Allegements: true, From: &pb.SideCursor{Other: 1, Number: 1}, MostEach: 1}},
 		{rpc.MandateServiceGetMandatesProcedure, authority, &pb.GetMandatesRequest{Counterparty: stolen, AfterMember: ada}},
 		{rpc.MandateServiceGetOverrunsProcedure, authority, &pb.GetOverrunsRequest{ToBatches: []uint64{0, 1}}},

@@ -259,6 +259,8 @@ func TestAGatewayAfterANewKey(t *testing.T) {
 	seller.instruct("S", "side", side, "saved")
 	buyer.instruct("END", "cancel", named("S"), "saved CANCELLATION_REQUESTED")
 	buyer.instruct("W", "trade", side, "signed")
+	agreed := countersigned(side, seller.instruct("Y", "trade", side, "signed"))
+	buyer.instruct("Y", "trade", agreed, "saved")
 	buyer.instruct("X", "trade", side, "signed")
 	buyer.instruct("X-END", "cancel", named("X"), "noted CANCELLED")
 	buyer.comesToHealth("SERVING")
@@ -283,6 +285,10 @@ func TestAGatewayAfterANewKey(t *testing.T) {
 	seller.instruct("END", "cancel", named("S"), "saved CANCELLED")
 	buyer.instruct("X", "trade", side, "cancelled")
 	seller.instruct("W", "trade", countersigned(side, buyer.instruct("W", "trade", side, "signed")), "saved")
+
+	check(t, c.Enact(t.Context(), c.sdk, protocol.ReplaceKey{Member: bob, Key: cast.Key("Bob's second")}))
+	buyer.loseAnswer("Y")
+	buyer.instruct("Y", "trade", agreed, "saved")
 }
 
 func TestATradeThatIsPutOffStarvesNoHold(t *testing.T) {
@@ -495,4 +501,46 @@ func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 		t.Errorf("%d cents are left", left)
 	}
 	buyer.instruct("C2-end", "cancel", byID("C"), "saved CANCELLATION_REQUESTED")
+}
+
+func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	buyer, seller := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung)
+	side := m.terms(ada, 1, "1.00", inAWeek())
+	buyer.instruct("S", "side", onHold(side), "saved UNMATCHED")
+	seller.instruct("S", "side", side, "saved")
+	whole := m.terms(ada, 1, "1.00", inAWeek(), `"mayHold": true`)
+	buyer.instruct("W", "trade", onHold(countersigned(whole, seller.instruct("W", "trade", whole, "signed"))), "withheld HELD")
+	listParties := func() {
+		m.admin(ada, "party", ada, "ADAADEF0", "70010000")
+		m.admin(ada, "party", bob, "7002EU01", "BOBBFRP0", "TEST00000000000BOB00")
+		m.admin(ada, "party", "KORVANE", "KORVDEF0")
+	}
+	buyer = buyer.forgetting(func(g gateway) {
+		for _, trade := range []string{"S", "W"} {
+			g.instruct(trade+"-go", "release", named(trade), "saved")
+			g.instruct(trade+"-stop", "hold", named(trade), "saved")
+		}
+		listParties()
+		g.answers("POST", "iso20022", m.sese023("I"), 200)
+	})
+	for _, trade := range []string{"S", "W"} {
+		r := call[gw.InstructResponse](buyer, "%s", instruction(trade+"-go", "release", named(trade)))
+		if buyer.find(trade).Status.OnHoldBy != "buyer" {
+			t.Errorf("%s is released: %v", trade, r)
+		}
+		buyer.instruct(trade+"-stop", "hold", named(trade), "saved")
+		buyer.instruct(trade+"-go-anew", "release", named(trade), "saved")
+		if buyer.find(trade).Status.OnHoldBy != "" {
+			t.Errorf("%s stays on hold", trade)
+		}
+	}
+
+	// Nor is a message rejected that the network has had, though the directory is as old as the folder.
+	buyer.answers("POST", "iso20022", m.sese023("I"), 409, "directory")
+	listParties()
+	buyer.answers("POST", "iso20022", m.sese023("I"), 200)
 }

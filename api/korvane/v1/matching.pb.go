@@ -777,6 +777,165 @@ func (x *VetoStatus) GetReferenceUsed() bool {
 	return false
 }
 
+type FindModificationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Each has a trade's identity, a reference, and as replaces the version below which to look.
+	Modifications []*Obligation `protobuf:"bytes,3,rep,name=modifications,proto3" json:"modifications,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindModificationsRequest) Reset() {
+	*x = FindModificationsRequest{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindModificationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindModificationsRequest) ProtoMessage() {}
+
+func (x *FindModificationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindModificationsRequest.ProtoReflect.Descriptor instead.
+func (*FindModificationsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindModificationsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *FindModificationsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindModificationsRequest) GetModifications() []*Obligation {
+	if x != nil {
+		return x.Modifications
+	}
+	return nil
+}
+
+type FindModificationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each question, in order.
+	Found         []*FoundModification `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindModificationsResponse) Reset() {
+	*x = FindModificationsResponse{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindModificationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindModificationsResponse) ProtoMessage() {}
+
+func (x *FindModificationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindModificationsResponse.ProtoReflect.Descriptor instead.
+func (*FindModificationsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindModificationsResponse) GetFound() []*FoundModification {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+type FoundModification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first cycle that heeds it, or 0 if there is none.
+	Cycle         uint64 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Replaces      uint64 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundModification) Reset() {
+	*x = FoundModification{}
+	mi := &file_korvane_v1_matching_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundModification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundModification) ProtoMessage() {}
+
+func (x *FoundModification) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_matching_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundModification.ProtoReflect.Descriptor instead.
+func (*FoundModification) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_matching_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FoundModification) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *FoundModification) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 var File_korvane_v1_matching_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_matching_proto_rawDesc = "" +
@@ -847,11 +1006,21 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bin_force\x18\x03 \x01(\bR\ainForce\x12%\n" +
-	"\x0ereference_used\x18\x04 \x01(\bR\rreferenceUsed2\xec\x01\n" +
+	"\x0ereference_used\x18\x04 \x01(\bR\rreferenceUsed\"\x94\x01\n" +
+	"\x18FindModificationsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12<\n" +
+	"\rmodifications\x18\x03 \x03(\v2\x16.korvane.v1.ObligationR\rmodifications\"P\n" +
+	"\x19FindModificationsResponse\x123\n" +
+	"\x05found\x18\x01 \x03(\v2\x1d.korvane.v1.FoundModificationR\x05found\"E\n" +
+	"\x11FoundModification\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x04R\breplaces2\xce\x02\n" +
 	"\x0fMatchingService\x12E\n" +
 	"\bGetSides\x12\x1b.korvane.v1.GetSidesRequest\x1a\x1c.korvane.v1.GetSidesResponse\x12H\n" +
 	"\tListSides\x12\x1c.korvane.v1.ListSidesRequest\x1a\x1d.korvane.v1.ListSidesResponse\x12H\n" +
-	"\tGetVetoes\x12\x1c.korvane.v1.GetVetoesRequest\x1a\x1d.korvane.v1.GetVetoesResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\tGetVetoes\x12\x1c.korvane.v1.GetVetoesRequest\x1a\x1d.korvane.v1.GetVetoesResponse\x12`\n" +
+	"\x11FindModifications\x12$.korvane.v1.FindModificationsRequest\x1a%.korvane.v1.FindModificationsResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_matching_proto_rawDescOnce sync.Once
@@ -866,53 +1035,61 @@ func file_korvane_v1_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_korvane_v1_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_korvane_v1_matching_proto_goTypes = []any{
-	(SideStatus_State)(0),     // 0: korvane.v1.SideStatus.State
-	(*SideId)(nil),            // 1: korvane.v1.SideId
-	(*GetSidesRequest)(nil),   // 2: korvane.v1.GetSidesRequest
-	(*GetSidesResponse)(nil),  // 3: korvane.v1.GetSidesResponse
-	(*SideStatus)(nil),        // 4: korvane.v1.SideStatus
-	(*SideCursor)(nil),        // 5: korvane.v1.SideCursor
-	(*ListSidesRequest)(nil),  // 6: korvane.v1.ListSidesRequest
-	(*ListSidesResponse)(nil), // 7: korvane.v1.ListSidesResponse
-	(*GetVetoesRequest)(nil),  // 8: korvane.v1.GetVetoesRequest
-	(*GetVetoesResponse)(nil), // 9: korvane.v1.GetVetoesResponse
-	(*VetoStatus)(nil),        // 10: korvane.v1.VetoStatus
-	(Party)(0),                // 11: korvane.v1.Party
-	(*Pass)(nil),              // 12: korvane.v1.Pass
-	(*Refusal)(nil),           // 13: korvane.v1.Refusal
-	(*Obligation)(nil),        // 14: korvane.v1.Obligation
-	(*Match)(nil),             // 15: korvane.v1.Match
+	(SideStatus_State)(0),             // 0: korvane.v1.SideStatus.State
+	(*SideId)(nil),                    // 1: korvane.v1.SideId
+	(*GetSidesRequest)(nil),           // 2: korvane.v1.GetSidesRequest
+	(*GetSidesResponse)(nil),          // 3: korvane.v1.GetSidesResponse
+	(*SideStatus)(nil),                // 4: korvane.v1.SideStatus
+	(*SideCursor)(nil),                // 5: korvane.v1.SideCursor
+	(*ListSidesRequest)(nil),          // 6: korvane.v1.ListSidesRequest
+	(*ListSidesResponse)(nil),         // 7: korvane.v1.ListSidesResponse
+	(*GetVetoesRequest)(nil),          // 8: korvane.v1.GetVetoesRequest
+	(*GetVetoesResponse)(nil),         // 9: korvane.v1.GetVetoesResponse
+	(*VetoStatus)(nil),                // 10: korvane.v1.VetoStatus
+	(*FindModificationsRequest)(nil),  // 11: korvane.v1.FindModificationsRequest
+	(*FindModificationsResponse)(nil), // 12: korvane.v1.FindModificationsResponse
+	(*FoundModification)(nil),         // 13: korvane.v1.FoundModification
+	(Party)(0),                        // 14: korvane.v1.Party
+	(*Pass)(nil),                      // 15: korvane.v1.Pass
+	(*Refusal)(nil),                   // 16: korvane.v1.Refusal
+	(*Obligation)(nil),                // 17: korvane.v1.Obligation
+	(*Match)(nil),                     // 18: korvane.v1.Match
 }
 var file_korvane_v1_matching_proto_depIdxs = []int32{
-	11, // 0: korvane.v1.SideId.sender:type_name -> korvane.v1.Party
-	12, // 1: korvane.v1.GetSidesRequest.pass:type_name -> korvane.v1.Pass
+	14, // 0: korvane.v1.SideId.sender:type_name -> korvane.v1.Party
+	15, // 1: korvane.v1.GetSidesRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 2: korvane.v1.GetSidesRequest.sides:type_name -> korvane.v1.SideId
 	4,  // 3: korvane.v1.GetSidesResponse.statuses:type_name -> korvane.v1.SideStatus
 	0,  // 4: korvane.v1.SideStatus.state:type_name -> korvane.v1.SideStatus.State
-	13, // 5: korvane.v1.SideStatus.refusal:type_name -> korvane.v1.Refusal
-	14, // 6: korvane.v1.SideStatus.terms:type_name -> korvane.v1.Obligation
-	15, // 7: korvane.v1.SideStatus.match:type_name -> korvane.v1.Match
-	12, // 8: korvane.v1.ListSidesRequest.pass:type_name -> korvane.v1.Pass
+	16, // 5: korvane.v1.SideStatus.refusal:type_name -> korvane.v1.Refusal
+	17, // 6: korvane.v1.SideStatus.terms:type_name -> korvane.v1.Obligation
+	18, // 7: korvane.v1.SideStatus.match:type_name -> korvane.v1.Match
+	15, // 8: korvane.v1.ListSidesRequest.pass:type_name -> korvane.v1.Pass
 	5,  // 9: korvane.v1.ListSidesRequest.from:type_name -> korvane.v1.SideCursor
 	1,  // 10: korvane.v1.ListSidesResponse.sides:type_name -> korvane.v1.SideId
 	5,  // 11: korvane.v1.ListSidesResponse.next:type_name -> korvane.v1.SideCursor
-	12, // 12: korvane.v1.GetVetoesRequest.pass:type_name -> korvane.v1.Pass
-	14, // 13: korvane.v1.GetVetoesRequest.trades:type_name -> korvane.v1.Obligation
+	15, // 12: korvane.v1.GetVetoesRequest.pass:type_name -> korvane.v1.Pass
+	17, // 13: korvane.v1.GetVetoesRequest.trades:type_name -> korvane.v1.Obligation
 	10, // 14: korvane.v1.GetVetoesResponse.statuses:type_name -> korvane.v1.VetoStatus
-	13, // 15: korvane.v1.VetoStatus.refusal:type_name -> korvane.v1.Refusal
-	2,  // 16: korvane.v1.MatchingService.GetSides:input_type -> korvane.v1.GetSidesRequest
-	6,  // 17: korvane.v1.MatchingService.ListSides:input_type -> korvane.v1.ListSidesRequest
-	8,  // 18: korvane.v1.MatchingService.GetVetoes:input_type -> korvane.v1.GetVetoesRequest
-	3,  // 19: korvane.v1.MatchingService.GetSides:output_type -> korvane.v1.GetSidesResponse
-	7,  // 20: korvane.v1.MatchingService.ListSides:output_type -> korvane.v1.ListSidesResponse
-	9,  // 21: korvane.v1.MatchingService.GetVetoes:output_type -> korvane.v1.GetVetoesResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 15: korvane.v1.VetoStatus.refusal:type_name -> korvane.v1.Refusal
+	15, // 16: korvane.v1.FindModificationsRequest.pass:type_name -> korvane.v1.Pass
+	17, // 17: korvane.v1.FindModificationsRequest.modifications:type_name -> korvane.v1.Obligation
+	13, // 18: korvane.v1.FindModificationsResponse.found:type_name -> korvane.v1.FoundModification
+	2,  // 19: korvane.v1.MatchingService.GetSides:input_type -> korvane.v1.GetSidesRequest
+	6,  // 20: korvane.v1.MatchingService.ListSides:input_type -> korvane.v1.ListSidesRequest
+	8,  // 21: korvane.v1.MatchingService.GetVetoes:input_type -> korvane.v1.GetVetoesRequest
+	11, // 22: korvane.v1.MatchingService.FindModifications:input_type -> korvane.v1.FindModificationsRequest
+	3,  // 23: korvane.v1.MatchingService.GetSides:output_type -> korvane.v1.GetSidesResponse
+	7,  // 24: korvane.v1.MatchingService.ListSides:output_type -> korvane.v1.ListSidesResponse
+	9,  // 25: korvane.v1.MatchingService.GetVetoes:output_type -> korvane.v1.GetVetoesResponse
+	12, // 26: korvane.v1.MatchingService.FindModifications:output_type -> korvane.v1.FindModificationsResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_matching_proto_init() }
@@ -928,7 +1105,7 @@ func file_korvane_v1_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_matching_proto_rawDesc), len(file_korvane_v1_matching_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -183,6 +183,22 @@ func (s *Shard) replacementOf(first Ref, party protocol.Party, version uint64) (
 	return machine.Lookup(s.records, versionKey(first, party, version), readReplacement)
 }
 
+// FindModification looks for the last modification with a side's sender and reference, below the version that it names.
+func (s *Shard) FindModification(id *protocol.Identity, side protocol.Side) protocol.FoundModification {
+	first, saved := s.Find(id)
+	for back := uint64(1); saved && back <= min(side.Replaces, protocol.ModificationsSearched); back++ {
+		version := side.Replaces - back
+		taken, _ := s.replacementOf(first, side.From, version)
+		for marks := range 4 {
+			c := protocol.Conditions{Version: version, Hold: marks&1 != 0, Urgent: marks&2 != 0}
+			if taken.tag == tagOf(id.Modification(side.From, side.Reference, c).Side) {
+				return protocol.FoundModification{Replaces: version, Cycle: taken.cycle}
+			}
+		}
+	}
+	return protocol.FoundModification{}
+}
+
 // reached reports whether a party's conditions have come to a version. If so, it also returns the number of the modification that made it, or 0.
 func (s *Shard) reached(first Ref, party protocol.Party, version uint64) (number uint64, _ bool) {
 	if version == 0 {

@@ -117,3 +117,16 @@ func TestAVenueVetoesItsOwnTrade(t *testing.T) {
 	wantReasons(t, "the veto", w.Submit(w.Proviso(trade, protocol.Veto, protocol.BothParties, 0)), protocol.OK)
 	wantReasons(t, "the bundle", w.SubmitBundle(trade, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)), protocol.NotSaved, protocol.OK)
 }
+
+func TestAModificationIsFoundByItsSenderAndReference(t *testing.T) {
+	w, terms := story.New(t), bargain("T", 100)
+	terms.MayHold = true
+	w.Submit(w.Obligation(terms))
+	for version := range uint64(3) {
+		w.Submit(w.OneSided(terms.Modification(buyer, fmt.Sprint("R", version), protocol.Conditions{Version: version, Hold: version != 1})))
+	}
+	find := func(from protocol.Party, reference string) protocol.FoundModification {
+		return w.Shards[w.Net.Shard(&terms.Identity)].FindModification(&terms.Identity, protocol.Side{From: from, Reference: reference, Replaces: 3})
+	}
+	story.Want(t, "what is found", []protocol.FoundModification{find(buyer, "R1"), find(buyer, "R3"), find(seller, "R1")}, []protocol.FoundModification{{Replaces: 1, Cycle: 1}, {}, {}})
+}

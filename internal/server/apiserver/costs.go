@@ -105,7 +105,7 @@ var rooms = [roomCount]struct {
 	Ballots:       {calls: "`CastBallot`, `GetMotions`", size: 1 << 10, share: 128, audience: operators},
 
 	Reads: {
-		calls: "`GetStatus`, `GetSides`, `GetVetoes`: their rows; `GetCycle`, `GetReservation`: 256; `ListSides`: 1,024; `ListReservations`, `GetMandates`: 4,096",
+		calls: "`GetStatus`, `GetSides`, `GetVetoes`: their rows; `FindModifications`: 16 for each; `GetCycle`, `GetReservation`: 256; `ListSides`: 1,024; `ListReservations`, `GetMandates`: 4,096",
 		size:  128 << 10, share: 32 << 10,
 	},
 	// Each of these may hold a whole batch in memory, and hash it.

@@ -48,10 +48,10 @@ func (s sideService) caughtUp(ctx context.Context, shard uint32) (*batcher, erro
 }
 
 // viewShard answers a member's questions as of one block of a shard. See [apiserver.ViewRows].
-func viewShard[Row any, Answer comparable](ctx context.Context, s sideService, authToken *pb.Pass, shard uint32, rows []Row,
+func viewShard[Row any, Answer comparable](ctx context.Context, s sideService, authToken *pb.Pass, shard uint32, rows []Row, costOfEach int,
 	read func(*intake.Shard, Row) Answer, holds func(*intake.Shard, *Answer) bool) ([]Answer, error) {
 	s.set.awaitPoint(ctx, int(shard), false)
-	leave, err := s.Reads.Enter(ctx, authToken, len(rows), api.MaxRows)
+	leave, err := s.Reads.Enter(ctx, authToken, costOfEach*len(rows), api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func viewShard[Row any, Answer comparable](ctx context.Context, s sideService, a
 }
 
 func (s sideService) GetSides(ctx context.Context, request *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {
-	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Sides, func(shard *intake.Shard, m *pb.SideId) foundSide {
+	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Sides, 1, func(shard *intake.Shard, m *pb.SideId) foundSide {
 		id := api.ToSideID(m)
 		f := findSide(shard, request, id)
 		f.witness = shard.Witness(&id.Identity)

@@ -16,7 +16,7 @@ import (
 var atWorkers = []string{
 	rpc.RecoveryServiceCheckHistoryProcedure,
 	rpc.ClearingServiceSubmitProcedure, rpc.ClearingServiceGetStatusProcedure,
-	rpc.MatchingServiceGetSidesProcedure, rpc.MatchingServiceListSidesProcedure, rpc.MatchingServiceGetVetoesProcedure,
+	rpc.MatchingServiceGetSidesProcedure, rpc.MatchingServiceListSidesProcedure, rpc.MatchingServiceGetVetoesProcedure, rpc.MatchingServiceFindModificationsProcedure,
 	rpc.FeedServiceGetOutcomesProcedure, rpc.FeedServiceGetUnsettledProcedure, rpc.FeedServiceGetLastBatchProcedure,
 	rpc.ProofServiceGetRowProofProcedure, rpc.HistoryServiceSignTapeProcedure, rpc.HistoryServiceReadTapeProcedure,
 	rpc.NodeServiceGetInfoProcedure, rpc.NodeServiceGetEvidenceProcedure, rpc.OperatorServiceFindObligationProcedure,

@@ -82,6 +82,9 @@ func (g *Gateway) change(ctx context.Context, orders []*order) {
 	}, func(ctx context.Context, orders []*order) {
 		local := those(orders, func(o *order) bool { return o.entry.Local })
 		fail(local, g.confirmHolds(ctx, local))
+		for _, o := range local {
+			o.meantUnsent = !o.entry.Local
+		}
 		untilAnswered(ctx, orders, (&marking{Gateway: g, answers: map[modification]client.Answer{}}).once)
 	})
 	running.Wait()

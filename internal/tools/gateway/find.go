@@ -312,6 +312,8 @@ func (g *Gateway) reconsider(ctx context.Context, m *order, shown *gw.Result, do
 	e, outcome := &m.entry, shown.GetOutcome()
 	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved
 	switch {
+	case ended(e) && shown.GetReason() == string(protocol.SideWithdrawn): // It arrived just before its withdrawal.
+		return resultOf(e)
 	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted), outcome == refused && sent, outcome == cancelled, outcome == forgotten && e.Outcome == store.Unknown:
 		corrected := &order{Instruction: m.Instruction, plan: m.plan, entry: *e, result: shown}
 		note := g.correction(ctx, corrected)

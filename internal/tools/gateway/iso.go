@@ -135,6 +135,11 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		err = g.refusedBefore(ctx, key, read.Side.Side.Reference)
 	}
 	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok {
+		if had, err := g.forgotSide(ctx, fault.Side); err != nil {
+			return 0, err
+		} else if had {
+			return http.StatusConflict, s.AdvisePending(w, fault.Reference, clauses("The network has a side with this TxId. Do not book it anew. Mend the directory, and send the same again", fault.Error()))
+		}
 		return http.StatusUnprocessableEntity, g.refuseMessage(ctx, w, s, key, fault)
 	} else if err != nil {
 		return 0, err
@@ -218,6 +223,25 @@ func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.S
 	}
 	g.store.Later(ctx, func(tx *store.Tx) { tx.Log(callerOf(ctx).Name, turnedAway, fault.Reference, fault.Error()) })
 	return s.AdviseRefusal(w, fault)
+}
+
+// forgotSide reports whether the network has had a side that the folder has no entry for. Its counterparty may be any member, if that could not be read.
+func (g *Gateway) forgotSide(ctx context.Context, id protocol.SideID) (bool, error) {
+	if e, err := g.entry(ctx, id.Reference); err != nil || e != nil || id.From == 0 {
+		return false, err
+	}
+	var ids []protocol.SideID
+	net := g.client.Network()
+	for _, member := range net.Members {
+		guess := id
+		guess.Buyer = cmp.Or(id.Buyer, member.Name)
+		guess.Seller = cmp.Or(id.Seller, member.Name)
+		if net.CheckSideID(&guess) == protocol.OK {
+			ids = append(ids, guess)
+		}
+	}
+	statuses, err := g.network.SideStatus(ctx, slices.Compact(ids)...)
+	return slices.ContainsFunc(statuses, func(s client.SideStatus) bool { return s.Terms != protocol.Terms{} }), err
 }
 
 var documentElement = regexp.MustCompile(`(?s)<([\w.-]+:)?Document[\s>].*</([\w.-]+:)?Document\s*>`)

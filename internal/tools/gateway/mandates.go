@@ -280,7 +280,7 @@ func (g *Gateway) ListMandates(ctx context.Context, _ *gw.ListMandatesRequest) (
 	for _, m := range all {
 		response.Mandates = append(response.Mandates, &gw.MandateStatus{
 			Member: m.Member, Mandate: &gw.Mandate{Venue: m.Venue, Cash: Money(net, m.Cash), Face: Money(net, m.Face)},
-			Live: m.Live, CashLeft: Money(net, m.Left().Cash), FaceLeft: Money(net, m.Left().Face), Incomplete: m.Incomplete,
+			Live: m.Live, CashLeft: Money(net, m.Left().Cash), FaceLeft: Money(net, m.Left().Face), Incomplete: m.Incomplete, Approximate: m.Approximate,
 		})
 	}
 	return response, err

@@ -29,6 +29,7 @@ type modification struct {
 type marking struct {
 	*Gateway
 	answers map[modification]client.Answer
+	replays map[uint64]protocol.FoundModification
 }
 
 // A tradeChanges is what a round of a marking has for one saved trade. All its changes go in one row.
@@ -60,6 +61,10 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 		return err
 	}
 	trades := byTrade(found)
+	m.replays, err = m.findReplays(ctx, trades, orders)
+	if err != nil {
+		return err
+	}
 	earlier, err := store.View(ctx, m.store, func(tx *store.Tx) (rows []modification) {
 		for _, t := range trades {
 			rows = append(rows, m.unasked(t, m.triesOn(tx, t, orders), orders)...)
@@ -218,7 +223,7 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 // since returns the first version whose replacement by another desk overtakes a change.
 func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
-	case o.fresh: // What comes during its own call may be taken to have come before it.
+	case o.fresh && !o.meantUnsent: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
 	case o.entry.Basis == 0 && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Version == 0 }):
 		return t.first // It was given before the trade was saved.
@@ -284,6 +289,12 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case done:
 			o.result = ofAnswer(a, nil)
 			continue
+		case t.stands(m.replays[o.entry.Number], tries):
+			o.result = &gw.Result{Outcome: saved, Cycle: m.replays[o.entry.Number].Cycle}
+			if *o.mark.in(&now) != o.on {
+				o.result.Advice = "That was before the gateway's folder was restored, and a later change has undone it."
+			}
+			continue
 		case t.status.Final():
 			o.result = tooLate(t.status)
 			if !o.fresh {
@@ -296,7 +307,9 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 			o.result = result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
 		default:
 			*o.mark.in(&wanted) = o.on
-			name = o.entry.Reference
+			if name == "" || o.mark == holdMark { // A replay of that would do the most harm.
+				name = o.entry.Reference
+			}
 		}
 		if o.result == nil {
 			t.riding = append(t.riding, i)

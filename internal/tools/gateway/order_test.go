@@ -439,3 +439,23 @@ func TestWhatARecoveryHasLostIsListedAndBarredAgain(t *testing.T) {
 	f.ask(Read, "Find", `{"target": {"reference": "W"}}`, 200, "cancelled")
 	f.signatures(0, 2)
 }
+
+// A withdrawnNetwork has had every side, and its withdrawal.
+type withdrawnNetwork struct{ emptyNetwork }
+
+func (withdrawnNetwork) SideStatus(_ context.Context, ids ...protocol.SideID) ([]client.SideStatus, error) {
+	return []client.SideStatus{{SideID: ids[0], State: client.Withdrawn, Terms: protocol.Terms{ISIN: "XS0000000009", Quantity: 1, Cash: 500_00}}}, nil
+}
+
+func TestASideThatArrivedJustBeforeItsWithdrawalStaysCancelled(t *testing.T) {
+	f := start(t)
+	f.give("S", `"side": {"tradeDate": "2027-01-04", "buyer": "Ada", "seller": "Bob", "isin": "XS0000000009", "quantity": 1, "cash": "500.00"}`, "awaiting_approval")
+	f.give("END", `"cancel": {"reference": "S"}`, "noted")
+	f.network = withdrawnNetwork{}
+	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	found := &finding{target: target{own: "S"}}
+	f.must(f.look(ctx, []*finding{found}))
+	if r := f.reconsider(ctx, found.maker, found.shows(), false); r.Outcome != cancelled {
+		t.Errorf("it is now %v", r)
+	}
+}

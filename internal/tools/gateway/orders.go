@@ -33,6 +33,8 @@ type order struct {
 	heldBack bool
 	// waits says that it is a change whose target must first be sent or ended.
 	waits bool
+	// meantUnsent says that it is a change whose target the folder wrongly took for unsent.
+	meantUnsent bool
 	// amended says that another instruction of its call has changed it.
 	amended bool
 	// moved has the instructions that it has sent or ended, with their results.

@@ -101,8 +101,8 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			o.result = result(refused, tradeRepeated, "A trade with this date, parties and trade id is saved already, and this instruction has not held it.")
 		}
 		// An acknowledgement with no counterpart may be that of a retry, of a trade that something else has made. And a side
-		// may have arrived before, when it was not yet held or released.
-		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged {
+		// may have arrived before, when it was not yet held or released, or a trade under keys that have since been replaced.
+		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged || a.Reason == protocol.BadSignature {
 			doubted = append(doubted, o)
 		}
 	}
@@ -114,6 +114,8 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		switch {
 		case err != nil:
 			o.result = ofError(err)
+		case o.result.Reason == string(protocol.BadSignature):
+			o.result = cmp.Or(found[i].shows(), o.result)
 		case found[i].taken != nil:
 			o.result = ofError(found[i].taken)
 		case o.result.Outcome == refused && found[i].arrived():

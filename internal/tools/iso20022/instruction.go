@@ -40,6 +40,8 @@ type Instruction struct {
 type Refusal struct {
 	// Reference is the TxId, if that could be read.
 	Reference string
+	// Side has as much of the side's name as could be read.
+	Side protocol.SideID
 	// Path is that of the element at fault, or empty if the message is no sound XML.
 	Path string
 	// Code is a sese.024's reason for a rejection.
@@ -84,6 +86,7 @@ func (reader Reader) Read(message []byte) (Instruction, error) {
 	}
 	if r.refusal != nil {
 		r.refusal.Reference = r.Side.Side.Reference
+		r.refusal.Side = r.Side.SideID()
 		return Instruction{MessageID: r.MessageID, BICs: r.BICs}, r.refusal
 	}
 	return r.Instruction, nil

@@ -2346,7 +2346,9 @@ type MandateStatus struct {
 	CashLeft string                 `protobuf:"bytes,4,opt,name=cash_left,json=cashLeft,proto3" json:"cash_left,omitempty"`
 	FaceLeft string                 `protobuf:"bytes,5,opt,name=face_left,json=faceLeft,proto3" json:"face_left,omitempty"`
 	// Says that less may be left, because the authorities are behind.
-	Incomplete    bool `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Says that the authorities did not agree in time, so the two amounts may be of different moments.
+	Approximate   bool `protobuf:"varint,7,opt,name=approximate,proto3" json:"approximate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2419,6 +2421,13 @@ func (x *MandateStatus) GetFaceLeft() string {
 func (x *MandateStatus) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
+	}
+	return false
+}
+
+func (x *MandateStatus) GetApproximate() bool {
+	if x != nil {
+		return x.Approximate
 	}
 	return false
 }
@@ -3486,7 +3495,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\boutcomes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\"\x15\n" +
-	"\x13ListMandatesRequest\"\xcc\x01\n" +
+	"\x13ListMandatesRequest\"\xee\x01\n" +
 	"\rMandateStatus\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x125\n" +
 	"\amandate\x18\x02 \x01(\v2\x1b.korvane.gateway.v1.MandateR\amandate\x12\x12\n" +
@@ -3495,7 +3504,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tface_left\x18\x05 \x01(\tR\bfaceLeft\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x06 \x01(\bR\n" +
-	"incomplete\"U\n" +
+	"incomplete\x12 \n" +
+	"\vapproximate\x18\a \x01(\bR\vapproximate\"U\n" +
 	"\x14ListMandatesResponse\x12=\n" +
 	"\bmandates\x18\x01 \x03(\v2!.korvane.gateway.v1.MandateStatusR\bmandates\"\x19\n" +
 	"\x17ListReservationsRequest\"\x96\x01\n" +

@@ -32,6 +32,9 @@ const (
 	MatchingServiceListSidesProcedure = "/korvane.v1.MatchingService/ListSides"
 	// MatchingServiceGetVetoesProcedure is the procedure name of the MatchingService's GetVetoes RPC.
 	MatchingServiceGetVetoesProcedure = "/korvane.v1.MatchingService/GetVetoes"
+	// MatchingServiceFindModificationsProcedure is the procedure name of the MatchingService's
+	// FindModifications RPC.
+	MatchingServiceFindModificationsProcedure = "/korvane.v1.MatchingService/FindModifications"
 )
 
 var (
@@ -56,6 +59,13 @@ var (
 			Procedure:  MatchingServiceGetVetoesProcedure,
 		}
 	})
+	matchingServiceFindModificationsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_matching_proto.Services().ByName("MatchingService").Methods().ByName("FindModifications"),
+			Procedure:  MatchingServiceFindModificationsProcedure,
+		}
+	})
 )
 
 // MatchingServiceClient is a client for the korvane.v1.MatchingService service.
@@ -67,6 +77,8 @@ type MatchingServiceClient interface {
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
 	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
 	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)
+	// Finds up to 256 of the caller's own modifications by their references, among each trade's last 16. Believe each from five.
+	FindModifications(context.Context, *v1.FindModificationsRequest) (*v1.FindModificationsResponse, error)
 }
 
 // NewMatchingServiceClient constructs a client for the korvane.v1.MatchingService service. Multiple
@@ -84,6 +96,8 @@ type MatchingServiceHandler interface {
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
 	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
 	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)
+	// Finds up to 256 of the caller's own modifications by their references, among each trade's last 16. Believe each from five.
+	FindModifications(context.Context, *v1.FindModificationsRequest) (*v1.FindModificationsResponse, error)
 }
 
 // RegisterMatchingServiceHandler registers svc as the korvane.v1.MatchingService implementation on
@@ -94,6 +108,7 @@ func RegisterMatchingServiceHandler(server *connect.Server, svc MatchingServiceH
 		connect.Method{Spec: matchingServiceGetSidesSpec(), Handler: adapter.getSides},
 		connect.Method{Spec: matchingServiceListSidesSpec(), Handler: adapter.listSides},
 		connect.Method{Spec: matchingServiceGetVetoesSpec(), Handler: adapter.getVetoes},
+		connect.Method{Spec: matchingServiceFindModificationsSpec(), Handler: adapter.findModifications},
 	)
 }
 
@@ -110,6 +125,10 @@ func (UnimplementedMatchingServiceHandler) ListSides(context.Context, *v1.ListSi
 
 func (UnimplementedMatchingServiceHandler) GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MatchingService.GetVetoes is not implemented")
+}
+
+func (UnimplementedMatchingServiceHandler) FindModifications(context.Context, *v1.FindModificationsRequest) (*v1.FindModificationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.MatchingService.FindModifications is not implemented")
 }
 
 type matchingServiceClient struct {
@@ -135,6 +154,14 @@ func (c *matchingServiceClient) ListSides(ctx context.Context, req *v1.ListSides
 func (c *matchingServiceClient) GetVetoes(ctx context.Context, req *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error) {
 	var res v1.GetVetoesResponse
 	if err := c.client.CallUnary(ctx, matchingServiceGetVetoesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *matchingServiceClient) FindModifications(ctx context.Context, req *v1.FindModificationsRequest) (*v1.FindModificationsResponse, error) {
+	var res v1.FindModificationsResponse
+	if err := c.client.CallUnary(ctx, matchingServiceFindModificationsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -172,6 +199,18 @@ func (h matchingServiceHandler) getVetoes(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.GetVetoes(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h matchingServiceHandler) findModifications(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindModificationsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindModifications(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type foundVeto struct {
 }
 
 func (s sideService) GetVetoes(ctx context.Context, request *pb.GetVetoesRequest) (*pb.GetVetoesResponse, error) {
-	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Trades, func(shard *intake.Shard, m *pb.Obligation) foundVeto {
+	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Trades, 1, func(shard *intake.Shard, m *pb.Obligation) foundVeto {
 		net, trade := shard.Network(), api.ToObligation(m)
 		veto := trade.WithProviso(protocol.Veto, trade.SignerOf(request.Pass.Member), trade.Side.Reference, 0)
 		if veto.Side.From == 0 {
@@ -37,7 +37,7 @@ func (s sideService) GetVetoes(ctx context.Context, request *pb.GetVetoesRequest
 			return foundVeto{refusal: protocol.Malformed}
 		}
 		return foundVeto{VetoStatus: shard.FindVeto(&veto)}
-	}, func(*intake.Shard, *foundVeto) bool { return true }) // A version never comes back.
+	}, neverComesBack)
 	if err != nil {
 		return nil, err
 	}
@@ -47,3 +47,30 @@ func (s sideService) GetVetoes(ctx context.Context, request *pb.GetVetoesRequest
 	}
 	return response, nil
 }
+
+func (r routedSides) FindModifications(ctx context.Context, q *pb.FindModificationsRequest) (*pb.FindModificationsResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.MatchingServiceHandler(r.here), sidesAt, rpc.MatchingServiceHandler.FindModifications)
+}
+
+func (s sideService) FindModifications(ctx context.Context, request *pb.FindModificationsRequest) (*pb.FindModificationsResponse, error) {
+	find := func(shard *intake.Shard, m *pb.Obligation) protocol.FoundModification {
+		net, o := shard.Network(), api.ToObligation(m)
+		o.Side.From = o.PartyOf(request.Pass.Member)
+		if o.Side.From == 0 || net.CheckIdentity(&o.Identity) != protocol.OK || len(o.Side.Reference) > protocol.MaxName {
+			return protocol.FoundModification{}
+		}
+		return shard.FindModification(&o.Identity, o.Side)
+	}
+	found, err := viewShard(ctx, s, request.Pass, request.Shard, request.Modifications, protocol.ModificationsSearched, find, neverComesBack)
+	if err != nil {
+		return nil, err
+	}
+	response := new(pb.FindModificationsResponse)
+	for _, f := range found {
+		response.Found = append(response.Found, &pb.FoundModification{Cycle: f.Cycle, Replaces: f.Replaces})
+	}
+	return response, nil
+}
+
+// neverComesBack is for answers that go by versions.
+func neverComesBack[Answer any](*intake.Shard, *Answer) bool { return true }
