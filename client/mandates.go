@@ -322,7 +322,7 @@ func (h *Handle) listMandates(ctx context.Context, query mandateQuery) (all []Ma
 
 type mandateQuery struct {
 	counterparty, afterMember string
-	termsOnly, atRoundHeight  bool
+	termsOnly                 bool
 }
 
 type mandatePage struct {
@@ -345,7 +345,6 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 		return inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
 	}
 	page, err := read(ctx)
-	query.atRoundHeight = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(lastFiguresPatience, cancel).Stop()
@@ -477,7 +476,7 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	}
 	asked := time.Now()
 	response, err := n.mandates.GetMandates(ctx, &pb.GetMandatesRequest{
-		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly, AtRoundHeight: query.atRoundHeight,
+		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly,
 	})
 	if err != nil {
 		return mandatePage{}, err

@@ -33,7 +33,10 @@ func readAmidTrades(t *testing.T, answers int64) {
 	mandates, err := w.alice.Mandates(w.ctx, "")
 	// A host that is too busy for a second read shows nothing.
 	tooBusy := answers == 1 && time.Since(began) >= lastFiguresPatience
-	if w.must(err); !slices.Contains(moments, mandates[0].Open) && !tooBusy {
+	if w.must(err); !slices.Contains(moments, mandates[0].Open) && !mandates[0].Approximate {
+		t.Fatal("a blend of figures is not marked")
+	}
+	if !slices.Contains(moments, mandates[0].Open) && !tooBusy {
 		t.Errorf("alice sees %+v, which were never open together", mandates[0].Open)
 	}
 }

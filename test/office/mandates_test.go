@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -219,39 +217,4 @@ func TestARevocationsPointHasEveryCommitBeforeIt(t *testing.T) {
 	if point := revoked.Point(); point.At(api.CycleMark) < committed {
 		t.Errorf("cycle %d had committed, and the point is %s", committed, point)
 	}
-}
-
-func TestOpenAmountsAreAgreedWhileTradesFlow(t *testing.T) {
-	m := open(t, 0)
-	venue := m.admitVenue(1_000_000)
-	m.mandate(m.ada, protocol.NoLimit, 0)
-	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
-	ctx, stop := context.WithCancel(m.ctx)
-	var senders sync.WaitGroup
-	defer senders.Wait()
-	defer stop()
-	for sender := range 32 {
-		h := client.New(m.client.Network()).As(exchange, edsig.NewKey(protocol.Leaf([]byte(exchange))))
-		senders.Go(func() {
-			for i := 0; ctx.Err() == nil; i++ {
-				_, _ = h.Submit(ctx, m.venueTrade(fmt.Sprint(sender, "-", i), plentiful, 1)) // Only the flow matters.
-			}
-		})
-	}
-	for range 3 {
-		senders.Go(func() {
-			for ctx.Err() == nil {
-				_, _ = m.ada.Mandates(ctx, "")
-			}
-		})
-	}
-	approximate := 0
-	began := time.Now()
-	for range 40 {
-		mandates, err := venue.Mandates(m.ctx, "bob")
-		if m.must(err); mandates[0].Approximate {
-			approximate++
-		}
-	}
-	t.Log(approximate, time.Since(began))
 }

@@ -102,6 +102,14 @@ func changesKeepTheirOrder(m market) {
 		buyer.is(r, "saved")
 	}
 
+	for kind, terms := range map[string]string{"release": onHold(m.terms(ada, 1, "1.00", `"tradeId": "C-release"`)), "hold": m.terms(ada, 1, "1.00", `"tradeId": "C-hold"`)} {
+		byID := fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": "C-%s"}`, m.today, kind)
+		both := oneCall(instruction("C-"+kind, "side", terms), instruction("C-"+kind+"-it", kind, byID))
+		if r := call[gw.InstructResponse](buyer, "%s", both).Results[1]; r.Outcome != "saved" && r.Outcome != "noted" {
+			m.t.Errorf("a %s has changed the side of its call, and is %v", kind, r)
+		}
+	}
+
 	side := m.terms(ada, 1, "1.00", `"tradeId": "C2"`)
 	buyer.instruct("C2", "side", onHold(side), "saved UNMATCHED")
 	buyer.instruct("C2-early", "release", named("C2"), "provisional NOT_SAVED")

@@ -235,9 +235,7 @@ type GetMandatesRequest struct {
 	// For a venue: the member of the last mandate of the page before.
 	AfterMember string `protobuf:"bytes,3,opt,name=after_member,json=afterMember,proto3" json:"after_member,omitempty"`
 	// Leaves out the open amounts, which take longer to work out.
-	TermsOnly bool `protobuf:"varint,4,opt,name=terms_only,json=termsOnly,proto3" json:"terms_only,omitempty"`
-	// Counts the open amounts up to the next block whose height is a multiple of 8, if that comes soon. Authorities then agree while trades flow.
-	AtRoundHeight bool `protobuf:"varint,5,opt,name=at_round_height,json=atRoundHeight,proto3" json:"at_round_height,omitempty"`
+	TermsOnly     bool `protobuf:"varint,4,opt,name=terms_only,json=termsOnly,proto3" json:"terms_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,13 +294,6 @@ func (x *GetMandatesRequest) GetAfterMember() string {
 func (x *GetMandatesRequest) GetTermsOnly() bool {
 	if x != nil {
 		return x.TermsOnly
-	}
-	return false
-}
-
-func (x *GetMandatesRequest) GetAtRoundHeight() bool {
-	if x != nil {
-		return x.AtRoundHeight
 	}
 	return false
 }
@@ -653,14 +644,13 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12/\n" +
 	"\bmandates\x18\x02 \x03(\v2\x13.korvane.v1.MandateR\bmandates\"F\n" +
 	"\x16SubmitMandatesResponse\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"\xc8\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"\xa0\x01\n" +
 	"\x12GetMandatesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12!\n" +
 	"\fafter_member\x18\x03 \x01(\tR\vafterMember\x12\x1d\n" +
 	"\n" +
-	"terms_only\x18\x04 \x01(\bR\ttermsOnly\x12&\n" +
-	"\x0fat_round_height\x18\x05 \x01(\bR\ratRoundHeight\"\x80\x01\n" +
+	"terms_only\x18\x04 \x01(\bR\ttermsOnly\"\x80\x01\n" +
 	"\x13GetMandatesResponse\x125\n" +
 	"\bmandates\x18\x01 \x03(\v2\x19.korvane.v1.MandateStatusR\bmandates\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1e\n" +

@@ -12,9 +12,6 @@ import (
 // An Outlook works out what is left of the mandates now, and who has passed a limit. A tally lags, since it takes whole chunks
 // of one cycle in order. So an outlook copies its sums, and adds all that the shards have saved since. Nothing is decided by it.
 type Outlook struct {
-	// UpTo, unless it is zero, leaves out what later blocks have saved, and the tally has not had.
-	UpTo uint64
-
 	exposures *Exposures
 	dates     dateCounts
 	cycle     uint64
@@ -70,9 +67,6 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 	ruled := o.cycle
 	o.overMandate = &x.lastOver
 	for cycle, r := range runs {
-		if o.UpTo > 0 && r.height > o.UpTo {
-			break
-		}
 		if r.mandates > x.log.taken || int(r.venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
 			complete = false
 			break

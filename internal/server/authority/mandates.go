@@ -209,9 +209,6 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 	pairs = pairs[:min(len(pairs), api.MandatesPerPage)]
 	open := outlook{exposures: new(council.Exposures), complete: true}
 	if len(pairs) > 0 && !request.TermsOnly {
-		if request.AtRoundHeight {
-			s.outlooks.roundWanted.Store(true)
-		}
 		open, err = s.outlooks.next(ctx)
 		if err != nil {
 			return nil, err

@@ -60,8 +60,6 @@ type outlooks struct {
 	kept      keptChunks
 	// packing lets one chunk be decoded at a time. That can take 6 MB.
 	packing sync.Mutex
-	// roundWanted says that a caller wants the next outlook at a round height.
-	roundWanted atomic.Bool
 
 	mu     sync.Mutex
 	wanted *pendingOutlook
@@ -117,7 +115,6 @@ func (o *outlooks) run(ctx context.Context, compute func(context.Context) (outlo
 }
 
 func (o *outlooks) compute(ctx context.Context) (outlook, error) {
-	upTo := o.awaitRoundHeight(ctx)
 	current := o.gatherer.current.Load()
 	if current == nil {
 		return outlook{}, api.Error(protocol.NotReady)
@@ -126,11 +123,7 @@ func (o *outlooks) compute(ctx context.Context) (outlook, error) {
 	view := current.tally.Outlook()
 	current.mu.Unlock()
 
-	view.UpTo = upTo
-	fitted, err := o.fill(ctx, view, o.node.Net().Shards, func(ctx context.Context, q shards.ChunkRequest, take chunkTaker) error {
-		o.awaitShard(ctx, q, upTo)
-		return o.follow(ctx, q, take)
-	})
+	fitted, err := o.fill(ctx, view, o.node.Net().Shards, o.follow)
 	if err != nil {
 		return outlook{}, api.Error(protocol.NotReady)
 	}
