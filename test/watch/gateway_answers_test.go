@@ -552,3 +552,16 @@ func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
 	listParties()
 	buyer.answers("POST", "iso20022", m.sese023("I"), 200)
 }
+
+func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
+	t.Parallel()
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+	c.start(0)
+	g := plainMarket(c).gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.instruct("STOP", "revokeMandate", `"XAMS"`, "saved")
+		g.instruct("GO", "mandate", `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
+		g.approve("GO", "saved")
+	})
+	g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
+	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
+}

@@ -29,7 +29,7 @@ func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 func (g *Gateway) planRevocation(f *form, venue string) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: 1, Revoke: true}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{mandate: &m, send: g.giveMandate(m, false), resend: g.repeatRevocation(m)}
+	return plan{mandate: &m, send: g.revocation(venue, g.giveMandate(m, false)), resend: g.revocation(venue, g.repeatRevocation(m))}
 }
 
 // repeatRevocation first places one that was taken in an outage, and so has no number, before or after the last mandate.

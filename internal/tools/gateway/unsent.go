@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 )
@@ -128,7 +129,7 @@ func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 		}
 	}
 	// A trade id can also stand for a side or a trade that the network has.
-	if f.target.reference() != "" || !f.saved() && f.trade.UnmatchedSides&f.name.From == 0 {
+	if f.target.reference() != "" || !f.saved() && f.trade.UnmatchedSides&f.name.From == 0 || f.side.State == client.Unmatched && f.maker.entry.Hold == o.on {
 		o.result = result(noted, protocol.OK, advice)
 	}
 }
