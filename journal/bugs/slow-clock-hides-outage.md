@@ -1,8 +1,25 @@
-# slow-clock-hides-outage: with two authorities down and one slow clock, an outage got no five votes
+# slow-clock-hides-outage: with two authorities down, one slow clock cost trades
 
-The eighth hunt left it as a lead, and a test of the votes showed it.
+The eighth hunt left it as a lead, and the ninth showed it on real processes, with a clock 10 s slow.
 
-- **How it showed.** Four authorities put an outage in cycle 3. The fifth, whose clock was 30 s slow, put it in cycle 2, which was still open. The log heard of neither.
-- **Cause.** Each named only the cycles that its own clock gave.
-- **Fix.** An authority also names every earlier cycle that is not cut. Its claim covered those already, so nothing new is called an outage.
-- **Test.** `TestASlowClockAndTheRightOnesNameOneCycleOfAnOutage`.
+## How it showed
+
+A ledger's outage got no five votes, and a short trade was rejected without its time to fund. And as the two went down, the cuts stood still for 10 s, so six cycles' venue trades came in one and were over their mandate.
+
+## Cause
+
+Cuts need five clocks, so they went by the slow one. The other four measured outages and service by their own.
+
+## Fix
+
+An authority whose clock is behind most of every group goes by their time. If too few are up for that, each also names all the cycles of an outage that are not cut, so that five agree.
+We tried the second part alone first. The log then heard of the outage, but the right clocks ended the wait at once.
+
+## Cost
+
+Four authorities and three replicas of each ledger that start with one wrong date can now cut early. Those are ten nodes, where five authorities and one ledger, which always could, are eight.
+
+## Tests
+
+`TestASlowClockFollowsOnlyAMajorityOfEveryGroup` and `TestASlowClockAndTheRightOnesNameOneCycleOfAnOutage`.
+The first case's script timed its steps by cuts that are 10 s late. A copy that goes by the true cut-offs passes, and nobody else has read it.

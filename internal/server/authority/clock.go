@@ -101,7 +101,7 @@ func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blo
 	n.Monitor.Gauge("clock_unwitnessed_seconds", "How far this node's time is ahead of the ledgers' and the log's. It cuts cycles by theirs.", func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.unwitnessed(n.Net()).Seconds()
+		return max(0, c.unwitnessed(n.Net()).Seconds())
 	})
 	n.Monitor.Gauge("vote_round", "The round of the authorities' clock votes. It rises every minute, and after a restart.", func() float64 {
 		c.mu.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
@@ -52,5 +53,21 @@ func TestAHeldCutIsToldAsAnOutageOfTheNextCycle(t *testing.T) {
 		net, v := p.inMinutes(), p.votes()
 		v.told, v.heard = 2, func(protocol.Claim) int { return c.others }
 		story.Want(t, name, numbersOf(v.heldUp(net, net.Cutoff(2).Add(c.overdue), 0, 1, c.mayCut)), c.want)
+	}
+}
+
+// So many authorities, and replicas of each ledger, are a minute ahead of this one.
+func TestASlowClockFollowsOnlyAMajorityOfEveryGroup(t *testing.T) {
+	for later, want := range map[[3]int]time.Duration{{4, 3, 3}: -time.Minute, {3, 4, 4}: 0, {6, 2, 4}: 0, {6, 4, 2}: 0} {
+		p := newPulsing()
+		p.pass(time.Second)
+		for _, g := range protocol.Groups {
+			for i := range later[g] {
+				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.now.Add(time.Minute)})
+			}
+		}
+		story.Want(t, "what is taken off its time", p.unwitnessed(p.now, p.now), want)
+		p.pass(time.Second)
+		story.Want(t, "that once they agree with it", p.unwitnessed(p.now, p.now), 0)
 	}
 }

@@ -65,7 +65,7 @@ type uptime struct {
 	// ever says that the service has been there since this process started.
 	ever bool
 
-	// leads has how far this node's clock was ahead of each ledger replica's last pulse. ahead is the least that it is known to be wrong by at the most.
+	// leads has how far this node's clock was ahead of each node's last pulse. ahead is the least that it is known to be wrong by at the most.
 	leads [protocol.Nodes]time.Duration
 	ahead time.Duration
 
@@ -93,12 +93,17 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 			u.serving[shard][from.Index()] = now
 		}
 	}
+	u.leads[from] = now.node.Sub(p.Time)
 	if g := from.Group(); g.IsLedger() {
-		u.leads[from] = now.node.Sub(p.Time)
-		leads := slices.Sorted(slices.Values(u.leads[g.Node(0):][:g.Size()]))
-		u.ahead = min(u.ahead, leads[g.Quorum()-1])
-		u.ledgerHeard = u.ledgerHeard || leads[g.Quorum()-1] < math.MaxInt64
+		lead := u.leadOver(g)
+		u.ahead = min(u.ahead, lead)
+		u.ledgerHeard = u.ledgerHeard || lead < math.MaxInt64
 	}
+}
+
+// leadOver returns how far this node's clock is ahead of the latest time that most of a group have reached. It needs the lock.
+func (u *uptime) leadOver(g protocol.Group) time.Duration {
+	return slices.Sorted(slices.Values(u.leads[g.Node(0):][:g.Size()]))[g.Size()/2]
 }
 
 // advance notes whether the service is away now. It needs the lock.
@@ -185,10 +190,14 @@ func (u *uptime) lastAway(now moment) (at time.Time, starting bool) {
 
 // unwitnessed returns by how much this node's clock is ahead of all that it can be checked against: a quorum of either ledger's
 // clocks, and a time which the log shows to have passed. No clock jumps while its node runs, so one that has agreed once stays right.
+// It is negative if most of every group are ahead of this clock, since with two authorities down the cuts would otherwise wait for it.
 func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ahead = min(u.ahead, now.Sub(passed))
+	if lead := max(u.leadOver(protocol.Council), u.leadOver(protocol.TitleNet), u.leadOver(protocol.ReserveLedger)); lead < -replica.ShortestOutage {
+		return lead
+	}
 	if u.ahead <= steadyclock.Tolerance {
 		return 0
 	}
