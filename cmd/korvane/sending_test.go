@@ -25,7 +25,7 @@ func TestNoFailureAfterTheFirstStepSaysThatNothingWasSaved(t *testing.T) {
 		func() error { return errors.New("the key's module has failed") },
 	} {
 		for steps := range 2 {
-			c := caller{timeout: time.Minute}
+			c := caller{cmd: new(cobra.Command), timeout: time.Minute}
 			for range steps {
 				_ = c.send(t.Context(), protocol.Council, func(context.Context) error { return nil })
 			}

@@ -79,7 +79,7 @@ func placesOfNotes(genesis string) []string {
 }
 
 func (c *caller) orderOfFlags() *order {
-	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, Where: c.whereabouts(), places: placesOfNotes(c.genesis)}
+	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, places: placesOfNotes(c.genesis)}
 	c.cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch value := flag.Value.String(); {
 		case !flag.Changed || slices.Contains(incidentalFlags, flag.Name):
@@ -110,6 +110,7 @@ func (c *caller) mayRepeat() bool {
 // that order's values as flags. The subject is what the order says apart from its flags.
 func (c *caller) recall(subject any) error {
 	o := c.orderOfFlags()
+	o.Where = c.whereabouts()
 	hash := sha256.New()
 	if err := json.NewEncoder(hash).Encode([]any{c.network.ID, o.Command, subject}); err != nil {
 		return err
