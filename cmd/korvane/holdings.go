@@ -145,7 +145,8 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 			return err
 		}
 		if back {
-			return takeBack(ctx, &c, o.Ledger, o.ID, o, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
+			check := func(net *protocol.Network) protocol.Reason { return net.CheckTransactionTerms(o.Ledger, &o) }
+			return takeBack(ctx, &c, o.Ledger, o.ID, o, check, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
 				return c.SubmitTransactions(ctx, o.Ledger, rows...)
 			})
 		}

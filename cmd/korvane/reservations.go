@@ -47,7 +47,8 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 			if err := c.settleMeaning(ctx, payment{id: q.ID, asset: q.Asset}); err != nil {
 				return err
 			}
-			return takeBack(ctx, &c, protocol.Council, q.ID, q, c.SignRequest, c.Reserve)
+			check := func(net *protocol.Network) protocol.Reason { return net.CheckRequestTerms(&q) }
+			return takeBack(ctx, &c, protocol.Council, q.ID, q, check, c.SignRequest, c.Reserve)
 		}
 		return c.request(ctx, q, &id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
 	}, "beneficiary", "asset", "amount")

@@ -22,8 +22,16 @@ func takeBackFlag(cmd *cobra.Command, wanted *bool) {
 }
 
 // takeBack uses up an order's id with its void row. Only then does it send the order, which can do nothing more than get its result.
-func takeBack[Row interface{ Void() Row }](ctx context.Context, c *caller, group protocol.Group, id string, order Row,
+func takeBack[Row interface{ Void() Row }](ctx context.Context, c *caller, group protocol.Group, id string, order Row, check func(*protocol.Network) protocol.Reason,
 	sign func(*Row) error, place func(context.Context, ...Row) ([]client.Result, error)) error {
+	if check(c.network).Dated() { // That may hide another fault.
+		if err := c.refresh(ctx); err != nil {
+			return beforeWriting(err)
+		}
+	}
+	if fault := check(c.network); fault != protocol.OK && !fault.Dated() {
+		return fmt.Errorf("nothing was taken back, since no order can have these terms: %w", refusalOf(id, fault))
+	}
 	var results []client.Result
 	for _, row := range []Row{order.Void(), order} {
 		if err := sign(&row); err != nil {

@@ -23,6 +23,7 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func countersigned(terms string, signed *gw.Result) string {
@@ -480,7 +481,9 @@ func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 	day := []struct{ reference, kind, fields, first, again string }{
 		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED", "refused SIDE_WITHDRAWN"},
 		{"C1-end", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
-		{"C2", "side", deal("C", "1.00"), "saved", "saved"},
+		{"C1-end-again", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
+		{"C1-go", "release", byID("C"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"C2", "side", onHold(deal("C", "1.00")), "saved", "saved"},
 		{"W1", "trade", onHold(whole), "withheld HELD", "withheld HELD"},
 		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
 		{"W2", "trade", whole, "saved", "saved"},
@@ -564,4 +567,36 @@ func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
 	})
 	g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
+}
+
+func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	terms := strings.Replace(m.terms(ada, 1, "1.00"), bob, "Eve", 1)
+	g := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.instruct("S", "side", terms, "refused UNKNOWN_MEMBER")
+		g.instruct("W", "trade", terms, "refused UNKNOWN_MEMBER")
+		check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+		g.instruct("S-anew", "side", terms, "saved UNMATCHED")
+	})
+	g.instruct("S", "side", terms, "refused SIDE_WITHDRAWN")
+	g.instruct("W", "trade", terms, "cancelled")
+}
+
+func TestACancellationThatFoundNothingSparesTheLaterTradeInAReplay(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "replay-of-what-left-no-trace", `CANCELLATION_REQUESTED`, func(t *testing.T) {
+		c := create(t, localnet.Options{})
+		c.start(0)
+		m := plainMarket(c)
+		side := m.terms(ada, 1, "1.00", `"tradeId": "T"`, inAWeek())
+		byID := fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": "T"}`, m.today)
+		m.gatewayWith(bob, hung).instruct("S", "side", side, "saved UNMATCHED")
+		m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+			g.instruct("END", "cancel", byID, "provisional NOT_SAVED")
+			g.instruct("S", "side", side, "saved")
+		}).instruct("END", "cancel", byID, "refused OVERTAKEN")
+	})
 }

@@ -131,40 +131,6 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 	return nil
 }
 
-// refuseReplays is for cancellations by trade id, of trades that no instruction in the folder has made. If an earlier instruction
-// has been ended, and the folder has no other cancellation of that, then this one may have done it before a restore, and the trade be the correction.
-func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*finding) error {
-	var all []*order
-	uncancelled, err := store.View(ctx, g.store, func(tx *store.Tx) map[*order][]*order {
-		n, uncancelled := g.names(tx), map[*order][]*order{}
-		for i, o := range orders {
-			if f := found[i]; f.saved() && f.target.reference() == "" && f.maker == nil {
-				earlier := func(c *order) bool { return c.cancels && byNumber(c, o) < 0 }
-				uncancelled[o] = those(n.makersOf(f.id), func(m *order) bool {
-					byID := slices.ContainsFunc(n.About(store.ChangesOf(f.id), m.entry.Number), func(e *store.Entry) bool { return earlier(n.order(e)) })
-					return byNumber(m, o) < 0 && !byID && !slices.ContainsFunc(n.changesOf(m, m.entry.Number), earlier)
-				})
-				all = append(all, uncancelled[o]...)
-			}
-		}
-		return uncancelled
-	})
-	if err != nil {
-		return err
-	}
-	sides := sidesAmong(uncancelled)
-	vetoed, err := g.everVetoed(ctx, all)
-	if err := cmp.Or(err, fill(ctx, sides, g.network.SideStatus)); err != nil {
-		return err
-	}
-	for o, makers := range uncancelled {
-		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
-			o.result = result(refused, overtaken, "What was instructed with this id has been cancelled, and something else has made the trade. To cancel that too, give a new instruction.")
-		}
-	}
-	return nil
-}
-
 // cancelledAlready returns the result of a cancellation that has nothing to send, and otherwise nil.
 func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 	for _, m := range o.moved {

@@ -84,6 +84,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	}
 	g.refreshSides(ctx, remembered)
 	g.markRefusals(ctx, orders)
+	g.barRefused(ctx)
 	return resultsOf(ctx, inPlace), nil
 }
 

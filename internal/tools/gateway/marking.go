@@ -60,6 +60,9 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	if err := m.refuseReplays(ctx, orders, found); err != nil {
+		return err
+	}
 	trades := byTrade(found)
 	m.replays, err = m.findReplays(ctx, trades, orders)
 	if err != nil {

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 )
@@ -57,4 +60,82 @@ func (t *tradeChanges) triedAllFrom(version uint64, tries []store.Try) bool {
 // replay of earlier words, which had left no name on the network.
 func (t *tradeChanges) stands(f protocol.FoundModification, tries []store.Try) bool {
 	return f.Cycle != 0 && (f.Replaces+1 == t.status.Own.Version || !t.triedAllFrom(f.Replaces+1, tries)) && (!t.status.Final() || f.Cycle <= lastCycle(t.status))
+}
+
+// refuseReplays is for cancellations and releases by trade id, of trades that no instruction in the folder has made. If an earlier instruction
+// has been ended, this one may have meant that before a restore, and the trade be the correction. A matched trade can be named by its
+// side instead. A whole one cannot, so a word goes ahead once the folder has another like it, or a cancellation.
+func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*finding) error {
+	var all []*order
+	uncancelled, err := store.View(ctx, g.store, func(tx *store.Tx) map[*order][]*order {
+		n, uncancelled := g.names(tx), map[*order][]*order{}
+		for i, o := range orders {
+			if f := found[i]; f.saved() && f.target.reference() == "" && f.maker == nil && (o.cancels || o.GetRelease() != nil) && !n.hasActed(o, f) {
+				earlier := func(c *order) bool { return (c.cancels || !o.cancels && c.GetRelease() != nil) && byNumber(c, o) < 0 }
+				uncancelled[o] = those(n.makersOf(f.id), func(m *order) bool {
+					byID := slices.ContainsFunc(n.About(store.ChangesOf(f.id), m.entry.Number), func(e *store.Entry) bool { return earlier(n.order(e)) })
+					return byNumber(m, o) < 0 && (f.trade.Matched || !byID && !slices.ContainsFunc(n.changesOf(m, m.entry.Number), earlier))
+				})
+				all = append(all, uncancelled[o]...)
+			}
+		}
+		return uncancelled
+	})
+	if err != nil {
+		return err
+	}
+	sides := sidesAmong(uncancelled)
+	vetoed, err := g.everVetoed(ctx, all)
+	if err := cmp.Or(err, fill(ctx, sides, g.network.SideStatus)); err != nil {
+		return err
+	}
+	for o, makers := range uncancelled {
+		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
+			o.result = result(refused, overtaken, "What was instructed with this id has been cancelled, and something else has made the trade. If that is meant, give a new instruction, with the reference of your side if it has one.")
+		}
+	}
+	return nil
+}
+
+// hasActed reports whether something may have been signed for a change of a saved trade.
+func (n *names) hasActed(o *order, f *finding) bool {
+	own := func(t store.Try) bool { return t.Entry == o.entry.Number }
+	return o.cancels && n.g.hasAskedToCancel(f) || slices.ContainsFunc(n.Tries((&tradeChanges{id: f.id}).subject()), own)
+}
+
+// barRefused ends the sides and trades that were refused for a name which an amendment has since made known. The network
+// could not be told before, and a restored folder would send them beside their replacements.
+func (g *Gateway) barRefused(ctx context.Context) {
+	version := g.client.Network().ConfigVersion
+	if g.refusalsBarredIn.Load() >= version || g.silent.Load() || !g.barringRefusals.CompareAndSwap(false, true) {
+		return
+	}
+	defer g.barringRefusals.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
+	defer cancel()
+	sides := map[protocol.SideID]client.SideStatus{}
+	trades, err := store.View(ctx, g.store, func(tx *store.Tx) (trades []*order) {
+		for _, e := range tx.Refusals() {
+			if !protocol.Reason(resultOf(&e).Reason).Dated() {
+				continue
+			}
+			switch o := g.orderOf(&e); {
+			case o.fault != nil || o.row == nil || tx.Entry(o.Reference) != nil:
+			case o.row.IsSide():
+				sides[o.row.SideID()] = client.SideStatus{}
+			case o.row.TradeID == o.Reference: // Otherwise its replacement is the same trade.
+				o.entry.Reference = o.Reference
+				trades = append(trades, o)
+			}
+		}
+		return trades
+	})
+	if cmp.Or(err, fill(ctx, sides, g.network.SideStatus)) != nil {
+		return
+	}
+	maps.DeleteFunc(sides, func(_ protocol.SideID, s client.SideStatus) bool { return s.State != client.Unknown })
+	_, err = g.withdraw(ctx, slices.Collect(maps.Keys(sides)))
+	if cmp.Or(err, g.vetoTrades(ctx, trades)) == nil {
+		g.refusalsBarredIn.Store(version)
+	}
 }
