@@ -105,6 +105,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [92a Votes and seats](92a-votes-and-seats.md) | Ask the peers for lost votes | Never voting at an open height (reasoned); waiting alone (built) | A group may need that vote |
 | [93 The book in memory](93-the-book-in-memory.md) | Packed blocks that checkpoints share; long lists on disk | Mapped files; skipping drafts (both reasoned) | About 6 GB, where it took 19 |
 | [94 Seeds](94-seeds.md) | The authorities agree on random seeds, in a log of their own | A value from `keygen` or `join`; needing all seven (both reasoned) | Whatever is in a folder can be copied |
+| [95 Marks that outlast](95-marks-that-outlast.md) | Rows are named after instructions, and read by name; a skipped mandate number; zeros in points | Restating a mandate; counts at round heights (both built) | Only the network remembers |
 | [97 Notices](97-notices.md) | A ledger heeds what a sealed amendment forbids; keepers tell a group that it is given up | A decree; refusing its heads (both reasoned) | No further signatures or messages |
 | [98 Bounding a cycle](98-bounding-a-cycle.md) | Hold nothing for each page; let records overflow to disk | Counting pages against the room (reasoned) | No rule changes |
 | [96 Room behind a backlog](96-room-behind-a-backlog.md) | A waiter is judged beside later cycles; a held cut is an outage of the next cycle; only operators see the tight bound | Calling a held cycle late; rounding the bound (both reasoned) | Every timely cycle must count |

@@ -11,6 +11,6 @@ If it is used, the line may mean either order, so the command sends nothing, kee
 An old note gives no other trade date unasked either. See [the design](../89-vetoes-and-repeats.md).
 
 **Cost.** A read before each repeat, and a refused transaction for one on another computer. A late repeat needs the `--id` that the command names.
-Within the 15 minutes the same line is still a repeat for a user who has learnt the result without this release's command, as the guide says.
+Within the 15 minutes the same line is still a repeat for a user who has learnt the result without this release's command, as the guide says. That is no bug: a statement or a read leaves no trace, so the case is just like a retry after no answer, which must not pay twice. The result says that it is the earlier order's.
 
 **Tests.** `TestScripts/repeats` and `TestAnOldNoteGivesNoOtherTradeDateUnasked`.

@@ -15,7 +15,7 @@ That rule blamed whoever was short in the book without the held trades. Dated tr
 From version 3 the member rule counts held trades among those that failed the member, as the other rule does.
 
 The amount is left as it is, since it is no wrong answer. A status gives it with the cycle that it is of, and the command and the gateway both say so.
-`funding` has the present amount, and a rejection has that of its own cycle. To record it in every cycle would write each failing dated trade 288 times a day.
+`funding` has the present amount, and a rejection has that of its own cycle. To record it in every cycle would write each failing dated trade 288 times a day, against promise D5.
 
 ## Tests
 

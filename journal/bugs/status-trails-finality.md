@@ -11,4 +11,4 @@ Workers are told in version 3, by a briefing that leaves before the signature do
 
 **Cost.** Statuses wait for the conclusion. Workers get one more briefing in each cycle.
 
-**Tests.** `TestNoStatusIsGivenBetweenACommitAndItsOutcomes`.
+**Tests.** `TestNoStatusIsGivenBetweenACommitAndItsOutcomes`, which goes through the function that makes every response.

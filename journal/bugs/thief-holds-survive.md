@@ -12,7 +12,7 @@ A hold belongs to the member, and not to a key.
 
 ## Fix
 
-The motion `release-holds MEMBER` ends them all at its cut. It goes in the same motion as the new key. A plain change of key keeps holds, or a rotation would settle what its owner had held.
+The motion `release-holds MEMBER` ends them all at its cut. It goes in the same motion as the new key. A plain change of key keeps holds, or a rotation would settle what its owner had held. That is no bug: a thief's hold and its owner's have the same signer, so only the motion can say which is meant, and promise H2 lets only the holder release.
 
 ## Cost
 

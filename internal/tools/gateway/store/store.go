@@ -122,7 +122,9 @@ func Open(dir string) (_ *Store, err error) {
 }
 
 // These file systems reach other hosts, whose memory SQLite cannot share. The numbers are Linux's.
-const nfs, smb2, cifs = 0x6969, 0xfe534d42, 0xff534d42
+var networkFileSystems = map[uint32]string{
+	0x6969: "NFS", 0xfe534d42: "SMB", 0xff534d42: "CIFS", 0x00c36400: "CephFS", 0x01161970: "GFS2", 0x7461636f: "OCFS2", 0x0bd00bd0: "Lustre",
+}
 
 func checkFolder(dir string) error {
 	for _, path := range []string{dir, filepath.Join(dir, fileName)} {
@@ -138,8 +140,8 @@ func checkFolder(dir string) error {
 	if err := syscall.Statfs(dir, &system); err != nil {
 		return err
 	}
-	if kind := uint32(system.Type); kind == nfs || kind == smb2 || kind == cifs {
-		return fmt.Errorf("%s is on a network file system, where two gateways would damage it: use a disk of this host", dir)
+	if kind := networkFileSystems[uint32(system.Type)]; kind != "" {
+		return fmt.Errorf("%s is on a network file system (%s), where two gateways would damage it: use a disk of this host", dir, kind)
 	}
 	return nil
 }

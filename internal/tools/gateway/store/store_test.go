@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -222,6 +223,23 @@ func TestAFrozenWriterDoesNotBlockItsTwin(t *testing.T) {
 		t.Fatalf("beside a frozen twin it finds %v: %v", e, err)
 	}
 	_ = twin.Wait() // It was killed.
+}
+
+// A twin in the same process stands for one in another process namespace: neither has an id by which it could be killed.
+func TestAFrozenWriterOutOfSightDoesNotBlockItsTwin(t *testing.T) {
+	knownbug.Expect(t, "frozen-twin-out-of-sight", "beside a frozen twin", func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "g")
+		s, twin := open(t, dir), open(t, dir)
+		defer s.Close()
+		defer twin.Close()
+		defer freeze(t, twin)()
+		s.lease.term = 20 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), 10*s.lease.term)
+		defer cancel()
+		if _, err := Update(ctx, s, func(tx *Tx) *Entry { return tx.Entry("any") }); err != nil {
+			t.Errorf("beside a frozen twin: %v", err)
+		}
+	})
 }
 
 // freeze stops a store in the middle of a commit.
