@@ -11,7 +11,7 @@ A ledger learnt of an amendment only by an instruction. A replaced key, a suspen
 ## Fix
 
 At first only the words were changed. From version 3, anybody can bring a ledger [a notice](../97-notices.md) of a sealed amendment. The command that reports such a motion as enacted does so.
-The fifth approval of a revocation waits for its cut, and exits with 4 unless the ledger has it. A ledger that only the thief can reach can be told nothing, by any design.
+The fifth approval of a revocation waits for its cut, and exits with 0 only if the ledger has it. The runbook at first named code 4, and the ninth hunt showed that it is 5. A ledger that only the thief can reach can be told nothing, by any design.
 
 ## Tests
 
