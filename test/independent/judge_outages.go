@@ -209,7 +209,7 @@ func (j *judge) aborts() {
 		if causes["outage"] > 0 {
 			// A cycle waits for funding once, and turns out to be disturbed once. If it becomes late meanwhile, it may have to begin that wait again.
 			allowed := 0
-			if number+1 == uint64(len(j.cycles)) || slices.ContainsFunc(j.cycles[oldest:number+2], (*cycleFacts).GetDisturbed) {
+			if number+1 == uint64(len(j.cycles)) || slices.ContainsFunc(j.cycles[oldest:number+2], (*cycleFacts).GetDisturbed) || j.dayEndsDisturbed(number) {
 				allowed++
 			}
 			if c.Disturbed {
@@ -221,4 +221,10 @@ func (j *judge) aborts() {
 			j.hold(threeAttempts, "a cycle aborts for an outage once if it owes time to fund, and once if it is disturbed", causes["outage"] <= allowed, "cycle", number, causes)
 		}
 	}
+}
+
+// dayEndsDisturbed reports whether the last cycle of a cycle's day is disturbed, and had opened by that one's commit.
+func (j *judge) dayEndsDisturbed(number uint64) bool {
+	last := j.net.open(timeOf(daysAfter(j.net.dayOf(number), 1)).UnixMicro()-1) - 1
+	return last < uint64(len(j.cycles)) && j.cycles[last].GetDisturbed() && j.earliestCut(last-1) < j.latestCommit(number)
 }

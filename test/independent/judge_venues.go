@@ -256,7 +256,10 @@ func (j *judge) before(member string, a, b *trade) bool {
 func (j *judge) openBefore(member string, t *trade, all []*trade) (least, most exposure) {
 	committed := reachedBy(j.committed, t.firstSent)
 	for _, other := range all {
-		if other == t || over(other) && len(other.queued) == 0 || other.final.Cycle <= committed || j.before(member, t, other) {
+		if other == t || other.final.Cycle <= committed || j.before(member, t, other) {
+			continue
+		}
+		if over(other) && len(other.queued) == 0 && !(other.first < t.first && j.mayHaveLostALoan(other)) {
 			continue
 		}
 		most = most.plus(j.exposureOf(member, other))
