@@ -567,6 +567,14 @@ func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
 	})
 	g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
+
+	// But it ends an earlier one that the replay has given again.
+	day := func(g gateway) {
+		g.instruct("FIRST", "mandate", `{"venue": "XAMS", "cash": "6.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
+		g.approve("FIRST", "saved")
+		g.instruct("LAST", "revokeMandate", `"XAMS"`, "saved")
+	}
+	day(g.forgetting(day))
 }
 
 func TestARefusedSideIsNotSentInAReplay(t *testing.T) {

@@ -55,7 +55,7 @@ func (g *Gateway) leaveMark(ctx context.Context, ledger protocol.Group, e *store
 // markPatience is the longest that a revocation waits for a ledger, which it must never need.
 const markPatience = 2 * time.Second
 
-// revocation returns a sender that leaves a mark too, and that ends no live mandate if it finds its own.
+// revocation returns a sender that leaves a mark too, and that then ends only mandates which the folder has given.
 func (g *Gateway) revocation(venue string, send sender) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		g.learnOfRecoveries(ctx)
@@ -64,11 +64,7 @@ func (g *Gateway) revocation(venue string, send sender) sender {
 		asking, cancel := context.WithTimeout(ctx, min(markPatience, g.timeout/4))
 		defer cancel()
 		if marks, err := g.network.Transactions(asking, protocol.ReserveLedger, markID(named)); err == nil && marks[0].State != client.Unknown {
-			last, err := g.lastMandate(ctx, venue)
-			if last.Live {
-				err = client.ErrOvertaken
-			}
-			if err != nil {
+			if err := g.checkNoForeignMandate(ctx, venue, e); err != nil {
 				return ofMandate(err)
 			}
 		}
@@ -80,6 +76,19 @@ func (g *Gateway) revocation(venue string, send sender) sender {
 		}
 		return r
 	}
+}
+
+// checkNoForeignMandate fails if a mandate is live that no instruction in the folder has given.
+func (g *Gateway) checkNoForeignMandate(ctx context.Context, venue string, e *store.Entry) error {
+	last, err := g.lastMandate(ctx, venue)
+	if err != nil || !last.Live {
+		return err
+	}
+	s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, venue, last) })
+	if err == nil && s.author == nil {
+		return client.ErrOvertaken
+	}
+	return err
 }
 
 // payment returns a plan that is not sent if its ledger has noted its refusal.

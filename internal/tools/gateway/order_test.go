@@ -459,3 +459,56 @@ func TestASideThatArrivedJustBeforeItsWithdrawalStaysCancelled(t *testing.T) {
 		t.Errorf("it is now %v", r)
 	}
 }
+
+// A vetoingNetwork keeps the provisos of one trade.
+type vetoingNetwork struct {
+	emptyNetwork
+	rows []protocol.Side
+}
+
+func (n *vetoingNetwork) Vetoes(_ context.Context, trades ...protocol.Obligation) (all []client.VetoStatus, _ error) {
+	for _, o := range trades {
+		s := protocol.VetoStatus{Version: uint64(len(n.rows))}
+		for _, row := range n.rows {
+			s.InForce = row.Proviso == protocol.Veto
+			s.ReferenceUsed = s.ReferenceUsed || s.InForce && row.Reference == o.Side.Reference
+		}
+		all = append(all, client.VetoStatus{VetoStatus: s})
+	}
+	return all, nil
+}
+
+func (n *vetoingNetwork) SendProvisos(ctx context.Context, rows ...protocol.Obligation) ([]client.Answer, error) {
+	for _, o := range rows {
+		n.rows = append(n.rows, o.Side)
+	}
+	return n.emptyNetwork.SendProvisos(ctx, rows...)
+}
+
+func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
+	for name, byGateway := range map[string]bool{"by the gateway, whose word is lost": true, "by another desk": false} {
+		t.Run(name, func(t *testing.T) {
+			const trade = `"trade": {"tradeDate": "2027-01-04", "tradeId": "T", "buyer": "Ada", "seller": "Bob", "isin": "XS0000000009", "quantity": 1, "cash": "1.00"}`
+			f := start(t)
+			network := &vetoingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
+			f.network = network
+			f.firm = f.client.As("Ada", edsig.NewKey([32]byte{1}))
+			f.give("W1", trade, "signed")
+			f.give("END", `"cancel": {"reference": "W1"}`, "noted")
+			if byGateway {
+				f.give("W2", trade, "signed")
+				network.rows = network.rows[:1]
+			} else {
+				network.rows = append(network.rows, protocol.Side{Proviso: protocol.LetIn})
+			}
+			f.recovered = func(protocol.Group) uint32 { return 1 }
+			f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)))
+			if last := network.rows[len(network.rows)-1]; last.Proviso != protocol.LetIn {
+				t.Error("it is vetoed")
+			}
+			if byGateway {
+				f.give("W2", trade, "signed")
+			}
+		})
+	}
+}

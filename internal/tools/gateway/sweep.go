@@ -12,7 +12,7 @@ import (
 )
 
 // After a recovery the gateway holds all its earlier results against the network, newest first, since those are the ones that a gap
-// loses. What the network lacks is open again, and so is listed. What was cancelled is barred again.
+// loses. What the network lacks is open again, and so is listed. What was cancelled is barred again, and what followed that is let in again.
 
 // sweptDownTo returns the subject of the last recovery's tries, and the number below which entries are yet to be checked. That is 1 if none is.
 func (g *Gateway) sweptDownTo(tx *store.Tx) (subject string, number uint64) {
@@ -33,13 +33,21 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 	defer cancel()
 	var subject string
 	var from, to uint64
+	var letIn []*order
 	doubted, err := store.View(ctx, g.store, func(tx *store.Tx) (doubted []*order) {
 		n := g.names(tx)
 		subject, to = g.sweptDownTo(tx)
 		from = to - min(to-1, pageSize)
 		for number := from; number < to; number++ {
-			if e := tx.Numbered(number); e != nil && (n.mayBeLost(n.order(e)) || n.barMayBeLost(n.order(e))) {
-				doubted = append(doubted, n.order(e))
+			e := tx.Numbered(number)
+			if e == nil {
+				continue
+			}
+			switch o := n.order(e); {
+			case n.mayBeLost(o), n.barMayBeLost(o):
+				doubted = append(doubted, o)
+			case isSigned(o) && o.row != nil && n.twinsOf(o) != nil:
+				letIn = append(letIn, o)
 			}
 		}
 		return doubted
@@ -50,10 +58,13 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 	g.refresh(ctx, doubted)
 	lost, err := g.missing(ctx, doubted)
 	if err == nil {
-		err = g.update(ctx, lost, (*names).resumeAll)
+		err = cmp.Or(g.heedVetoes(ctx, letIn), g.update(ctx, lost, (*names).resumeAll))
 	}
 	if err == nil {
 		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
+			for _, o := range letIn {
+				tx.SetEpoch(&o.entry, g.lastRecovery(&o.plan))
+			}
 			tx.AddTry(subject, store.Try{Version: from})
 			return true
 		})
@@ -69,13 +80,29 @@ func (g *Gateway) missing(ctx context.Context, orders []*order) (lost []*order, 
 	if err != nil {
 		return nil, err
 	}
+	var marks []*order
+	var marked []*finding
 	for i, o := range named {
 		f := found[i]
+		corrected := f.saved() && f.maker != nil && !slices.ContainsFunc(f.meant, f.maker.is)
 		over := f.forgotten() || f.side.State == client.Withdrawn || f.side.State == client.Expired || f.maker != nil && f.maker.row == nil
 		switch {
 		case over, o.row != nil && f.shows().GetOutcome() == saved && !ended(&o.entry):
 		case o.target != nil && f.saved() && (f.trade.Final() || o.cancels && g.hasAskedToCancel(f) || !o.cancels && *o.mark.in(&f.trade.Own) == o.on):
+		case o.cancels && corrected:
+		case o.mark != 0:
+			marks = append(marks, o)
+			marked = append(marked, f)
 		default:
+			lost = append(lost, o)
+		}
+	}
+	overruled, err := g.overruled(ctx, marks, marked)
+	if err != nil {
+		return nil, err
+	}
+	for i, o := range marks {
+		if !overruled[i] {
 			lost = append(lost, o)
 		}
 	}

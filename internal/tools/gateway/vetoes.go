@@ -25,7 +25,7 @@ func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
 		return nil
 	}
 	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
-		if s.InForce && s.ReferenceUsed || slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return underWay(&m.entry) }) {
+		if s.ReferenceUsed || slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return underWay(&m.entry) }) {
 			return provisoStep{result: barred(&o.entry)}
 		}
 		return provisoStep{send: true}
@@ -50,7 +50,8 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 			return provisoStep{result: resultOf(e)}
 		}
 		// Such a twin's veto may still be on its way, so its version must be used up.
-		follows := !isSigned(o) && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
+		unlifted := !isSigned(o) || n.SentBefore(&o.entry, g.lastRecovery(&o.plan))
+		follows := unlifted && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
 		if s.InForce && (s.ReferenceUsed || !o.fresh && !follows) {
 			overruled = append(overruled, o)
 			return provisoStep{}
