@@ -146,7 +146,7 @@ func (c Recovery) Summary() string {
 	if c.HasGap() {
 		text += fmt.Sprintf(" GAP: they had signed for %s. What members sent them in between is lost, even if it was confirmed, and must be sent again.", c.Signed)
 		if c.Group == Council {
-			text += " So must every earlier row that has no outcome."
+			text += " So must every earlier row that has no outcome, and any motion that was enacted in between."
 		}
 	}
 	if c.Funded > 0 {

@@ -1,5 +1,7 @@
 # forgotten-votes: a node on an old or empty disk could vote twice at one height
 
+**This bug is open in part.**
+
 ## How it showed
 
 The review of 0856bba found it by reading, and a test in one process showed it.
@@ -17,4 +19,4 @@ A vote that reached only nodes which are down or Byzantine stays lost. No fix is
 
 ## Tests
 
-consensus: `TestAWipedNodeDoesNotVoteTwiceAtOneHeight`, `TestAWipedNodeThatIsNeededCastsTheSameVoteAgain`, `TestNodesOnOldDisksStandByTheirPrecommits` and `TestAWipedNodeVotesIfTheOthersOnlySayThatTheyDo`.
+consensus: `TestAWipedNodeDoesNotVoteTwiceAtOneHeight`, `TestAWipedNodeThatIsNeededCastsTheSameVoteAgain`, `TestNodesOnOldDisksStandByTheirPrecommits` and `TestAWipedNodeVotesIfTheOthersOnlySayThatTheyDo`. `TestAWipedNodeStandsByAVoteThatNoPeerRecalls` is expected to fail.

@@ -41,6 +41,7 @@ type Ledger struct {
 
 	books
 	noticed        *protocol.Network // what notices have told of beyond net, or nil
+	stopped        []string          // signers whose keys were ended by amendments that the council has lost
 	taken          uint64            // the number of the last instruction
 	previous       protocol.Hash     // the digest of the last commit
 	secret         protocol.Salt     // that of the last lock, which no member has seen

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -40,15 +41,27 @@ func (l *Ledger) takeNotice(e machine.Entry, t protocol.Notice) {
 }
 
 // overtakeNotices follows each amendment. A recovered council may have lost the one that a notice told of, and enacted another.
+// The keys that it stopped may be a thief's, and so stay stopped until the council ends them too.
 func (l *Ledger) overtakeNotices(a protocol.Amendment) {
-	if heard := l.Heard(); heard.ConfigVersion <= a.ConfigVersion || heard.Amendments()[a.ConfigVersion-1].Claim() != a.Claim() {
+	before := a.ConfigVersion - 1
+	if heard := l.Heard(); heard.Amendments()[before].Claim() != a.Claim() {
+		signers := []string{""}
+		for _, m := range l.net.Members {
+			signers = append(signers, m.Name)
+		}
+		l.stopped = slices.DeleteFunc(signers, func(signer string) bool {
+			return !slices.Contains(l.stopped, signer) && !heard.SignerReplaced(l.group, signer, before)
+		})
+		l.noticed = nil
+	} else if heard.ConfigVersion == a.ConfigVersion {
 		l.noticed = nil
 	}
+	l.stopped = slices.DeleteFunc(l.stopped, func(signer string) bool { return l.net.SignerReplaced(l.group, signer, before) })
 }
 
 // KeyStopped reports whether a notice has told of the end of a signer's present key. The issuer has no name.
 func (l *Ledger) KeyStopped(signer string) bool {
-	return l.noticed != nil && l.noticed.SignerReplaced(l.group, signer, l.net.ConfigVersion)
+	return slices.Contains(l.stopped, signer) || l.noticed != nil && l.noticed.SignerReplaced(l.group, signer, l.net.ConfigVersion)
 }
 
 // ShutOut reports whether these replicas are thought lost, so that whatever they did now would be left out of their recovery.
@@ -63,6 +76,7 @@ func (l *Ledger) appendNotices(b []byte) []byte {
 	if !l.net.TakesNotices() {
 		return b
 	}
+	b = wire.AppendList(b, l.stopped, func(signer string, b []byte) []byte { return wire.AppendBytes(b, signer) })
 	return wire.AppendList(b, l.Heard().Amendments()[l.net.ConfigVersion:], protocol.Amendment.Append)
 }
 
@@ -70,6 +84,7 @@ func (l *Ledger) readNotices(r *wire.Reader) {
 	if !l.net.TakesNotices() {
 		return
 	}
+	l.stopped = wire.List(r, 1, (*wire.Reader).Text)
 	for _, a := range wire.List(r, 65, protocol.ReadAmendment) {
 		if !r.Failed() {
 			next, err := l.Heard().Amend(a)

@@ -80,3 +80,19 @@ func TestANoticeNeedsItsSealItsApprovalsAndItsVersion(t *testing.T) {
 		story.Want(t, "what it has heard of with "+name, w.Ledgers[protocol.ReserveLedger].Heard().ConfigVersion, 0)
 	}
 }
+
+func TestAKeyStaysStoppedThoughARecoveredCouncilHasLostItsRevocation(t *testing.T) {
+	w, lost := story.New(t), story.New(t)
+	lost.Enact(protocol.RevokeIssuerKey{Ledger: protocol.ReserveLedger})
+	notify(w, noticesOf(lost)...)
+	w.Enact(protocol.Suspend{Member: "cyd"})
+	w.Run()
+	mint := w.NewTransaction(protocol.Mint, "", "dee", "CASH", 5)
+	w.Block(protocol.ReserveLedger, cast.FromMembers(&mint))
+	w.Holds("dee", "CASH", 0, 0)
+
+	w.Enact(issuerKey(w, "second", false, firstIssuer))
+	w.Run()
+	w.Block(protocol.ReserveLedger, cast.FromMembers(new(signedAs(w, "second", mint))))
+	w.Holds("dee", "CASH", 5, 0)
+}

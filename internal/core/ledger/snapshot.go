@@ -140,6 +140,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
 	l.noticed = n.noticed
+	l.stopped = n.stopped
 	l.usage = n.usage
 	l.issuerUsage = n.issuerUsage
 	l.books = n.books

@@ -10,6 +10,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/test/knownbug"
 )
 
 // Three nodes precommit a block, one of them decides it and goes down, and the other two go back to their backups.
@@ -117,5 +119,30 @@ func TestTwoVotesAtOneStepAreReported(t *testing.T) {
 		if time.Sleep(time.Second); reports.Load() != 1 {
 			t.Errorf("there are %d reports", reports.Load())
 		}
+	})
+}
+
+// Its prevote reached only the proposer, who stays down.
+func TestAWipedNodeStandsByAVoteThatNoPeerRecalls(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "forgotten-votes", `signed twice`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := withPast(t, 4, 100)
+			height := int64(c.nodes[0].open().Height()) + 1
+			c.stopAll()
+			proposer, n := c.nodes[c.chain.proposer(height, 0)], c.nodes[c.chain.proposer(height, 1)]
+			c.startAll().converge()
+			c.setDrop(func(from, to *node, msg []byte) bool {
+				return msg[0] != kindStatus && (from != proposer || to != n) && (from != n || to != proposer)
+			})
+			c.check(proposer.log.Load().Submit(c.entry(100), true))
+			time.Sleep(time.Second)
+			proposer.stop()
+			n.stop()
+			c.unmount(n)
+			c.heal()
+			c.start(n)
+			n.order(2, 100)
+		})
 	})
 }

@@ -1,0 +1,18 @@
+# recovered-council-forgets-noticed-motion: a revoked key minted again after the council's recovery
+
+## How it showed
+
+The ninth hunt revoked a key at a ledger that was cut off, and recovered the council from a disk that lacked the motion. After the next amendment the key minted.
+
+## Cause
+
+The ledger dropped its [notices](../97-notices.md) when another amendment took their place.
+
+## Fix
+
+The keys that they had stopped stay so until the council ends them too. A suspension or a delisting is lost with the stated gap, whose words now name motions.
+To refuse the plan would have cost a new genesis.
+
+## Tests
+
+`TestAKeyStaysStoppedThoughARecoveredCouncilHasLostItsRevocation`.
