@@ -14,4 +14,4 @@ A move that fails is noted in the data folder, and made after the next start. It
 
 ## Tests
 
-`TestAMoveThatFailsShowsAndIsMadeAfterARestart`.
+`TestAMoveThatFailsShowsAndIsMadeAfterARestart`, `TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert`.

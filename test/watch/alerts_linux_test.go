@@ -200,7 +200,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	second.Wait()
 
 	// No day is archived in this cluster's life. TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert raises that alert.
-	const missingDays = "korvane_archive_missing_dates"
+	movedThere := map[string]bool{"korvane_archive_missing_dates": true, "korvane_archive_move_failing": true}
 	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
@@ -212,7 +212,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		}
 	}
 	for _, name := range regexp.MustCompile(`korvane_\w+`).FindAllString(string(rules), -1) {
-		if !finds(name) || !strings.HasSuffix(name, "_size_bytes") && name != missingDays && !finds(fmt.Sprintf("changes(%s[1h]) > 0", name)) {
+		if !finds(name) || !strings.HasSuffix(name, "_size_bytes") && !movedThere[name] && !finds(fmt.Sprintf("changes(%s[1h]) > 0", name)) {
 			t.Errorf("%s is not exported, or never moved", name)
 		}
 	}

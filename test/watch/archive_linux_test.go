@@ -26,13 +26,15 @@ func TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert(t *testing.T) {
 	})
 	// No cut-off comes by itself, for the next is always half a day away.
 	check(t, c.SetOrigin(time.Now().Add(-days*day-day/2)))
+	unmoved := protocol.TitleNet.Node(1)
+	obstacle := filepath.Join(c.DataDir(unmoved), "archive")
+	check(t, errors.Join(os.MkdirAll(filepath.Dir(obstacle), 0o700), os.WriteFile(obstacle, nil, 0o600)))
 	c.start(0)
 	c.mint(protocol.TitleNet, bob, bond, 1)
 	await(t, "history to move to the archive folder", func() bool {
 		log, _ := os.ReadFile(c.LogPath(lacking))
 		return strings.Contains(string(log), "moved history")
 	})
-	c.says(0, "SETTLING")
 	rules, err := filepath.Abs("../../deploy/alerts.yml")
 	check(t, err)
 	finds := c.startPrometheus(prometheus, rules)
@@ -40,7 +42,12 @@ func TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert(t *testing.T) {
 	quiet := func() bool {
 		return finds(`count(korvane_archive_missing_dates == 0) == 15 and on() absent(` + alert + `)`)
 	}
+	await(t, "the alert for a move that fails", func() bool {
+		return finds(alert + ` and on(instance) korvane_archive_move_failing{instance="titlenet/1"} == 1`)
+	})
+	check(t, os.Remove(obstacle))
 	await(t, "every node to have its history, and no alert", quiet)
+	c.says(0, "SETTLING")
 
 	// The archive folder is lost, and for a while the node cannot make another.
 	c.each(c.Kill, lacking)
