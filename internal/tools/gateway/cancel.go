@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -147,6 +148,9 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 	case f.saved() && g.isVenue():
 		return result(refused, badField, "The trade is saved, so only its parties can cancel it.")
 	case f.saved() && byID && f.maker != nil && !slices.ContainsFunc(f.meant, f.maker.is):
+		if bytes.Equal(o.entry.Result, encode(mayBeLost())) {
+			return f.withdrawn() // That was its result before the recovery, and is still true.
+		}
 		return result(refused, overtaken, fmt.Sprintf("The later instruction %q has made the trade with this id. What was given before it can no longer match.", f.maker.entry.Reference))
 	case f.saved():
 		return nil
