@@ -24,7 +24,7 @@ The spare shrinks after 8 missed cycles, and is gone after 16, since the other r
 fitted in one cycle, which `TestTenHoursOfOutageAreClearedByOneCycle` showed, so that was undone. A spare on top (5a46f71d) does not fit in 8 GB.
 
 No rule for one cycle can have both. Ten hours of the market are 4.84 million trades, of the 5.1 million that a cycle may hold, and that test has two pairs send them all. A shard knows nothing of funds,
-so to it those are the league. Only weights tell them apart.
+so to it those are the league. Only weights tell them apart. The spare could be handed on some cycles later, once the league's trades have had their tries. That would shorten the others' wait, but give a league a second very large cycle, and is not built.
 
 ## Tests
 

@@ -24,4 +24,4 @@ A waiter whose room a later trade has taken settles after that one, and can [los
 
 ## Tests
 
-`TestNoRoomIsLentThatALaterCyclesTradeHas`, `TestLentRoomIsNotGivenToANewTrade`, `TestAWaiterIsNotRejectedForALaterTradeOnANetworkThatIsAlwaysBehind`, `TestNoCommitOfARandomBacklogPassesAMandate`, `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` and `TestAReadCountsTheRoomThatWasGivenAtTheCut`. The simulator's model adds up all that is open afresh for each trade.
+`TestNoRoomIsLentThatALaterCyclesTradeHas`, `TestLentRoomIsNotGivenToANewTrade`, `TestAWaiterIsNotRejectedForALaterTradeOnANetworkThatIsAlwaysBehind`, `TestNoCommitOfARandomBacklogPassesAMandate`, `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` and `TestAReadCountsTheRoomThatWasGivenAtTheCut`. The simulator's model adds up all that is open afresh for each trade, but meets this case in only about one seed of 200. The audit runs the rule again, and its own books still hold only each cycle to the limits.

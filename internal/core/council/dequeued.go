@@ -46,10 +46,10 @@ func (x *Exposures) beginShadows(c carried, w *waiting) {
 
 // shadeLater counts later cycles' open trades in the same way, since they would not be open yet if settlement were on time.
 func (x *Exposures) shadeLater() {
-	for _, c := range x.admission.later {
-		for _, a := range c.amounts {
-			x.editShadow(a.venue, a.member, func(s *shadow) { s.dequeued.add(a.exposure) })
-		}
+	sums := x.blank()
+	sums.countAll(x.admission.later)
+	for _, a := range sums.amounts() {
+		x.editShadow(a.venue, a.member, func(s *shadow) { s.dequeued.add(a.exposure) })
 	}
 }
 
