@@ -142,6 +142,10 @@ func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (sa
 	if v.queueCount.Number > v.queuesCounted {
 		say = append(say, v.queueCount)
 	}
+	// If the cuts wait for a slow clock, each cycle has opened so much later.
+	if lead := v.uptime.leadOverCuts(v.now()); lead > max(0, ahead)+fundingSlack {
+		ahead = lead
+	}
 	// Authorities differ in how far they have come and in what they have measured, so they name round numbers.
 	for step := uint64(128); step > 1 && v.serviceWanted > 0; step /= 4 {
 		since := (v.settled + 1 + step) / step * step

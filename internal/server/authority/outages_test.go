@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // inMinutes returns a network whose cycles last a minute, and whose first opens now.
@@ -70,4 +72,39 @@ func TestASlowClockFollowsOnlyAMajorityOfEveryGroup(t *testing.T) {
 		p.pass(time.Second)
 		story.Want(t, "that once they agree with it", p.unwitnessed(p.now, p.now), 0)
 	}
+}
+
+// passWithTwoSlow has two authorities down, and two whose clocks are two minutes slow. The three others are too few for those to follow.
+func (p *pulsing) passWithTwoSlow(d time.Duration) {
+	for range d / replica.PulsePeriod {
+		p.pass(replica.PulsePeriod, 3, 4, 5, 6)
+		for _, slow := range []protocol.NodeID{3, 4} {
+			p.hear(p.moment(), slow, replica.Pulse{Time: p.now.Add(-2 * time.Minute), Working: true})
+		}
+	}
+}
+
+func TestAWaitForFundingGoesByTheClockThatTheCutsWaitFor(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	p.passWithTwoSlow(150 * time.Second)
+	v.owed, v.owedSince = []council.Span{{First: 1, Last: 1}}, p.now
+	story.Want(t, "the votes half a minute after the cycle opened", len(v.afterwards(net, 0)), 0)
+	p.passWithTwoSlow(32 * time.Second)
+	story.Want(t, "the votes once it is served", len(v.afterwards(net, 0)), 1)
+}
+
+func TestCutsThatWaitForSlowClocksCountAsAnOutage(t *testing.T) {
+	knownbug.Expect(t, "slow-clock-hides-outage", `nor tells of an outage`, func(t *testing.T) {
+		p := newPulsing()
+		net, v := p.inMinutes(), p.votes()
+		p.wrongBy = -2 * time.Minute
+		p.now = net.Cutoff(5) // It starts here, and so has never heard the two that are down.
+		p.passWithTwoSlow(90 * time.Second)
+		ahead := p.unwitnessed(p.moment().node, net.Cutoff(5))
+		now := p.moment().node.Add(-ahead)
+		if due := net.Due(now); due < 6 && len(v.away(net, 0, 5, due+1, ahead))+len(v.heldUp(net, now, 0, 5, due)) == 0 {
+			t.Error("a slow authority neither cuts the sixth cycle nor tells of an outage")
+		}
+	})
 }

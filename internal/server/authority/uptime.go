@@ -204,6 +204,23 @@ func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	return u.ahead
 }
 
+// leadOverCuts returns how far this node's clock is ahead of the latest time that five working authorities have reached, or zero if there are not five.
+func (u *uptime) leadOverCuts(now moment) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var leads []time.Duration
+	for id := range protocol.Authorities {
+		if now.since(u.working[id]) <= replica.ShortestOutage {
+			leads = append(leads, u.leads[id])
+		}
+	}
+	if len(leads) < protocol.Council.Quorum() {
+		return 0
+	}
+	slices.Sort(leads)
+	return leads[protocol.Council.Quorum()-1]
+}
+
 // heardALedger reports whether a quorum of either ledger has told its time since this process started.
 func (u *uptime) heardALedger() bool {
 	u.mu.Lock()
