@@ -4,6 +4,7 @@ package council
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -50,18 +51,33 @@ func BenchmarkSlowestBooks(b *testing.B) {
 		for _, count := range []int{limits.Crowded - 100, limits.Contested - 100, measuredPairBook, int(fullestBook(defaultNetwork()))} {
 			b.Run(fmt.Sprintf("%s/%dM", trades.name, count/1e6), func(b *testing.B) {
 				rows, request := trades.tallyOf(count)
-				measure := func(name string, fit func() netting.Fit) {
-					began := processorTime(b)
-					b.ReportMetric(float64(fit().Steps)/1e6, name+"-Msteps")
-					b.ReportMetric((processorTime(b) - began).Seconds(), name+"-cpu-s")
-				}
-				if count > limits.Contested { // A smaller book's draft is much like an attempt.
-					measure("draft", func() netting.Fit { return rows.Draft(nil, request, calendarMembers) })
+				measure := func(name string, work func() netting.Fit) netting.Fit {
+					began, used := time.Now(), processorTime(b)
+					fit := work()
+					b.Logf("%s: %.0f s, %.0f of processor, %dM steps, %d excluded, %d named, %.4g lost", name, time.Since(began).Seconds(), (processorTime(b) - used).Seconds(), fit.Steps/1e6, len(fit.Excluded), len(fit.Spenders), float64(fit.Lost.Capped()))
+					return fit
 				}
 				book := trades.open(rows)
-				measure("attempt", func() netting.Fit { return book.Fit(request) })
+				for attempt := range rounds {
+					fit := measure(fmt.Sprint("attempt ", attempt+1), func() netting.Fit { return book.Fit(request) })
+					request.Last = book.ChoiceOf(&fit)
+					request.Funds = afterWithdrawals(request.Funds)
+				}
 				b.ReportMetric(0, "ns/op")
 			})
 		}
 	}
+}
+
+// afterWithdrawals returns some funds once every tenth member has taken out a tenth of its cash.
+func afterWithdrawals(funds netting.Funds) netting.Funds {
+	if len(funds) == 0 {
+		return funds
+	}
+	funds = slices.Clone(funds)
+	funds[protocol.Cash] = slices.Clone(funds[protocol.Cash])
+	for i := 0; i < len(funds[protocol.Cash]); i += 10 {
+		funds[protocol.Cash][i].Amount -= funds[protocol.Cash][i].Amount / 10
+	}
+	return funds
 }

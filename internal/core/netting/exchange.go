@@ -89,8 +89,8 @@ func (r *waitingRoom) exchange() {
 
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
-	limit = r.steps + r.sharedExchangeSteps()
-	if r.Priced && r.length <= r.limits.Contested {
+	limit = r.steps + r.thrifty(r.sharedExchangeSteps())
+	if r.Priced && r.length <= r.limits.Contested && !r.refits() {
 		return limit, pricedOwnShare
 	}
 	return limit, min(exchangeShare, r.sharedExchangeSteps()/int64(max(1, r.size)))
