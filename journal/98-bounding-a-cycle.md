@@ -24,3 +24,26 @@
 
 The first build kept those pending changes as closures. The test that the council holds no callback refused it, and they are now data.
 It also took every obligation that a commit puts by for one of that cycle. After a repair of the schedule that is false, and `TestWeeksOfDatesAmendmentsAndRestarts` showed it.
+
+## Time
+
+Five minutes were the aim, and [are not reached](bugs/five-minutes-not-bounded.md). Two things take the time.
+
+**Netting.** Three attempts at the fullest short book took nearly six minutes on two cores. Nearly all of it went to exchanges for fairness, and little to the search for value.
+The figures are for a later attempt, with cash at half of need and everything urgent. They are single runs on a busy host.
+
+| option | processor seconds, at 4 and 29 million | value lost, beside a first attempt | verdict |
+| --- | --- | --- | --- |
+| Fit afresh | 86, 154 | the same | too slow |
+| Go on from the last choice | 26, 87 | 14% and 30% more | No. Those runs followed small withdrawals. In a small book it lost 12% more than a fresh fit to the same funds. |
+| Fit afresh, with a sixteenth of the steps for exchanges | 19, 62 | the same | Chosen. It needs no state either. |
+
+It names more honest members, so it begins only after 1.26 billion steps, when two more such attempts could miss the five minutes. We had first guessed that the search was what a later attempt should spare.
+
+**Reading what waits.** Nothing here was built.
+
+| option | why not |
+| --- | --- |
+| Let a cycle read only a window of the lots | A trade within its member's portion would wait behind a league's, against promise 8 and D2. |
+| Bound the last day's sweep | A funded trade would be rejected for the service's capacity. |
+| Index the lots by member and by account | It would spare the reads that find nothing. But if 800 million are funded in a day's last five minutes, one cycle must still settle them all. |

@@ -16,7 +16,9 @@ The defaults must hold a member that is a party to half of 11.5 million, and no 
 
 ## Fix
 
-None yet. A pair's excess could take turns, even in a book that has room. But the market's own largest pair is far over the test's bound, and all its trades must be tried in one cycle. So only weights could tell the two apart before a first try.
+After so slow an attempt, the later ones are now [thrifty](../98-bounding-a-cycle.md#time), and take 41 s each. The pair can still delay finality by about 160 s.
+
+A pair's excess could take turns, even in a book that has room. But the market's own largest pair is far over the test's bound, and all its trades must be tried in one cycle. So only weights could tell the two apart before a first try.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # five-minutes-not-bounded: deadlines alone could take a cycle past five minutes
 
-The review of 0856bba found it.
+**Part of this bug is open.** The review of 0856bba found it.
 
 ## How it showed
 
@@ -22,3 +22,10 @@ A corrupt ledger that sends pulses and no receipts keeps the other's lock for up
 ## Tests
 
 `TestASlowLedgerCostsACycleOneDeadlineInFiveMinutes`. It replaces a test that added up five timeouts, whatever the clocks would have said.
+
+## What is still open
+
+While an excess takes turns, each cycle reads all that is due, to find what is within members' portions. The last cycle of a last day reads it again for each sweep. The default totals allow 800 million.
+At a 64th of that size, with the collector stopping the world, `BenchmarkTheEndOfAllThatCanWait` took 5 s to draw a book and 16 s for an attempt. That scales to 5 and 17 minutes.
+`TestTheLastDayOfAllThatCanWaitEndsWithinFiveMinutes` counts those reads, and is expected to fail. [Netting](large-books-net-for-minutes.md) also leaves no slack. So five minutes are not promised.
+[The design](../98-bounding-a-cycle.md#time) says why a bound on those reads would break other promises.

@@ -13,9 +13,26 @@ Above 6.3 million obligations, an account has only a few steps for each debit.
 ## Fix
 
 **It is only partly fixed.** From version 3 a round sorts no places that nobody could take, and a member may draw further steps from a reserve of four times the shared ones ([entry 90b](../90b-fairer-netting.md)).
-In a small book with the limits of one of 7 million, where cash is a tenth of what is needed, version 2 names four and version 3 none. With those of 30 million, they name 25 and 9. No book of that size was run.
+In a small book with the limits of one of 7 million, where cash is a tenth of what is needed, version 2 names four and version 3 none. With those of 30 million, they name 25 and 9.
 
 Commit 0579c5ac gave each account 128 steps for each debit at any size. That would give a hostile book of 30 million up to 14 times the reserve, so it is not taken over.
+
+## What is still open
+
+These are single attempts at full size, with 600 honest members, cash at half of need, and three quarters of the book carried.
+
+| book | steps for exchanges | named | processor seconds |
+| --- | --- | --- | --- |
+| 4 million | no reserve | 3 | 83 |
+| 4 million | the usual reserve | 5 | 97 |
+| 4 million | no reserve, and 24 passes of claims | 3 | 85 |
+| 4 million | a reserve of 32 times the shared ones, and 64 passes of claims | 0 | 93 |
+| 29 million | as they are | 62 | 113 |
+| 29 million | that larger reserve | 1 | 297 |
+| 29 million | [thrifty](../98-bounding-a-cycle.md#time), as in its third attempt | 547 | 35 |
+
+So in the fullest book this bug and [the five minutes](five-minutes-not-bounded.md) pull against each other, and more steps cure neither. At any size a hostile pair could draw most of that larger reserve, so it was not kept. If every obligation is marked urgent, 599 are named in any attempt.
+A cure needs exchanges that do not read a dealer's whole account in each round.
 
 ## Tests
 

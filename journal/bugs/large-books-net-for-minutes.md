@@ -14,25 +14,28 @@ Netting's budget grows with the book, and nothing ties it to the cycle. The pric
 
 From version 3 the drain has 2^26 steps. A member's urgent steps are at most an equal part of as many, or a part by its size. That draft now takes 84 s of processor time.
 
+Once a cycle's attempts have taken 1.26 billion steps, the later ones are [thrifty](../98-bounding-a-cycle.md#time). The slowest known attempt then takes 62 s of processor time, where it took 154, and settles as much.
+
 ## Cost
+
+A thrifty attempt leaves more exchanges unmade, and [names honest members](honest-members-named-spenders.md) for them.
 
 A drain that is stopped gives way to the quick search. An ordinary scarce book of 4 million used a seventieth of the limit. In a book of millions, a member with very many urgent failures runs out of steps sooner, and is named.
 
 ## What is still open
 
-These are seconds of processor time in `BenchmarkSlowestBooks`, in single runs on a busy host. Part of the work is spread over the cores.
+These are single runs of `BenchmarkSlowestBooks` on two cores of a busy host. Times are in seconds.
 
-| book | obligations | a draft | an attempt |
-| --- | --- | --- | --- |
-| no funds | 4 million | | 54 |
-| no funds | 29 million | 84 | 53 |
-| cash at half of need | 4 million | | 39 |
-| cash at half of need | 29 million | 127 | 181 |
-| no funds, all urgent | 29 million | 66 | 145 |
+| book | obligations | an attempt | its processor time | that of a thrifty one |
+| --- | --- | --- | --- | --- |
+| cash at half of need, all urgent | 4 million | 58 | 86 | 19 |
+| a hostile pair's `absurd-seesaw` | 6 million | 76 | 76 | 41 |
+| cash at half of need | 29 million | 75 | 113 | 35 |
+| the same, all urgent | 29 million | 115 | 154 | 62 |
+| no funds, the widest amounts, all urgent | 29 million | 69 | 84 | not run |
 
-The rows of 4 million and the last are from before version 3's further exchanges by age, which can only add to them. Three attempts at the fullest book can thus pass five minutes on two cores, so those are not promised.
-What is left takes a few dozen steps for each obligation. Fewer would leave exchanges unmade that are promised.
+By adding those up, three attempts at any known book take under four minutes, where they took nearly six. A draft that begins late can add over a minute, and the budget of steps allows far worse books than any that we know.
 
 ## Tests
 
-`TestUrgentStepsDoNotGrowWithTheLargestBooks`. The drain's limit shows only in the benchmark. `TestNettingsBudgetHoldsTheFullestBookToItsCycle` is expected to fail. It checks the budget's arithmetic, and times nothing.
+`TestUrgentStepsDoNotGrowWithTheLargestBooks`, `TestAThriftyFitTakesFewerStepsAndLosesNoValue` and `TestOnlyACycleThatHasBeenCostlyIsThrifty`. The drain's limit shows only in the benchmark. `TestNettingsBudgetHoldsTheFullestBookToItsCycle` is expected to fail. It checks the budget's arithmetic, and times nothing.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The review of 0856bba found it in the journal: [the earlier fix](log-lone-lock-doubles-the-wait.md) left up to 53 s for one block.
+**Part of this bug is open.** The review of 0856bba found it in the journal: [the earlier fix](log-lone-lock-doubles-the-wait.md) left up to 53 s for one block.
 Those schedules lose proposals for a number of rounds, and no protocol can bound a block while that lasts. What can be bounded is the time afterwards. After ten minutes of losses, one schedule in six had decided nothing a minute later.
 
 ## Cause
@@ -17,3 +17,8 @@ So after losses of any length up to an hour, a silent proposer costs about 10 to
 ## Tests
 
 `TestABlockFollowsSoonAfterProposalsHaveLongBeenLost` and `TestProposalsThatTakeAMinuteAreStillWaitedFor`.
+
+## What is still open
+
+Those steps have no end short of five minutes. After a day in which votes arrive and proposals do not, a silent proposer costs 93 s, once. `TestADayOfLostProposalsLeavesNoWaitOfAMinute` is expected to fail, and checks that arithmetic.
+A cap was not tried: the steps are all that helps a link so thin that no proposal is ever seen to arrive.

@@ -19,6 +19,12 @@ Letting one take the places of several newer purchases that nobody needs (631015
 Commit 0579c5ac has a third, which keeps a buyer's pressing purchases first. It left 1 of 40 seeds with more rejections, where there were 15, and made 0.3 points more value late.
 Version 3 has it ([entry 90b](../90b-fairer-netting.md)). Of seeds 1 to 24, one has more rejections than the greedy clearer, where eight had. One more loses 0.003 points of value.
 
+On 40 seeds that nothing was tuned on, 7001 to 7040, version 3 rejects 231 trades and the greedy clearer 326. One seed has one more rejection. It and two others lose up to 0.04 points of value.
+
+## What is still open
+
+No further tuning was tried. A clearer chooses before it knows the next cycles' trades and deposits, and those can favour whatever the greedy clearer happened to keep. So by reasoning only the greedy clearer itself is sure never to be behind it.
+
 ## Tests
 
 `TestAShortageThatEasesCostsNoMoreThanUnderTheGreedyClearer` passes. `TestTheWorstOfTwentyFourShortagesCostsNoMoreThanUnderTheGreedyClearer` is expected to fail, with 5 rejections against 4.

@@ -1,6 +1,6 @@
 # others-spend-allowances: others could spend a member's allowance of retries
 
-The review of 0856bba found it in the documents and the journal.
+**Part of this bug is open.** The review of 0856bba found it in the documents and the journal.
 
 ## How it showed
 
@@ -16,11 +16,13 @@ Each cancellation or modification that another authority's batch saves now excus
 
 With 600 members, a Byzantine authority can have 4.1 million old rows ordered again in one burst, where that was 2.1. The rate afterwards is the same.
 
-## What it leaves
+At first any such change excused any other, so a league's old cancellation could take a member's excuse. They now go by digest. That costs one reading of each rival batch, and only if a change of ours saved nothing.
 
-- Cancellations are excused by count, and not by identity. A Byzantine authority with a league beside it can still have one count as a retry.
-- A member can still spend an honest node's allowance for forwarding. That node's transactions then wait for its own turn to propose, and none is refused. Equal parts of that allowance would be 5 KB, which is less than one call.
+## What is still open
+
+A member can still spend an honest node's allowance for forwarding. That node's transactions then wait for its own turn to propose, and none is refused. Equal parts of that allowance would be 5 KB, which is less than one call.
+A cure would have a node stop forwarding the rows of a member whose earlier ones had no effect. That was not built. `TestOneMembersFruitlessRowsDelayNoOthersAtTheSameNode` is expected to fail.
 
 ## Tests
 
-`TestAMemberCanRetryAFullCallBesideALeague` was expected to fail. `TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry` is new.
+`TestAMemberCanRetryAFullCallBesideALeague` was expected to fail. `TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry` and `TestALeaguesOldCancellationTakesNoOtherMembersExcuse` are new.

@@ -23,8 +23,7 @@ Reading a carried obligation unpacks it. A draft's repair works out the amount o
 ## Tests
 
 `TestTheFullestBookOfTheDefaultRulesFitsItsHost` plays a 64th of that book, with drafts, a retry and a checkpoint, and holds the live heap to a 64th of the estimate. `TestTheDefaultRulesKeepTheCouncilWithinEightGigabytes` holds the estimate to the host,
-and was expected to fail. Together they restore what was lost when the older tests of memory were set to version 1's totals. `TestCataloguesSpareMemoryAndChangeNothingElse` is for the names.
-No test fills a whole authority's process at today's totals: its sides and caches are added by arithmetic.
+and was expected to fail. [Other tests](memory-tests-use-old-totals.md) weigh whole processes. `TestCataloguesSpareMemoryAndChangeNothingElse` is for the names.
 
 ## The second part: one commit
 

@@ -37,22 +37,36 @@ type fullBook struct {
 // with an allowance for the program and its caches, which do not shrink with the totals.
 func TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp(t *testing.T) {
 	t.Parallel()
-	fitsItsHost(t, func(g *protocol.Genesis) { g.Version = protocol.FirstVersion })
+	g := smallTotals()
+	g.Version = protocol.FirstVersion
+	fitsItsHost(t, g, 2e9, int64(*totalsDivisor))
 }
 
 // The same totals must fit the same host under the latest rules.
 func TestAnAuthorityOfTheLatestVersionFitsItsHostWhenEveryTotalIsUsedUp(t *testing.T) {
 	t.Parallel()
-	fitsItsHost(t, func(*protocol.Genesis) {})
+	fitsItsHost(t, smallTotals(), 2e9, int64(*totalsDivisor))
 }
 
-func fitsItsHost(t *testing.T, setVersion func(*protocol.Genesis)) {
-	const wholeHost, fixedPart = 2_000_000_000, 250_000_000
-	divisor := int64(*totalsDivisor)
-	host := fixedPart + (wholeHost-fixedPart)/divisor
+// Today's defaults must fit 8 GB in the same way. Only two books' worth is made to wait, since all that can would take thousands
+// of cycles. The council's own tests weigh those, and what an outage hands on.
+func TestAnAuthorityFitsEightGigabytesUnderTheDefaultRules(t *testing.T) {
+	t.Parallel()
+	g, divisor := protocol.DefaultGenesis("totals"), 16*int64(*totalsDivisor)
+	g.DatedTotal = g.BookLimit()
+	g.BookTotal = g.BookLimit() / divisor
+	fitsItsHost(t, g, 8e9, divisor)
+}
+
+func smallTotals() protocol.Genesis {
 	g := protocol.DefaultGenesis("totals")
-	setVersion(&g)
 	g.ObligationTotal, g.DatedTotal, g.SideTotal = 240_000, 600_000, 200_000
+	return g
+}
+
+func fitsItsHost(t *testing.T, g protocol.Genesis, wholeHost, divisor int64) {
+	const fixedPart = 250_000_000
+	host := fixedPart + (wholeHost-fixedPart)/divisor
 	g.ObligationTotal /= divisor
 	g.DatedTotal /= divisor
 	g.SideTotal /= divisor
@@ -94,9 +108,9 @@ func fitsItsHost(t *testing.T, setVersion func(*protocol.Genesis)) {
 	}
 	// Version 2 gives each member less of a cycle, so the dated total takes a cycle more.
 	inCycle, datedCycles := g.ObligationTotal, int64(3)
-	most := 2 * (int64(g.CarryCycles+1)*g.ObligationTotal + g.DatedTotal)
+	most := 2*int64(g.CarryCycles+1)*g.ObligationTotal + min(2*g.DatedTotal, g.BookLimit())
 	if shared := b.net.IntakeShares().Shared; shared > 0 {
-		inCycle, datedCycles = shared/int64(len(league)+4), 4
+		inCycle, datedCycles = shared/int64(len(league)+4), max(4, 1+3*g.DatedTotal/2/g.ObligationTotal)
 		most -= int64(g.CarryCycles+1) * (g.ObligationTotal/2 - inCycle*int64(len(league)))
 	}
 	takePortions := func(timing protocol.Timing, total int64) {

@@ -49,8 +49,6 @@ type settlement struct {
 	replies       [len(protocol.Groups)]reply // by ledger
 	limited       limited
 	sweep         sweep
-	// choice is kept only if the cycle has been costly.
-	choice netting.Choice
 	// shortMembers are the root causes, under the rule that leaves members out whole.
 	shortMembers []protocol.Member
 
@@ -125,9 +123,6 @@ func (c *Council) propose(chooser Chooser) {
 	c.drafts = drafts{}
 	s.carry = c.carrying()
 	s.netting.charge(c.rules, s.round, d.book, s.fit, s.sweep.value)
-	if c.rules.BoundsNetting() && d.book.Costly(s.netting.Steps) && len(s.fit.Excluded) > 0 {
-		s.choice = d.book.ChoiceOf(&s.fit)
-	}
 	var cover []protocol.Leg
 	if s.round == preLocked {
 		cover = s.outflows()
@@ -195,7 +190,7 @@ func (c *Council) fit(chooser Chooser) {
 	request := requestUnder(c.rules, left)
 	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
 	request.WithoutSearch = c.withoutSearch
-	request.Last = s.choice
+	request.Thrifty = request.Bounded && book.Costly(s.netting.Steps)
 	request.FromDraft = len(c.drafts.marks) > 0
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)

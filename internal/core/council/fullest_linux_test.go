@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 var fullestDivisor = flag.Int("fullest-divisor", 64, "by `what` to divide the default totals and their host; with 1 a case needs 8 GB and takes minutes")
@@ -377,4 +379,38 @@ func (c *fullCouncil) scatter(count, onPage int) {
 		c.t.Errorf("%d of %d have ended", end.Rejected, count)
 	}
 	c.judge()
+}
+
+// countedRecords counts the reads of lots.
+type countedRecords struct {
+	machine.Records
+	lots atomic.Int64
+}
+
+func (r *countedRecords) Get(key []byte) ([]byte, bool) {
+	if key[0] == lots.Key {
+		r.lots.Add(1)
+	}
+	return r.Records.Get(key)
+}
+
+// In BenchmarkTheEndOfAllThatCanWait, reading an obligation from its lot takes over 100 ns.
+func TestTheLastDayOfAllThatCanWaitEndsWithinFiveMinutes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "five-minutes-not-bounded", `only to read what waits`, func(t *testing.T) {
+		c := newFullCouncil(t, trading{rows: widest})
+		count := 3 * int(c.net.BookLimit())
+		c.putBy(count, protocol.PagePositions, func(_ int, day protocol.Date) lots.Row {
+			return lots.Row{Terms: penniesBetween(1, 1)[0], Due: day, Last: day}
+		})
+		c.settle(protocol.Timing{}, 0, nil, false)
+		c.settle(protocol.Timing{}, 0, nil, false)
+		counted := &countedRecords{Records: c.records}
+		c.records = counted
+		c.settle(protocol.Timing{}, 30, nil, true)
+		reads := 2 * c.net.DatedTotal * int64(*fullestDivisor) * counted.lots.Load() / int64((count-int(c.net.BookLimit()))/protocol.PagePositions)
+		if least := time.Duration(reads) * 100; least > 5*time.Minute {
+			t.Errorf("a cycle of two attempts would need %v only to read what waits", least.Round(time.Minute))
+		}
+	})
 }

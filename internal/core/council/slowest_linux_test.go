@@ -4,7 +4,6 @@ package council
 
 import (
 	"fmt"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -43,8 +42,8 @@ func (trades trading) open(rows *netting.Tally) netting.Book {
 
 var parties = [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty, protocol.BothParties}
 
-// BenchmarkSlowestBooks times a draft and a later attempt, at each size up to which netting works in one way, and at the largest
-// that the default rules allow two members, or all. A cycle has at most one draft's time left at its cut-off, and then three attempts. Give it -benchtime 1x.
+// BenchmarkSlowestBooks times a draft and three attempts, at each size up to which netting works in one way, and at the largest
+// that the default rules allow two members, or all. A cycle has at most one draft's time left at its cut-off, and then three attempts. Give it -benchtime 1x and -v.
 func BenchmarkSlowestBooks(b *testing.B) {
 	limits := netting.DefaultLimits()
 	for _, trades := range allTradings() {
@@ -57,27 +56,18 @@ func BenchmarkSlowestBooks(b *testing.B) {
 					b.Logf("%s: %.0f s, %.0f of processor, %dM steps, %d excluded, %d named, %.4g lost", name, time.Since(began).Seconds(), (processorTime(b) - used).Seconds(), fit.Steps/1e6, len(fit.Excluded), len(fit.Spenders), float64(fit.Lost.Capped()))
 					return fit
 				}
+				if count > limits.Contested { // A smaller book's draft is much like an attempt.
+					measure("draft", func() netting.Fit { return rows.Draft(nil, request, calendarMembers) })
+				}
 				book := trades.open(rows)
+				var steps uint64
 				for attempt := range rounds {
+					request.Thrifty = book.Costly(steps)
 					fit := measure(fmt.Sprint("attempt ", attempt+1), func() netting.Fit { return book.Fit(request) })
-					request.Last = book.ChoiceOf(&fit)
-					request.Funds = afterWithdrawals(request.Funds)
+					steps += uint64(fit.Steps)
 				}
 				b.ReportMetric(0, "ns/op")
 			})
 		}
 	}
-}
-
-// afterWithdrawals returns some funds once every tenth member has taken out a tenth of its cash.
-func afterWithdrawals(funds netting.Funds) netting.Funds {
-	if len(funds) == 0 {
-		return funds
-	}
-	funds = slices.Clone(funds)
-	funds[protocol.Cash] = slices.Clone(funds[protocol.Cash])
-	for i := 0; i < len(funds[protocol.Cash]); i += 10 {
-		funds[protocol.Cash][i].Amount -= funds[protocol.Cash][i].Amount / 10
-	}
-	return funds
 }

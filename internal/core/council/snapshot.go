@@ -36,9 +36,6 @@ func (c *Council) SnapshotParts() [][]byte {
 		var most [][]byte
 		most, b = c.settlementToSave().encode(b)
 		parts = append(parts, most...)
-		if c.net.BoundsNetting() {
-			b = c.settling.choice.Append(b)
-		}
 	}
 	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
 }
@@ -77,9 +74,6 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.reservations.At(s.governance, c.records, &s.ledgers).Read(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
-		if s.net.BoundsNetting() {
-			s.settling.choice = netting.ReadChoice(r)
-		}
 		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
 	s.readLateness(r)

@@ -41,7 +41,7 @@ func (f *fitting) contest() (complete bool) {
 		aside = f.struck
 		ranks = contested.ranks(aside)
 		count = f.size
-	} else if count > f.mostSearched() {
+	} else if count > f.limits.Contested {
 		if count/mostOverflow >= f.limits.Contested {
 			return false
 		}
@@ -51,7 +51,7 @@ func (f *fitting) contest() (complete bool) {
 		f.steps += 2 * int64(opened)
 		ranks = contested.ranks(aside)
 		count = ranks[len(ranks)-1]
-		if count > f.mostSearched() {
+		if count > f.limits.Contested {
 			aside = f.asideOrSmall()
 			f.steps += 2 * int64(opened)
 			ranks = contested.ranks(aside)
@@ -77,12 +77,13 @@ func (f *fitting) contest() (complete bool) {
 		Priced:    f.priceable(),
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:     f.thrifty(searchSteps),
+		Steps:     searchSteps,
 		Crowded:   crowded,
 		Others:    f.size - count,
 		Purchases: purchases,
 		Rough:     true,
 		Bounded:   f.Bounded,
+		Thrifty:   f.Thrifty,
 	})
 	f.gaveUp = fit.Unsearched
 	f.panics = fit.Panic
@@ -96,8 +97,6 @@ func (f *fitting) contest() (complete bool) {
 	return complete
 }
 
-func (f *fitting) mostSearched() int { return int(f.thrifty(int64(f.limits.Contested))) }
-
 // priceable reports whether the book may have the priced search. A larger one has time for it only in a draft. See journal/76-drafts.md.
 func (f *fitting) priceable() bool {
 	return f.Priced && f.Effort == search.Deep && (f.length <= f.limits.Contested || f.touched != nil)
@@ -105,7 +104,7 @@ func (f *fitting) priceable() bool {
 
 // crowded reports whether so many opened obligations send the book whole to the search.
 func (f *fitting) crowded(opened int) bool {
-	return f.length <= f.limits.Crowded && 4*opened >= f.size && !f.refits()
+	return f.length <= f.limits.Crowded && 4*opened >= f.size
 }
 
 // overrun reports whether those that have been opened so far do.
@@ -140,7 +139,7 @@ func sizeClass(cash int64) int {
 func (f *fitting) asideOrSmall() bitmap {
 	counts := make([][512]int, countingParts)
 	f.eachOpened(func(part int, _ uint32, o *Obligation) { counts[part][sizeClass(o.Cash)]++ })
-	tooSmall, room := len(counts[0])-1, f.mostSearched()/2
+	tooSmall, room := len(counts[0])-1, f.limits.Contested/2
 	for ; tooSmall > 0; tooSmall-- {
 		for part := range counts {
 			room -= counts[part][tooSmall]
@@ -176,7 +175,7 @@ func (f *fitting) asideOrBusy() bitmap {
 	}
 	aside := slices.Clone(f.aside)
 	f.eachOpened(func(_ int, position uint32, o *Obligation) {
-		if min(opened[o.Buyer], opened[o.Seller]) > f.mostSearched()/busyDivisor {
+		if min(opened[o.Buyer], opened[o.Seller]) > f.limits.Contested/busyDivisor {
 			aside.add(position)
 		}
 	})

@@ -74,7 +74,7 @@ func (r *waitingRoom) exchange() {
 		}
 		r.wake()
 		if !exchanged {
-			exchanged = r.honourClaims(claimPasses == maxClaimPasses)
+			exchanged = r.honourClaims(claimPasses == r.claimPasses())
 			claimPasses++
 		}
 		if !exchanged {
@@ -89,15 +89,15 @@ func (r *waitingRoom) exchange() {
 
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
-	limit = r.steps + r.thrifty(r.sharedExchangeSteps())
-	if r.Priced && r.length <= r.limits.Contested && !r.refits() {
-		return limit, pricedOwnShare
+	limit = r.steps + r.sharedExchangeSteps()
+	if r.Priced && r.length <= r.limits.Contested {
+		return limit, r.partOf(pricedOwnShare)
 	}
 	return limit, min(exchangeShare, r.sharedExchangeSteps()/int64(max(1, r.size)))
 }
 
 func (r *waitingRoom) sharedExchangeSteps() int64 {
-	return min(exchangeShare*int64(r.size)+exchangeSpare, cmp.Or(r.limits.Exchanges, maxExchangeSteps))
+	return min(exchangeShare*int64(r.size)+exchangeSpare, r.partOf(cmp.Or(r.limits.Exchanges, maxExchangeSteps)))
 }
 
 // examineAll shares some queues among the cores.
@@ -291,6 +291,9 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	}
 	if x.Priced {
 		x.share *= pricedFactor
+	}
+	if x.Thrifty {
+		x.share = min(x.share, thriftyPairs)
 	}
 	pairsBefore := len(x.pairs)
 	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })

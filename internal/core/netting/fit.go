@@ -94,11 +94,7 @@ func (f *fitting) spenders() (members []protocol.Member) {
 func (f *fitting) isUrgent(position uint32) bool { return f.urgent != nil && f.urgent.has(position) }
 
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
-	if f.refits() {
-		f.peelForRefit(short)
-	} else {
-		newPeeler(f).peel(short)
-	}
+	newPeeler(f).peel(short)
 	room := newWaitingRoom(f)
 	complete := !f.WithoutSearch && f.contest()
 	if f.gaveUp {

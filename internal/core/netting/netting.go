@@ -16,8 +16,6 @@
 //
 // A large book may be fitted while it still grows (draft.go). Only what has changed since is then repaired after the cut-off.
 //
-// After a costly fit, the cycle's later attempts go on from its choice (refit.go).
-//
 // Seven authorities must reach one digest. So the result depends only on the obligations, their order, the
 // funds and the drafts. It does not depend on the number of cores, or on how the obligations were divided among calls of Add.
 package netting
@@ -60,8 +58,8 @@ type Request struct {
 	Pressing int
 	// FromDraft repairs the tally's draft, if it has one. The funds must then be the same at each call.
 	FromDraft bool
-	// Last, unless it is zero, asks for a refit of a large book from that choice.
-	Last Choice
+	// Thrifty is for the later attempts of a cycle that is [Book.Costly].
+	Thrifty bool
 }
 
 // Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.

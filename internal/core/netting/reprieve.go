@@ -16,7 +16,7 @@ func (r *waitingRoom) newReserve() *reserve {
 	if !r.Fairer || r.length <= r.limits.Contested {
 		return &reserve{}
 	}
-	return &reserve{left: r.thrifty(reserveFactor * r.sharedExchangeSteps()), drawn: make([]int64, r.members())}
+	return &reserve{left: reserveFactor * r.sharedExchangeSteps(), drawn: make([]int64, r.members())}
 }
 
 // reprieve gives new steps to those of some queues whose members can pay for them, and returns the others.

@@ -26,7 +26,7 @@ func (b Book) makeFair(fit Fit, request Request) Fit {
 		fit = b.favourOlder(fit, request, nil)
 	}
 	fit = b.favourUrgent(fit, request, false)
-	reordered, limit := fit.Reordered, fit.Steps+min(b.Budget(), maxTurnSteps)
+	reordered, limit := fit.Reordered, fit.Steps+min(b.Budget(), request.partOf(maxTurnSteps))
 	for turn := 1; fit.Reordered; turn++ {
 		before := fit.Excluded
 		fit = b.favourOlder(fit, request, b.urgent)

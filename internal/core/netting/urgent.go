@@ -136,9 +136,9 @@ type revision struct {
 	chains map[protocol.Account][]uint32
 
 	allowances map[protocol.Member]int64
-	// granted has what each member's debits have added to its allowance, and bounded says whether that has a limit.
+	// granted has what each member's debits have added to its allowance, and most is what all share of that, or zero for no limit.
 	granted map[protocol.Member]int64
-	bounded bool
+	most    int64
 	// marked has, by side, the obligations that the party on that side has marked.
 	marked     [2]bitmap
 	claimants  []uint32
@@ -166,7 +166,9 @@ func (b Book) favourUrgent(fit Fit, request Request, tooLate bool) Fit {
 		return fit
 	}
 	r := newRevision(b, fit, request.Funds, claimants)
-	r.bounded = request.Bounded
+	if request.Bounded && b.small == nil {
+		r.most = request.partOf(mostUrgentSteps)
+	}
 	r.tooLate = tooLate
 	for exchanged := true; exchanged; {
 		exchanged = false
@@ -335,8 +337,8 @@ func (r *revision) placesIn(account protocol.Account) []seat {
 }
 
 func (r *revision) grant(member protocol.Member, steps int64) {
-	if r.bounded && r.small == nil {
-		most := max(mostUrgentSteps/int64(len(r.allowances)), mostUrgentSteps/2*r.tally.signed[member]/int64(r.tally.length))
+	if r.most > 0 {
+		most := max(r.most/int64(len(r.allowances)), r.most/2*r.tally.signed[member]/int64(r.tally.length))
 		steps = max(0, min(steps, most-r.granted[member]))
 	}
 	r.granted[member] += steps

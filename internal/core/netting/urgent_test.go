@@ -170,7 +170,7 @@ func TestUrgentStepsDoNotGrowWithTheLargestBooks(t *testing.T) {
 	const members, length = 600, 30_000_000
 	signed := slices.Repeat([]int64{length * 7 / 4 / (members - 1)}, members)
 	signed[0] = length / 4
-	r := revision{Book: Book{tally: &Tally{length: length, signed: signed}}, bounded: true, allowances: map[protocol.Member]int64{}, granted: map[protocol.Member]int64{}}
+	r := revision{Book: Book{tally: &Tally{length: length, signed: signed}}, most: mostUrgentSteps, allowances: map[protocol.Member]int64{}, granted: map[protocol.Member]int64{}}
 	for member := range protocol.Member(members) {
 		r.allowances[member] = 0
 	}

@@ -108,7 +108,7 @@ func (d *draft) exchangeWhereChanged() {
 	reserve, claimPasses := d.newReserve(), 0
 	followUp := func() {
 		d.followUp()
-		for len(d.changed) == 0 && d.honourClaims(claimPasses == maxClaimPasses) {
+		for len(d.changed) == 0 && d.honourClaims(claimPasses == d.claimPasses()) {
 			claimPasses++
 			d.followUp()
 		}

@@ -18,6 +18,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // A slowReader takes nothing of its response until a channel is closed.
@@ -200,4 +201,17 @@ func TestASmallLeagueCostsNoMemberItsSecondResponse(t *testing.T) {
 			t.Fatalf("Ada has lost response %d", i+1)
 		}
 	}
+}
+
+func TestAPausedReaderKeepsOneLongResponseBesideALargeLeague(t *testing.T) {
+	knownbug.Expect(t, "league-drops-responses", `has lost her only response`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			u := newUnsent()
+			u.take(&unsentResponse{member: "ada", bytes: 4 << 20, evict: func() { t.Error("Ada has lost her only response") }})
+			time.Sleep(stalledAfter)
+			for i := range 200 {
+				u.take(&unsentResponse{member: fmt.Sprint("league", i), bytes: 4 << 20, evict: func() {}})
+			}
+		})
+	})
 }

@@ -16,9 +16,47 @@ import (
 type races struct {
 	// The positions of sides have the number of their batch in place of a cycle, and their row as the index.
 	obligations, sides losses
-	// Cancellations and modifications have no positions. So they are numbered in place of a cycle, up to changed, and any excuses any other.
-	changes losses
-	changed uint64
+	// Cancellations and modifications have no positions. So rivals has, for each batch of ours that is on its way, the batches that have saved any row since it was sent.
+	rivals map[protocol.Hash][]*rival
+}
+
+// A rival is another authority's batch.
+type rival struct {
+	batch protocol.Hash
+	saved []bool
+	// changes has the digests of the cancellations and modifications that it saved, and that have excused no row yet. It is nil until a row asks.
+	changes map[protocol.Hash]bool
+}
+
+func isChange(o *protocol.Obligation) bool { return o.Cancel || o.Side.Modify }
+
+// excuse reports whether the batch saved a change, which has excused no row yet.
+func (r *rival) excuse(net *protocol.Network, digest protocol.Hash, load func(protocol.Hash) ([]byte, error)) bool {
+	if r.changes == nil {
+		r.changes = map[protocol.Hash]bool{}
+		eachRow(net, r.batch, load, func(i int, o *protocol.Obligation) {
+			if r.saved[i] && isChange(o) {
+				r.changes[net.ObligationDigest(o)] = true
+			}
+		})
+	}
+	defer delete(r.changes, digest)
+	return r.changes[digest]
+}
+
+// eachRow visits none if the batch cannot be read. Its rows then excuse nothing and count as retries, which is safe.
+func eachRow(net *protocol.Network, hash protocol.Hash, load func(protocol.Hash) ([]byte, error), visit func(int, *protocol.Obligation)) {
+	data, err := load(hash)
+	if err != nil {
+		return
+	}
+	batch, err := intake.ParseBatch(net, data)
+	if err != nil {
+		return
+	}
+	for i, o := range batch.All(net) {
+		visit(i, o)
+	}
 }
 
 // losses is what other authorities' batches have saved of one kind, while ours were on their way.
@@ -39,7 +77,10 @@ func (p positions) contains(ref intake.Ref) bool {
 func (r *races) begin(batch protocol.Hash) {
 	r.obligations.begin(batch)
 	r.sides.begin(batch)
-	r.changes.begin(batch)
+	if r.rivals == nil {
+		r.rivals = map[protocol.Hash][]*rival{}
+	}
+	r.rivals[batch] = nil
 }
 
 func (r *losses) begin(batch protocol.Hash) {
@@ -54,7 +95,7 @@ func (r *losses) begin(batch protocol.Hash) {
 func (r *races) end(batch protocol.Hash) {
 	r.obligations.end(batch)
 	r.sides.end(batch)
-	r.changes.end(batch)
+	delete(r.rivals, batch)
 }
 
 func (r *losses) end(batch protocol.Hash) {
@@ -84,15 +125,11 @@ func (r *races) lose(a intake.Answered) {
 	if slices.ContainsFunc(a.Answers, func(answer protocol.Answer) bool { return answer.Reason == protocol.Unmatched }) {
 		r.sides.add(positions{first: intake.Ref{Cycle: a.Claim.Number}, end: intake.Ref{Cycle: a.Claim.Number + 1}})
 	}
-	changes := -int(a.End.Index - a.First.Index)
-	for i, saved := range a.Saved {
-		if saved && a.Answers[i].Reason == protocol.OK {
-			changes++
+	if slices.Contains(a.Saved, true) {
+		winner := &rival{batch: a.Batch, saved: a.Saved}
+		for ours := range r.rivals {
+			r.rivals[ours] = append(r.rivals[ours], winner)
 		}
-	}
-	if changes > 0 {
-		r.changes.add(positions{first: intake.Ref{Cycle: r.changed}, end: intake.Ref{Cycle: r.changed + uint64(changes)}})
-		r.changed += uint64(changes)
 	}
 }
 
@@ -118,22 +155,11 @@ func (r *losses) excuse(batch protocol.Hash, ref intake.Ref) bool {
 // overtaken says which rows of an answered batch of ours were overtaken. It loads the batch only if some may have been.
 func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(protocol.Hash) ([]byte, error)) (rows []int) {
 	saved, kept := r.obligations.savedElsewhere[a.Batch], r.sides.savedElsewhere[a.Batch]
-	var changes positions
-	if all := r.changes.savedElsewhere[a.Batch]; len(all) > 0 {
-		changes = all[0] // Their numbers have no gaps.
-	}
-	if len(saved)+len(kept) == 0 && changes.first == changes.end || !slices.Contains(a.Saved, false) {
+	net, rivals := shard.Network(), r.rivals[a.Batch]
+	if len(saved)+len(kept)+len(rivals) == 0 || !slices.Contains(a.Saved, false) {
 		return nil
 	}
-	data, err := load(a.Batch)
-	if err != nil {
-		return nil // The rows then count as retries, which is safe.
-	}
-	batch, err := intake.ParseBatch(shard.Network(), data)
-	if err != nil {
-		return nil
-	}
-	for i, o := range batch.All(shard.Network()) {
+	eachRow(net, a.Batch, load, func(i int, o *protocol.Obligation) {
 		excused := false
 		switch answer := a.Answers[i]; {
 		case a.Saved[i]:
@@ -144,14 +170,14 @@ func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(prot
 			number := shard.FindSide(new(o.SideID())).Number
 			excused = r.sides.excuse(a.Batch, intake.Ref{Cycle: number / intake.MaxBatch, Index: uint32(number % intake.MaxBatch)})
 		}
-		isChange := !a.Saved[i] && a.Answers[i].Reason == protocol.OK && (o.Cancel || o.Side.Modify)
-		for ; isChange && !excused && changes.first != changes.end; changes.first.Cycle++ {
-			excused = r.changes.excuse(a.Batch, changes.first)
+		if !excused && !a.Saved[i] && isChange(o) {
+			digest := net.ObligationDigest(o)
+			excused = slices.ContainsFunc(rivals, func(r *rival) bool { return r.excuse(net, digest, load) })
 		}
 		if excused {
 			rows = append(rows, i)
 		}
-	}
+	})
 	return rows
 }
 

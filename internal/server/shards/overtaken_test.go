@@ -79,16 +79,31 @@ func TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry(t *testing.T) {
 	cancellation := w.Obligation(trade.Cancellation())
 	w.Submit(trade)
 
+	theirs := []protocol.Obligation{cancellation, w.NewTrade("ada", "bob", "GILT", 1, 1)}
+	story.Want(t, "the rows that are excused", excusedBehind(w, theirs, []protocol.Obligation{trade, cancellation, cancellation}), []int{1})
+}
+
+func TestALeaguesOldCancellationTakesNoOtherMembersExcuse(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	leagues, honest := w.NewTrade("cyd", "dee", "GILT", 1, 1), w.NewTrade("ada", "bob", "GILT", 1, 1)
+	old, copied := w.Obligation(leagues.Cancellation()), w.Obligation(honest.Cancellation())
+	w.Submit(leagues, honest, old)
+	story.Want(t, "the rows that are excused", excusedBehind(w, []protocol.Obligation{copied}, []protocol.Obligation{old, copied}), []int{1})
+}
+
+// excusedBehind has another authority's batch ordered while one of ours is on its way, and returns our rows that are excused.
+func excusedBehind(w *story.World, theirs, ours []protocol.Obligation) []int {
+	batches := [][]protocol.Obligation{theirs, ours}
+	order := func(number byte) intake.Answered {
+		w.Submit(batches[number]...)
+		a := w.Answered[len(w.Answered)-1]
+		a.Batch = protocol.Hash{number}
+		return a
+	}
 	var r races
-	ours, rows := protocol.Hash{1}, []protocol.Obligation{trade, cancellation, cancellation}
-	r.begin(ours)
-	w.Submit(cancellation, w.NewTrade("ada", "bob", "GILT", 1, 1))
-	r.lose(w.Answered[len(w.Answered)-1])
-	w.Submit(rows...)
-	a := w.Answered[len(w.Answered)-1]
-	a.Batch = ours
-	overtaken := r.overtaken(w.Shards[0], a, func(protocol.Hash) ([]byte, error) {
-		return (&intake.Batch{Rows: intake.SignedRows(w.Net, rows...)}).Encode(), nil
+	r.begin(protocol.Hash{1})
+	r.lose(order(0))
+	return r.overtaken(w.Shards[0], order(1), func(batch protocol.Hash) ([]byte, error) {
+		return (&intake.Batch{Rows: intake.SignedRows(w.Net, batches[batch[0]]...)}).Encode(), nil
 	})
-	story.Want(t, "the rows that are excused", overtaken, []int{1})
 }

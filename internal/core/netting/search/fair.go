@@ -26,7 +26,7 @@ func (s *solver) giveWay(request Request) (finished bool) {
 	}
 	s.watch = &watch{calm: make([]bool, len(s.accounts)), noted: make([]bool, len(s.accounts))}
 	defer func() { s.watch = nil }()
-	if s.exchangeOnSharedSteps(&cash, ushers) {
+	if s.exchangeOnSharedSteps(&cash, ushers, request.Thrifty) {
 		return true
 	}
 	if !s.rough {
@@ -40,12 +40,15 @@ func (s *solver) giveWay(request Request) (finished bool) {
 }
 
 // exchangeOnSharedSteps reports false if the steps ran out before the exchanges did, for the book or for one account in a round.
-func (s *solver) exchangeOnSharedSteps(cash *usher, ushers []usher) (finished bool) {
+func (s *solver) exchangeOnSharedSteps(cash *usher, ushers []usher, thrifty bool) (finished bool) {
 	perEntry := int64(fairShare)
 	if s.rough {
 		perEntry = roughFairShare
 		if cash.banded && len(s.accounts) > len(s.entries)/ordinaryPostings {
 			perEntry = pricedFairShare
+		}
+		if thrifty {
+			perEntry = 0
 		}
 	}
 	share := min(s.limit, s.steps()+leastFairSteps+perEntry*int64(len(s.entries)))

@@ -69,6 +69,8 @@ type Request struct {
 	Priced bool
 	// Bounded limits the steps of the priced search's drain, whatever the book's size. Versions 1 and 2 do without that.
 	Bounded bool
+	// Thrifty leaves nearly all the exchanges of a Rough request to its caller.
+	Thrifty bool
 	// Crowded says that the caller has found much of the book to be contested.
 	Crowded bool
 	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.
