@@ -25,3 +25,4 @@ Five operators can stop an issuer until they accept its next key. They could alr
 
 `TestARevokedIssuersKeyMovesNothingAndCanStillBeReplaced` and `TestEarlierVersionsRevokeNoIssuersKey`. With a halt alone in place of the revocation, the first fails.
 The review's script behaves in a copy whose only difference is the runbook's new first step.
+A second reader compared the two scripts, and found the copy as strict: it has the same theft, waits and final balances, and leaves out the halt that the runbook adds.

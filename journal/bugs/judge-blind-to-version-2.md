@@ -1,6 +1,6 @@
 # judge-blind-to-version-2: the independent check does not judge every promise
 
-Partly fixed. Listed in the review of 0856bba. This also stands for judge-accepts-more.
+Partly fixed. Listed in the review of 0856bba.
 
 A second reader found the judge laxer than the documents. The review of 761de822 wrote these rules from them.
 
@@ -20,10 +20,25 @@ When commits were slow, the judge thought that the new mandate could have given 
 
 Tests: `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`, `TestNoMandateAfterARevocationGivesRoomToWhatWaited`, and the doctors of dusk in `TestSimulatedSeeds`.
 
+## Gateways, recoveries, vetoes, queues and weights
+
+[These rules](../99-judging-the-rest.md) came later. A doctor alters a true record, in every run of the tests. A bug in the product was planted once, by an overlay.
+
+| subject | doctors | a bug in the product |
+| --- | --- | --- |
+| provisos | 5, in `TestShortRun` | Vetoes are ignored: the one seed that was tried failed. |
+| a gateway's sides, trades, holds, cancellations, mandates and margins | 4, in `TestClerks` | none |
+| a recovery | 4, in two seeds of `TestSimulatedSeeds` | none |
+| the order of a queue, and its room | 4, in stories | The newest goes first: two of three seeds of dusk failed. |
+| weights in the total of dated trades | none | No weight counts for more than 4: all three seeds with a league failed. |
+
+`internal/lab/sim` has a model of provisos too. Its runs end only when every queue has drained, or waits behind dated trades.
+
 ## What remains
 
-- Of the gateway it judges only transfers. After a recovery it goes by the SDK and the audit, and not by its own client.
+- Of the gateway it does not judge ISO 20022, the page, or a restored folder.
+- After a recovery with a gap, it does not send lost payments again.
 - On real processes it still believes `disturbed`, since a busy host stalls nodes that have no fault.
-- What a queue spares, an abort for a mandate, and a status after a revocation are judged only in a simulation. No record of real processes has tried those rules, and only the story has tried the last two.
+- What a queue spares, an abort for a mandate, and a status after a revocation are judged only in a simulation.
 - It excuses an outage that begins in a new network's first two seconds.
-- It does not judge the order of a queue, the common total of what is handed on, venues' turns, or weights in the totals.
+- It does not judge the order of queued trades that are dated or stand by, the common total of what is handed on, venues' turns and vetoes, or weights for sides and missed cycles.
