@@ -585,12 +585,10 @@ func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
 	terms := strings.Replace(m.terms(ada, 1, "1.00"), bob, "Eve", 1)
 	g := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
 		g.instruct("S", "side", terms, "refused UNKNOWN_MEMBER")
-		g.instruct("W", "trade", terms, "refused UNKNOWN_MEMBER")
 		check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
 		g.instruct("S-anew", "side", terms, "saved UNMATCHED")
 	})
 	g.instruct("S", "side", terms, "refused SIDE_WITHDRAWN")
-	g.instruct("W", "trade", terms, "cancelled")
 }
 
 func TestACancellationThatFoundNothingSparesTheLaterTradeInAReplay(t *testing.T) {

@@ -55,10 +55,13 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 	}
 }
 
-// ledgerTooOld reports whether a ledger has no read by id. Every release that can run version 3 has.
+// ledgerTooOld reports whether a ledger has no read by id.
 func (g *Gateway) ledgerTooOld(err error) bool {
-	return client.NodesTooOld(err) && g.client.Network().ProtocolVersion() < 3
+	return client.NodesTooOld(err) && !readsByID(g.client.Network())
 }
+
+// readsByID reports whether the ledgers are sure to have that read. Every release that can run version 3 has.
+func readsByID(net *protocol.Network) bool { return net.ProtocolVersion() >= 3 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
 	q := protocol.Request{Action: action, ID: reference, Member: r.Member, Beneficiary: r.Beneficiary, Asset: r.Asset, Amount: f.amount(r.Asset, r.Amount), Reservation: r.Id}

@@ -58,6 +58,9 @@ const markPatience = 2 * time.Second
 // revocation returns a sender that leaves a mark too, and that then ends only mandates which the folder has given.
 func (g *Gateway) revocation(venue string, send sender) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
+		if possible, _ := g.switchedTo(ctx, readsByID); !possible {
+			return send(ctx, e)
+		}
 		g.learnOfRecoveries(ctx)
 		// A recovery of the council may lose the revocation, so its mark counts only until then.
 		named := &store.Entry{Body: fmt.Append(slices.Clip(e.Body), g.recovered(protocol.Council))}
@@ -96,11 +99,11 @@ func (g *Gateway) payment(ledger protocol.Group, p plan) plan {
 	send, read := p.send, p.read
 	p.paysAt = ledger
 	p.send = func(ctx context.Context, e *store.Entry) *gw.Result {
-		if g.client.Network().ConfigVersion == 0 {
-			return send(ctx, e) // Its names have always been known.
+		if net := g.client.Network(); net.ConfigVersion == 0 || !readsByID(net) {
+			return send(ctx, e) // Its names have always been known, or the ledger may not be able to tell.
 		}
 		switch marks, err := g.network.Transactions(ctx, ledger, markID(e)); {
-		case g.ledgerTooOld(err), err == nil && marks[0].State == client.Unknown:
+		case err == nil && marks[0].State == client.Unknown:
 			return send(ctx, e)
 		case err != nil:
 			return ofError(err)

@@ -506,8 +506,15 @@ func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
 			if last := network.rows[len(network.rows)-1]; last.Proviso != protocol.LetIn {
 				t.Error("it is vetoed")
 			}
-			if byGateway {
-				f.give("W2", trade, "signed")
+			if !byGateway {
+				return
+			}
+			f.give("W2", trade, "signed")
+			network.rows = append(network.rows, protocol.Side{Proviso: protocol.Veto})
+			f.recovered = func(protocol.Group) uint32 { return 2 }
+			f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)))
+			if last := network.rows[len(network.rows)-1]; last.Proviso != protocol.Veto {
+				t.Error("another desk's later veto is lifted")
 			}
 		})
 	}

@@ -103,7 +103,7 @@ func (n *names) hasActed(o *order, f *finding) bool {
 	return o.cancels && n.g.hasAskedToCancel(f) || slices.ContainsFunc(n.Tries((&tradeChanges{id: f.id}).subject()), own)
 }
 
-// barRefused ends the sides and trades that were refused for a name which an amendment has since made known. The network
+// barRefused ends the sides that were refused for a name which an amendment has since made known. The network
 // could not be told before, and a restored folder would send them beside their replacements.
 func (g *Gateway) barRefused(ctx context.Context) {
 	version := g.client.Network().ConfigVersion
@@ -113,29 +113,24 @@ func (g *Gateway) barRefused(ctx context.Context) {
 	defer g.barringRefusals.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
 	defer cancel()
-	sides := map[protocol.SideID]client.SideStatus{}
-	trades, err := store.View(ctx, g.store, func(tx *store.Tx) (trades []*order) {
+	sides, err := store.View(ctx, g.store, func(tx *store.Tx) map[protocol.SideID]client.SideStatus {
+		sides := map[protocol.SideID]client.SideStatus{}
 		for _, e := range tx.Refusals() {
 			if !protocol.Reason(resultOf(&e).Reason).Dated() {
 				continue
 			}
-			switch o := g.orderOf(&e); {
-			case o.fault != nil || o.row == nil || tx.Entry(o.Reference) != nil:
-			case o.row.IsSide():
+			if o := g.orderOf(&e); o.fault == nil && o.GetSide() != nil && tx.Entry(o.Reference) == nil {
 				sides[o.row.SideID()] = client.SideStatus{}
-			case o.row.TradeID == o.Reference: // Otherwise its replacement is the same trade.
-				o.entry.Reference = o.Reference
-				trades = append(trades, o)
 			}
 		}
-		return trades
+		return sides
 	})
 	if cmp.Or(err, fill(ctx, sides, g.network.SideStatus)) != nil {
 		return
 	}
 	maps.DeleteFunc(sides, func(_ protocol.SideID, s client.SideStatus) bool { return s.State != client.Unknown })
 	_, err = g.withdraw(ctx, slices.Collect(maps.Keys(sides)))
-	if cmp.Or(err, g.vetoTrades(ctx, trades)) == nil {
+	if err == nil {
 		g.refusalsBarredIn.Store(version)
 	}
 }

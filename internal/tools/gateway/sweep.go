@@ -62,9 +62,6 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 	}
 	if err == nil {
 		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
-			for _, o := range letIn {
-				tx.SetEpoch(&o.entry, g.lastRecovery(&o.plan))
-			}
 			tx.AddTry(subject, store.Try{Version: from})
 			return true
 		})

@@ -38,23 +38,30 @@ func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
 	})
 }
 
+// liftsOf is the subject of the versions that an instruction has replaced to let its trade in. If the network is not past one, a recovery has lost it.
+func liftsOf(o *order) string { return "lifts " + o.entry.Reference }
+
 // heedVetoes comes before whole trades are signed. It lifts the firm's earlier vetoes, and ends the instructions that a later one has cancelled.
 func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
 		return err
 	}
 	var overruled []*order
+	lifts := map[string]uint64{}
 	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
 		e := n.Numbered(o.entry.Number)
 		if e != nil && !underWay(e) {
 			return provisoStep{result: resultOf(e)}
 		}
 		// Such a twin's veto may still be on its way, so its version must be used up.
-		unlifted := !isSigned(o) || n.SentBefore(&o.entry, g.lastRecovery(&o.plan))
+		unlifted := !isSigned(o) || slices.ContainsFunc(n.Tries(liftsOf(o)), func(t store.Try) bool { return t.Version >= s.Version })
 		follows := unlifted && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
 		if s.InForce && (s.ReferenceUsed || !o.fresh && !follows) {
 			overruled = append(overruled, o)
 			return provisoStep{}
+		}
+		if s.InForce || follows {
+			lifts[liftsOf(o)] = s.Version
 		}
 		return provisoStep{send: s.InForce || follows}
 	}
@@ -64,6 +71,14 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 		}
 		return ofError(errors.New("an earlier veto could not be lifted: " + string(a.Reason)))
 	})
+	if err == nil && len(lifts) > 0 {
+		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
+			for subject, version := range lifts {
+				tx.AddTry(subject, store.Try{Version: version})
+			}
+			return true
+		})
+	}
 	fail(overruled, g.update(ctx, overruled, func(n *names, orders []*order) {
 		for _, o := range orders {
 			if e := n.reload(o); underWay(e) && e.Outcome != saved {
