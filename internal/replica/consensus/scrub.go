@@ -26,7 +26,7 @@ func (l *Log) Scrub() (whole bool) {
 	return whole && !l.store.hasGap() && !l.Short()
 }
 
-// mend checks a block's copy on the disk, and replaces a damaged one from memory. If it cannot, readers will meet the damage too.
+// mend checks a block's copy on the disk, and replaces a damaged one from memory. If it cannot, the copy in memory stays, since it may be the last.
 func (s *store) mend(height uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,12 +39,7 @@ func (s *store) mend(height uint64) error {
 		return err
 	}
 	s.log.Warn("a stored block is damaged, and will be written again", "height", height)
-	if s.rewrite(seg, s.recent[height-s.recent[0].Height]) != nil {
-		s.recent = nil
-		s.recentWeight = 0
-		return errDamaged
-	}
-	return nil
+	return s.rewrite(seg, s.recent[height-s.recent[0].Height])
 }
 
 func (s *store) rewrite(seg *segment, b stored) error {
