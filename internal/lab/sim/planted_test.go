@@ -140,7 +140,7 @@ var plantedInVenues = []bug{
 		{"../../core/council/exposure.go", "x.seek(r.Mandates)", ""},
 	}},
 	{"a mandate that can be replayed", exactlyOnce, []edit{
-		{"../../core/governance/mandates.go", "case mandate.Number <= last.Number:", "case false:"},
+		{"../../core/governance/mandates.go", "case mandate.Number <= last.Number,", "case false,"},
 		{"../../core/governance/mandates.go", "case mandate.Number > last.Number+1:", "case false:"},
 	}},
 }

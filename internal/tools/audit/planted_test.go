@@ -107,7 +107,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/dates.go", "d.totalHasRoom(venue, min(buyer, seller))", "d.totalHasRoom(venue, 0)"},
 		},
 		"is tried or ended, though it has no turn in this cycle": {
-			{"../../core/lots/turns.go", "if int64(deferred.len()) <= room.Total {", "if true {"},
+			{"../../core/lots/draw.go", "if int64(fallen+book.Carried()) > room.Total {", "if int64(fallen+book.Carried()) < 0 {"},
 		},
 		"is carried beyond its last day": {
 			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
