@@ -12,16 +12,16 @@ Cuts need five clocks, so they went by the slow one. The other four measured out
 
 ## Fix
 
-An authority whose clock is behind most of every group goes by their time. If too few are up for that, each also names all the cycles of an outage that are not cut, so that five agree, and measures a wait for funding by the clock that the cuts need.
+An authority whose clock is up to five minutes behind most of every group goes by their time. If too few are up for that, each also names all the cycles of an outage that are not cut, so that five agree, and measures a wait for funding by the clock that the cuts need.
 We first tried only naming the cycles. The log then heard of the outage, but the right clocks ended the wait at once.
 
 ## Cost
 
-Four authorities and three replicas of each ledger that start with one wrong date can now cut early. Those are ten nodes, where five authorities and one ledger, which always could, are eight.
+Four authorities and three replicas of each ledger whose clocks are all fast can now cut up to five minutes early. A wrong date still needs five authorities.
 
 ## What is still open
 
-With two authorities down and two slow, or a ledger that also has one replica down and one slow, an authority that starts slow has no majority to follow. The cuts then stand still once, for as long as the clocks are slow, and nobody calls that an outage. Nor is a cut then held for one.
+With two authorities down and two slow, or a ledger that also has one replica down and one slow, an authority that starts slow has no majority to follow. Nor does one follow by over five minutes. The cuts then stand still once, for as long as the clocks are slow, and nobody calls that an outage. Nor is a cut then held for one.
 The slow ones could take three others' word for that. Nobody has tried it. `TestCutsThatWaitForSlowClocksCountAsAnOutage` is expected to fail.
 
 ## Tests

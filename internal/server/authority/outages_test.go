@@ -108,3 +108,10 @@ func TestCutsThatWaitForSlowClocksCountAsAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestNoClockFollowsOthersToAnotherDate(t *testing.T) {
+	p := newPulsing()
+	p.wrongBy = -24 * time.Hour
+	p.pass(time.Second)
+	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment().node, p.moment().node), 0)
+}

@@ -15,6 +15,9 @@ import (
 // maxGaps is how many outages an authority keeps apart. Older ones merge, which can only lengthen a wait for funding.
 const maxGaps = 1024
 
+// maxFollowed is how far a slow clock follows the others. A larger leap needs five authorities' own clocks.
+const maxFollowed = 5 * time.Minute
+
 // A moment is a reading of the node's clock, and of the one by which its timers run.
 type moment struct{ node, timers time.Time }
 
@@ -195,7 +198,7 @@ func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ahead = min(u.ahead, now.Sub(passed))
-	if lead := max(u.leadOver(protocol.Council), u.leadOver(protocol.TitleNet), u.leadOver(protocol.ReserveLedger)); lead < -replica.ShortestOutage {
+	if lead := max(u.leadOver(protocol.Council), u.leadOver(protocol.TitleNet), u.leadOver(protocol.ReserveLedger)); lead < -replica.ShortestOutage && lead >= -maxFollowed {
 		return lead
 	}
 	if u.ahead <= steadyclock.Tolerance {
