@@ -30,6 +30,12 @@ func heightOf(r *protocol.Recovery, block int) uint64 {
 func planCouncil(r protocol.Recovery, remains *audit.Remains, q Request) (*Plan, error) {
 	c := remains.Council
 	net := c.Network()
+	for _, g := range protocol.Ledgers {
+		// A notice is signed history too, and reaches a ledger that is cut off from the council's heads.
+		if remains.Ledgers[g].Heard().ConfigVersion > net.ConfigVersion {
+			stateGap(&r)
+		}
+	}
 	t := retracing{Remains: remains, height: heightOf(&r, 0)}
 	for _, g := range protocol.Ledgers {
 		if !q.rehearsal && !remains.Ledgers[g].Dismissed(net.Epoch()) {

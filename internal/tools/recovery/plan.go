@@ -80,10 +80,15 @@ func (q Request) begin(ctx context.Context) (r protocol.Recovery, from source, _
 func (s source) ownUp(ctx context.Context, r *protocol.Recovery, signed []protocol.Mark, settled uint64) error {
 	proved, err := s.proves(ctx, r.Kept.Height, signed, settled)
 	if !proved {
-		r.Signed.Height = max(r.Signed.Height, r.Kept.Height+1)
-		r.Height = max(r.Height, r.Kept.Height+1+protocol.RecoveryLeap)
+		stateGap(r)
 	}
 	return err
+}
+
+// stateGap has a recovery count as one block short, at least.
+func stateGap(r *protocol.Recovery) {
+	r.Signed.Height = max(r.Signed.Height, r.Kept.Height+1)
+	r.Height = max(r.Height, r.Kept.Height+1+protocol.RecoveryLeap)
 }
 
 // Draft audits a history, and works out how the lost group goes on from it. The plan then needs its signatures.
