@@ -30,3 +30,5 @@ Twelve bytes in a receipt for each burn and refusal too.
 
 `TestAReplayCarriesOutNothingThatWasTakenBack`, `TestALostRefusalStands`, `TestALostBurnIsMadeAgainOnce`, `TestAWaitingPaymentRepaysItsAdvanceInTheReplay`.
 `TestAPaymentIsPutOffUnlessTheNextReceiptCanNameIt` now wants a burn put off too.
+
+This file also covers the ninth hunt's replay-pays-taken-back-order.

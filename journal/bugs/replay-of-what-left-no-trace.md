@@ -6,3 +6,5 @@ Found by the attempt to break [replayed-cancel-hits-correction](replayed-cancel-
 - **Cause.** The first try left nothing outside the folder. The restored folder and the network are then just as if the instruction were new, and meant for another desk's trade.
 - **What was tried.** All that leaves a trace is now recognised: see [the design](../95-marks-that-outlast.md). A mark on a ledger for every other instruction would use up the firm's quota of transfers, and have a hold wait for a ledger.
 - **Test.** `TestACancellationThatFoundNothingSparesTheLaterTradeInAReplay`, expected to fail.
+
+This file also covers the ninth hunt's replayed-word-hits-correction, replay-refuses-saved-trade and replayed-duplicate-lifts-veto.

@@ -28,3 +28,5 @@ The slow ones could take three others' word for that. Nobody has tried it. `Test
 
 `TestAWaitForFundingGoesByTheClockThatTheCutsWaitFor`, `TestASlowClockFollowsOnlyAMajorityOfEveryGroup` and `TestASlowClockAndTheRightOnesNameOneCycleOfAnOutage`.
 The first case's script timed its steps by cuts that are 10 s late. A copy that goes by the true cut-offs passes, and nobody else has read it.
+
+This file also covers the ninth hunt's stalled-cuts-reject-venue-trades and slow-clock-shortens-wait.

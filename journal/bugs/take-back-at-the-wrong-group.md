@@ -6,3 +6,5 @@ A lead of the eighth hunt. The command exited with 0 while the order waited, or 
 - **Fix.** Unless the order was found waiting, the command asks the other two groups. It exits with 3 if one has a waiting or applied order with that id, and warns if one cannot be asked. The message names the kind of order that has ended.
 - **Cost.** Two reads. An issuer cannot read the other ledger, so a burn's message only names its own.
 - **Test.** `TestScripts/repeats`.
+
+This file also covers the ninth hunt's take-back-on-other-ledger.

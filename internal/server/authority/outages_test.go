@@ -115,3 +115,32 @@ func TestNoClockFollowsOthersToAnotherDate(t *testing.T) {
 	p.pass(time.Second)
 	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment().node, p.moment().node), 0)
 }
+
+func TestAPauseDoesNotEndAWaitThatGoesByASlowClock(t *testing.T) {
+	knownbug.Expect(t, "blip-ends-slow-clock-wait", `the votes in the pause`, func(t *testing.T) {
+		p := newPulsing()
+		net, v := p.inMinutes(), p.votes()
+		p.passWithTwoSlow(150 * time.Second)
+		v.owed, v.owedSince = []council.Span{{First: 1, Last: 1}}, p.now
+		p.pass(2*replica.ShortestOutage, 3, 4, 5, 6)
+		story.Want(t, "the votes in the pause", len(v.afterwards(net, 0)), 0)
+	})
+}
+
+// Five authorities do this together, so none of them hears three others.
+func TestAWaitForFundingEndsThoughAuthoritiesKeepRestarting(t *testing.T) {
+	knownbug.Expect(t, "restarts-renew-the-wait", `still waits`, func(t *testing.T) {
+		p := newPulsing()
+		net := p.inMinutes()
+		for range 10 {
+			p.uptime = newPulsing().uptime
+			v := p.votes()
+			v.owed, v.owedSince = []council.Span{{First: 1, Last: 5}}, p.now
+			p.pass(2 * time.Minute)
+			if len(v.afterwards(net, 0)) > 0 {
+				return
+			}
+		}
+		t.Error("after 20 minutes of service, it still waits for five")
+	})
+}
