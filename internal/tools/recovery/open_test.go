@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"math"
+	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
@@ -47,5 +49,25 @@ func TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply(t *testing.T) {
 		s.Trade("cyd", "bob", "GILT", 1, 80)
 		s.Settle()
 		s.recoverCash()
+	})
+}
+
+func TestLostPaymentsThatFundEachOtherAreMadeAgain(t *testing.T) {
+	knownbug.Expect(t, "lost-payments-wait-for-each-other", `dee's cash: got`, func(t *testing.T) {
+		s := newScene(t)
+		s.export(cash)
+		pay := func(from, to string, amount uint64) protocol.Transaction {
+			o := s.NewTransaction(protocol.Transfer, from, to, "CASH", amount)
+			s.Place(o)
+			return o
+		}
+		lost := []protocol.Transaction{pay("ada", "dee", 100), pay("dee", "ada", 100), pay("ada", "dee", 80)}
+		s.Trade("dee", "bob", "GILT", 1, 80)
+		s.Settle()
+		l := s.recoverCash()
+		for _, o := range slices.Repeat(lost, 3) {
+			l.order(cast.FromMembers(&o))
+		}
+		story.Want(t, "dee's cash", position(s.World, l.Ledger, "dee").Available, 0)
 	})
 }
