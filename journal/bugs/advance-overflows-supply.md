@@ -17,3 +17,5 @@ None has been tried. The replay would have to take the room from accounts that i
 ## Tests
 
 `TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply` is expected to fail.
+
+A partial fix is in history, at 160c01db, and is not applied. It has had no whole run and no review, and the independent judge does not know its rule.

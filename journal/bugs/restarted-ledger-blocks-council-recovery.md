@@ -18,3 +18,5 @@ Only the advice is corrected. Letting three agreeing disks, or a counterfoil, st
 ## Tests
 
 `TestALedgerThatRestartsWithoutTheCouncilSignsItsHead`, which shows the cause alone, is expected to fail.
+
+A fix is in history, at 4f06dfb2: a quorum of the running ledger confirms where the disk ends. It passes its drill and the first script, but has had no whole run and no review, and is not applied.
