@@ -5,4 +5,4 @@ Found by the attempt to break [restored-gateway-sends-refused-side](restored-gat
 - **Cause.** The veto of the refused trade also kept out its replacement, which had the same trade id.
 - **Fix.** That part was undone, so only sides are barred.
 - **Cost.** See [replay-of-what-left-no-trace](replay-of-what-left-no-trace.md).
-- **Test.** None in the repository. The finder's script was run again.
+- **Test.** `TestARefusedTradeThatIsBookedAnewIsNotCancelled`.

@@ -591,6 +591,20 @@ func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
 	g.instruct("S", "side", terms, "refused SIDE_WITHDRAWN")
 }
 
+func TestARefusedTradeThatIsBookedAnewIsNotCancelled(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	terms := strings.Replace(m.terms(ada, 1, "1.00", `"tradeId": "W"`, `"hold": true`), bob, "Eve", 1)
+	g := m.gatewayWith(ada, hung)
+	g.instruct("W", "trade", terms, "refused UNKNOWN_MEMBER")
+	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+	g.instruct("W-anew", "trade", terms, "withheld HELD")
+	g.instruct("GO", "release", named("W-anew"), "signed")
+	g.instruct("W-anew", "trade", terms, "signed")
+}
+
 func TestACancellationThatFoundNothingSparesTheLaterTradeInAReplay(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "replay-of-what-left-no-trace", `CANCELLATION_REQUESTED`, func(t *testing.T) {
