@@ -5,4 +5,4 @@ Found by the attempt to break [open-list-omits-lost](open-list-omits-lost.md)'s 
 - **Cause.** It listed each change whose effect the trade did not show.
 - **Fix.** It passes over a hold or a mark that the firm has reversed, and a cancellation whose trade id a correction has taken.
 - **Cost.** None.
-- **Test.** None in the repository. The finder's script was run again.
+- **Test.** `TestACancellationThatACorrectionFollowedOutlastsARecovery`. None has a hold that was reversed.

@@ -519,3 +519,47 @@ func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
 		})
 	}
 }
+
+// A correctedNetwork has matched the side "right" of the trade T, and has had every other withdrawn.
+type correctedNetwork struct{ emptyNetwork }
+
+func (correctedNetwork) SideStatus(_ context.Context, ids ...protocol.SideID) (all []client.SideStatus, _ error) {
+	for _, id := range ids {
+		s := client.SideStatus{SideID: id, State: client.Withdrawn, Terms: protocol.Terms{ISIN: "XS0000000009", Quantity: 1, Cash: 1_00}}
+		if id.Reference == "right" {
+			s.State, s.Trade, s.Terms.Cash = client.Matched, id.Identity, 2_00
+			s.Match = protocol.Match{Cash: 2_00, Reference: "theirs"}
+		}
+		all = append(all, s)
+	}
+	return all, nil
+}
+
+func (correctedNetwork) Trades(context.Context, ...protocol.Identity) ([]client.Trade, error) {
+	trade := client.Trade{Status: client.Status{State: client.Pending, FirstCycle: 1}, OwnReference: "right"}
+	trade.Matched = true
+	return []client.Trade{trade}, nil
+}
+
+func TestACancellationThatACorrectionFollowedOutlastsARecovery(t *testing.T) {
+	const cancel = `"cancel": {"tradeId": "T", ` + parties + `}`
+	f := start(t)
+	save := func(reference, cash string) {
+		f.give(reference, row("side", cash), `"unknown"`)
+		f.store.Later(t.Context(), func(tx *store.Tx) {
+			e := tx.Entry(reference)
+			setResult(e, &gw.Result{Outcome: saved})
+			tx.Save(e)
+		})
+	}
+	save("wrong", "1.00")
+	f.give("end", cancel, `"saved"`, "SIDE_WITHDRAWN")
+	save("right", "2.00")
+	f.network = correctedNetwork{emptyNetwork{f.firm, f.key}}
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	if !f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))) {
+		t.Fatal("the sweep has failed")
+	}
+	f.recorded("end", saved)
+	f.give("end", cancel, `"saved"`, "SIDE_WITHDRAWN")
+}
