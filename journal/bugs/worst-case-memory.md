@@ -37,3 +37,5 @@ A commit hashes its exceptions a second time, after the certificate has gone out
 
 `TestABookThatIsScatteredOverItsPagesFitsTheHost` was expected to fail. It now has twice as many pages, spread over many cycles, and also weighs turns, reservations and the last day.
 `TestTheEndOfHundredsOfMillionsFitsTheHost` ends a 64th of 200 million, and `BenchmarkTheEndOfAllThatCanWait` of 800. Their peaks scale to 5.3, 5.6 and 6.1 GB. `TestRecordsThatOverflowMakeTheSameVolumes` is for the archive.
+
+The case of 800 million passed only after [its workload was changed](../runs/ninth-hunt.md#changed-tests), so the bound is not shown for that shape.
