@@ -37,8 +37,8 @@ type coverer struct {
 // The group's work must not depend on another's, so it also returns if no keeper is in reach, or they do not answer.
 // In either case it also waits for a [Guard.Counterfoil] that covers the block. It may end with [ErrDisowned].
 func (g *Guard) Cover(ctx context.Context, height uint64) error {
-	if height <= min(g.covered.Load(), g.Counterfoil().Height) {
-		return g.standing()
+	if height <= min(g.covered.Load(), g.Counterfoil().Height) && g.standing() == nil {
+		return nil
 	}
 	c := confirmation{height: height, since: time.Now(), done: make(chan struct{})}
 	select {
@@ -89,7 +89,10 @@ func (g *Guard) release() {
 			reached = min(reached, k.saved)
 		}
 	}
-	reached = min(max(reached, g.covered.Load()), g.Counterfoil().Height)
+	if g.standing() == nil { // Otherwise the slower keepers may be about to take back their word.
+		reached = max(reached, g.covered.Load())
+	}
+	reached = min(reached, g.Counterfoil().Height)
 	if len(g.confirmations) > 0 && time.Since(g.confirmations[0].since) >= coverPatience {
 		g.overdue = g.needed
 		g.Log.Warn("no other group has saved the signed head, so this node confirms without one until they do", "height", g.overdue)

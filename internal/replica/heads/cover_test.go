@@ -121,6 +121,25 @@ func TestAGroupThatIsGivenUpConfirmsNothing(t *testing.T) {
 	}
 }
 
+// One ledger's answers cover the head, while the other's last word is still that the council is given up.
+func TestAGroupThatIsLetInAgainWaitsForItsSlowerKeepers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		if err := w.disown(council, 1, 11, keepersOf(council)...); !errors.Is(err, ErrDisowned) {
+			t.Fatalf("the council is given up, and gets the error %v", err)
+		}
+		w.pass(beat)
+		w.change(seats(reserve), func(n *node) {
+			handle := n.handle
+			n.handle = func(from int, msg []byte) { time.AfterFunc(time.Second, func() { handle(from, msg) }) }
+		})
+		later := make(chan error, 1)
+		time.AfterFunc(time.Second/2, func() { later <- w.nodes[0].guard.Cover(w.Context(), 12) })
+		if first, second := w.disown(council, 0, 12, keepersOf(council)...), <-later; first != nil || second != nil {
+			t.Errorf("the council is let in again, and gets the errors %v and %v", first, second)
+		}
+	})
+}
+
 func TestAGroupThatIsGivenUpConfirmsNothingOutOfReach(t *testing.T) {
 	knownbug.Expect(t, "returning-group-leaves-untold-gap", `it confirms`, func(t *testing.T) {
 		inWorld(t, func(w *world) {
