@@ -11,8 +11,7 @@ Every signature covered the hash of the genesis, and nothing that differs from o
 ## Fix
 
 `korvane genesis` writes a charter. The authorities add random seeds as they first start, and the network's id covers those. [The design](../94-seeds.md) has the options.
-Networks that began before keep their id. The commands for trials, `up`, `replay` and `init`, draw new keys for each network, and give it no seeds. So two copies of one folder from `init` are still one network.
-`init` wrote a charter at 87ebc18b, but that broke trials that start a gateway and sign before any node runs.
+Networks that began before keep their id. The commands for trials, `up`, `replay` and `init`, draw new keys for each network, and give it no seeds. So [two copies of one folder from `init`](copied-trial-is-one-network.md) are still one network.
 
 ## Cost
 

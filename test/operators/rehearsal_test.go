@@ -14,15 +14,23 @@ import (
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
+func TestARehearsalsTradeIsVoidOnTheRealNetwork(t *testing.T) { rehearse(t, true) }
+
+// korvane init lays out a network without seeds.
+func TestATrialsTradeIsVoidOnACopyOfItsFolder(t *testing.T) {
+	knownbug.Expect(t, "copied-trial-is-one-network", `"REHEARSED": acknowledged`, func(t *testing.T) { rehearse(t, false) })
+}
+
 // Both networks start on copies of the very same folders, and their members have only the genesis from before either.
-func TestARehearsalsTradeIsVoidOnTheRealNetwork(t *testing.T) {
+func rehearse(t *testing.T, seeded bool) {
 	program := harness.Korvane(t)
 	harness.AwaitRoom(t)
 	w := &world{T: t, public: party{t, program, filepath.Join(harness.Dir(t), "laid-out")}}
 	g := protocol.DefaultGenesis("bonds")
-	g.Seeded = true
+	g.Seeded = seeded
 	g.Origin = time.Now().UnixMilli()
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}
 	g.Securities = []string{"XS0000000009"}
