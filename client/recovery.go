@@ -73,6 +73,21 @@ func (c *Client) InstructionsTaken(ctx context.Context, ledger protocol.Group) (
 	})
 }
 
+// CheckAuditLog fails unless a quorum of a ledger has the audit log that ends with a claim. They may have gone on since.
+func (c *Client) CheckAuditLog(ctx context.Context, end protocol.Claim) error {
+	objection, err := c.askQuorum(ctx, end.Speaker(), func(ctx context.Context, n *node) (string, error) {
+		response, err := n.recovery.CheckTape(ctx, &pb.CheckTapeRequest{Frames: end.Number, Root: end.Root[:]})
+		if err != nil || response.Holds {
+			return "", err
+		}
+		return "the running replicas do not have it: export another disk", nil
+	})
+	if objection != "" {
+		return errors.New(objection)
+	}
+	return err
+}
+
 // checkGaps fails if a motion recovers a ledger from behind a signed head, and does not say so.
 func (c *Client) checkGaps(ctx context.Context, m protocol.Motion) error {
 	for _, change := range m.Changes {

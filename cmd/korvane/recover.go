@@ -109,7 +109,7 @@ func (r *rescuer) check(ctx context.Context, history string) error {
 	if err = cmp.Or(err, change.OwnsUpTo(marks)); err != nil || history == "" {
 		return err
 	}
-	if err := r.plan.Check(ctx, r.network, history, marks); err != nil {
+	if err := r.plan.Check(ctx, r.network, history, marks, r.confirm); err != nil {
 		return err
 	}
 	return r.plan.Rehearse(ctx, r.network, history, warnings(r.cmd))
@@ -147,7 +147,7 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 		}
 		history = trial
 	}
-	tried, err := recovery.RehearseDismissal(ctx, r.network, history, marks, taken, warnings(r.cmd))
+	tried, err := recovery.RehearseDismissal(ctx, r.network, history, marks, r.confirm, taken, warnings(r.cmd))
 	if err != nil {
 		return fmt.Errorf("the council could not be recovered from this history, so its dismissal is not signed: %w", err)
 	}
@@ -155,6 +155,12 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 		fmt.Fprintln(r.cmd.ErrOrStderr(), "The plan will say:", tried.Summary())
 	}
 	return nil
+}
+
+func (r *rescuer) confirm(ctx context.Context, end protocol.Claim) error {
+	ctx, cancel := r.limit(ctx)
+	defer cancel()
+	return r.connections.CheckAuditLog(ctx, end)
 }
 
 func (r *rescuer) instructionsTaken(ctx context.Context) (taken map[protocol.Group]uint64, err error) {
@@ -222,7 +228,7 @@ For a ledger it also writes FILE.receipts. With that, the issuer needs only its 
 	cmd.Flags().StringVar(&history, "history", "", "`folder` of the export")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	return r.bind(cmd, true, func(ctx context.Context, args []string) error {
-		q := recovery.Request{History: history, Lapses: time.Now().Add(decreeLife)}
+		q := recovery.Request{History: history, Confirm: r.confirm, Lapses: time.Now().Add(decreeLife)}
 		parties, err := readDescriptions(args)
 		for _, d := range parties {
 			q.Seats = append(q.Seats, d.Seats()...)

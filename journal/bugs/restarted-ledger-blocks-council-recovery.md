@@ -1,7 +1,5 @@
 # restarted-ledger-blocks-council-recovery: a ledger that had restarted could not be exported for the council's recovery
 
-**This bug is open.**
-
 ## How it showed
 
 The ninth hunt lost the council while an issuer's key was revoked, and restarted that ledger. `recover sign` refused its disks.
@@ -9,14 +7,19 @@ Once, one replica was stopped for both exports, and `recover plan` refused that 
 
 ## Cause
 
-A ledger's disk [counts only if a quorum has signed its end](revoked-issuer-blocks-council-recovery.md). A replica signs no head until its keepers have answered since its start, and they are the lost council.
+A ledger's disk [counted only if a quorum had signed its end](revoked-issuer-blocks-council-recovery.md). A replica signs no head until its keepers have answered since its start, and they are the lost council.
 
 ## Fix
 
-Only the advice is corrected. Letting three agreeing disks, or a counterfoil, stand for the head has not been tried.
+The planner, and each signer for itself, asks the running ledger whether it has that end. A quorum must say so. The call needs no key, and tells nothing to one who lacks the hash. It reads one record and no archive, at most 500 times a second.
+
+| other option, not built | why not |
+| --- | --- |
+| Sign heads without keepers | A fork's heads would stop the true disks. |
+| Three disks that agree | The signers would have only the exporter's word for that, and the ledger would stand still. |
+| A counterfoil | It names a block, so every block since the last signed head would have to be there still. |
 
 ## Tests
 
-`TestALedgerThatRestartsWithoutTheCouncilSignsItsHead`, which shows the cause alone, is expected to fail.
-
-A fix is in history, at 4f06dfb2: a quorum of the running ledger confirms where the disk ends. It passes its drill and the first script, but has had no whole run and no review, and is not applied.
+`TestDrillTheCouncilIsRecoveredWithTheDiskOfARestartedLedger`, `TestOnlyTheLostGroupsHistoryMayBeOneNodesWord`.
+The drill replaces an expected failure that asked for a head without keepers.

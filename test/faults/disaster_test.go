@@ -20,6 +20,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/internal/tools/recovery"
@@ -561,6 +562,56 @@ func TestDrillTheCouncilIsRecoveredFromADiskThatLacksACertificate(t *testing.T) 
 		d.awaitState(d.save("afterwards", 1), client.Settled)
 		d.awaitCash(outsider(2), 136)
 		if f := d.auditAll(); f.Settled != 4 || f.Cash != 1007 || len(f.Recoveries) != 1 {
+			d.failf("the history holds %+v", f)
+		}
+	})
+}
+
+// Replicas that have started without the council sign no head, and nobody has a key to export them.
+func TestDrillTheCouncilIsRecoveredWithTheDiskOfARestartedLedger(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 0, func(d *drill) {
+		genesis := d.Local.GenesisPath()
+		d.kill(authorities...)
+		d.kill(reserve...)
+		d.start(reserve...)
+		d.awaitReady(reserve...)
+		d.mintCash("late", 7)
+		for _, records := range []uint64{0, 1, 1 << 60} {
+			forged := auditlog.Head{AuditRecords: records}.SignedHead(d.Network, protocol.ReserveLedger)
+			if err := d.client.CheckAuditLog(d.ctx, forged); err == nil || !strings.Contains(err.Error(), "do not have it") {
+				d.failf("a false audit log of %d records gets the answer %v", records, err)
+			}
+		}
+		exportLedgers := func() {
+			end := d.height(reserve...)
+			d.await("the replica to have it all", func() bool { return d.infos(reserve[:1])[0].Applied >= end })
+			d.kill(reserve[0])
+			for _, file := range []string{"titlenet.tape", "reserve.tape", "reserve.blocks", "reserve.heads"} {
+				d.must(os.RemoveAll(filepath.Join(d.dir, "history", file)))
+			}
+			d.korvane("export --history history%s", d.disks("--disk", reserve[0]))
+			d.start(reserve[0])
+			d.awaitReady(reserve[0])
+			d.export("history", protocol.TitleNet)
+		}
+
+		var disks string
+		for _, id := range authorities {
+			disks += d.disks("--disk", id)
+		}
+		d.korvane("export --history history%s", disks)
+		exportLedgers()
+		d.korvane("recover dismiss --genesis %s dismissal.json", genesis)
+		d.decree("dismissal.json")
+		exportLedgers()
+		d.mintCash("after the export", 2)
+		heirs := d.nominateAll(authorities)
+		d.korvane("recover plan --genesis %s --history history plan.json new", genesis)
+		d.decree("plan.json")
+		d.restore(heirs, "history", "plan.json")
+		d.awaitState(d.save("afterwards", 1), client.Settled)
+		if f := d.auditAll(); f.Settled != 1 || f.Cash != 1009 {
 			d.failf("the history holds %+v", f)
 		}
 	})

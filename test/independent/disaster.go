@@ -182,7 +182,7 @@ func (d *rescue) exportTheRest(ctx context.Context) ([]protocol.Mark, error) {
 func (d *rescue) dismiss(ctx context.Context) error {
 	marks, err := d.exportTheRest(ctx)
 	if err == nil {
-		_, err = recovery.RehearseDismissal(ctx, d.client.Network(), d.history(), marks, nil, d.warnings)
+		_, err = recovery.RehearseDismissal(ctx, d.client.Network(), d.history(), marks, nil, nil, d.warnings)
 	}
 	if err != nil && strings.Contains(err.Error(), "Export a disk that had come further") && len(d.survivors) < protocol.Authorities {
 		fmt.Fprintln(d.log, "It takes all the disks:", err)

@@ -610,6 +610,104 @@ func (x *PutNoticeResponse) GetObjection() string {
 	return ""
 }
 
+type CheckTapeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number and the root of the claim with which that audit log ends.
+	Frames        uint64 `protobuf:"varint,1,opt,name=frames,proto3" json:"frames,omitempty"`
+	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTapeRequest) Reset() {
+	*x = CheckTapeRequest{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTapeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTapeRequest) ProtoMessage() {}
+
+func (x *CheckTapeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTapeRequest.ProtoReflect.Descriptor instead.
+func (*CheckTapeRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckTapeRequest) GetFrames() uint64 {
+	if x != nil {
+		return x.Frames
+	}
+	return 0
+}
+
+func (x *CheckTapeRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+type CheckTapeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be false if that record has been archived.
+	Holds         bool `protobuf:"varint,1,opt,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTapeResponse) Reset() {
+	*x = CheckTapeResponse{}
+	mi := &file_korvane_v1_recovery_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTapeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTapeResponse) ProtoMessage() {}
+
+func (x *CheckTapeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_recovery_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTapeResponse.ProtoReflect.Descriptor instead.
+func (*CheckTapeResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_recovery_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckTapeResponse) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
+}
+
 var File_korvane_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_recovery_proto_rawDesc = "" +
@@ -647,14 +745,20 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x06notice\x18\x01 \x01(\fR\x06notice\"G\n" +
 	"\x11PutNoticeResponse\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\rR\x05heard\x12\x1c\n" +
-	"\tobjection\x18\x02 \x01(\tR\tobjection2\xf1\x03\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection\">\n" +
+	"\x10CheckTapeRequest\x12\x16\n" +
+	"\x06frames\x18\x01 \x01(\x04R\x06frames\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\")\n" +
+	"\x11CheckTapeResponse\x12\x14\n" +
+	"\x05holds\x18\x01 \x01(\bR\x05holds2\xbb\x04\n" +
 	"\x0fRecoveryService\x12Q\n" +
 	"\fGetKeptHeads\x12\x1f.korvane.v1.GetKeptHeadsRequest\x1a .korvane.v1.GetKeptHeadsResponse\x12Q\n" +
 	"\fCheckHistory\x12\x1f.korvane.v1.CheckHistoryRequest\x1a .korvane.v1.CheckHistoryResponse\x12T\n" +
 	"\rGetCommitPath\x12 .korvane.v1.GetCommitPathRequest\x1a!.korvane.v1.GetCommitPathResponse\x12H\n" +
 	"\tPutDecree\x12\x1c.korvane.v1.PutDecreeRequest\x1a\x1d.korvane.v1.PutDecreeResponse\x12N\n" +
 	"\vPutHandover\x12\x1e.korvane.v1.PutHandoverRequest\x1a\x1f.korvane.v1.PutHandoverResponse\x12H\n" +
-	"\tPutNotice\x12\x1c.korvane.v1.PutNoticeRequest\x1a\x1d.korvane.v1.PutNoticeResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\tPutNotice\x12\x1c.korvane.v1.PutNoticeRequest\x1a\x1d.korvane.v1.PutNoticeResponse\x12H\n" +
+	"\tCheckTape\x12\x1c.korvane.v1.CheckTapeRequest\x1a\x1d.korvane.v1.CheckTapeResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_recovery_proto_rawDescOnce sync.Once
@@ -668,7 +772,7 @@ func file_korvane_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_recovery_proto_rawDescData
 }
 
-var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_korvane_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_korvane_v1_recovery_proto_goTypes = []any{
 	(*GetKeptHeadsRequest)(nil),   // 0: korvane.v1.GetKeptHeadsRequest
 	(*GetKeptHeadsResponse)(nil),  // 1: korvane.v1.GetKeptHeadsResponse
@@ -682,6 +786,8 @@ var file_korvane_v1_recovery_proto_goTypes = []any{
 	(*PutHandoverResponse)(nil),   // 9: korvane.v1.PutHandoverResponse
 	(*PutNoticeRequest)(nil),      // 10: korvane.v1.PutNoticeRequest
 	(*PutNoticeResponse)(nil),     // 11: korvane.v1.PutNoticeResponse
+	(*CheckTapeRequest)(nil),      // 12: korvane.v1.CheckTapeRequest
+	(*CheckTapeResponse)(nil),     // 13: korvane.v1.CheckTapeResponse
 }
 var file_korvane_v1_recovery_proto_depIdxs = []int32{
 	0,  // 0: korvane.v1.RecoveryService.GetKeptHeads:input_type -> korvane.v1.GetKeptHeadsRequest
@@ -690,14 +796,16 @@ var file_korvane_v1_recovery_proto_depIdxs = []int32{
 	6,  // 3: korvane.v1.RecoveryService.PutDecree:input_type -> korvane.v1.PutDecreeRequest
 	8,  // 4: korvane.v1.RecoveryService.PutHandover:input_type -> korvane.v1.PutHandoverRequest
 	10, // 5: korvane.v1.RecoveryService.PutNotice:input_type -> korvane.v1.PutNoticeRequest
-	1,  // 6: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
-	3,  // 7: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
-	5,  // 8: korvane.v1.RecoveryService.GetCommitPath:output_type -> korvane.v1.GetCommitPathResponse
-	7,  // 9: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
-	9,  // 10: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
-	11, // 11: korvane.v1.RecoveryService.PutNotice:output_type -> korvane.v1.PutNoticeResponse
-	6,  // [6:12] is the sub-list for method output_type
-	0,  // [0:6] is the sub-list for method input_type
+	12, // 6: korvane.v1.RecoveryService.CheckTape:input_type -> korvane.v1.CheckTapeRequest
+	1,  // 7: korvane.v1.RecoveryService.GetKeptHeads:output_type -> korvane.v1.GetKeptHeadsResponse
+	3,  // 8: korvane.v1.RecoveryService.CheckHistory:output_type -> korvane.v1.CheckHistoryResponse
+	5,  // 9: korvane.v1.RecoveryService.GetCommitPath:output_type -> korvane.v1.GetCommitPathResponse
+	7,  // 10: korvane.v1.RecoveryService.PutDecree:output_type -> korvane.v1.PutDecreeResponse
+	9,  // 11: korvane.v1.RecoveryService.PutHandover:output_type -> korvane.v1.PutHandoverResponse
+	11, // 12: korvane.v1.RecoveryService.PutNotice:output_type -> korvane.v1.PutNoticeResponse
+	13, // 13: korvane.v1.RecoveryService.CheckTape:output_type -> korvane.v1.CheckTapeResponse
+	7,  // [7:14] is the sub-list for method output_type
+	0,  // [0:7] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -714,7 +822,7 @@ func file_korvane_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_recovery_proto_rawDesc), len(file_korvane_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -170,20 +170,3 @@ func TestAGroupThatHasGoneBackConfirmsNothingOutOfReach(t *testing.T) {
 		})
 	})
 }
-
-// The council's recovery takes a ledger's disk only with such a head.
-func TestALedgerThatRestartsWithoutTheCouncilSignsItsHead(t *testing.T) {
-	knownbug.Expect(t, "restarted-ledger-blocks-council-recovery", `it signs no head`, func(t *testing.T) {
-		inWorld(t, func(w *world) {
-			w.kill(seats(council)...)
-			w.restart(seats(reserve)...)
-			w.grow(11, seats(reserve)...)
-			w.pass(time.Minute)
-			n := w.nodes[reserve.Node(0)]
-			tip, _ := n.Tip(Block)
-			if _, signed := n.guard.share(tip); !signed {
-				t.Error("it signs no head")
-			}
-		})
-	})
-}

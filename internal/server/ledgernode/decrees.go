@@ -2,6 +2,7 @@ package ledgernode
 
 import (
 	"context"
+	"crypto/subtle"
 	"fmt"
 
 	"korvane.example/korvane/api"
@@ -37,6 +38,18 @@ func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequ
 		})
 	}
 	return response, err
+}
+
+func (s *decrees) CheckTape(ctx context.Context, request *pb.CheckTapeRequest) (*pb.CheckTapeResponse, error) {
+	if err := s.checking.Await(ctx); err != nil {
+		return nil, err
+	}
+	if !s.Node.Ready() {
+		return nil, api.Error(protocol.NotReady)
+	}
+	head, found := s.books.AuditHeadAtHand(request.Frames)
+	own := head.SignedHead(s.Node.Net(), s.Node.Group)
+	return &pb.CheckTapeResponse{Holds: found && subtle.ConstantTimeCompare(own.Root[:], request.Root) == 1}, nil
 }
 
 // awaitTurn lets callers through one at a time, in the order in which they came.

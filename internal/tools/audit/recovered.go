@@ -27,8 +27,9 @@ type Remains struct {
 
 // A loss is a group whose part of the export may end before the others'.
 type loss struct {
-	group protocol.Group
-	take  func(*Remains) error
+	group   protocol.Group
+	confirm func(protocol.Claim) error
+	take    func(*Remains) error
 	Remains
 	// reached is, by ledger, the last exchange that the lost group's history has. It is set once that has been played.
 	reached [len(protocol.Groups)]uint64
@@ -36,8 +37,9 @@ type loss struct {
 
 // Lost says that a group is to be recovered from this export. Its part alone may be one node's word, or that of retired keys.
 // If all else is sound, take is called, and may change the state machines.
-func (a *Audit) Lost(g protocol.Group, take func(*Remains) error) {
-	a.loss = &loss{group: g, take: take}
+// Another group's part may be from a disk. Unless a quorum has signed its end, confirm must find that this group has it.
+func (a *Audit) Lost(g protocol.Group, confirm func(end protocol.Claim) error, take func(*Remains) error) {
+	a.loss = &loss{group: g, confirm: confirm, take: take}
 }
 
 func (s *loss) is(g protocol.Group) bool { return s != nil && s.group == g }

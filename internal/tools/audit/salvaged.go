@@ -29,7 +29,9 @@ func (r *replayedLog) checkSalvage() {
 	// A ledger whose issuer has no good key can be exported only from its disks.
 	signedWhole := r.audit.loss != nil && signed.Record == r.signedHead.Claim.Number
 	if r.audit.loss != nil && !signedWhole {
-		r.note(&Finding{What: "it is from one node's disk, and no quorum has signed its end: in a quiet moment, stop a node that has not restarted since the loss, and export that"})
+		if err := r.audit.loss.confirm(r.signedHead.Claim); err != nil {
+			r.note(&Finding{What: fmt.Sprintf("it is from one node's disk, and no quorum has signed or confirmed its end: %v", err)})
+		}
 	} else if !r.audit.allowsSalvaged && !signedWhole {
 		r.note(&Finding{What: "it is from one node's disk, and no quorum has signed its end: give --salvaged to audit it all the same"})
 	} else if err := r.audit.genesis.VerifyCurrent(signed.Attestation(r.name.Group)); signed.Record > 0 && err != nil {

@@ -14,9 +14,9 @@ import (
 
 // Check works a recovery out again from a history, and fails unless that gives this very plan. Whoever signs must do so,
 // since no node can: a planner could otherwise hide a gap, break a lock, or have a commit decided again as an abort.
-func (p *Plan) Check(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark) error {
+func (p *Plan) Check(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, confirm Confirm) error {
 	r := p.Recovery()
-	q := Request{Network: net, History: history, Seats: p.Transition.Seats(), Signed: signed, Lapses: time.UnixMilli(p.Lapses), admitted: r.Signed}
+	q := Request{Network: net, History: history, Seats: p.Transition.Seats(), Signed: signed, Confirm: confirm, Lapses: time.UnixMilli(p.Lapses), admitted: r.Signed}
 	var again *Plan
 	var err error
 	if p.OfLedger() && uint64(len(p.exchanges)) == r.Taken[r.Group] && !hasAllParts(net, history) {

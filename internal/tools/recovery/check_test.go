@@ -2,6 +2,9 @@ package recovery
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -29,12 +32,12 @@ func TestAPlannerCannotSplitACycle(t *testing.T) {
 	s.dismiss()
 	plan, err := s.draft(protocol.Council)
 	must(t, err)
-	must(t, plan.Check(t.Context(), s.Net, s.dir, nil))
+	must(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil))
 
 	deadline := protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: digest}
 	plan.Recovery().Found = string(wire.AppendList(nil, []protocol.Claim{deadline}, protocol.Claim.Append))
 	plan.Entries = []machine.Entry{{Attestation: protocol.Attestation{Claim: deadline}}}
-	wantError(t, plan.Check(t.Context(), s.Net, s.dir, nil), doesNotFollow)
+	wantError(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil), doesNotFollow)
 }
 
 func TestAPlannerCanNeitherHideAGapNorBreakALock(t *testing.T) {
@@ -59,10 +62,10 @@ func TestAPlannerCanNeitherHideAGapNorBreakALock(t *testing.T) {
 			plan, err := s.draft(cash, signed...)
 			must(t, err)
 			*plan.Recovery() = s.consented(plan)
-			must(t, plan.Check(t.Context(), s.Net, s.dir, signed))
-			must(t, plan.Check(t.Context(), s.Net, s.dir, nil)) // The signer may hear other keepers than the planner did.
+			must(t, plan.Check(t.Context(), s.Net, s.dir, signed, nil))
+			must(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil)) // The signer may hear other keepers than the planner did.
 			forge(plan)
-			wantError(t, plan.Check(t.Context(), s.Net, s.dir, signed), doesNotFollow)
+			wantError(t, plan.Check(t.Context(), s.Net, s.dir, signed, nil), doesNotFollow)
 		})
 	}
 }
@@ -79,6 +82,15 @@ func TestOnlyTheLostGroupsHistoryMayBeOneNodesWord(t *testing.T) {
 	wantError(t, err, "it is from one node's disk")
 
 	// So a ledger whose issuer has no good key does not keep the council from being recovered.
+	for _, answer := range []error{errors.New("no answer"), nil} {
+		_, err = RehearseDismissal(t.Context(), s.Net, s.dir, nil, func(_ context.Context, end protocol.Claim) error {
+			story.Want(t, "what the ledger is asked about", end, head.SignedHead(s.Net, cash))
+			return answer
+		}, nil, slog.New(slog.DiscardHandler))
+		if !errors.Is(err, answer) {
+			t.Fatalf("got the error %v, and want %v", err, answer)
+		}
+	}
 	data = bytes.NewBuffer(auditlog.Salvage{Height: s.Ledgers[cash].Version(), Signed: s.headOfCash()}.Header(s.Net, cash, head))
 	must(t, s.AuditLogs[name].Copy(data, head.AuditRecords, s.Blob))
 	must(t, os.WriteFile(filepath.Join(s.dir, name.File()), data.Bytes(), 0o600))

@@ -23,7 +23,7 @@ func TestAHistoryThatLacksANoticedMotionHasAGap(t *testing.T) {
 			plan, err := s.draft(protocol.Council)
 			must(t, err)
 			story.Want(t, "a gap", plan.Recovery().HasGap(), lost)
-			must(t, plan.Check(t.Context(), s.Net, s.dir, nil))
+			must(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil))
 		}
 	}
 }

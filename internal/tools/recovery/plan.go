@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
@@ -23,12 +25,17 @@ type Request struct {
 	Seats []protocol.ReplaceNode
 	// Signed are the lost group's heads, as the others keep them.
 	Signed []protocol.Mark
+	// Confirm is asked about a ledger that is not lost, and whose part is from a disk. It may be nil.
+	Confirm Confirm
 	// Lapses is when the council's recovery does.
 	Lapses time.Time
 
 	admitted  protocol.Extent // as signed for, by a plan that is being checked
 	rehearsal bool            // The ledgers need not have dismissed the council yet.
 }
+
+// A Confirm fails unless a running ledger has the audit log that ends with a claim.
+type Confirm func(ctx context.Context, end protocol.Claim) error
 
 // GroupOf returns the group whose seats these are. Each must be there once.
 func GroupOf(seats []protocol.ReplaceNode) (protocol.Group, error) {
@@ -103,7 +110,18 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 		return nil, err
 	}
 	var plan *Plan
-	a.Lost(g, func(remains *audit.Remains) error {
+	var unconfirmed [len(protocol.Groups)]error
+	confirm := func(end protocol.Claim) error {
+		of := end.Speaker()
+		if q.Confirm == nil || !of.IsLedger() {
+			return errors.New("export it from the running nodes")
+		}
+		if err := q.Confirm(ctx, end); err != nil {
+			unconfirmed[of] = fmt.Errorf("%s is from one node's disk, and is not confirmed: %w", auditlog.Ledger(of).File(), err)
+		}
+		return unconfirmed[of]
+	}
+	a.Lost(g, confirm, func(remains *audit.Remains) error {
 		err := from.ownUp(ctx, &r, q.Signed, remains.Council.Settled())
 		if err != nil {
 			return err
@@ -119,7 +137,7 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 	})
 	report, err := a.Run(ctx)
 	if err == nil && !report.Passed {
-		err = report.Finding
+		err = cmp.Or[error](errors.Join(unconfirmed[:]...), report.Finding) // A ledger that does not answer is no fault of the history.
 	}
 	return plan, err
 }

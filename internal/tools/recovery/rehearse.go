@@ -15,8 +15,8 @@ import (
 )
 
 // RehearseDismissal returns how the council would be recovered from a history, if the ledgers dismissed it now that they have taken so many instructions.
-func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, taken map[protocol.Group]uint64, log *slog.Logger) (*protocol.Recovery, error) {
-	q := Request{Network: net, History: history, Signed: signed, rehearsal: true}
+func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, confirm Confirm, taken map[protocol.Group]uint64, log *slog.Logger) (*protocol.Recovery, error) {
+	q := Request{Network: net, History: history, Signed: signed, Confirm: confirm, rehearsal: true}
 	for id := range protocol.NodeID(protocol.Authorities) {
 		q.Seats = append(q.Seats, protocol.ReplaceNode{Node: id, Info: net.Node(id)})
 	}

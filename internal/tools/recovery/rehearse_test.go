@@ -10,7 +10,7 @@ import (
 
 func (s scene) rehearse() error {
 	taken := map[protocol.Group]uint64{bonds: s.Ledgers[bonds].Taken(), cash: s.Ledgers[cash].Taken()}
-	_, err := RehearseDismissal(s.t.Context(), s.Net, s.dir, nil, taken, slog.New(slog.DiscardHandler))
+	_, err := RehearseDismissal(s.t.Context(), s.Net, s.dir, nil, nil, taken, slog.New(slog.DiscardHandler))
 	return err
 }
 

@@ -117,7 +117,7 @@ func TestALedgerIsRecoveredFromAnExportOfVersionOne(t *testing.T) {
 	plan, err := s.draft(cash)
 	must(t, err)
 	story.Want(t, "a gap, though no head shows it", plan.Recovery().HasGap(), true)
-	must(t, plan.Check(t.Context(), s.Net, s.dir, nil))
+	must(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil))
 	s.Enact(s.consented(plan))
 	s.HandOver()
 	story.Want(t, "Bob's cash", position(s.World, s.recoveredLedger(plan), "bob").Available, 150)

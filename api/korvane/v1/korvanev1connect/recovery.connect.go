@@ -40,6 +40,8 @@ const (
 	RecoveryServicePutHandoverProcedure = "/korvane.v1.RecoveryService/PutHandover"
 	// RecoveryServicePutNoticeProcedure is the procedure name of the RecoveryService's PutNotice RPC.
 	RecoveryServicePutNoticeProcedure = "/korvane.v1.RecoveryService/PutNotice"
+	// RecoveryServiceCheckTapeProcedure is the procedure name of the RecoveryService's CheckTape RPC.
+	RecoveryServiceCheckTapeProcedure = "/korvane.v1.RecoveryService/CheckTape"
 )
 
 var (
@@ -85,6 +87,13 @@ var (
 			Procedure:  RecoveryServicePutNoticeProcedure,
 		}
 	})
+	recoveryServiceCheckTapeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_recovery_proto.Services().ByName("RecoveryService").Methods().ByName("CheckTape"),
+			Procedure:  RecoveryServiceCheckTapeProcedure,
+		}
+	})
 )
 
 // RecoveryServiceClient is a client for the korvane.v1.RecoveryService service.
@@ -100,6 +109,8 @@ type RecoveryServiceClient interface {
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
 	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
 	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
+	// Only a ledger's replica serves this. It says whether an audit log from one node's disk is the start of its own.
+	CheckTape(context.Context, *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error)
 }
 
 // NewRecoveryServiceClient constructs a client for the korvane.v1.RecoveryService service. Multiple
@@ -121,6 +132,8 @@ type RecoveryServiceHandler interface {
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
 	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
 	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
+	// Only a ledger's replica serves this. It says whether an audit log from one node's disk is the start of its own.
+	CheckTape(context.Context, *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error)
 }
 
 // RegisterRecoveryServiceHandler registers svc as the korvane.v1.RecoveryService implementation on
@@ -134,6 +147,7 @@ func RegisterRecoveryServiceHandler(server *connect.Server, svc RecoveryServiceH
 		connect.Method{Spec: recoveryServicePutDecreeSpec(), Handler: adapter.putDecree},
 		connect.Method{Spec: recoveryServicePutHandoverSpec(), Handler: adapter.putHandover},
 		connect.Method{Spec: recoveryServicePutNoticeSpec(), Handler: adapter.putNotice},
+		connect.Method{Spec: recoveryServiceCheckTapeSpec(), Handler: adapter.checkTape},
 	)
 }
 
@@ -162,6 +176,10 @@ func (UnimplementedRecoveryServiceHandler) PutHandover(context.Context, *v1.PutH
 
 func (UnimplementedRecoveryServiceHandler) PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.PutNotice is not implemented")
+}
+
+func (UnimplementedRecoveryServiceHandler) CheckTape(context.Context, *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.RecoveryService.CheckTape is not implemented")
 }
 
 type recoveryServiceClient struct {
@@ -211,6 +229,14 @@ func (c *recoveryServiceClient) PutHandover(ctx context.Context, req *v1.PutHand
 func (c *recoveryServiceClient) PutNotice(ctx context.Context, req *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error) {
 	var res v1.PutNoticeResponse
 	if err := c.client.CallUnary(ctx, recoveryServicePutNoticeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recoveryServiceClient) CheckTape(ctx context.Context, req *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error) {
+	var res v1.CheckTapeResponse
+	if err := c.client.CallUnary(ctx, recoveryServiceCheckTapeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -284,6 +310,18 @@ func (h recoveryServiceHandler) putNotice(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.PutNotice(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recoveryServiceHandler) checkTape(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckTapeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckTape(ctx, &req)
 	if err != nil {
 		return err
 	}
