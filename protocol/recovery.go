@@ -251,6 +251,7 @@ func (o *Transaction) TakesBackAdvance() bool {
 }
 
 // A Funding is a deposit without which an instruction could not lock again what it did.
+// From version 3, one below zero is withheld to make room in the supply for the next.
 type Funding struct {
 	Instruction uint64
 	Leg

@@ -1,6 +1,6 @@
 # advance-overflows-supply: a ledger whose supply is full cannot be recovered
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## How it showed
 
@@ -12,10 +12,23 @@ The replay lacks the burn, so the advance for that deposit does not fit. The pla
 
 ## Fix
 
-None has been tried. The replay would have to take the room from accounts that its receipts show to have had less.
+From version 3 the plan withholds what does not fit, from accounts that the lost receipts show to have had less. The issuer signs for that as for a deposit.
+It is an advance below zero, so no format changes. It counts towards a burn from that account, and is given back as soon as there is room.
+
+The tests then showed that a lost mint needed room even for the part that repays its advance. It no longer does.
+
+| other option, not built | why not |
+| --- | --- |
+| Let the supply pass 2^63 for a while | A commit or a draw could then overflow an account, and neither can be refused. |
+| Withhold from the richest | Its money may be confirmed, and no part of the gap. |
+
+## What is left
+
+What is withheld cannot be transferred. If a member had paid nearly all that it held to another, from whom it was burnt, neither can be sent again until the issuer burns something else. A lost mint can wait for room in the same way, with the burn that it funds.
+Of 300 random gaps in a full supply, 157 needed something withheld. All were recovered and passed the audit, and in 6 something still waited after all had been sent again in order.
+The plan still fails if the burnt account was left to a later page of the receipts, or the lost payments are not known.
 
 ## Tests
 
-`TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply` is expected to fail.
-
-A partial fix is in history, at 160c01db, and is not applied. It has had no whole run and no review, and the independent judge does not know its rule.
+`TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply`, `TestWhatIsWithheldComesBackAsSoonAsThereIsRoom` and `TestRoomIsTakenFromSeveralAccounts` pass.
+`TestALostTransferOfWhatIsWithheldIsMadeAgain` is expected to fail.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -12,18 +13,22 @@ import (
 // In a replay the issuer advances what lost payments had brought. Those can be sent again, and the lost replicas' receipts name
 // them all. So such a payment, and no other, first repays what was advanced to its payee.
 
-// advances has what each account still owes.
+// advances has what each account still owes. Below zero, that is [Ledger.withheld].
 type advances map[protocol.Account]int64
 
 // take returns as much of an amount as an account owes, which it then owes no more.
 func (owed advances) take(a protocol.Account, amount int64) int64 {
-	amount = min(amount, owed[a])
-	if amount == owed[a] {
-		delete(owed, a)
-	} else {
-		owed[a] -= amount
-	}
+	amount = min(amount, max(0, owed[a]))
+	owed.add(a, -amount)
 	return amount
+}
+
+func (owed advances) add(a protocol.Account, amount int64) {
+	assert(amount >= -math.MaxInt64-min(0, owed[a]), "no more is withheld from an account than it can hold")
+	owed[a] += min(amount, math.MaxInt64-max(0, owed[a]))
+	if owed[a] == 0 {
+		delete(owed, a)
+	}
 }
 
 func (owed advances) legs() (legs []protocol.Leg) {
@@ -107,6 +112,19 @@ func (l *Ledger) takesBackTooMuch(o *protocol.Transaction, postings []protocol.L
 	return false
 }
 
+// lessRepayments returns what a lost mint adds to the supply. Each account must still have room for the whole, until it has repaid.
+func (l *Ledger) lessRepayments(postings []protocol.Leg) []protocol.Leg {
+	added, minted := slices.Clone(postings), map[protocol.Account]int64{}
+	for i, p := range postings {
+		if p.Amount > math.MaxInt64-l.total(p.Account)-minted[p.Account] {
+			return postings
+		}
+		added[i].Amount -= min(p.Amount, max(minted[p.Account], l.advances[p.Account])-minted[p.Account])
+		minted[p.Account] += p.Amount
+	}
+	return added
+}
+
 // repay follows each ledger transaction that is carried out.
 func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 	switch {
@@ -116,10 +134,9 @@ func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 		}
 	case o.Kind != protocol.Burn && len(l.advances) > 0 && l.lost(o):
 		for _, p := range postings {
-			if amount, asset := l.advances.take(p.Account, p.Amount), p.Account.Asset(); amount > 0 {
-				l.move(p.Account, -amount)
-				l.supply[asset] -= amount
-				l.note(p.Account.Member(), Entry{Cause: Withdrawal, ID: protocol.AdvancePrefix + "repaid", Changes: []Amount{{Asset: asset, Amount: -amount}}})
+			if amount := l.advances.take(p.Account, p.Amount); amount > 0 {
+				l.issue(p.Account, -amount)
+				l.noteAdvance(p.Account, -amount, "repaid")
 			}
 		}
 	}

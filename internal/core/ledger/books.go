@@ -88,6 +88,12 @@ func (b *books) change(a protocol.Account, total, reserved int64) {
 
 func (b *books) move(a protocol.Account, amount int64) { b.change(a, amount, 0) }
 
+// issue adds to an account, and so to its asset's supply.
+func (b *books) issue(a protocol.Account, amount int64) {
+	b.move(a, amount)
+	b.supply[a.Asset()] += amount
+}
+
 // hold replaces what is locked for a proposal.
 func (b *books) hold(held holding) {
 	b.past.replacing(b.held)

@@ -20,6 +20,7 @@ type replay struct {
 	enacted uint32
 	// rehearsing has the deposits noted as they are needed, where they would be held against those that the issuer has signed for.
 	rehearsing bool
+	surplus    surplus
 	// repayable says that the lost payments are known, and so the deposits are advances.
 	repayable bool
 	// appliedMS is when the lost replicas applied the present block's last instruction, or 0. It is not in a snapshot.
@@ -86,7 +87,7 @@ func (l *Ledger) grants(affordable bool, legsOf func(protocol.Member) []protocol
 	for m := range protocol.Member(len(l.portfolios)) {
 		for _, leg := range legsOf(m) {
 			if leg.Amount < 0 {
-				l.fund(leg.Account, -leg.Amount-l.free(leg.Account))
+				l.fund(leg.Account, -leg.Amount-l.free(leg.Account), legsOf)
 			}
 		}
 	}
@@ -100,7 +101,8 @@ func (l *Ledger) reserveAgain(q *protocol.Request) protocol.Result {
 			return protocol.Result{Digest: l.net.ReservationDigest(q), Outcome: outcome}
 		}
 		account := l.account(q.Member, q.Asset)
-		l.fund(account, int64(q.Amount)-l.available(account))
+		debit := []protocol.Leg{{Account: account, Amount: -int64(q.Amount)}}
+		l.fund(account, int64(q.Amount)-l.available(account), func(protocol.Member) []protocol.Leg { return debit })
 	}
 	return l.reserve(q)
 }
@@ -111,25 +113,30 @@ func (p *replay) next() protocol.Outcome {
 }
 
 // fund has the issuer deposit what an account lacks, if anything.
-func (l *Ledger) fund(a protocol.Account, lack int64) {
+func (l *Ledger) fund(a protocol.Account, lack int64, legsOf func(protocol.Member) []protocol.Leg) {
 	if lack <= 0 {
 		return
 	}
+	deposit := protocol.Leg{Account: a, Amount: lack}
+	l.makeRoom(deposit, legsOf)
+	assert(lack <= l.roomIn(a.Asset()), "no supply overflows")
+	l.advance(deposit)
+}
+
+func (l *Ledger) advance(leg protocol.Leg) {
 	p := &l.replay
-	deposit := protocol.Funding{Instruction: l.taken + 1, Leg: protocol.Leg{Account: a, Amount: lack}}
+	deposit := protocol.Funding{Instruction: l.taken + 1, Leg: leg}
 	if p.rehearsing {
 		p.Funding = append(p.Funding, deposit)
 	} else {
 		assert(len(p.Funding) > 0 && p.Funding[0] == deposit, "a replay deposits only what the issuer has signed for")
 		p.Funding = p.Funding[1:]
 	}
-	assert(lack <= math.MaxInt64-l.supply[a.Asset()], "no supply overflows")
-	l.move(a, lack)
-	l.supply[a.Asset()] += lack
+	l.issue(leg.Account, leg.Amount)
 	if p.repayable {
-		l.advances[a] += min(lack, math.MaxInt64-l.advances[a])
+		l.advances.add(leg.Account, leg.Amount)
 	}
-	l.note(a.Member(), Entry{Cause: Deposit, ID: fmt.Sprint(protocol.AdvancePrefix, deposit.Instruction), Changes: []Amount{{Asset: a.Asset(), Amount: lack}}})
+	l.noteAdvance(leg.Account, leg.Amount, deposit.Instruction)
 }
 
 // noteResult is told how each step has ended.
@@ -172,13 +179,18 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 		p.Trace.Payments = nil
 	}
 	l.startReplay(replay{Replay: p, through: l.taken + uint64(len(exchanges)), rehearsing: true}, false)
+	more := &l.replay.surplus
+	more.of = map[protocol.Account]int64{}
 	for _, x := range exchanges {
+		report, _ := protocol.ParseReport(x.Receipt) // It was read above.
+		more.listed = slices.Concat(report.Changed, report.Unchanged)
 		e := machine.Entry{Items: x.Instruction}
 		e.Claim.Slot = protocol.Slot{Kind: protocol.Instruction, Stream: uint16(l.group), Number: l.taken + 1}
 		e.Epoch = l.net.Epoch()
 		if receipts := l.Apply(l.version+1, []machine.Entry{e}); len(receipts) != 1 || protocol.ResultsOf(receipts[0].Items) != protocol.ResultsOf(x.Receipt) {
 			return p, fmt.Errorf("receipt %d cannot follow from its instruction", e.Claim.Number)
 		}
+		more.update(l)
 	}
 	p.Funding = l.replay.Funding
 	return p, nil
@@ -212,7 +224,7 @@ func (l *Ledger) readRecovery(r *wire.Reader) {
 		l.trace = readTracer(r)
 		l.replay.repayable = r.Bool()
 		for _, leg := range l.readLegs(r) {
-			r.Require(leg.Amount > 0)
+			r.Require(leg.Amount != 0 && leg.Amount != math.MinInt64)
 			l.advances[leg.Account] = leg.Amount
 		}
 	}

@@ -151,6 +151,9 @@ func (l *Ledger) judge(o *protocol.Transaction, postings []protocol.Leg) protoco
 	if l.takesBackTooMuch(o, postings) {
 		return protocol.Shortfall
 	}
+	if o.Kind == protocol.Mint && len(l.advances) > 0 && l.lost(o) {
+		postings = l.lessRepayments(postings)
+	}
 	payer, _ := l.net.Member(o.From)
 	return l.obstacle(o.Kind, payer, postings)
 }
@@ -165,14 +168,13 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 		return protocol.TooManyAccounts
 	}
 	payer, _ := l.net.Member(o.From)
+	full := l.fullAssets(postings)
 	for _, p := range postings {
 		switch asset := p.Account.Asset(); o.Kind {
 		case protocol.Mint:
-			l.move(p.Account, p.Amount)
-			l.supply[asset] += p.Amount
+			l.issue(p.Account, p.Amount)
 		case protocol.Burn:
-			l.move(p.Account, -p.Amount)
-			l.supply[asset] -= p.Amount
+			l.burn(p)
 		case protocol.Transfer:
 			l.move(protocol.AccountOf(payer, asset), -p.Amount)
 			l.move(p.Account, p.Amount)
@@ -180,6 +182,7 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 	}
 	l.noteTransaction(o)
 	l.repay(o, postings)
+	l.giveBack(full)
 	return protocol.OK
 }
 
@@ -196,10 +199,13 @@ func (l *Ledger) obstacle(kind protocol.TransactionKind, payer protocol.Member, 
 			source = protocol.AccountOf(payer, source.Asset())
 		}
 		if kind == protocol.Mint {
-			room = math.MaxInt64 - l.supply[source.Asset()]
+			room = l.roomIn(source.Asset())
 			reason = protocol.SupplyLimit
 		} else {
 			room = l.free(source)
+		}
+		if kind == protocol.Burn {
+			room += min(l.withheld(source), math.MaxInt64-room)
 		}
 		if p.Amount > room-drawn[source] {
 			return reason

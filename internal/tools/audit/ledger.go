@@ -56,7 +56,10 @@ type ledgerAudit struct {
 	// lost has the payments that replays have named. While repayable, the deposits of a replay are added to owed.
 	lost      map[protocol.PaymentTag]bool
 	repayable bool
-	owed      map[protocol.Account]int64
+	owed      map[protocol.Account]int64 // below zero if it is withheld
+	withheld  []protocol.Account         // those that may be so, in order
+	// early has what the present instruction withholds. That is booked before its steps, which may bring it.
+	early map[protocol.Account]int64
 	// noted has the balances that the report is to list.
 	noted []Balance
 
@@ -80,7 +83,7 @@ func newLedger(r *replayedLog) *ledgerAudit {
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
 		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: map[protocol.Hash]protocol.Verdict{},
-		lost: map[protocol.PaymentTag]bool{}, owed: map[protocol.Account]int64{},
+		lost: map[protocol.PaymentTag]bool{}, owed: map[protocol.Account]int64{}, early: map[protocol.Account]int64{},
 	}
 }
 
@@ -105,6 +108,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 			if err := l.follow(s.Number, e.Items, receipts[0].Items); err != nil {
 				return err
 			}
+			clear(l.early)
 			receipts = receipts[1:]
 			// Version 2 replays many cycles in one block, which the lost replicas had taken one at a time.
 			if l.cycle > cycle && s.Number <= l.Replayed() {
@@ -164,6 +168,7 @@ func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64
 		l.records.Put(key, wire.AppendUint(nil, l.Version()))
 		l.place(o)
 		l.repay(o)
+		l.giveBack()
 	case version != l.Version() && l.repeated == nil:
 		l.repeated = fmt.Errorf("the ledger transaction %q is applied a second time", o.ID)
 	}
@@ -177,7 +182,7 @@ func (l *ledgerAudit) account(member, asset string) protocol.Account {
 
 func (l *ledgerAudit) move(a protocol.Account, amount int64) {
 	l.balances[a] += amount
-	if l.balances[a] < 0 && l.overdraft == nil {
+	if l.balances[a] < l.early[a] && l.overdraft == nil {
 		l.overdraft = fmt.Errorf("%s is overdrawn", describeAccount(l.Network(), a))
 	}
 }
@@ -187,7 +192,11 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 	for _, p := range o.Postings {
 		account, amount := l.account(p.Member, p.Asset), int64(p.Amount)
 		if o.Kind == protocol.Burn {
-			amount = -amount
+			back := min(amount, max(0, -l.owed[account]))
+			if back > 0 {
+				l.owed[account] += back
+			}
+			amount = back - amount
 		}
 		l.move(account, amount)
 		if o.Kind == protocol.Transfer {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
+	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
@@ -122,6 +124,10 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	l.said = append(l.said, resultsOf(receipt.Items))
 	for ; len(l.funding) > 0 && l.funding[0].Instruction == receipt.Claim.Number; l.funding = l.funding[1:] {
 		f := l.funding[0]
+		if f.Amount < 0 {
+			l.early[f.Account] += f.Amount
+			l.withheld = sorted.Union(l.withheld, []protocol.Account{f.Account})
+		}
 		l.move(f.Account, f.Amount)
 		l.supply[f.Account.Asset()] += f.Amount
 		l.funded = append(l.funded, DescribeFunding(l.Network(), f))
@@ -138,7 +144,7 @@ func (l *ledgerAudit) repay(o *protocol.Transaction) {
 	}
 	for _, p := range o.Postings {
 		account := l.account(p.Member, p.Asset)
-		amount := min(int64(p.Amount), l.owed[account])
+		amount := min(int64(p.Amount), max(0, l.owed[account]))
 		if o.Kind == protocol.Burn && l.repayable && amount < int64(p.Amount) && l.overdraft == nil {
 			l.overdraft = fmt.Errorf("the burn %q takes back more than is owed", o.ID)
 		}
@@ -150,9 +156,20 @@ func (l *ledgerAudit) repay(o *protocol.Transaction) {
 	}
 }
 
+// giveBack books as much of what recoveries have withheld as the supplies have room for.
+func (l *ledgerAudit) giveBack() {
+	l.withheld = slices.DeleteFunc(l.withheld, func(a protocol.Account) bool { return l.owed[a] >= 0 })
+	for _, a := range l.withheld {
+		back := min(-l.owed[a], math.MaxInt64-l.supply[a.Asset()])
+		l.owed[a] += back
+		l.move(a, back)
+		l.supply[a.Asset()] += back
+	}
+}
+
 func (l *ledgerAudit) unrepaid() (deposits []Deposit) {
 	for _, account := range slices.Sorted(maps.Keys(l.owed)) {
-		if leg := (protocol.Leg{Account: account, Amount: l.owed[account]}); leg.Amount > 0 {
+		if leg := (protocol.Leg{Account: account, Amount: l.owed[account]}); leg.Amount != 0 {
 			deposits = append(deposits, DescribeFunding(l.Network(), protocol.Funding{Leg: leg}))
 		}
 	}
@@ -172,6 +189,9 @@ func DescribeFunding(net *protocol.Network, f protocol.Funding) Deposit {
 }
 
 func (d Deposit) String() string {
+	if d.Amount < 0 {
+		return fmt.Sprintf("the issuer withholds %d of %s from %+q", -d.Amount, d.Asset, d.Member)
+	}
 	return fmt.Sprintf("the issuer deposits %d of %s for %+q", d.Amount, d.Asset, d.Member)
 }
 

@@ -157,6 +157,10 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "Recovery\t%s\n", deposit)
 	}
 	for _, d := range f.Unrepaid {
+		if d.Amount < 0 {
+			fmt.Fprintf(w, "Recovery\t%s still\n", d)
+			continue
+		}
 		fmt.Fprintf(w, "Recovery\t%d of %s for %+q is not repaid yet\n", d.Amount, d.Asset, d.Member)
 	}
 	for _, s := range r.Salvaged {

@@ -148,6 +148,9 @@ func (p *Plan) Describe(net *protocol.Network) (sentences []string, _ error) {
 		}
 		sentences = append(sentences, fmt.Sprintf("For instruction %d, %s.", f.Instruction, audit.DescribeFunding(net, f)))
 	}
+	if slices.ContainsFunc(replay.Funding, func(f protocol.Funding) bool { return f.Amount < 0 }) {
+		sentences = append(sentences, "The supply is full. What is withheld counts towards a burn, and is given back as soon as there is room.")
+	}
 	if len(replay.Funding) > 0 && len(replay.Trace.Payments) > 0 {
 		sentences = append(sentences, "A lost payment that is sent again repays its payee's deposit by itself. Do not burn that as well.")
 	} else if len(replay.Funding) > 0 {

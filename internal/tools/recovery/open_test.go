@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"math"
 	"slices"
 	"testing"
 
@@ -39,16 +38,11 @@ func TestADepositThatVersionTwoHasLostCountsOnce(t *testing.T) {
 	})
 }
 
-func TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply(t *testing.T) {
-	knownbug.Expect(t, "advance-overflows-supply", `no supply overflows`, func(t *testing.T) {
+func TestALostTransferOfWhatIsWithheldIsMadeAgain(t *testing.T) {
+	knownbug.Expect(t, "advance-overflows-supply", `dee's cash: got`, func(t *testing.T) {
 		s := newScene(t)
-		s.Deposit("dee", "CASH", math.MaxInt64-100)
-		s.export(cash)
-		s.Withdraw("dee", "CASH", math.MaxInt64-100)
-		s.Deposit("cyd", "CASH", 80)
-		s.Trade("cyd", "bob", "GILT", 1, 80)
-		s.Settle()
-		s.recoverCash()
+		lost := s.loseRoom(s.NewTransaction(protocol.Transfer, "dee", "bob", "CASH", hoard), s.NewTransaction(protocol.Burn, "", "bob", "CASH", hoard))
+		s.sendAgain(s.recoverCash(), lost)
 	})
 }
 
