@@ -48,6 +48,7 @@ func (m market) drafted(limits Limits, members int, marks []int, earlier func(le
 func (m market) unchanged(length int) market { return market{due: m.due[:length], held: m.held} }
 
 func TestARepairedDraftKeepsEveryPromise(t *testing.T) {
+	weigh := seldomSpenders(t)
 	for name, limits := range ways {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
 			m := markets.Draw(t, "market")
@@ -58,7 +59,8 @@ func TestARepairedDraftKeepsEveryPromise(t *testing.T) {
 			}
 			slices.Sort(marks)
 			book, fit := m.drafted(limits, 7*dice.IntN(3), marks, func(length int) market { return m.earlier(dice, length, 5) })
-			m.checkFair(t, book, fit)
+			m.checkFairToOthers(t, book, fit)
+			weigh(name, fit)
 
 			plain := m.open(limits)
 			whole := plain.Fit(m.request(ByObligation))

@@ -61,6 +61,7 @@ func (m market) drawUrgent(seed uint64, oneIn int) (urgent []Urgency) {
 }
 
 func TestUrgentObligationsTakeEveryPlaceThatIsDueToThem(t *testing.T) {
+	weigh := seldomSpenders(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := markets.Draw(t, "market")
 		// A leg is capped if an asset's funds add up to more than its supply can be, and no ledger has such funds.
@@ -74,11 +75,16 @@ func TestUrgentObligationsTakeEveryPlaceThatIsDueToThem(t *testing.T) {
 		}
 		urgent := m.drawUrgent(rapid.Uint64().Draw(t, "marks"), rapid.IntRange(1, 8).Draw(t, "one in"))
 		for name, limits := range everyWay() {
-			book := m.open(limits).WithUrgent(urgent)
-			fit := book.Fit(m.request(ByObligation))
+			plain, request := m.open(limits), m.request(ByObligation)
+			book := plain.WithUrgent(urgent)
+			fit := book.Fit(request)
 			m.checkUrgent(t, book, fit)
-			if len(fit.Spenders) > 0 || !reflect.DeepEqual(fit, book.Fit(m.request(ByObligation))) {
-				t.Fatalf("%s: members %v spent their share, or a second fit differs", name, fit.Spenders)
+			weigh(name, fit)
+			if len(fit.Spenders) > 0 && (name == "whole" || !slices.Equal(fit.Spenders, plain.Fit(request).Spenders)) {
+				t.Fatalf("%s: members %v spent their share", name, fit.Spenders)
+			}
+			if !reflect.DeepEqual(fit, book.Fit(request)) {
+				t.Fatalf("%s: a second fit differs", name)
 			}
 		}
 	})
