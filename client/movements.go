@@ -36,7 +36,7 @@ type Movement struct {
 	Amount int64
 	// Pledged is the change to what the member has reserved as margin or guarantee.
 	Pledged int64
-	// Applied is when the ledger applied it, in UTC, as its replicas have agreed.
+	// Applied is when the ledger applied it, in UTC, as its replicas have agreed. It is zero if the ledger's recovery has lost that.
 	Applied time.Time
 }
 
@@ -74,7 +74,7 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 					kind := strings.ToLower(strings.TrimPrefix(v.Kind.String(), "KIND_"))
 					got.movements = append(got.movements, Movement{
 						Cycle: v.Cycle, Kind: kind, ID: v.Id, Counterparty: v.Counterparty, Asset: v.Asset,
-						Amount: v.Amount, Pledged: v.Pledged, Applied: time.UnixMilli(v.AppliedMs).UTC(),
+						Amount: v.Amount, Pledged: v.Pledged, Applied: appliedAt(v.AppliedMs, v.TimeLost),
 					})
 				}
 				return got, err
@@ -92,23 +92,33 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 }
 
 // Finality returns when a ledger applied the commit of each cycle from the first to the last, in UTC.
-// A cycle is final at the later of its two ledgers' times. It waits for a cycle that is to come.
+// A time that the ledger's recovery has lost is zero. A cycle is final at the later of its two ledgers' times. It waits for a cycle that is to come.
 func (h *Handle) Finality(ctx context.Context, ledger protocol.Group, first, last uint64) ([]time.Time, error) {
 	var times []time.Time
 	for next := first; next <= last; next += api.MaxRows {
 		from, to := next, next+min(last-next, api.MaxRows-1)
-		page, err := agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, authToken *pb.Pass) ([]int64, error) {
+		page, err := agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, authToken *pb.Pass) ([]time.Time, error) {
 			m, err := n.statements.GetFinality(ctx, &pb.GetFinalityRequest{Pass: authToken, Cycle: from, ToCycle: to})
-			return m.GetAppliedMs(), err
+			page := make([]time.Time, len(m.GetAppliedMs()))
+			for i, ms := range m.GetAppliedMs() {
+				_, lost := slices.BinarySearch(m.GetTimesLost(), from+uint64(i))
+				page[i] = appliedAt(ms, lost)
+			}
+			return page, err
 		})
 		if err != nil {
 			return nil, err
 		}
-		for _, ms := range page {
-			times = append(times, time.UnixMilli(ms).UTC())
-		}
+		times = append(times, page...)
 	}
 	return times, nil
+}
+
+func appliedAt(ms int64, lost bool) time.Time {
+	if lost {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms).UTC()
 }
 
 // agreeAtLedger returns what two replicas say of something that never changes.

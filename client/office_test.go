@@ -65,6 +65,9 @@ func (f *fake) GetFinality(ctx context.Context, r *pb.GetFinalityRequest) (*pb.G
 	response := new(pb.GetFinalityResponse)
 	for cycle := r.Cycle; cycle <= r.ToCycle; cycle++ {
 		response.AppliedMs = append(response.AppliedMs, int64(cycle))
+		if cycle == 4 {
+			response.TimesLost = append(response.TimesLost, cycle)
+		}
 	}
 	return respond(ctx, f, r.Pass, response)
 }
@@ -73,11 +76,12 @@ func TestFinalityIsConfirmedPageByPage(t *testing.T) {
 	t.Parallel()
 	against(t, cash, map[string]vice{
 		"later": byzantine(func(m *pb.GetFinalityResponse) { m.AppliedMs[0]++ }),
+		"sure":  byzantine(func(m *pb.GetFinalityResponse) { m.TimesLost = nil }),
 		"fewer": byzantine(func(m *pb.GetFinalityResponse) { m.AppliedMs = m.AppliedMs[1:] }),
 	}, func(t *testing.T, w *world) {
 		times, err := w.alice.Finality(w.ctx, cash, 3, api.MaxRows+3)
 		w.must(err)
-		if len(times) != api.MaxRows+1 || times[0].UnixMilli() != 3 || times[api.MaxRows].UnixMilli() != api.MaxRows+3 {
+		if len(times) != api.MaxRows+1 || times[0].UnixMilli() != 3 || !times[1].IsZero() || times[api.MaxRows].UnixMilli() != api.MaxRows+3 {
 			t.Fatalf("%d times, from %v", len(times), times[0])
 		}
 	})

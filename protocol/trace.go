@@ -72,11 +72,12 @@ func ReadTrace(r *wire.Reader) Trace {
 	}
 }
 
-func (t Trace) empty() bool { return len(t.Payments)+len(t.Times) == 0 }
+// Empty reports whether it has nothing, as before version 3.
+func (t Trace) Empty() bool { return len(t.Payments)+len(t.Times) == 0 }
 
 // appendLast appends nothing for an empty trace, so that the item is then as it was before version 3.
 func (t Trace) appendLast(b []byte) []byte {
-	if t.empty() {
+	if t.Empty() {
 		return b
 	}
 	return t.Append(b)
@@ -85,7 +86,7 @@ func (t Trace) appendLast(b []byte) []byte {
 func readLastTrace(r *wire.Reader) (t Trace) {
 	if r.Len() > 0 {
 		t = ReadTrace(r)
-		r.Require(!t.empty())
+		r.Require(!t.Empty())
 	}
 	return t
 }

@@ -17,7 +17,10 @@ It is not refused while its own funding is still lost, since its payer would the
 
 A first cure, at 6a5e9e5b, let every later credit repay the advance, and so swallowed new payments.
 
-What versions 1 and 2 have lost was never named, so no fix is possible for a gap that begins there. A replay also has room for only 2^21 payments. The plan says so in both cases.
+A replay at first had room for only 2^21 payments, since it was one audit record. A long one is now kept in blobs. It also ignored all names if the surviving history ended before version 3. It now uses those that there are.
+
+What versions 1 and 2 have lost was never named, so no fix is possible for those payments. A transaction has no date. The same signed bytes are a lost payment after one history and a new payment after another, and both histories leave the same export and receipts if an equal amount came under another id.
+The plan says so, and the audit lists what the issuer must burn.
 
 ## Cost
 
@@ -25,4 +28,4 @@ Twelve bytes in a receipt, and in the council's audit log, for each ledger trans
 
 ## Tests
 
-`TestWhatIsSentAgainAfterARecoveryCountsOnce`, `TestANewPaymentRepaysNoAdvance`, `TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain`, `TestALostPaymentIsNotRefusedForWantOfALostDeposit`. `TestADepositThatVersionTwoHasLostCountsOnce` is expected to fail.
+`TestWhatIsSentAgainAfterARecoveryCountsOnce`, `TestANewPaymentRepaysNoAdvance`, `TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain`, `TestALostPaymentIsNotRefusedForWantOfALostDeposit`, `TestALostPaymentCountsOnceAmongMillions`, `TestALongReplayIsRestoredAndNeverFetchedAgain`, `TestWhatIsLostAfterTheSwitchCountsOnceThoughTheExportIsOlder`. `TestADepositThatVersionTwoHasLostCountsOnce` is expected to fail.

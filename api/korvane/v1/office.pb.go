@@ -1028,7 +1028,9 @@ type Movement struct {
 	// The change to what the caller has reserved as margin or guarantee.
 	Pledged int64 `protobuf:"zigzag64,7,opt,name=pledged,proto3" json:"pledged,omitempty"`
 	// When the ledger applied it, in Unix milliseconds, as its replicas have agreed.
-	AppliedMs     int64 `protobuf:"varint,8,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	AppliedMs int64 `protobuf:"varint,8,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	// Only replicas that were lost knew that time. It was before applied_ms, which is of their recovery.
+	TimeLost      bool `protobuf:"varint,9,opt,name=time_lost,json=timeLost,proto3" json:"time_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1121,13 @@ func (x *Movement) GetAppliedMs() int64 {
 	return 0
 }
 
+func (x *Movement) GetTimeLost() bool {
+	if x != nil {
+		return x.TimeLost
+	}
+	return false
+}
+
 type GetFinalityRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1183,7 +1192,9 @@ func (x *GetFinalityRequest) GetToCycle() uint64 {
 type GetFinalityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each cycle, in Unix milliseconds, as the ledger's replicas have agreed.
-	AppliedMs     []int64 `protobuf:"varint,1,rep,packed,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	AppliedMs []int64 `protobuf:"varint,1,rep,packed,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	// The cycles, in order, whose times are lost as a movement's can be.
+	TimesLost     []uint64 `protobuf:"varint,2,rep,packed,name=times_lost,json=timesLost,proto3" json:"times_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1232,13 @@ func (*GetFinalityResponse) Descriptor() ([]byte, []int) {
 func (x *GetFinalityResponse) GetAppliedMs() []int64 {
 	if x != nil {
 		return x.AppliedMs
+	}
+	return nil
+}
+
+func (x *GetFinalityResponse) GetTimesLost() []uint64 {
+	if x != nil {
+		return x.TimesLost
 	}
 	return nil
 }
@@ -1296,7 +1314,7 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\tmovements\x18\x01 \x03(\v2\x14.korvane.v1.MovementR\tmovements\x12\x1d\n" +
 	"\n" +
 	"next_cycle\x18\x02 \x01(\x04R\tnextCycle\x12\x1b\n" +
-	"\tnext_step\x18\x03 \x01(\x04R\bnextStep\"\x8a\x03\n" +
+	"\tnext_step\x18\x03 \x01(\x04R\bnextStep\"\xa7\x03\n" +
 	"\bMovement\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.korvane.v1.Movement.KindR\x04kind\x12\x0e\n" +
@@ -1306,7 +1324,8 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x06amount\x18\x06 \x01(\x12R\x06amount\x12\x18\n" +
 	"\apledged\x18\a \x01(\x12R\apledged\x12\x1d\n" +
 	"\n" +
-	"applied_ms\x18\b \x01(\x03R\tappliedMs\"\x9d\x01\n" +
+	"applied_ms\x18\b \x01(\x03R\tappliedMs\x12\x1b\n" +
+	"\ttime_lost\x18\t \x01(\bR\btimeLost\"\x9d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_DEPOSIT\x10\x01\x12\x13\n" +
@@ -1319,10 +1338,12 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x12GetFinalityRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x19\n" +
-	"\bto_cycle\x18\x03 \x01(\x04R\atoCycle\"4\n" +
+	"\bto_cycle\x18\x03 \x01(\x04R\atoCycle\"S\n" +
 	"\x13GetFinalityResponse\x12\x1d\n" +
 	"\n" +
-	"applied_ms\x18\x01 \x03(\x03R\tappliedMs2\x83\x02\n" +
+	"applied_ms\x18\x01 \x03(\x03R\tappliedMs\x12\x1d\n" +
+	"\n" +
+	"times_lost\x18\x02 \x03(\x04R\ttimesLost2\x83\x02\n" +
 	"\vFeedService\x12N\n" +
 	"\vGetOutcomes\x12\x1e.korvane.v1.GetOutcomesRequest\x1a\x1f.korvane.v1.GetOutcomesResponse\x12Q\n" +
 	"\fGetUnsettled\x12\x1f.korvane.v1.GetUnsettledRequest\x1a .korvane.v1.GetUnsettledResponse\x12Q\n" +

@@ -44,7 +44,7 @@ type Entry struct {
 	ID           string // of the transaction or the reservation
 	Counterparty string // in a transfer, or the other party to a reservation
 	Changes      []Amount
-	// FirstMS, unless zero, is when it was applied by replicas that were then lost. It stands for the time of the block.
+	// FirstMS, unless zero, says that it was applied first by replicas that were then lost. See [Time.Or].
 	FirstMS int64
 }
 

@@ -10,6 +10,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -22,12 +23,13 @@ const (
 	keyBalances    = 'b' // a cycle and a member: all that it held, now and then; a cycle alone: how many members there were
 	keyCommit      = 'c' // a cycle: the version in which it was committed
 	keyEntry       = 'e' // a cycle, a member and a step: an entry of the journal
-	keyFinal       = 'f' // a cycle that was replayed: when the lost replicas committed it
+	keyFinal       = 'f' // a cycle that was replayed: when the lost replicas committed it, or lostMS
 	keyLost        = 'l' // a payment's tag: lost replicas had carried it out
 	keyTransaction = 'o' // a signer and an id: the answer
 	keyPaid        = 'p' // a payer and an account: a transfer has paid it
 	keyLostTime    = 'r' // an instruction: when lost replicas applied it
 	keyTime        = 't' // a height: when that block was applied
+	keyUndated     = 'u' // a height: that block has outlasted the replicas that knew its time
 	keyVerdict     = 'v' // a cycle and an attempt: the certificate applied
 )
 
@@ -86,8 +88,13 @@ func New(net *protocol.Network, group protocol.Group, records machine.Records) *
 // Reads implements machine.StateMachine. A handover is for the log, which counts the epochs.
 func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.NewRoster }
 
-// Wants implements machine.StateMachine. An instruction counts only in its turn.
+// Wants implements machine.StateMachine. An instruction counts only in its turn, and a replay only once.
 func (l *Ledger) Wants(s protocol.Claim, earlier uint64) bool {
+	if machine.IsReplay(s) {
+		return slices.ContainsFunc(l.net.Recoveries(), func(r protocol.Recovery) bool {
+			return r.Group == l.group && r.Replay == s.Root && l.version < r.Height
+		})
+	}
 	return s.Kind != protocol.Instruction || s.Number == l.taken+earlier+1
 }
 

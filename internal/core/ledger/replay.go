@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -23,12 +24,11 @@ type replay struct {
 	surplus    surplus
 	// repayable says that the lost payments are known, and so the deposits are advances.
 	repayable bool
-	// appliedMS is when the lost replicas applied the present block's last instruction, or 0. It is not in a snapshot.
+	// traced says that the lost replicas had come to version 3, though the surviving history may not.
+	traced bool
+	// appliedMS is when the lost replicas applied the present block's last instruction, or lostMS, or 0. It is not in a snapshot.
 	appliedMS int64
 }
-
-// maxReplayedTrace is the most payments, and the most times, that the audit record of a replay has room for.
-const maxReplayedTrace = 1 << 21
 
 // Replayed returns the last instruction that the ledger has taken again, or will. The receipts that count for those are the lost nodes'.
 func (l *Ledger) Replayed() uint64 { return l.replay.through }
@@ -51,20 +51,25 @@ func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 // startReplay is for a rehearsal too, which must do just as the replay will.
 func (l *Ledger) startReplay(p replay, gap bool) {
 	l.replay = p
-	l.replay.repayable = len(p.Trace.Payments) > 0 && l.net.LeavesTraces()
+	l.replay.repayable = len(p.Trace.Payments) > 0
+	l.replay.traced = !p.Trace.Empty()
 	l.replay.Trace = protocol.Trace{}
 	l.recallPayments(p.Trace.Payments)
-	l.recallTimes(p.Trace.Times)
+	if l.replaysTraces() {
+		l.recallTimes(p.Trace.Times)
+	}
 	if gap || l.replaying() {
 		l.dropDoubtful()
 	}
 }
 
+func (l *Ledger) replaysTraces() bool { return l.replay.traced || l.net.LeavesTraces() }
+
 func (l *Ledger) beginInstruction() {
 	l.trace.moved = false
 	l.replay.appliedMS = 0
-	if l.replaying() {
-		l.replay.appliedMS = l.lostTime(l.taken + 1)
+	if l.replaying() && l.replaysTraces() {
+		l.replay.appliedMS = cmp.Or(l.lostTime(l.taken+1), lostMS)
 	}
 }
 
@@ -174,10 +179,6 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 		p.Trace.Payments = append(p.Trace.Payments, report.Trace.Payments...)
 		p.Trace.Times = append(p.Trace.Times, report.Trace.Times...)
 	}
-	p.Trace.Times = takeUpTo(&p.Trace.Times, maxReplayedTrace)
-	if !l.net.LeavesTraces() || len(p.Trace.Payments) > maxReplayedTrace {
-		p.Trace.Payments = nil
-	}
 	l.startReplay(replay{Replay: p, through: l.taken + uint64(len(exchanges)), rehearsing: true}, false)
 	more := &l.replay.surplus
 	more.of = map[protocol.Account]int64{}
@@ -201,13 +202,20 @@ func (l *Ledger) knowsRecovery() bool {
 	return l.net.Recovers() || slices.ContainsFunc(l.net.Recoveries(), func(r protocol.Recovery) bool { return r.Group == l.group && r.Height <= l.version })
 }
 
+// tracedAhead marks the snapshot of a ledger that has yet to replay its switch to version 3.
+const tracedAhead = 1 << 31
+
 // appendRecovery appends what only a network that recovers has.
 func (l *Ledger) appendRecovery(b []byte) []byte {
 	if !l.knowsRecovery() {
 		return b
 	}
-	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.AppendSteps(b), l.replay.through), l.replay.enacted))
-	if l.net.LeavesTraces() {
+	enacted := l.replay.enacted
+	if l.replay.traced && !l.net.LeavesTraces() {
+		enacted |= tracedAhead
+	}
+	b = l.dismissal.append(wire.AppendUint(wire.AppendUint(l.replay.AppendSteps(b), l.replay.through), enacted))
+	if l.replaysTraces() {
 		b = protocol.AppendLegs(wire.AppendBool(l.trace.append(b), l.replay.repayable), l.advances.legs())
 	}
 	return l.appendCountersigning(b)
@@ -217,10 +225,13 @@ func (l *Ledger) readRecovery(r *wire.Reader) {
 	if l.knowsRecovery() {
 		l.replay.Replay = protocol.ReadReplaySteps(r)
 		l.replay.through = r.Uint()
-		l.replay.enacted = r.Uint32()
+		enacted := r.Uint32()
+		l.replay.enacted = enacted &^ tracedAhead
+		l.replay.traced = enacted&tracedAhead != 0
+		r.Require(!l.replay.traced || !l.net.LeavesTraces())
 		l.dismissal = readDismissal(r)
 	}
-	if l.net.LeavesTraces() {
+	if l.replaysTraces() {
 		l.trace = readTracer(r)
 		l.replay.repayable = r.Bool()
 		for _, leg := range l.readLegs(r) {

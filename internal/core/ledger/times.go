@@ -104,19 +104,39 @@ func (l *Ledger) Unread(replica protocol.NodeID) (first uint64, heights []uint64
 
 func timeKey(height uint64) []byte { return cycleKey(keyTime, height) }
 
-// TimeOf returns, from a ledger's records, when it applied a block of a cycle that is timed, in Unix milliseconds.
-func TimeOf(records machine.Records, height uint64) int64 {
-	ms, _ := machine.Lookup(records, timeKey(height), (*wire.Reader).Int)
-	return ms
+// lostMS stands for a time that only lost replicas knew.
+const lostMS = -1
+
+// A Time says when a ledger applied something.
+type Time struct {
+	UnixMS int64
+	// Lost says that only lost replicas knew. It was before UnixMS, which is of their recovery.
+	Lost bool
 }
 
-// Finality returns, from a ledger's records, when it applied the commit of a cycle that is timed, in Unix milliseconds.
-func Finality(records machine.Records, cycle uint64) int64 {
-	if ms, replayed := machine.Lookup(records, cycleKey(keyFinal, cycle), (*wire.Reader).Int); replayed {
-		return ms
+// Or returns the time of something in a block with this time, given its [Entry.FirstMS].
+func (t Time) Or(firstMS int64) Time {
+	switch firstMS {
+	case 0:
+		return t
+	case lostMS:
+		return Time{UnixMS: t.UnixMS, Lost: true}
 	}
+	return Time{UnixMS: firstMS}
+}
+
+// TimeOf returns, from a ledger's records, when it applied a block of a cycle that is timed.
+func TimeOf(records machine.Records, height uint64) (t Time) {
+	t.UnixMS, _ = machine.Lookup(records, timeKey(height), (*wire.Reader).Int)
+	_, t.Lost = records.Get(cycleKey(keyUndated, height))
+	return t
+}
+
+// Finality returns, from a ledger's records, when it applied the commit of a cycle that is timed.
+func Finality(records machine.Records, cycle uint64) Time {
+	firstMS, _ := machine.Lookup(records, cycleKey(keyFinal, cycle), (*wire.Reader).Int)
 	height, _ := machine.Lookup(records, cycleKey(keyCommit, cycle), (*wire.Reader).Uint)
-	return TimeOf(records, height)
+	return TimeOf(records, height).Or(firstMS)
 }
 
 func (t *timetable) append(b []byte) []byte {

@@ -38,7 +38,7 @@ func TestAByzantineReplicaCannotMoveTheTimeOfFinality(t *testing.T) {
 		readClock(w, 2, 0, 60_020)
 		story.Want(t, "the last timed cycle after three", cash.Timed(), uint64(1))
 		story.Want(t, "a fourth reading is kept", readClock(w, 3, 0, 5), false)
-		if got := ledger.Finality(w.Records[cash], 1); got < 60_000 || got > 60_020 {
+		if got := ledger.Finality(w.Records[cash], 1).UnixMS; got < 60_000 || got > 60_020 {
 			t.Errorf("a reading of %d made the time %d", claim, got)
 		}
 	}
@@ -74,6 +74,6 @@ func TestTimesGoBackOnlyWhenClocksAreSetRight(t *testing.T) {
 		readClock(w, replica, 0, 90_000, 89_990, 20_000)
 	}
 	for i, want := range []int64{90_000, 90_000, 20_000} {
-		story.Want(t, "the time", ledger.Finality(w.Records[cash], uint64(i+1)), want)
+		story.Want(t, "the time", ledger.Finality(w.Records[cash], uint64(i+1)).UnixMS, want)
 	}
 }

@@ -65,11 +65,17 @@ func (l *Ledger) recallTimes(times []protocol.InstructionTime) {
 	for _, at := range times {
 		l.putOnce(cycleKey(keyLostTime, at.Instruction), wire.AppendInt(nil, at.UnixMS))
 	}
-	// A block may have survived without its time. So many equal readings outweigh any that follow.
+	// A block may have survived without its time. Its new replicas have not seen it applied.
+	known := map[uint64]int64{}
 	for _, instruction := range l.trace.untimed {
-		i := slices.IndexFunc(l.times.untimed, func(b untimedBlock) bool { return b.height == instruction.height })
-		if ms := l.lostTime(instruction.number); ms != 0 && i >= 0 {
-			l.times.untimed[i].readings = slices.Repeat([]int64{ms}, l.group.Quorum()-1)
+		known[instruction.height] = max(known[instruction.height], l.lostTime(instruction.number))
+	}
+	l.trace.untimed = nil
+	for i, block := range l.times.untimed {
+		if ms := known[block.height]; ms != 0 {
+			l.times.untimed[i].readings = slices.Repeat([]int64{ms}, l.group.Quorum()-1) // These outweigh any that follow.
+		} else {
+			l.putOnce(cycleKey(keyUndated, block.height), nil)
 		}
 	}
 }

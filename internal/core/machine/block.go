@@ -295,7 +295,11 @@ func (e *Entry) fetchItems(fetch func(protocol.Hash) ([]byte, error)) (listed bo
 	case e.Stored != nil:
 		blob, err := fetch(e.Stored.Claim.Root)
 		manifests, _ := wire.Parse(blob, ReadManifests)
-		if err != nil || !manifests.ListedBy(e.Claim) {
+		listed := e.Claim
+		if IsReplay(listed) {
+			listed.Count = 1
+		}
+		if err != nil || !manifests.ListedBy(listed) {
 			return false, err
 		}
 		e.Items, err = manifests.Items(fetch)

@@ -201,7 +201,7 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 	}
 	kind := e.Claim.Kind
 	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.Mandates && kind != protocol.ClockReadings
-	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
+	return e.key(data), urgent, !IsReplay(e.Claim) && e.genuine(net, g, net.Epoch())
 }
 
 // SignedIn reports whether the signers of an admitted entry hold their seats in an epoch.

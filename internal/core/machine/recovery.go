@@ -1,6 +1,9 @@
 package machine
 
 import (
+	"crypto/sha256"
+	"slices"
+
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -32,6 +35,22 @@ func ReplayEntry(p protocol.Replay) Entry { return recoveringEntry(replayNumber,
 // ReplayIn undoes ReplayEntry.
 func ReplayIn(e Entry) (protocol.Replay, bool) {
 	return recoveringIn(e, replayNumber, protocol.ReadReplay)
+}
+
+// StoreReplay returns the entry of a ledger's replay as its log has it, and the blobs that this names. A trace can be of any length, and an audit record cannot.
+func StoreReplay(e Entry, g protocol.Group) (_ Entry, blobs [][]byte) {
+	manifests := ManifestsOf(e.Items)
+	if p, _ := ReplayIn(e); p.Trace.Empty() || manifests[0].Chunks() == 0 {
+		return e, nil
+	}
+	list := manifests.Append(nil)
+	e.Stored = &protocol.Attestation{Claim: StoredClaim(g, e.Claim.Slot, sha256.Sum256(list))}
+	return e, slices.AppendSeq([][]byte{list}, slices.Chunk(e.Items[0], protocol.ChunkSize))
+}
+
+// IsReplay reports whether a claim is that of a replay.
+func IsReplay(s protocol.Claim) bool {
+	return s == protocol.Claim{Slot: protocol.Slot{Kind: protocol.Recovering, Number: replayNumber}, Root: s.Root}
 }
 
 // DecreeEntry returns the entry that puts a decree in a ledger's log.
@@ -68,6 +87,9 @@ func signedLater(data []byte, epoch uint32) bool {
 
 func (e *Entry) genuineRecovering(net *protocol.Network, g protocol.Group) bool {
 	if r := net.RecoveryIn(e.Epoch); r != nil && r.Group == g && r.Replay == e.Claim.Root {
+		if e.Stored != nil { // Nobody has signed for its blobs, so the ledger must want it only in the block that the recovery is.
+			return IsReplay(e.Claim) && len(e.Shares)+len(e.Stored.Shares) == 0
+		}
 		_, ok := ReplayIn(*e)
 		return ok
 	}

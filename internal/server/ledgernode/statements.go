@@ -128,16 +128,17 @@ func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsR
 		response.NextCycle = next.Cycle
 		response.NextStep = next.Step
 		var height uint64
-		var applied int64
+		var block ledger.Time
 		for _, e := range entries {
 			if e.Height != height {
 				height = e.Height
-				applied = ledger.TimeOf(records, height)
+				block = ledger.TimeOf(records, height)
 			}
+			applied := block.Or(e.FirstMS)
 			for _, change := range e.Changes {
 				response.Movements = append(response.Movements, &pb.Movement{
 					Cycle: e.Cycle, Kind: pb.Movement_Kind(e.Cause), Id: e.ID, Counterparty: e.Counterparty,
-					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: cmp.Or(e.FirstMS, applied),
+					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: applied.UnixMS, TimeLost: applied.Lost,
 				})
 			}
 		}
@@ -156,7 +157,11 @@ func (s *statements) GetFinality(ctx context.Context, request *pb.GetFinalityReq
 	return response, s.read(ctx, request.Pass, last, s.timed, func(records machine.Records, _ *protocol.Network, _ protocol.Member) {
 		response.Reset()
 		for cycle := first; cycle <= last; cycle++ {
-			response.AppliedMs = append(response.AppliedMs, ledger.Finality(records, cycle))
+			applied := ledger.Finality(records, cycle)
+			response.AppliedMs = append(response.AppliedMs, applied.UnixMS)
+			if applied.Lost {
+				response.TimesLost = append(response.TimesLost, cycle)
+			}
 		}
 	})
 }

@@ -51,7 +51,7 @@ func TestAPowerCutDoesNotMoveTheTimeOfFinality(t *testing.T) {
 			readings = append(readings, r.Entry(w.Attest(r.Claim(), i)).Encode())
 		}
 		w.Block(protocol.ReserveLedger, readings...)
-		return time.UnixMilli(ledger.Finality(w.Records[cash], 1)).Sub(applied)
+		return time.UnixMilli(ledger.Finality(w.Records[cash], 1).UnixMS).Sub(applied)
 	}
 	if late := lateness(0, (*simdisk.Disk).AfterKill); late != 0 {
 		t.Fatalf("after a kill, finality is stated %v late", late)

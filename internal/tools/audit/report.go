@@ -49,7 +49,7 @@ type Figures struct {
 	Cash int64 `json:"cash"`
 
 	// TimedCycles counts the cycles whose times both ledgers' replicas had agreed where the export ends.
-	// LastFinal is when the last of those became final.
+	// LastFinal is when the last of those became final, unless a recovery has lost that.
 	TimedCycles uint64    `json:"timed_cycles"`
 	LastFinal   time.Time `json:"last_final,omitzero"`
 
@@ -115,8 +115,9 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	}
 	f.TimedCycles = min(ledgers[0].Timed(), ledgers[1].Timed())
 	if f.TimedCycles > 0 {
-		ms := max(ledger.Finality(ledgers[0].records, f.TimedCycles), ledger.Finality(ledgers[1].records, f.TimedCycles))
-		f.LastFinal = time.UnixMilli(ms).UTC()
+		if a, b := ledger.Finality(ledgers[0].records, f.TimedCycles), ledger.Finality(ledgers[1].records, f.TimedCycles); !a.Lost && !b.Lost {
+			f.LastFinal = time.UnixMilli(max(a.UnixMS, b.UnixMS)).UTC()
+		}
 	}
 	return f
 }
@@ -142,7 +143,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.Excluded)
 	}
 	fmt.Fprintf(w, "Ledgers\t%d ledger transactions and %d reservations; %s of cash at the end\n", f.Transactions, f.Reservations, r.Currency.Format(uint64(f.Cash)))
-	if f.TimedCycles > 0 {
+	if !f.LastFinal.IsZero() {
 		fmt.Fprintf(w, "Finality\tagreed for %d cycles, of which the last was final at %s\n", f.TimedCycles, f.LastFinal.Format(time.RFC3339))
 	}
 	fmt.Fprintf(w, "Governance\t%d amendments, and %d seats handed over\n", f.Amendments, f.Handovers)

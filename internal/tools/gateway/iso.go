@@ -358,17 +358,15 @@ func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Sta
 			return err
 		}
 	}
-	var final time.Time
+	var applied [len(protocol.Groups)]time.Time
 	if o.State == client.Settled {
 		for _, ledger := range protocol.Ledgers {
 			times, err := g.firm.Finality(ctx, ledger, o.Cycle, o.Cycle)
 			if err != nil {
 				return err
 			}
-			if times[0].After(final) {
-				final = times[0]
-			}
+			applied[ledger] = times[0]
 		}
 	}
-	return s.AdviseOutcome(w, o, final)
+	return s.AdviseOutcome(w, o, statement.Final(applied[protocol.TitleNet], applied[protocol.ReserveLedger]))
 }

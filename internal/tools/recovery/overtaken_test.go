@@ -107,7 +107,7 @@ func TestARecoveryWhoseNodesNeverStartIsMadeAgainFromTheSameHistory(t *testing.T
 		plan, err := s.draft(protocol.Council)
 		must(t, err)
 		s.Order(s.witnessed(plan))
-		blocks, err := plan.blocks(s.Net, s.Net.Epoch())
+		blocks, _, err := plan.blocks(s.Net, s.Net.Epoch())
 		must(t, err)
 		var kinds []protocol.Kind
 		for _, b := range blocks {

@@ -108,7 +108,7 @@ func (s scene) recoveredLedger(p *Plan) *ledger.Ledger {
 		return nil
 	})
 	must(s.t, err)
-	blocks, err := p.blocks(s.Net, 1)
+	blocks, _, err := p.blocks(s.Net, 1)
 	must(s.t, err)
 	apply(blocks[0].Height, 1, blocks[0].Entries...)
 	for _, instruction := range s.Instructions[cash][l.Taken():p.Recovery().Taken[cash]] {

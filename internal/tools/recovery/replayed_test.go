@@ -47,11 +47,17 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 		return nil
 	})
 	must(s.t, err)
-	apply(plan.Recovery().Height, 1, plan.Entries[0].Encode())
+	blocks, blobs, err := plan.blocks(s.Net, 1)
+	must(s.t, err)
+	s.Keep(blobs...)
+	apply(blocks[0].Height, 1, blocks[0].Entries...)
 	for int(l.Taken()) < len(s.Instructions[cash]) {
 		var block [][]byte
 		for _, instruction := range s.Instructions[cash][l.Taken():] {
 			block = append(block, s.Entry(instruction))
+		}
+		if l.Network().LeavesTraces() != s.Ledgers[cash].Network().LeavesTraces() { // Its snapshots are still those of an earlier version.
+			must(s.t, l.Restore(l.Snapshot()))
 		}
 		apply(l.Version()+1, 1, block...)
 	}

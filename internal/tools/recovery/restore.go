@@ -39,12 +39,17 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 	if kept, hash, err := from.upTo(ctx, r.Kept.Height, nil); err != nil || kept != r.Kept || hash != r.History {
 		return cmp.Or(err, fmt.Errorf("%s is not the history that was approved", history))
 	}
-	last, err := plan.blocks(net, epoch)
+	last, blobs, err := plan.blocks(net, epoch)
 	if err != nil {
 		return err
 	}
 	if err := replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
-		return node.run(ctx, w.OpenBehind, func(m stateMachine) error { return m.restore(ctx, from, r.Kept.Height, last) })
+		return node.run(ctx, w.OpenBehind, func(m stateMachine) error {
+			if err := m.feed(ctx, nil, blobs); err != nil {
+				return err
+			}
+			return m.restore(ctx, from, r.Kept.Height, last)
+		})
 	}); err != nil {
 		return fmt.Errorf("%w. Empty the data folders before you try again", err)
 	}
@@ -67,20 +72,21 @@ func requireEmpty(dir string) error {
 	return err
 }
 
-// blocks returns those that lead from the surviving history to the new log. It makes sure that the plan is the one that was approved.
-func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.Block, _ error) {
+// blocks returns those that lead from the surviving history to the new log, and the blobs that they name. It makes sure that the plan is the one that was approved.
+func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.Block, blobs [][]byte, _ error) {
 	r, notApproved := net.RecoveryIn(epoch), errors.New("the plan is not the one that was approved")
 	if r.Group.IsLedger() {
-		if len(p.Entries) != 1 || p.Entries[0].Claim.Root != r.Replay {
-			return nil, notApproved
+		if _, err := p.replay(); err != nil || p.Entries[0].Claim.Root != r.Replay {
+			return nil, nil, notApproved
 		}
-		return []consensus.Block{{Height: r.Height, Epoch: epoch, Maker: consensus.NoMaker, Entries: [][]byte{p.Entries[0].Encode()}}}, nil
+		e, blobs := machine.StoreReplay(p.Entries[0], r.Group)
+		return []consensus.Block{{Height: r.Height, Epoch: epoch, Maker: consensus.NoMaker, Entries: [][]byte{e.Encode()}}}, blobs, nil
 	}
 	// The plan also has the handovers that the lost log had yet to order. Nodes may know one with different signers, so its entry has none.
 	rest := slices.DeleteFunc(slices.Clone(p.Entries), func(e machine.Entry) bool { return e.Claim.Kind == protocol.NewRoster })
 	unordered := uint32(len(p.Entries) - len(rest))
 	if unordered >= epoch {
-		return nil, notApproved
+		return nil, nil, notApproved
 	}
 	add := func(epoch uint32, entries ...machine.Entry) {
 		block := consensus.Block{Height: heightOf(r, len(blocks)), Epoch: epoch, Maker: consensus.NoMaker}
@@ -96,7 +102,7 @@ func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.B
 			if !slices.EqualFunc(entries, claims, func(e machine.Entry, s protocol.Claim) bool {
 				return e.Claim == s && e.Stored == nil && (machine.Lists(s, e.Items) || !s.Kind.Lists() && len(e.Items) == 0)
 			}) {
-				return nil, notApproved
+				return nil, nil, notApproved
 			}
 			add(h.Attestation.Epoch, entries...)
 			rest = rest[len(entries):]
@@ -104,10 +110,10 @@ func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.B
 		add(h.Attestation.Epoch, machine.HandoverEntry(h))
 	}
 	if len(rest) > 0 {
-		return nil, notApproved
+		return nil, nil, notApproved
 	}
 	blocks[len(blocks)-1].Height = r.Height
-	return blocks, nil
+	return blocks, nil, nil
 }
 
 // syncBytes is how much of an audit log has its blobs stored in one go.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 
@@ -46,15 +45,39 @@ func TestAReplayedCycleKeepsItsTime(t *testing.T) {
 	l := s.recoverCash()
 	s.readClocks(l.Ledger, 9000, l.order)
 	for cycle := range uint64(3) {
-		story.Want(t, fmt.Sprint("the time of cycle ", cycle+1), ledger.Finality(l.records, cycle+1), int64(cycle+1)*1000)
+		story.Want(t, fmt.Sprint("the time of cycle ", cycle+1), ledger.Finality(l.records, cycle+1), ledger.Time{UnixMS: int64(cycle+1) * 1000})
 	}
 	entries, _ := ledger.Entries(l.records, s.Account("ada", "CASH").Member(), ledger.Place{Cycle: 1}, 3)
 	var times []int64
 	for _, e := range entries {
-		times = append(times, cmp.Or(e.FirstMS, ledger.TimeOf(l.records, e.Height)))
+		times = append(times, ledger.TimeOf(l.records, e.Height).Or(e.FirstMS).UnixMS)
 	}
 	story.Want(t, "the times of Ada's movements", times, []int64{500, 500, 1000, 1500, 2000, 2500, 3000})
 	s.audited()
+}
+
+func TestATimeThatIsLostIsNotGivenAsThatOfTheRecovery(t *testing.T) {
+	for _, commitSurvives := range []bool{false, true} {
+		s := newScene(t)
+		s.timeCash(500)
+		s.export(cash)
+		s.Trade("ada", "bob", "GILT", 1, 1)
+		s.Settle()
+		if commitSurvives {
+			s.export(cash)
+		}
+		s.timeCash(1000)
+		l := s.recoverCash()
+		s.readClocks(l.Ledger, 9000, l.order)
+		entries, _ := ledger.Entries(l.records, s.Account("ada", "CASH").Member(), ledger.Place{Cycle: 1}, 1)
+		var times []ledger.Time
+		for _, e := range entries {
+			times = append(times, ledger.TimeOf(l.records, e.Height).Or(e.FirstMS))
+		}
+		lost := ledger.Time{UnixMS: 9000, Lost: true}
+		story.Want(t, "the times of Ada's movements", times, []ledger.Time{{UnixMS: 500}, lost})
+		story.Want(t, "the time of finality", ledger.Finality(l.records, 1), lost)
+	}
 }
 
 func TestTheLastCycleBeforeALossKeepsItsTime(t *testing.T) {
@@ -65,6 +88,6 @@ func TestTheLastCycleBeforeALossKeepsItsTime(t *testing.T) {
 		s.timeCash(1000)
 		l := s.recoverCash()
 		s.readClocks(l.Ledger, 9000, l.order)
-		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), 1000)
+		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), ledger.Time{UnixMS: 1000})
 	})
 }

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,7 +9,6 @@ import (
 	"math/big"
 	"slices"
 	"strings"
-	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
@@ -36,21 +36,24 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	id, member := s.periodID("camt.053"), s.Source.Name()
-	opened, closed := timestamp(s.appliedAt(b.ledger, s.First-1)), timestamp(s.appliedAt(b.ledger, s.Last))
+	from, to := s.appliedAt(b.ledger, s.First-1), s.appliedAt(b.ledger, s.Last)
+	opened, closed := s.asOf("Dt", s.First-1, from), s.asOf("Dt", s.Last, to)
+	created := cmp.Or(timestamp(to), s.cutoff(s.Last))
 	d := newDocument(w, "camt.053.001.08", "BkToCstmrStmt")
-	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", closed)))
-	d.begin(tree("Stmt", leaf("Id", id), leaf("CreDtTm", closed), tree("FrToDt", leaf("FrDtTm", opened), leaf("ToDtTm", closed)),
+	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", created)))
+	d.begin(tree("Stmt", leaf("Id", id), leaf("CreDtTm", created),
+		when(!from.IsZero() && !to.IsZero(), tree("FrToDt", leaf("FrDtTm", timestamp(from)), leaf("ToDtTm", timestamp(to)))),
 		tree("Acct", leaf("Id/Othr/Id", accountID(member)), leaf("Ccy", s.Network.Currency.Code), leaf("Ownr/Nm", member), s.institution("Svcr", issuer))))
 
-	balance := func(kind element, at string, amount uint64) {
+	balance := func(kind, at element, amount uint64) {
 		split := s.parts(amount)
 		for i, part := range split {
 			d.add(tree("Bal", tree("Tp", kind, when(len(split) > 1, leaf("SubTp/Prtry", fmt.Sprintf("PART %d OF %d", i+1, len(split))))),
-				s.money("Amt", part), side(true), leaf("Dt/DtTm", at)))
+				s.money("Amt", part), side(true), at))
 		}
 	}
 	// The standard's codes are OP for opening, CL for closing or IT for interim, and then BD for booked or AV for available.
-	balances := func(moment, at string, held []client.Balance) {
+	balances := func(moment string, at element, held []client.Balance) {
 		var cash client.Balance
 		if len(held) > 0 {
 			cash = held[0]
@@ -84,7 +87,7 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 				note += fmt.Sprintf(", part %d of %d", i+1, len(split))
 			}
 			d.add(tree("Ntry", when(m.ID != "" && fits(m.ID, 35), leaf("NtryRef", m.ID)), s.money("Amt", part), side(m.Amount > 0),
-				leaf("Sts/Cd", "BOOK"), leaf("BookgDt/DtTm", timestamp(m.Applied)), leaf("ValDt/Dt", m.Applied.UTC().Format(time.DateOnly)),
+				leaf("Sts/Cd", "BOOK"), when(!m.Applied.IsZero(), leaf("BookgDt/DtTm", timestamp(m.Applied))), leaf("ValDt/Dt", s.dateOf(m.Cycle, m.Applied)),
 				leaf("AcctSvcrRef", s.id("entry", cycle, entries)), tree("BkTxCd/Prtry", leaf("Cd", strings.ToUpper(m.Kind)), leaf("Issr", issuer)),
 				counterparty(m), leaf("AddtlNtryInf", note)))
 		}
@@ -162,7 +165,7 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 		frequency = "DAIL"
 	}
 	d := newDocument(w, "semt.002.001.11", "SctiesBalCtdyRpt")
-	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.periodID("semt.002")), leaf("StmtDtTm/DtTm", timestamp(s.appliedAt(b.ledger, s.Last))),
+	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.periodID("semt.002")), s.asOf("StmtDtTm", s.Last, s.appliedAt(b.ledger, s.Last)),
 		leaf("Frqcy/Cd", frequency), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 		leaf("ActvtyInd", fmt.Sprint(len(holdings) > 0)), leaf("SubAcctInd", "false")),
 		tree("SfkpgAcct", leaf("Id", accountID(s.Source.Name())), leaf("Nm", s.Source.Name())))

@@ -77,8 +77,8 @@ func TestACashStatementNamesItsServicerDatesAndCounterparties(t *testing.T) {
 		Entries  []entry `xml:"BkToCstmrStmt>Stmt>Ntry"`
 	}
 	parse(t, written(t), "camt.053.xml", &cash)
-	const day = "0001-01-01" // This history gives its movements no time.
-	entries := []entry{{day, "", "bob"}, {day, "", ""}, {day, "", ""}, {day, "bob", ""}, {day, "", "KORVANE"}}
+	const day = "2027-01-15" // That of the cycles, since only the first movement has a time.
+	entries := []entry{{"2027-01-16", "", "bob"}, {day, "", ""}, {day, "", ""}, {day, "bob", ""}, {day, "", "KORVANE"}}
 	if got := slices.Compact(cash.Entries); cash.Created != "2027-01-16T09:05:00.000Z" || cash.Servicer != "KORVANE" || !slices.Equal(got, slices.Compact(entries)) {
 		t.Errorf("got %+v", cash)
 	}

@@ -166,7 +166,29 @@ func (s *Statement) id(what ...any) string {
 	return digest(fmt.Appendf(nil, "%x %q %#v", s.Network.ID, s.Source.Name(), what))
 }
 
-func timestamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+// timestamp is empty for a time that a ledger's recovery has lost.
+func timestamp(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// dateOf returns the date of a cycle's time. If that is lost, it is the day to which the cycle belongs.
+func (s *Statement) dateOf(cycle uint64, t time.Time) string {
+	if t.IsZero() {
+		t = s.Network.Day(cycle).Midnight()
+	}
+	return t.UTC().Format(time.DateOnly)
+}
+
+// asOf gives a cycle's time, or only its date if that is lost.
+func (s *Statement) asOf(path string, cycle uint64, t time.Time) element {
+	if t.IsZero() {
+		return leaf(path+"/Dt", s.dateOf(cycle, t))
+	}
+	return leaf(path+"/DtTm", timestamp(t))
+}
 
 // cutoff is only for when settlement was intended. For when it happened, see finalAt.
 func (s *Statement) cutoff(cycle uint64) string { return timestamp(s.Network.Cutoff(cycle)) }

@@ -77,9 +77,13 @@ func (s *Statement) price(path string, o *client.Outcome) element {
 // confirmation writes a sese.025 for an obligation that settled.
 func (s *Statement) confirmation(w io.Writer, o *client.Outcome, final time.Time) error {
 	t := s.trade(o)
+	effective := leaf("FctvSttlmDt/Dt/DtTm", timestamp(final))
+	if final.IsZero() {
+		effective = tree("FctvSttlmDt/DtCd", leaf("Id", "UKWN"), leaf("Issr", issuer))
+	}
 	return s.newMessage(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
 		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment, t.pool),
-		tree("TradDtls", t.date, leaf("FctvSttlmDt/Dt/DtTm", timestamp(final))),
+		tree("TradDtls", t.date, effective),
 		t.security, tree("QtyAndAcctDtls", s.quantity("SttldQty/Qty", o.ISIN, o.Quantity), t.account),
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
 }
@@ -224,9 +228,9 @@ func (s *Statement) obligationReports(ctx context.Context) error {
 
 func (s *Statement) obligationReport(w io.Writer, cycle uint64, nets map[string]*net) error {
 	d := newDocument(w, "secl.010.001.03", "SttlmOblgtnRpt")
-	d.add(tree("RptParams", leaf("RptId", s.id("secl.010", cycle)), leaf("RptDtAndTm/DtTm", timestamp(s.finalAt(cycle)))), onlyPage, partyID("ClrMmb", s.Source.Name()))
+	d.add(tree("RptParams", leaf("RptId", s.id("secl.010", cycle)), s.asOf("RptDtAndTm", cycle, s.finalAt(cycle))), onlyPage, partyID("ClrMmb", s.Source.Name()))
 	d.begin(tree("RptDtls"))
-	day := s.finalAt(cycle).UTC().Format(time.DateOnly)
+	day := s.dateOf(cycle, s.finalAt(cycle))
 	for _, isin := range slices.Sorted(maps.Keys(nets)) {
 		n := nets[isin]
 		receives, isPaid := n.units.Sign() >= 0, n.cash.Sign() >= 0

@@ -60,7 +60,7 @@ func cutEarly(ctx context.Context, source Source, net *protocol.Network, settled
 		return false, err
 	}
 	for _, t := range append(applied, now) {
-		if net.Booked(t.Add(clockTolerance)) < settled {
+		if !t.IsZero() && net.Booked(t.Add(clockTolerance)) < settled {
 			return true, nil
 		}
 	}
@@ -161,8 +161,12 @@ func (s *Statement) appliedAt(ledger protocol.Group, cycle uint64) time.Time {
 
 // finalAt returns when a cycle of the period became final, which is when both ledgers had applied it.
 func (s *Statement) finalAt(cycle uint64) time.Time {
-	bonds, cash := s.appliedAt(protocol.TitleNet, cycle), s.appliedAt(protocol.ReserveLedger, cycle)
-	if bonds.After(cash) {
+	return Final(s.appliedAt(protocol.TitleNet, cycle), s.appliedAt(protocol.ReserveLedger, cycle))
+}
+
+// Final returns the later of the ledgers' times for a cycle. It is zero, which stands for unknown, if either is.
+func Final(bonds, cash time.Time) time.Time {
+	if bonds.IsZero() || !cash.IsZero() && bonds.After(cash) {
 		return bonds
 	}
 	return cash

@@ -74,7 +74,7 @@ func (history) Movements(_ context.Context, ledger protocol.Group, _, _ uint64) 
 			client.Movement{Cycle: 5, Kind: "settlement", Asset: bond, Amount: math.MaxInt64})
 	}
 	return all(
-		client.Movement{Cycle: 4, Kind: "transfer", ID: longID, Counterparty: "bob", Asset: "CASH", Amount: -7},
+		client.Movement{Cycle: 4, Kind: "transfer", ID: longID, Counterparty: "bob", Asset: "CASH", Amount: -7, Applied: late},
 		client.Movement{Cycle: 4, Kind: "withdrawal", ID: "w", Asset: "CASH", Amount: -(math.MaxInt64 - 7)},
 		client.Movement{Cycle: 5, Kind: "deposit", ID: "d\uffff", Asset: "CASH", Amount: math.MaxInt64 - 1},
 		client.Movement{Cycle: 5, Kind: "draw", ID: "m", Counterparty: "bob", Asset: "CASH", Amount: 1},

@@ -157,6 +157,13 @@ func (w *World) SetChooser(chooser council.Chooser) {
 // Blob returns a batch that has been stored.
 func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash], nil }
 
+// Keep has every node store some blobs.
+func (w *World) Keep(blobs ...[]byte) {
+	for _, blob := range blobs {
+		w.blobs[sha256.Sum256(blob)] = blob
+	}
+}
+
 // LoseBlobs has every copy of every batch vanish.
 func (w *World) LoseBlobs() { clear(w.blobs) }
 
