@@ -19,14 +19,27 @@ We first tried only naming the cycles. The log then heard of the outage, but the
 
 Four authorities and three replicas of each ledger whose clocks are all fast can now cut up to five minutes early. A wrong date still needs five authorities.
 
-## What is still open
+## Where a slow clock has no majority to follow
 
-With two authorities down and two slow, or a ledger that also has one replica down and one slow, an authority that starts slow has no majority to follow. Nor does one follow by over five minutes. The cuts then stand still once, for as long as the clocks are slow, and nobody calls that an outage. Nor is a cut then held for one.
-The slow ones could take three others' word for that. Nobody has tried it. `TestCutsThatWaitForSlowClocksCountAsAnOutage` is expected to fail.
+That is so with two authorities down and two slow, with a ledger that also has one replica down and one slow, or beyond five minutes. The cuts then stood still, and nobody called that an outage.
+
+Such a cut is now treated as a held one, since rows are saved for an earlier cycle than the one whose time it is. Every authority works out from the pulses that it is late, so the slow ones agree.
+We thought of telling only of the one cycle that lasts too long. But every later trade then has less time to fund than the schedule gives it.
+The cost is that all cycles are disturbed for as long as the cuts are late. Trades that are over a mandate then wait, and a short one is carried for longer.
+
+A slow authority also no longer gives up holding a cut because faster ones have said it.
+
+## Two leads
+
+A dead node's clock counted for ever, so clocks that were wrong at different times could add up to a witness or a majority. It now counts for ten seconds.
+
+If each ledger has one replica down and one slow, a council that restarts does cut late. It hears the same as one whose clocks are all fast, with two replicas of each ledger, and promise 8 forbids that one to cut.
+So the delay stays, until a replica is back. It counts as an outage, and costs no trade.
 
 ## Tests
 
 `TestAWaitForFundingGoesByTheClockThatTheCutsWaitFor`, `TestASlowClockFollowsOnlyAMajorityOfEveryGroup` and `TestASlowClockAndTheRightOnesNameOneCycleOfAnOutage`.
+For the rest: `TestCutsThatWaitForSlowClocksCountAsAnOutage`, `TestCutsThatWaitForAWitnessCountAsAnOutage`, `TestFastClocksAloneCallNoCutLate`, `TestASlowClockHoldsACutThatFasterOnesHaveSaid` and `TestTheClocksOfDeadNodesWitnessNothing`.
 The first case's script timed its steps by cuts that are 10 s late. A copy that goes by the true cut-offs passes, and nobody else has read it.
 
 This file also covers the ninth hunt's stalled-cuts-reject-venue-trades and slow-clock-shortens-wait.

@@ -90,6 +90,7 @@ func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blo
 	n.Go(c.drafter.run)
 	n.Go(c.run)
 	n.Go(c.paceRetentionCutoff)
+	n.Go(c.keepWaits)
 	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -263,6 +264,31 @@ func (c *clock) paceRetentionCutoff(ctx context.Context) error {
 	}
 }
 
+// keepWaits carries the waits over restarts.
+func (c *clock) keepWaits(ctx context.Context) error {
+	path := filepath.Join(c.node.Config.DataDir, "waits")
+	kept, err := readWaits(path, c.node.Log)
+	if err != nil {
+		return fmt.Errorf("reading how long cycles have waited: %w", err)
+	}
+	c.mu.Lock()
+	c.outages.earlier = kept
+	c.mu.Unlock()
+	for idle.Beat(ctx, 2*replica.RetryInterval) == nil {
+		c.mu.Lock()
+		measured := c.outages.measure(kept, c.closed)
+		c.mu.Unlock()
+		if measured == kept {
+			continue
+		}
+		kept = measured
+		if err := kept.write(path); err != nil {
+			return fmt.Errorf("saving how long cycles have waited: %w", err)
+		}
+	}
+	return nil
+}
+
 // wantsRenewal reports whether to vote for the end of this vote round. An authority never does so while a cut is
 // due or near by its own clock. A renewal needs three honest votes, so none can keep spoiling the votes for a true cut.
 func (c *clock) wantsRenewal(net *protocol.Network, now time.Time) bool {
@@ -287,7 +313,7 @@ func (c *clock) unwitnessed(net *protocol.Network) time.Duration {
 	if !net.MeasuresOutages() {
 		return 0
 	}
-	return c.outages.uptime.unwitnessed(c.node.Now(), net.Opened(c.closed+1))
+	return c.outages.uptime.unwitnessed(c.outages.now(), net.Opened(c.closed+1))
 }
 
 // read returns what there is to say now, and when there will be more.
@@ -309,7 +335,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	if c.deadline.passed(c.outages.uptime, c.outages.now()) {
 		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.deadline.undecided})
 	}
-	return slices.Concat(c.outages.heldUp(net, now, c.round, c.closed, mayCut), away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
+	return slices.Concat(c.outages.heldUp(net, now, c.round, c.closed, mayCut), c.outages.leftBehind(net, c.round, c.closed, ahead), away, say, c.outages.afterwards(net, ahead)), next.Add(ahead)
 }
 
 // mayCut returns the last of the cycles that are due whose cut need not wait. It asks what is at stake only if that can matter.

@@ -41,6 +41,11 @@ type outageVotes struct {
 	// anyMandate says that the log has taken one, and heldCut is the last cut that has had to wait.
 	anyMandate bool
 	heldCut    uint64
+	// The cuts up to heldUpTo have been due since heldSince.
+	heldUpTo  uint64
+	heldSince time.Time
+	// earlier is what the waits had lasted before this process started.
+	earlier waits
 
 	queueCount    protocol.Claim
 	queuesCounted uint64 // the cycle of the last such count that the log has
@@ -104,6 +109,18 @@ func (v *outageVotes) heldUp(net *protocol.Network, now time.Time, round, closed
 	return []protocol.Claim{vote}
 }
 
+// leftBehind does the same if the cut waits for slow clocks. Those take the others' word for the time, which can only delay a rejection.
+func (v *outageVotes) leftBehind(net *protocol.Network, round, closed uint64, ahead time.Duration) []protocol.Claim {
+	reached, cuts, known := v.uptime.times(v.now(), ahead)
+	if !known || !net.MeasuresOutages() || net.Due(cuts) > closed || reached.Sub(net.Cutoff(closed+1)) < fundingSlack {
+		return nil
+	}
+	if cycle := min(net.Due(reached), closed+maxCutsAhead) + 1; cycle > v.told {
+		return []protocol.Claim{net.ClockVote(protocol.Away, cycle, round)}
+	}
+	return nil
+}
+
 // lastCut returns the last cycle, up to one that is due, whose cut need not wait for what an outage has held up.
 func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, round, closed, due uint64, ahead time.Duration) uint64 {
 	stakes.AnyMandate = v.anyMandate
@@ -111,15 +128,15 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 	if _, starting := v.uptime.lastAway(now); starting && v.founding {
 		return due
 	}
-	// Three authorities include an honest one that has seen the time pass.
-	seen := upTo
-	for seen > closed && v.heard(net.ClockVote(protocol.Cut, seen, round)) <= protocol.Council.Faults() {
+	// Three authorities include an honest one that has seen the time pass. A faster clock may have said it before the outage.
+	seen, doubted := upTo, protocol.Council.Faults()+v.uptime.faster(now, ahead)
+	for seen > closed && v.heard(net.ClockVote(protocol.Cut, seen, round)) <= doubted {
 		seen--
 	}
 	waits := func(cycle uint64, owed council.Span, longest time.Duration) bool {
 		opened, cutoff := net.Opened(owed.First).Add(ahead), net.Cutoff(cycle).Add(ahead)
 		return v.uptime.lost(intakeOnly, now, opened, cutoff) > 0 && v.uptime.served(intakeOnly, now, opened) < owed.Length(net)+fundingSlack &&
-			v.uptime.served(intakeOnly, now, cutoff) < min(longest, cmp.Or(v.node.FundingWait, longest))
+			v.uptime.served(intakeOnly, now, cutoff)+v.earlier.cut.of(cycle) < min(longest, cmp.Or(v.node.FundingWait, longest))
 	}
 	// Once the next cycle is due too, this one is late, and uses up no try.
 	tries := v.absence.Took(stakes.FirstTry, uint64(net.CarryCycles))
@@ -127,6 +144,12 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 	for cycle := seen + 1; cycle <= upTo; cycle++ {
 		if !forTries && !waits(cycle, council.Span{First: cycle, Last: cycle}, stakes.CutWait(net, cycle, due)) {
 			continue
+		}
+		if cycle > v.heldUpTo {
+			v.heldUpTo, v.heldSince = upTo, now.node
+			if cycle <= v.earlier.cut.upTo {
+				v.heldUpTo = v.earlier.cut.upTo
+			}
 		}
 		if cycle != v.heldCut {
 			v.heldCut = cycle
@@ -142,24 +165,35 @@ func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (sa
 	if v.queueCount.Number > v.queuesCounted {
 		say = append(say, v.queueCount)
 	}
-	// If the cuts wait for a slow clock, each cycle has opened so much later.
-	if lead := v.uptime.leadOverCuts(v.now()); lead > max(0, ahead)+fundingSlack {
-		ahead = lead
-	}
 	// Authorities differ in how far they have come and in what they have measured, so they name round numbers.
 	for step := uint64(128); step > 1 && v.serviceWanted > 0; step /= 4 {
 		since := (v.settled + 1 + step) / step * step
-		if v.uptime.served(wholeService, v.now(), net.Opened(since).Add(ahead)) >= v.serviceWanted+fundingSlack {
+		if v.uptime.served(wholeService, v.now(), v.uptime.opened(net.Opened(since), ahead)) >= v.serviceWanted+fundingSlack {
 			say = append(say, council.ServedClaim(since, v.serviceWanted))
 		}
 	}
 	lacking := func(span council.Span) bool {
 		now, length := v.now(), span.Length(net)
-		return v.uptime.served(wholeService, now, net.Opened(span.First).Add(ahead)) < length+fundingSlack && v.uptime.served(wholeService, now, v.owedSince) < min(length, cmp.Or(v.node.FundingWait, length))
+		return v.uptime.served(wholeService, now, v.uptime.opened(net.Opened(span.First), ahead)) < length+fundingSlack &&
+			v.uptime.served(wholeService, now, v.owedSince)+v.earlier.funding.of(v.madeUp.Number) < min(length, cmp.Or(v.node.FundingWait, length))
 	}
 	// Three authorities include an honest one that has measured it, so restarts of the others do not begin the wait again.
 	if len(v.owed) > 0 && (!slices.ContainsFunc(v.owed, lacking) || v.heard(v.madeUp) > protocol.Council.Faults()) {
 		say = append(say, v.madeUp)
 	}
 	return say
+}
+
+// measure brings the waits up to date, for a later process to go on from. It leaves out what may yet turn out to be an outage.
+func (v *outageVotes) measure(w waits, closed uint64) waits {
+	sure := func(s scope, since time.Time) time.Duration {
+		return max(0, v.uptime.served(s, v.now(), since)-(replica.ShortestOutage-replica.PulsePeriod)).Truncate(replica.PulsePeriod)
+	}
+	if cycle := v.madeUp.Number; len(v.owed) > 0 && cycle >= w.funding.upTo {
+		w.funding = waited{upTo: cycle, served: v.earlier.funding.of(cycle) + sure(wholeService, v.owedSince)}
+	}
+	if cycle := v.heldUpTo; v.heldCut > closed && cycle >= w.cut.upTo {
+		w.cut = waited{upTo: cycle, served: v.earlier.cut.of(cycle) + sure(intakeOnly, v.heldSince)}
+	}
+	return w
 }

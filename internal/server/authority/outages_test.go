@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,7 +12,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // inMinutes returns a network whose cycles last a minute, and whose first opens now.
@@ -68,9 +70,9 @@ func TestASlowClockFollowsOnlyAMajorityOfEveryGroup(t *testing.T) {
 				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.now.Add(time.Minute)})
 			}
 		}
-		story.Want(t, "what is taken off its time", p.unwitnessed(p.now, p.now), want)
+		story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), p.now), want)
 		p.pass(time.Second)
-		story.Want(t, "that once they agree with it", p.unwitnessed(p.now, p.now), 0)
+		story.Want(t, "that once they agree with it", p.unwitnessed(p.moment(), p.now), 0)
 	}
 }
 
@@ -94,53 +96,180 @@ func TestAWaitForFundingGoesByTheClockThatTheCutsWaitFor(t *testing.T) {
 	story.Want(t, "the votes once it is served", len(v.afterwards(net, 0)), 1)
 }
 
+// The right clocks and the slow ones must name the same cycle, since the log needs all five.
 func TestCutsThatWaitForSlowClocksCountAsAnOutage(t *testing.T) {
-	knownbug.Expect(t, "slow-clock-hides-outage", `nor tells of an outage`, func(t *testing.T) {
+	for _, wrongBy := range []time.Duration{0, -2 * time.Minute} {
 		p := newPulsing()
 		net, v := p.inMinutes(), p.votes()
-		p.wrongBy = -2 * time.Minute
+		p.wrongBy = wrongBy
 		p.now = net.Cutoff(5) // It starts here, and so has never heard the two that are down.
-		p.passWithTwoSlow(90 * time.Second)
-		ahead := p.unwitnessed(p.moment().node, net.Cutoff(5))
-		now := p.moment().node.Add(-ahead)
-		if due := net.Due(now); due < 6 && len(v.away(net, 0, 5, due+1, ahead))+len(v.heldUp(net, now, 0, 5, due)) == 0 {
-			t.Error("a slow authority neither cuts the sixth cycle nor tells of an outage")
+		p.passWithTwoSlow(59 * time.Second)
+		story.Want(t, "the cycles named before the cut-off", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64(nil))
+		p.passWithTwoSlow(31 * time.Second)
+		story.Want(t, "and after it", numbersOf(v.leftBehind(net, 0, 5, p.unwitnessed(p.moment(), net.Cutoff(5)))), []uint64{7})
+	}
+}
+
+// So many authorities, and replicas of one ledger, are an hour ahead. No cut is late for it.
+func TestFastClocksAloneCallNoCutLate(t *testing.T) {
+	for _, fast := range [][2]int{{0, 0}, {2, 4}, {4, 1}} {
+		p := newPulsing()
+		net, v := p.inMinutes(), p.votes()
+		p.pass(30 * time.Second)
+		for g, count := range fast {
+			for i := range count {
+				p.hear(p.moment(), protocol.Group(g).Node(i), replica.Pulse{Time: p.now.Add(time.Hour), Working: true})
+			}
 		}
-	})
+		story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, 0)), []uint64(nil))
+	}
+}
+
+// Each ledger has one replica down and one slow. The council cannot tell that from its own clocks being fast, with two of each ledger's.
+func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	p.now = net.Cutoff(1).Add(10 * time.Second)
+	for id := range protocol.NodeID(protocol.Nodes) {
+		if !id.Group().IsLedger() || id.Index() > 1 {
+			p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true})
+		} else if id.Index() == 1 {
+			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-30 * time.Second), Working: true})
+		}
+	}
+	ahead := p.unwitnessed(p.moment(), net.Opened(1))
+	story.Want(t, "what is taken off its time", ahead, 30*time.Second)
+	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, ahead)), []uint64{2})
+}
+
+// The right clocks have voted for the day's last cut before the outage, which by the slow ones is in that cycle.
+func TestASlowClockHoldsACutThatFasterOnesHaveSaid(t *testing.T) {
+	p := newPulsing()
+	p.now = protocol.Date(20300103).Midnight().Add(-time.Minute - time.Second)
+	net, v := p.inMinutes(), p.votes()
+	p.wrongBy, v.heard = -2*time.Minute, func(protocol.Claim) int { return 3 }
+	p.passWithTwoSlow(130 * time.Second)
+	p.pass(30*time.Second, 3, 4, 5, 6)
+	p.passWithTwoSlow(25 * time.Second)
+	story.Want(t, "the last cut that it says", v.lastCut(net, council.Stakes{Dated: true}, 0, 0, 1, 0), 0)
+}
+
+// Most of every group are an hour ahead, or a minute, but one of each has been gone for a while when the last of them starts.
+func TestTheClocksOfDeadNodesWitnessNothing(t *testing.T) {
+	for fast, own := range map[time.Duration]time.Duration{time.Minute: 0, time.Hour: time.Hour} {
+		p := newPulsing()
+		p.wrongBy = own
+		began := p.now
+		hear := func(g protocol.Group, i int) { p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.now.Add(fast)}) }
+		for _, g := range protocol.Groups {
+			hear(g, 0)
+		}
+		p.pass(time.Minute, 0, protocol.TitleNet.Node(0), protocol.ReserveLedger.Node(0))
+		for _, g := range protocol.Groups {
+			for i := range g.Size() / 2 {
+				hear(g, i+1)
+			}
+		}
+		story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), began), own)
+	}
 }
 
 func TestNoClockFollowsOthersToAnotherDate(t *testing.T) {
 	p := newPulsing()
 	p.wrongBy = -24 * time.Hour
 	p.pass(time.Second)
-	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment().node, p.moment().node), 0)
+	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), p.moment().node), 0)
 }
 
-func TestAPauseDoesNotEndAWaitThatGoesByASlowClock(t *testing.T) {
-	knownbug.Expect(t, "blip-ends-slow-clock-wait", `the votes in the pause`, func(t *testing.T) {
+func TestAWaitThatGoesByASlowClockKeepsItsLength(t *testing.T) {
+	for name, silent := range map[string][]protocol.NodeID{"a pause of one more": {3, 4, 5, 6}, "the return of the two": nil} {
 		p := newPulsing()
 		net, v := p.inMinutes(), p.votes()
 		p.passWithTwoSlow(150 * time.Second)
 		v.owed, v.owedSince = []council.Span{{First: 1, Last: 1}}, p.now
-		p.pass(2*replica.ShortestOutage, 3, 4, 5, 6)
-		story.Want(t, "the votes in the pause", len(v.afterwards(net, 0)), 0)
-	})
+		p.pass(3*replica.ShortestOutage, silent...)
+		story.Want(t, "the votes after "+name, len(v.afterwards(net, 0)), 0)
+	}
 }
 
-// Five authorities do this together, so none of them hears three others.
-func TestAWaitForFundingEndsThoughAuthoritiesKeepRestarting(t *testing.T) {
-	knownbug.Expect(t, "restarts-renew-the-wait", `still waits`, func(t *testing.T) {
-		p := newPulsing()
-		net := p.inMinutes()
-		for range 10 {
-			p.uptime = newPulsing().uptime
-			v := p.votes()
-			v.owed, v.owedSince = []council.Span{{First: 1, Last: 5}}, p.now
-			p.pass(2 * time.Minute)
-			if len(v.afterwards(net, 0)) > 0 {
-				return
-			}
+func TestPulsesThatHaveWaitedOutAPauseLengthenNoWait(t *testing.T) {
+	p := newPulsing()
+	p.pass(time.Minute)
+	sent := p.now
+	p.now = p.now.Add(time.Minute)
+	for id := range protocol.NodeID(protocol.Nodes) {
+		p.hear(p.moment(), id, replica.Pulse{Time: sent, Working: true})
+	}
+	p.pass(time.Minute)
+	story.Want(t, "by how much a cycle opened late", p.opened(sent, 0).Sub(sent), 0)
+}
+
+// restartUntil restarts an authority after every 20 s of service, until it ends a wait. It returns how much service that took.
+// Five do this together, so none of them hears three others.
+func restartUntil(t *testing.T, p *pulsing, ended func(*outageVotes) bool) (served time.Duration) {
+	path := filepath.Join(t.TempDir(), "waits")
+	for range 100 {
+		p.uptime = newPulsing().uptime
+		p.now = p.now.Add(time.Second)
+		p.pass(replica.PulsePeriod)
+		v := p.votes()
+		var err error
+		v.owedSince = p.now
+		if v.earlier, err = readWaits(path, v.node.Log); err != nil {
+			t.Fatal(err)
 		}
-		t.Error("after 20 minutes of service, it still waits for five")
-	})
+		for range 20 {
+			if ended(v) {
+				return served
+			}
+			p.pass(time.Second)
+			served += time.Second
+		}
+		if err := v.measure(v.earlier, 0).write(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatal("it still waits")
+	return 0
+}
+
+func TestAWaitForFundingEndsThoughAuthoritiesKeepRestarting(t *testing.T) {
+	p := newPulsing()
+	net := p.inMinutes()
+	story.Want(t, "the service for a wait of five minutes", restartUntil(t, p, func(v *outageVotes) bool {
+		v.owed, v.madeUp.Number = []council.Span{{First: 1, Last: 5}}, 5
+		return len(v.afterwards(net, 0)) > 0
+	}), 308*time.Second)
+}
+
+func TestAHeldCutComesThoughAuthoritiesKeepRestarting(t *testing.T) {
+	p := newPulsing()
+	p.now = protocol.Date(20300103).Midnight().Add(-time.Minute - time.Second)
+	net := p.inMinutes()
+	p.now = net.Cutoff(1)
+	story.Want(t, "the service for a wait of a minute", restartUntil(t, p, func(v *outageVotes) bool {
+		return v.lastCut(net, council.Stakes{Dated: true}, 0, 0, net.Due(p.now), 0) > 0
+	}), 62*time.Second)
+}
+
+func TestAnEarlierWaitShortensNoLaterOne(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	v.earlier.funding = waited{upTo: 4, served: time.Hour}
+	v.owed, v.madeUp.Number, v.owedSince = []council.Span{{First: 1, Last: 5}}, 5, p.now
+	p.pass(time.Minute)
+	story.Want(t, "the votes", len(v.afterwards(net, 0)), 0)
+}
+
+func TestDamagedWaitsCountForNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "waits")
+	if err := (waits{funding: waited{upTo: 1, served: time.Hour}}).write(path); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Truncate(path, 30); err != nil {
+		t.Fatal(err)
+	}
+	if read, err := readWaits(path, slog.New(slog.DiscardHandler)); read != (waits{}) || err != nil {
+		t.Errorf("it reads %+v: %v", read, err)
+	}
 }

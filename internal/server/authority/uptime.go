@@ -2,21 +2,16 @@ package authority
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
 // maxGaps is how many outages an authority keeps apart. Older ones merge, which can only lengthen a wait for funding.
 const maxGaps = 1024
-
-// maxFollowed is how far a slow clock follows the others. A larger leap needs five authorities' own clocks.
-const maxFollowed = 5 * time.Minute
 
 // A moment is a reading of the node's clock, and of the one by which its timers run.
 type moment struct{ node, timers time.Time }
@@ -68,19 +63,11 @@ type uptime struct {
 	// ever says that the service has been there since this process started.
 	ever bool
 
-	// leads has how far this node's clock was ahead of each node's last pulse. ahead is the least that it is known to be wrong by at the most.
-	leads [protocol.Nodes]time.Duration
-	ahead time.Duration
-
-	ledgerHeard bool
+	clocks
 }
 
 func newUptime(shards int) *uptime {
-	u := &uptime{ahead: math.MaxInt64, serving: make([][protocol.Authorities]moment, shards)}
-	for id := range u.leads {
-		u.leads[id] = math.MaxInt64
-	}
-	return u
+	return &uptime{clocks: clocks{ahead: unheard}, serving: make([][protocol.Authorities]moment, shards)}
 }
 
 // hear takes a node's pulse.
@@ -96,17 +83,8 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 			u.serving[shard][from.Index()] = now
 		}
 	}
-	u.leads[from] = now.node.Sub(p.Time)
-	if g := from.Group(); g.IsLedger() {
-		lead := u.leadOver(g)
-		u.ahead = min(u.ahead, lead)
-		u.ledgerHeard = u.ledgerHeard || lead < math.MaxInt64
-	}
-}
-
-// leadOver returns how far this node's clock is ahead of the latest time that most of a group have reached. It needs the lock.
-func (u *uptime) leadOver(g protocol.Group) time.Duration {
-	return slices.Sorted(slices.Values(u.leads[g.Node(0):][:g.Size()]))[g.Size()/2]
+	u.hearTime(now, from, p.Time)
+	u.noteLag(now)
 }
 
 // advance notes whether the service is away now. It needs the lock.
@@ -189,44 +167,4 @@ func (u *uptime) lastAway(now moment) (at time.Time, starting bool) {
 	u.advance(now)
 	all := u.gaps[wholeService]
 	return all[len(all)-1].to, len(all) == 1 || !u.ever
-}
-
-// unwitnessed returns by how much this node's clock is ahead of all that it can be checked against: a quorum of either ledger's
-// clocks, and a time which the log shows to have passed. No clock jumps while its node runs, so one that has agreed once stays right.
-// It is negative if most of every group are ahead of this clock, since with two authorities down the cuts would otherwise wait for it.
-func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.ahead = min(u.ahead, now.Sub(passed))
-	if lead := max(u.leadOver(protocol.Council), u.leadOver(protocol.TitleNet), u.leadOver(protocol.ReserveLedger)); lead < -replica.ShortestOutage && lead >= -maxFollowed {
-		return lead
-	}
-	if u.ahead <= steadyclock.Tolerance {
-		return 0
-	}
-	return u.ahead
-}
-
-// leadOverCuts returns how far this node's clock is ahead of the latest time that five working authorities have reached, or zero if there are not five.
-func (u *uptime) leadOverCuts(now moment) time.Duration {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	var leads []time.Duration
-	for id := range protocol.Authorities {
-		if now.since(u.working[id]) <= replica.ShortestOutage {
-			leads = append(leads, u.leads[id])
-		}
-	}
-	if len(leads) < protocol.Council.Quorum() {
-		return 0
-	}
-	slices.Sort(leads)
-	return leads[protocol.Council.Quorum()-1]
-}
-
-// heardALedger reports whether a quorum of either ledger has told its time since this process started.
-func (u *uptime) heardALedger() bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.ledgerHeard
 }

@@ -1,0 +1,156 @@
+package authority
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxFollowed is how far a slow clock follows the others. A larger leap needs five authorities' own clocks.
+	maxFollowed = 5 * time.Minute
+	// clockMemory is for how long a silent node's clock counts. So clocks that are wrong at different times do not add up.
+	clockMemory = 10 * time.Second
+	// unheard is the lead over a clock that does not count.
+	unheard time.Duration = math.MaxInt64
+)
+
+// clocks is the part of an [uptime] that has the other nodes' times. The uptime's lock guards it.
+type clocks struct {
+	// leads has how far this node's clock was ahead of each node's last pulse, and told when that came.
+	leads [protocol.Nodes]time.Duration
+	told  [protocol.Nodes]moment
+	// ahead is the least that this node's clock is known to be wrong by at the most.
+	ahead       time.Duration
+	ledgerHeard bool
+	lag         lag
+}
+
+// A lag is the latest spell in which the cuts waited for a slow clock.
+type lag struct {
+	by    time.Duration
+	until time.Time
+	// sample is the lead over the fifth clock when that was last looked at. Pulses that have waited out a pause seem slow, but not twice.
+	sample  time.Duration
+	sampled moment
+}
+
+// hearTime takes the time of a node's pulse.
+func (c *clocks) hearTime(now moment, from protocol.NodeID, at time.Time) {
+	c.leads[from] = now.node.Sub(at)
+	c.told[from] = now
+	if g := from.Group(); g.IsLedger() {
+		lead := c.leadOverMost(now, g)
+		c.ahead = min(c.ahead, lead)
+		c.ledgerHeard = c.ledgerHeard || lead != unheard
+	}
+}
+
+// leadOver returns how far this node's clock is ahead of the latest time that so many of a group have reached, and have told of lately.
+func (c *clocks) leadOver(now moment, g protocol.Group, many int, lately time.Duration) time.Duration {
+	var leads []time.Duration
+	for i := range g.Size() {
+		if id := g.Node(i); now.since(c.told[id]) <= lately {
+			leads = append(leads, c.leads[id])
+		}
+	}
+	if len(leads) < many {
+		return unheard
+	}
+	slices.Sort(leads)
+	return leads[many-1]
+}
+
+func (c *clocks) leadOverMost(now moment, g protocol.Group) time.Duration {
+	return c.leadOver(now, g, g.Size()/2+1, clockMemory)
+}
+
+// leadOverCuts returns the lead over the fifth clock of the authorities that work. It needs the lock.
+func (u *uptime) leadOverCuts(now moment) time.Duration {
+	working := clocks{leads: u.leads, told: u.working}
+	return working.leadOver(now, protocol.Council, protocol.Council.Quorum(), replica.ShortestOutage)
+}
+
+// noteLag needs the lock.
+func (u *uptime) noteLag(now moment) {
+	l := &u.lag
+	if now.since(l.sampled) < replica.ShortestOutage {
+		return
+	}
+	lead := u.leadOverCuts(now)
+	if lead == unheard {
+		return
+	}
+	if twice := min(lead, l.sample); twice > fundingSlack {
+		if now.node.Sub(l.until) > maxFollowed {
+			l.by = 0
+		}
+		l.by = max(l.by, twice)
+		l.until = now.node.Add(replica.ShortestOutage)
+	}
+	l.sample = lead
+	l.sampled = now
+}
+
+// opened returns when, by this node's clock, the cuts reached a time in the schedule. That clock is so far ahead of the schedule's.
+func (u *uptime) opened(scheduled time.Time, ahead time.Duration) time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.lag.by <= max(0, ahead)+fundingSlack {
+		return scheduled.Add(ahead)
+	}
+	return later(scheduled.Add(ahead), earlier(scheduled.Add(u.lag.by), u.lag.until))
+}
+
+// unwitnessed returns by how much this node's clock is ahead of all that it can be checked against: a quorum of either ledger's
+// clocks, and a time which the log shows to have passed. No clock jumps while its node runs, so one that has agreed once stays right.
+// It is negative if most of every group are ahead of this clock, since with two authorities down the cuts would otherwise wait for it.
+func (u *uptime) unwitnessed(now moment, passed time.Time) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ahead = min(u.ahead, now.node.Sub(passed))
+	lead := max(u.leadOverMost(now, protocol.Council), u.leadOverMost(now, protocol.TitleNet), u.leadOverMost(now, protocol.ReserveLedger))
+	if lead < -replica.ShortestOutage && lead >= -maxFollowed {
+		return lead
+	}
+	if u.ahead <= steadyclock.Tolerance {
+		return 0
+	}
+	return u.ahead
+}
+
+// times returns the latest time that some honest authority and some honest replica have reached, and the one that the cuts go by.
+// That is earlier if the fifth clock is slow, or if this one must be set back by so much.
+func (u *uptime) times(now moment, ahead time.Duration) (reached, cuts time.Time, known bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	honest := func(g protocol.Group) time.Duration { return u.leadOver(now, g, g.Faults()+1, replica.ShortestOutage) }
+	lead, fifth := max(honest(protocol.Council), min(honest(protocol.TitleNet), honest(protocol.ReserveLedger))), u.leadOverCuts(now)
+	if lead == unheard || fifth == unheard {
+		return reached, cuts, false
+	}
+	return now.node.Add(-lead), now.node.Add(-max(fifth, ahead)), true
+}
+
+// faster counts the authorities that work, and whose clocks are well ahead of this one's once that is set back by so much.
+func (u *uptime) faster(now moment, ahead time.Duration) (count int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id := range protocol.Authorities {
+		if now.since(u.working[id]) <= replica.ShortestOutage && u.leads[id] < min(0, ahead)-fundingSlack {
+			count++
+		}
+	}
+	return count
+}
+
+// heardALedger reports whether a quorum of either ledger has told its time since this process started.
+func (u *uptime) heardALedger() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.ledgerHeard
+}
