@@ -3,6 +3,9 @@
 package watch
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,26 +20,44 @@ import (
 
 func TestARevocationFromAnOutageSparesALaterMandateAfterARestart(t *testing.T) {
 	t.Parallel()
+	revokeBeforeMandate(t, nil, localnet.All()[:protocol.Authorities], nil)
+}
+
+func TestARevocationFromAnOutageSparesALaterMandateThatOnlyFourCanDate(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "outage-revocation-ends-later-mandate", `UNHEARD.*saved`, func(t *testing.T) {
-		c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
-			g.Venues, g.CycleMS = []protocol.VenueInfo{{Name: exchange, Limit: 10}}, time.Hour.Milliseconds()
-		})
-		check(t, c.SetOrigin(time.Now().Add(-2*time.Minute)))
-		c.start(0)
-		recorded := time.Now().Add(-time.Minute)
-		_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
-		check(t, err)
-		council := localnet.All()[:protocol.Authorities]
-		c.each(c.Kill, council...)
-		c.each(c.StartNode, council...)
-		_, err = c.as(ada).Mandates(t.Context(), exchange)
-		check(t, err)
-		g := plainMarket(c).gatewayWith(ada, hung)
-		body, err := proto.Marshal(&gw.Instruction{Reference: "UNHEARD", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})
-		check(t, err)
-		g.edit(func(tx *store.Tx) {
-			tx.Add(&store.Entry{Reference: "UNHEARD", Body: body, At: recorded, Basis: store.NoBasis, Outcome: store.Unknown})
-		})
-		g.instruct("UNHEARD", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
+		revokeBeforeMandate(t, []protocol.NodeID{5, 6}, nil, []protocol.NodeID{0})
 	})
+}
+
+// revokeBeforeMandate repeats a revocation that is older than a mandate. Some authorities miss that mandate, some are restarted after it, and some miss the repeat.
+func revokeBeforeMandate(t *testing.T, missing, restarted, gone []protocol.NodeID) {
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
+		g.Venues, g.CycleMS = []protocol.VenueInfo{{Name: exchange, Limit: 10}}, time.Hour.Milliseconds()
+	})
+	check(t, c.SetOrigin(time.Now().Add(-2*time.Minute)))
+	c.start(0)
+	time.Sleep(time.Second) // An authority dates no mandate that it has from its first reading.
+	c.each(c.Kill, missing...)
+	recorded := time.Now().Add(-time.Minute)
+	_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
+	check(t, err)
+	await(t, "five authorities to keep its age", func() bool {
+		return len(slices.DeleteFunc(localnet.All(), func(id protocol.NodeID) bool {
+			_, err := os.Stat(filepath.Join(c.DataDir(id), "mandate-ages"))
+			return err != nil
+		})) >= protocol.Council.Quorum()
+	})
+	c.each(c.Kill, restarted...)
+	c.each(c.StartNode, slices.Concat(missing, restarted)...)
+	_, err = c.as(ada).Mandates(t.Context(), exchange)
+	check(t, err)
+	g := plainMarket(c).gatewayWith(ada, hung)
+	c.each(c.Kill, gone...)
+	body, err := proto.Marshal(&gw.Instruction{Reference: "UNHEARD", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})
+	check(t, err)
+	g.edit(func(tx *store.Tx) {
+		tx.Add(&store.Entry{Reference: "UNHEARD", Body: body, At: recorded, Basis: store.NoBasis, Outcome: store.Unknown})
+	})
+	g.instruct("UNHEARD", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 }

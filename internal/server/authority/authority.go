@@ -39,7 +39,7 @@ type authority struct {
 	scheduler  *scheduler
 	watch      *watch
 	mandates   atomic.Pointer[mandatesInForce]
-	ages       mandateAges
+	ages       *mandateAges
 	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
@@ -118,6 +118,11 @@ func (a *authority) convene() (err error) {
 	n.Log.Info("the council's memory if members use up every total", "worst_gb", council.WorstMemory(n.Net())/1e9, "limit_gb", debug.SetMemoryLimit(-1)/1e9)
 	a.gatherer.history = a.council.History()
 	a.clock = newClock(n, a.gatherer, a.shards.Scheduler.Due)
+	a.ages, err = openMandateAges(filepath.Join(n.Config.DataDir, "mandate-ages"), n.Log, a.clock.witnessed)
+	if err != nil {
+		return err
+	}
+	n.Go(a.ages.keep)
 	a.lookahead = newLookahead(n, a.council, a.clock)
 	a.canvasser, err = openCanvasser(n, a.lookahead)
 	if err != nil {

@@ -130,6 +130,7 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 	}()
 	select {
 	case <-done:
+		s.ages.awaitSaved()
 		if err := s.awaitEarlierCommits(ctx, call); err != nil {
 			return nil, err
 		}
@@ -216,6 +217,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 	}
 	response.Incomplete = !open.complete
 	describe := func() {
+		clock := later(s.clock.witnessed(), s.node.Now())
 		for _, p := range pairs {
 			standing := now.Of(p.venue, p.member)
 			m := &pb.MandateStatus{Live: standing.Live(now.net, p.member), Skipped: standing.Skipped, Mandate: &pb.Mandate{
@@ -223,7 +225,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
-			s.ages.describe(m, now, p, s.node.Now())
+			s.ages.describe(m, now, p, clock)
 			response.Mandates = append(response.Mandates, m)
 		}
 	}

@@ -1,13 +1,17 @@
 package authority
 
 import (
+	"log/slog"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
@@ -55,4 +59,32 @@ func TestAPeerCannotFillThePoolWithMandatesThatCannotBeTaken(t *testing.T) {
 	if !a.Timely(append(fresh, old[0])) {
 		t.Error("new mandates are kept out")
 	}
+}
+
+func TestTheAgeOfAMandateOutlastsARestart(t *testing.T) {
+	c := cast.New(cast.WithVenues)
+	g, path, seen := governance.New(c.Net), filepath.Join(t.TempDir(), "ages"), time.UnixMilli(c.Net.Origin)
+	start := func() *mandateAges {
+		a, err := openMandateAges(path, slog.New(slog.DiscardHandler), func() time.Time { return seen })
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.begin(mandatesOf(g))
+		return a
+	}
+	age := func(a *mandateAges, clock time.Time) uint64 {
+		var m pb.MandateStatus
+		a.describe(&m, mandatesOf(g), mandatePair{venue: 1}, clock)
+		return m.YoungerThanMs
+	}
+	first := start()
+	g.Apply(1, machine.MandatesEntry(firstMandates(c, c.Net.VenueName(1))...))
+	first.see(mandatesOf(g))
+	if err := first.save(); err != nil {
+		t.Fatal(err)
+	}
+	story.Want(t, "its age a minute later", age(start(), seen.Add(time.Minute)), 60_001)
+	story.Want(t, "that by a clock which has gone back", age(start(), seen.Add(-time.Minute)), 0)
+	g.Apply(2, machine.MandatesEntry(c.Mandate(protocol.Mandate{Member: c.Net.MemberName(0), Venue: c.Net.VenueName(1), Number: 2})))
+	story.Want(t, "that of one which the file lacks", age(start(), seen.Add(time.Minute)), 0)
 }

@@ -266,7 +266,7 @@ func TestDamagedWaitsCountForNothing(t *testing.T) {
 	if err := (waits{funding: waited{upTo: 1, served: time.Hour}}).write(path); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.Truncate(path, 30); err != nil {
+	if err := os.Truncate(path, 6); err != nil {
 		t.Fatal(err)
 	}
 	if read, err := readWaits(path, slog.New(slog.DiscardHandler)); read != (waits{}) || err != nil {

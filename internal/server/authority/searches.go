@@ -1,12 +1,7 @@
 package authority
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -35,24 +30,9 @@ type searchRecord struct {
 
 func openSearchRecord(path string, log *slog.Logger) (*searchRecord, error) {
 	s := &searchRecord{path: path, log: log}
-	data, err := disk.ReadOrSalvage(path, log)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	var attempts []council.AttemptID
-	erased := bytes.Count(data, []byte{0xff}) == len(data) // Eight such bytes have a good checksum.
-	if !erased && len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
-		attempts, err = wire.Parse(data[crc32.Size:], func(r *wire.Reader) []council.AttemptID { return wire.List(r, 2, readAttemptID) })
-	}
-	if err != nil {
-		return nil, disk.UnknownFormat(path)
-	}
-	if len(attempts) == 0 {
-		log.Warn("the record of searches is damaged, and is begun again", "path", path) // Like any loss of data, that counts against the fault budget.
-		return s, nil
+	attempts, err := readChecked(path, log, func(r *wire.Reader) []council.AttemptID { return wire.List(r, 2, readAttemptID) })
+	if len(attempts) == 0 { // Like any loss of data, damage to it counts against the fault budget.
+		return s, err
 	}
 	s.last = attempts[0]
 	s.unsearched = attempts[1:]
@@ -107,7 +87,7 @@ func (s *searchRecord) encode(last council.AttemptID) []byte {
 	body := wire.AppendList(nil, append([]council.AttemptID{last}, s.unsearched...), func(a council.AttemptID, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, a.Cycle), a.Attempt)
 	})
-	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
+	return withChecksum(body)
 }
 
 func (s *searchRecord) note(attempt council.AttemptID, search council.Search) error {

@@ -1,12 +1,10 @@
 package authority
 
 import (
-	"errors"
-	"io/fs"
 	"log/slog"
-	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/disk"
 )
 
@@ -28,26 +26,20 @@ func (w waited) of(cycle uint64) time.Duration {
 type waits struct{ funding, cut waited }
 
 func readWaits(path string, log *slog.Logger) (waits, error) {
-	data, err := disk.ReadOrSalvage(path, log)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return waits{}, err
+	return readChecked(path, log, func(r *wire.Reader) waits { return waits{funding: readWaited(r), cut: readWaited(r)} })
+}
+
+func readWaited(r *wire.Reader) waited {
+	return waited{
+		upTo:   r.Uint(),
+		served: time.Duration(r.Int()),
 	}
-	var numbers []uint64
-	for part := range slices.Chunk(data, len(disk.EncodeNumber(0))) {
-		n, sound, err := disk.DecodeNumber(path, part)
-		if !sound {
-			return waits{}, err
-		}
-		numbers = append(numbers, n)
-	}
-	if len(numbers) != 4 {
-		return waits{}, nil
-	}
-	return waits{funding: waited{upTo: numbers[0], served: time.Duration(numbers[1])}, cut: waited{upTo: numbers[2], served: time.Duration(numbers[3])}}, nil
+}
+
+func (w waited) append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendUint(b, w.upTo), int64(w.served))
 }
 
 func (w waits) write(path string) error {
-	return disk.WriteParts(path, [][]byte{
-		disk.EncodeNumber(w.funding.upTo), disk.EncodeNumber(uint64(w.funding.served)), disk.EncodeNumber(w.cut.upTo), disk.EncodeNumber(uint64(w.cut.served)),
-	})
+	return disk.WriteFile(path, withChecksum(w.cut.append(w.funding.append(nil))))
 }
