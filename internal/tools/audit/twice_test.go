@@ -240,8 +240,13 @@ func (w *performance) step() {
 	if o.kind == halted && (w.tick == o.from || w.tick == o.to) {
 		w.Approve(w.Motion(map[bool]protocol.Change{true: protocol.Halt{}, false: protocol.Resume{}}[w.tick == o.from]), 0, 1, 2, 3, 4)
 	}
-	if w.tick == o.to && (o.backlogFirst || w.lastCut() < uint64(w.tick/ticksInCycle)) {
-		w.act(w.tick - 1)
+	if due := uint64(w.tick / ticksInCycle); w.tick == o.to && (o.backlogFirst || w.lastCut() < due) {
+		// New trades go ahead of the cuts too, unless the only one is on time. It then comes first, as it does without an outage.
+		if w.tick%ticksInCycle == 0 && w.Council.Closed()+1 == due && w.lastCut() == due {
+			w.act(w.tick - 1)
+		} else {
+			w.act(w.tick)
+		}
 	}
 	for due := w.lastCut(); w.Council.Closed() < due; w.noteNewKey() {
 		if o.kind == disksHang {
