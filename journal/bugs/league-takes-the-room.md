@@ -1,6 +1,6 @@
 # league-takes-the-room: four members of equal weight can take all the room that an outage hands on
 
-The review of 0856bba found it. **It is still open after long outages.**
+The review of 0856bba found it. **After long outages it still costs others some cycles.**
 
 ## How it showed
 
@@ -14,18 +14,21 @@ Each pair may have half, and only weights tell a league from the largest firms (
 
 Missed cycles also hand on a spare. A pair may take only half of what is left of three quarters of it, and the last quarter is kept as portions ([entry 90a](../90a-room-and-waits.md)).
 
+The spare shrinks after 8 missed cycles, and is gone after 16, since the other room then fills the largest cycle. What does not fit is now withheld, and handed on once the trades that took that room have had their tries.
+Before, a league that went on sending kept another member's queue of 80 down to four a cycle. It is now saved in the two cycles after those tries.
+
 ## Cost
 
-No cycle is larger than before. A large league still leaves a member no more than its portion, as it can in any cycle.
+No cycle or book is larger than before, but a league can have a second large cycle. A large league still leaves a member no more than its portion, as it can in any cycle.
 
 ## What is still open
 
-The spare shrinks after 8 missed cycles, and is gone after 16, since the other room then fills the largest cycle. 34a895fd took a spare out of that room instead. But ten hours of trades then no longer
+Others wait for those tries. 34a895fd took a spare out of the first cycle's room instead. But ten hours of trades then no longer
 fitted in one cycle, which `TestTenHoursOfOutageAreClearedByOneCycle` showed, so that was undone. A spare on top (5a46f71d) does not fit in 8 GB.
 
 No rule for one cycle can have both. Ten hours of the market are 4.84 million trades, of the 5.1 million that a cycle may hold, and that test has two pairs send them all. A shard knows nothing of funds,
-so to it those are the league. Only weights tell them apart. The spare could be handed on some cycles later, once the league's trades have had their tries. That would shorten the others' wait, but give a league a second very large cycle, and is not built.
+so to it those are the league. Only weights tell them apart.
 
 ## Tests
 
-`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles` and `TestNoLeagueTakesAMembersPortionOfTheSpare`. The first has a case of a long outage, which is expected to fail.
+`TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles`, `TestTheSpareOfALongOutageIsHandedOnOnceABookCanHoldIt` and `TestNoLeagueTakesAMembersPortionOfTheSpare`. The first has a case of a long outage, which is expected to fail.

@@ -16,6 +16,8 @@ type catchUp struct {
 	cycles, rows int64
 	// spare is more rows, for members alone. A pair may take only half of what is left of them, and each member has a portion.
 	spare int64
+	// withheld is the spare that one book could not hold beside the rows. It is handed on after so many more cuts, when those have had their tries.
+	withheld, withheldFor int64
 	// venues has the same as cycles for each venue. Their limits differ, so a small one's queue must not spend the others' room.
 	venues []int64
 	// heaviest is the largest weight of any member, while there are rows.
@@ -71,8 +73,31 @@ func (h *handedOn) spareRoom(used *partyCounts, buyer, seller protocol.Member, c
 // addSpare adds so many missed cycles' rows to what is left of the spare.
 func (s *Shard) addSpare(left, gained int64) {
 	if shards := int64(s.net.Shards); s.net.KeepsSpareRoom() {
-		s.catchUp.spare = min(left+gained*s.commonIntake(), max(0, s.net.CatchUpTotal()/shards-s.catchUp.rows))
+		c, most := &s.catchUp, s.net.CatchUpTotal()/shards
+		left += gained * s.commonIntake()
+		c.spare = min(left, max(0, most-c.rows))
+		c.withheld = min(c.withheld+left-c.spare, most)
 	}
+	if gained > 0 && s.catchUp.withheld > 0 {
+		s.catchUp.withheldFor = int64(s.net.CarryCycles) + 1
+	}
+}
+
+// awaitSpare is called at a cut that hands nothing on. It takes whether the cycle has used any room that was.
+func (s *Shard) awaitSpare(used bool) {
+	c := &s.catchUp
+	if c.withheld == 0 {
+		return
+	}
+	if used {
+		c.withheldFor = int64(s.net.CarryCycles) + 1
+	}
+	if c.withheldFor--; c.withheldFor > 0 {
+		return
+	}
+	s.addSpare(c.spare+c.withheld, 0)
+	c.cycles = max(c.cycles, c.spare/max(1, s.commonIntake()))
+	c.withheld, c.withheldFor = 0, 0
 }
 
 func (c *catchUp) weigh(net *protocol.Network) {
@@ -97,9 +122,9 @@ func (s *Shard) handOn(missed uint64) {
 		return
 	}
 	c := &s.catchUp
-	gained := int64(min(missed, maxMissed))
-	after := func(cycles, used, limit int64) int64 {
-		return min(max(0, cycles-max(1, (used-1)/limit))+gained, maxMissed)
+	gained, used := int64(min(missed, maxMissed)), c.rows+c.spare > 0 && max(s.usage.signed.all, s.usage.bundled) > s.commonIntake()
+	after := func(cycles, drawn, limit int64) int64 {
+		return min(max(0, cycles-max(1, (drawn-1)/limit))+gained, maxMissed)
 	}
 	c.cycles = after(c.cycles, max(s.usage.signed.most, s.matching.mostWritten), s.partOf(s.net.ObligationLimit))
 	most, venues := c.cycles, make([]int64, len(s.net.Venues))
@@ -113,6 +138,9 @@ func (s *Shard) handOn(missed uint64) {
 	c.rows = min(max(0, left)+gained*s.commonIntake(), most*s.commonIntake(), s.net.CatchUpTotal()/int64(s.net.Shards))
 	s.addSpare(max(0, c.spare+min(0, left)), gained)
 	c.spare = min(c.spare, c.cycles*s.commonIntake())
+	if gained == 0 {
+		s.awaitSpare(used)
+	}
 	c.weigh(s.net)
 }
 
@@ -159,7 +187,7 @@ func (s *Shard) appendRoom(b []byte) []byte {
 	b = s.places.append(b)
 	if s.net.MeasuresOutages() {
 		b = wire.AppendUint(s.queues.append(b), s.catchUp.upTo)
-		b = s.places.open.append(wire.AppendInt(b, s.catchUp.spare))
+		b = s.places.open.append(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, s.catchUp.spare), s.catchUp.withheld), s.catchUp.withheldFor))
 	}
 	return b
 }
@@ -175,6 +203,8 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.queues = readQueueRoom(r)
 		counts.catchUp.upTo = r.Uint()
 		counts.catchUp.spare = r.Int()
+		counts.catchUp.withheld = r.Int()
+		counts.catchUp.withheldFor = r.Int()
 		counts.places.open = readOpenBound(r, net)
 	}
 	counts.catchUp.weigh(net)

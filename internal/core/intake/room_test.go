@@ -184,6 +184,34 @@ func TestALeagueOfEqualWeightsLeavesOthersTheRoomOfMissedCycles(t *testing.T) {
 	})
 }
 
+// The league goes first in every cycle. A book has room for what one outage hands on, so the spare waits until the league's first trades have had their tries.
+func TestTheSpareOfALongOutageIsHandedOnOnceABookCanHoldIt(t *testing.T) {
+	for carry := range 4 {
+		w := story.New(t, func(g *protocol.Genesis) { g.ObligationTotal, g.CarryCycles = 80, carry })
+		miss(w, 20)
+		var all []int
+		queue := 80
+		for range carry + 3 {
+			league := countOf(w.Submit(slices.Concat(between(w, "cyd", "dee", 500), between(w, "eve", "bob", 500))...), protocol.OK)
+			own := countOf(w.Submit(between(w, "ada", "bob", max(1, queue))...), protocol.OK)
+			all, queue = append(all, league+own), max(0, queue-own)
+			w.Cut()
+			restart(t, w)
+			if book := all[max(0, len(all)-carry-1):]; int64(sumOf(book)) > int64(carry+1)*w.Net.ObligationTotal+w.Net.CatchUpTotal() {
+				t.Errorf("with %d carries, the cycles have %v", carry, all)
+			}
+		}
+		story.Want(t, "what is left of Ada's queue", queue, 0)
+	}
+}
+
+func sumOf(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
 // Eight missed cycles leave a spare of 1,600, and a fortieth of a quarter of that is 10.
 func TestNoLeagueTakesAMembersPortionOfTheSpare(t *testing.T) {
 	w := story.New(t, cast.WithSize(40, 1), func(g *protocol.Genesis) { g.ObligationTotal = 400 })
@@ -196,11 +224,7 @@ func TestNoLeagueTakesAMembersPortionOfTheSpare(t *testing.T) {
 		}
 		saved = append(saved, countOf(w.Submit(rows...), protocol.OK))
 	}
-	all := 0
-	for _, count := range saved {
-		all += count
-	}
-	if slices.Min(saved) != 10 || int64(all) > w.Net.ObligationTotal+w.Net.CatchUpTotal() {
+	if slices.Min(saved) != 10 || int64(sumOf(saved)) > w.Net.ObligationTotal+w.Net.CatchUpTotal() {
 		t.Errorf("the pairs in turn save %v", saved)
 	}
 }
