@@ -158,7 +158,7 @@ func (n *Node) TellServed(served func() ShardSet) {
 			case n.Fetcher.Blobs.Stalled() > PulsePeriod:
 			case n.mirror == nil:
 				n.shardWatch.hear(time.Now(), served())
-			case n.hearsQuorum():
+			default:
 				n.Links.Send(int(n.ID), transport.Urgent, TopicServing, new(served()).Append(nil))
 			}
 		}

@@ -55,6 +55,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	if err != nil {
 		return err
 	}
+	n.TellServed(func() replica.ShardSet { return router.Quorate(a.shards.Served()) })
 	a.scheduler = newScheduler(n, a.shards, router)
 	a.serveWorkers()
 	a.shards.DiscardLapsed(func() uint64 { return a.scheduler.staffing().StoredCycle })

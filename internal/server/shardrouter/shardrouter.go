@@ -150,6 +150,22 @@ func (s *Router) Alive(peer int) bool {
 		slices.ContainsFunc(s.routes.Load()[peer].Places, func(p placement.Place) bool { return s.Network.Alive(transport.At(peer, p.Worker)) })
 }
 
+// Quorate returns those of some shards whose holders this process hears at a quorum of authorities, with its own. No other process vouches for a batch.
+func (s *Router) Quorate(shards replica.ShardSet) (quorate replica.ShardSet) {
+	for shard := range s.config.Network.Shards {
+		heard := 1
+		for peer := 0; peer < protocol.Authorities && shards.Has(shard); peer++ {
+			if peer != int(s.config.ID) && s.Network.Alive(s.holder(peer, shard)) {
+				heard++
+			}
+		}
+		if heard >= protocol.Council.Quorum() {
+			quorate.Add(shard)
+		}
+	}
+	return quorate
+}
+
 // Route says where the shards now are, and links to the processes that this one must reach.
 func (s *Router) Route(routes placement.Map) {
 	s.mu.Lock() // Before the keys are read, or a link that Link has just ended could come back.

@@ -90,3 +90,27 @@ func TestARetiredKeysWorkersAreCutOffWithIt(t *testing.T) {
 		t.Error("the heir's worker was not linked")
 	}
 }
+
+// severed links reach all council processes, and the workers of so many authorities.
+type severed struct {
+	obliging
+	workers int
+}
+
+func (l severed) Alive(at int) bool { return at < protocol.Nodes || at < transport.At(l.workers, 1) }
+
+// Workers hold the first shard, for which their council processes stand by. Those hold the others.
+func TestAShardIsServedOnlyWhileFiveHoldersHearEachOther(t *testing.T) {
+	net := cast.New(func(g *protocol.Genesis) { g.Shards = 3 }).Net
+	var routes placement.Map
+	for i := range routes {
+		routes[i].Posts = []placement.Post{{Holder: 1, Successor: 1}, {}, {}}
+	}
+	for workers, want := range map[int]replica.ShardSet{4: {0b10}, 5: {0b11}} {
+		s := &Router{Network: severed{workers: workers}, config: &config.Node{Network: net, Worker: 1}}
+		s.routes.Store(&routes)
+		if got := s.Quorate(replica.ShardSet{0b11}); got != want {
+			t.Errorf("with %d workers in reach, the shards %b are served", workers, got[0])
+		}
+	}
+}

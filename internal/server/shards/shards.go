@@ -81,7 +81,6 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		set.batchers[shard] = d
 	}
 	set.verifyBatches()
-	n.TellServed(set.served)
 	n.Monitor.Intake.MeasureFill(set.fills)
 	n.Monitor.ExportIntake()
 	return set, nil
@@ -98,8 +97,8 @@ func (set *Set) Holds(shard int) bool {
 	return d != nil && d.lease.Load() != nil
 }
 
-// served returns the shards for which this process answers members.
-func (set *Set) served() (shards replica.ShardSet) {
+// Served returns the shards for which this process answers members.
+func (set *Set) Served() (shards replica.ShardSet) {
 	for shard, d := range set.batchers {
 		if d != nil && d.serving() {
 			shards.Add(shard)

@@ -55,6 +55,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	if err != nil {
 		return err
 	}
+	n.TellServed(func() replica.ShardSet { return router.Quorate(w.shards.Served()) })
 	if err := w.Attach(n); err != nil {
 		return err
 	}
