@@ -92,12 +92,13 @@ func (s *Shard) awaitSpare(used bool) {
 	if used {
 		c.withheldFor = int64(s.net.CarryCycles) + 1
 	}
-	if c.withheldFor--; c.withheldFor > 0 {
+	c.withheldFor--
+	if c.withheldFor > 0 {
 		return
 	}
 	s.addSpare(c.spare+c.withheld, 0)
 	c.cycles = max(c.cycles, c.spare/max(1, s.commonIntake()))
-	c.withheld, c.withheldFor = 0, 0
+	c.withheld = 0
 }
 
 func (c *catchUp) weigh(net *protocol.Network) {

@@ -47,19 +47,23 @@ type sighting struct {
 func openMandateAges(path string, log *slog.Logger, witnessed func() time.Time) (*mandateAges, error) {
 	a := &mandateAges{path: path, witnessed: witnessed, changed: make(chan struct{}, 1), firstSeen: map[mandatePair]sighting{}}
 	type row struct {
-		mandatePair
-		sighting
+		venue  protocol.Venue
+		member protocol.Member
+		given  uint64
+		atMS   int64
 	}
 	rows, err := readChecked(path, log, func(r *wire.Reader) []row {
 		return wire.List(r, 4, func(r *wire.Reader) row {
 			return row{
-				mandatePair: mandatePair{venue: protocol.Venue(r.UpTo(protocol.MaxVenues)), member: protocol.Member(r.Uint32())},
-				sighting:    sighting{given: r.Uint(), at: time.UnixMilli(r.Int())},
+				venue:  protocol.Venue(r.UpTo(protocol.MaxVenues)),
+				member: protocol.Member(r.Uint32()),
+				given:  r.Uint(),
+				atMS:   r.Int(),
 			}
 		})
 	})
 	for _, row := range rows {
-		a.firstSeen[row.mandatePair] = row.sighting
+		a.firstSeen[mandatePair{venue: row.venue, member: row.member}] = sighting{given: row.given, at: time.UnixMilli(row.atMS)}
 	}
 	return a, err
 }
@@ -85,7 +89,8 @@ func (a *mandateAges) save() error {
 		body = wire.AppendInt(wire.AppendUint(wire.AppendUint(wire.AppendUint(body, p.venue), p.member), s.given), s.at.UnixMilli())
 	}
 	saved := a.unsaved
-	a.saving, a.unsaved = saved, nil
+	a.saving = saved
+	a.unsaved = nil
 	a.mu.Unlock()
 	if saved == nil {
 		return nil

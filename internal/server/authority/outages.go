@@ -146,7 +146,8 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 			continue
 		}
 		if cycle > v.heldUpTo {
-			v.heldUpTo, v.heldSince = upTo, now.node
+			v.heldUpTo = upTo
+			v.heldSince = now.node
 			if cycle <= v.earlier.cut.upTo {
 				v.heldUpTo = v.earlier.cut.upTo
 			}

@@ -26,7 +26,12 @@ func (w waited) of(cycle uint64) time.Duration {
 type waits struct{ funding, cut waited }
 
 func readWaits(path string, log *slog.Logger) (waits, error) {
-	return readChecked(path, log, func(r *wire.Reader) waits { return waits{funding: readWaited(r), cut: readWaited(r)} })
+	return readChecked(path, log, func(r *wire.Reader) waits {
+		return waits{
+			funding: readWaited(r),
+			cut:     readWaited(r),
+		}
+	})
 }
 
 func readWaited(r *wire.Reader) waited {
