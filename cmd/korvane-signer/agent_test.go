@@ -25,6 +25,7 @@ func TestIdleCallersAndLongRequestsAreBounded(t *testing.T) {
 	if err := errors.Join(errKey, err); err != nil {
 		t.Fatal(err)
 	}
+	defer listener.Close() // That removes the socket, by a path that holds only during this test.
 	go serve(t.Context(), listener, key)
 	announce := func(length uint32) net.Conn {
 		c, err := net.Dial("unix", socket)
