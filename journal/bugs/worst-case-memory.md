@@ -36,6 +36,14 @@ A commit now puts each record as it makes it, and the archive moves its open vol
 A commit hashes its exceptions a second time, after the certificate has gone out. A cycle that ends obligations in their lots reads those again at the commit, and beyond about 30 million also for each attempt.
 
 `TestABookThatIsScatteredOverItsPagesFitsTheHost` was expected to fail. It now has twice as many pages, spread over many cycles, and also weighs turns, reservations and the last day.
-`TestTheEndOfHundredsOfMillionsFitsTheHost` ends a 64th of 200 million, and `BenchmarkTheEndOfAllThatCanWait` of 800. Their peaks scale to 5.3, 5.6 and 6.1 GB. `TestRecordsThatOverflowMakeTheSameVolumes` is for the archive.
+`TestTheEndOfHundredsOfMillionsFitsTheHost` ends a 64th of 200 million, and `BenchmarkTheEndOfAllThatCanWait` of 800. `TestRecordsThatOverflowMakeTheSameVolumes` is for the archive.
 
-The case of 800 million passed only after [its workload was changed](../runs/ninth-hunt.md#changed-tests), so the bound is not shown for that shape.
+## The third part: many small groups
+
+The case of 800 million at first passed only after [its workload was changed](../runs/ninth-hunt.md#changed-tests) to fewer and larger cycles. With the first workload restored it again needed 117 MB, of an allowed 103.
+A heap profile at that peak had 28 MB in the packed names and marks of the 6,000 groups. Each group could keep 4 KiB of those without a catalogue, and the commit held the old ones beside the new.
+That part does not shrink with the totals, so the scaled trial counted it 64 times. But it is real: two months have 17,000 groups, and shorter cycles more.
+
+A group now keeps 512 bytes at most, beside its share of its catalogue. The first workload then needs 95 MB, and the other memory tests pass with it too. Nothing was run at full size.
+The cost is one more record for most cycles that put a few hundred obligations by, and one more read when that group is opened. Only version 3 has catalogues.
+`TestASmallGroupKeepsLittleInMemory` printed `take 1994 bytes`.

@@ -316,8 +316,7 @@ func BenchmarkFullestBook(b *testing.B) {
 // It leaves the council with three cycles of a day to go.
 func (c *fullCouncil) putBy(count, onPage int, row func(number int, day protocol.Date) lots.Row) {
 	const weeks = 7 * 9 * cyclesPerDay
-	// Each cycle may keep a few kilobytes whatever the totals, so there are an eighth as many, of eight times the size.
-	day, perCycle := c.net.Day(weeks), 8*2*int(c.net.ObligationTotal)/protocol.PagePositions*onPage
+	day, perCycle := c.net.Day(weeks), 2*int(c.net.ObligationTotal)/protocol.PagePositions*onPage
 	c.settle(protocol.Timing{}, 0, nil, false)
 	var w waiting
 	for number := 0; number < count; {

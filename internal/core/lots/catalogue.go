@@ -15,8 +15,9 @@ import (
 // has them in a record, which is its catalogue. Memory and snapshots have only what has changed since, and when that is much, a new one is written.
 
 const (
-	// A group may keep keptBytes in memory, and one part in changedDivisor of its catalogue's size besides.
-	keptBytes      = 2 << 10
+	// A group may keep keptBytes in memory, and one part in changedDivisor of its catalogue's size besides. There is a group
+	// for each cycle of two months, and a commit may hold three versions of each.
+	keptBytes      = 256
 	changedDivisor = 16
 	// cataloguedBytes is about the most that one commit writes of those that can wait, so that members cannot have all of them written at once.
 	cataloguedBytes = 128 << 20

@@ -91,3 +91,24 @@ func TestCataloguesSpareMemoryAndChangeNothingElse(t *testing.T) {
 		t.Error("a set is read without its catalogues")
 	}
 }
+
+// Nearly all of a small cycle's obligations end, and leave their marks.
+func TestASmallGroupKeepsLittleInMemory(t *testing.T) {
+	const pages, onPage = 30, 32
+	records, added := machine.Memory{}, Writer{Cycle: 1}
+	for i := range uint32(pages * onPage) {
+		index := i * (protocol.PagePositions / onPage)
+		row := Row{Ref: intake.Ref{Cycle: 1, Index: index}, Age: index, Due: firstDay, Last: firstDay}
+		if i%onPage == 0 {
+			row.Last = firstDay.AddDays(1)
+		}
+		added.Add(&row)
+	}
+	fresh := func(uint64) bool { return false }
+	s := Set{}.Commit(records, Commit{Cycle: 1, Added: []Writer{added}, Stale: fresh, Catalogues: true})
+	s, _ = s.Withdraw(records, &Withdrawal{LastBefore: firstDay.AddDays(1)}, 0, func([]Row) {})
+	s = s.Commit(records, Commit{Cycle: 2, Stale: fresh, Catalogues: true})
+	if size := len(slices.Concat(s.Parts(true)...)); s.Len() != pages || size > 512 {
+		t.Errorf("%d obligations are left, and take %d bytes", s.Len(), size)
+	}
+}
