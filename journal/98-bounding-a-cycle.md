@@ -38,7 +38,7 @@ The figures are for a later attempt, with cash at half of need and everything ur
 | Go on from the last choice (8527baa2) | 26, 87 | 14% and 30% more | No. Those runs followed small withdrawals. In a small book it lost 12% more than a fresh fit to the same funds. |
 | Fit afresh, with a sixteenth of the steps for exchanges | 19, 62 | the same | Chosen. It needs no state either. |
 
-It names more honest members, so it begins only after 1.26 billion steps, when two more such attempts could miss the five minutes. We had first guessed that the search was what a later attempt should spare.
+It names more honest members, so it begins only after an attempt of 1.26 billion steps, when two more such attempts could miss the five minutes. At first two attempts together could set it off, which was [needless](bugs/honest-members-named-spenders.md). We had first guessed that the search was what a later attempt should spare.
 
 **Reading what waits.** Nothing here was built.
 

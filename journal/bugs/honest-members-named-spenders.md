@@ -17,6 +17,10 @@ In a small book with the limits of one of 7 million, where cash is a tenth of wh
 
 Commit 0579c5ac gave each account 128 steps for each debit at any size. That would give a hostile book of 30 million up to 14 times the reserve, so it is not taken over.
 
+Thrifty attempts (f3a1bf11) made it worse. They began once a cycle's attempts had taken 1.26 billion steps together, so the third attempt at the fullest honest book named 547, where the others named 62.
+They now begin only if the first attempt took so many, or all so far took twice that. That book takes 1.04 billion an attempt, and one of 4 million 0.77, so all three attempts are as fair as the first.
+The cost is that its third attempt takes 88 s on two busy cores, where it took under half of that. A fourth, after a deadline, is still thrifty. `TestOnlyACycleThatHasBeenCostlyIsThrifty` failed for that book.
+
 ## What is still open
 
 These are single attempts at full size, with 600 honest members, cash at half of need, and three quarters of the book carried.
@@ -29,7 +33,7 @@ These are single attempts at full size, with 600 honest members, cash at half of
 | 4 million | a reserve of 32 times the shared ones, and 64 passes of claims | 0 | 93 |
 | 29 million | as they are | 62 | 113 |
 | 29 million | that larger reserve | 1 | 297 |
-| 29 million | [thrifty](../98-bounding-a-cycle.md#time), as in its third attempt | 547 | 35 |
+| 29 million | [thrifty](../98-bounding-a-cycle.md#time) | 547 | 35 |
 
 So in the fullest book this bug and [the five minutes](five-minutes-not-bounded.md) pull against each other, and more steps cure neither. At any size a hostile pair could draw most of that larger reserve, so it was not kept. If every obligation is marked urgent, 599 are named in any attempt.
 A cure needs exchanges that do not read a dealer's whole account in each round.

@@ -14,7 +14,7 @@ Netting's budget grows with the book, and nothing ties it to the cycle. The pric
 
 From version 3 the drain has 2^26 steps. A member's urgent steps are at most an equal part of as many, or a part by its size. That draft now takes 84 s of processor time.
 
-Once a cycle's attempts have taken 1.26 billion steps, the later ones are [thrifty](../98-bounding-a-cycle.md#time). The slowest known attempt then takes 62 s of processor time, where it took 154, and settles as much.
+Once a cycle's first attempt has taken 1.26 billion steps, or all so far twice that, the later ones are [thrifty](../98-bounding-a-cycle.md#time). The slowest known attempt then takes 62 s of processor time, where it took 154, and settles as much.
 
 ## Cost
 
@@ -34,7 +34,7 @@ These are single runs of `BenchmarkSlowestBooks` on two cores of a busy host. Ti
 | the same, all urgent | 29 million | 115 | 154 | 62 |
 | no funds, the widest amounts, all urgent | 29 million | 69 | 84 | not run |
 
-By adding those up, three attempts at any known book take under four minutes, where they took nearly six. A draft that begins late can add over a minute, and the budget of steps allows far worse books than any that we know.
+By adding those up, three attempts at any known book take under four and a half minutes, where they took nearly six. The slowest is the honest book of 29 million, which is [not thrifty](honest-members-named-spenders.md). A draft that begins late can add over a minute, and the budget of steps allows far worse books than any that we know.
 
 ## Tests
 

@@ -37,6 +37,7 @@ type settlement struct {
 	deadlines uint8   // how many have passed
 	notBefore uint64  // the next attempt waits until this cycle is cut
 	netting   Netting // what the attempts so far have cost
+	thrifty   bool    // whether that has been too much
 	owed      debt    // the next attempt waits until this is made up
 	madeUp    bool    // whether it has been
 
@@ -190,7 +191,8 @@ func (c *Council) fit(chooser Chooser) {
 	request := requestUnder(c.rules, left)
 	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
 	request.WithoutSearch = c.withoutSearch
-	request.Thrifty = request.Bounded && book.Costly(s.netting.Steps)
+	s.thrifty = s.thrifty || request.Bounded && book.Costly(s.netting.Steps, len(s.attempts))
+	request.Thrifty = s.thrifty
 	request.FromDraft = len(c.drafts.marks) > 0
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)

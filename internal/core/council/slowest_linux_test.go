@@ -62,7 +62,7 @@ func BenchmarkSlowestBooks(b *testing.B) {
 				book := trades.open(rows)
 				var steps uint64
 				for attempt := range rounds {
-					request.Thrifty = book.Costly(steps)
+					request.Thrifty = request.Thrifty || book.Costly(steps, int(attempt))
 					fit := measure(fmt.Sprint("attempt ", attempt+1), func() netting.Fit { return book.Fit(request) })
 					steps += uint64(fit.Steps)
 				}

@@ -36,6 +36,9 @@ func (c *Council) SnapshotParts() [][]byte {
 		var most [][]byte
 		most, b = c.settlementToSave().encode(b)
 		parts = append(parts, most...)
+		if c.net.BoundsNetting() {
+			b = wire.AppendBool(b, c.settling.thrifty)
+		}
 	}
 	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
 }
@@ -74,6 +77,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.reservations.At(s.governance, c.records, &s.ledgers).Read(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
+		s.settling.thrifty = s.net.BoundsNetting() && r.Bool()
 		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
 	s.readLateness(r)
