@@ -238,3 +238,15 @@ func TestProposalsThatTakeAMinuteAreStillWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestADayOfLostProposalsLeavesNoWaitOfAMinute(t *testing.T) {
+	t.Parallel()
+	ts := newTimeouts(7, 2)
+	for lost := time.Duration(0); lost < 24*time.Hour; lost += ts.worthWaiting() {
+		ts.waitedOut(cstypes.RoundStepPropose)
+	}
+	// The failed round has a last wait too, which goes by its number.
+	if wait := ts.worthWaiting() + stepped(ts.expiries[cstypes.RoundStepPropose]); wait > 30*time.Second {
+		t.Errorf("a silent proposer costs %v", wait)
+	}
+}
