@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Part of this bug is open.** The review of 0856bba found it. Once a league left 512 MiB unread, the response that had stalled longest went, whoever's it was. A first fix spared only members with up to 256 KiB unread.
+The review of 0856bba found it. Once a league left 512 MiB unread, the response that had stalled longest went, whoever's it was. A first fix spared only members with up to 256 KiB unread.
 Eight members could also leave 64 MiB unread, and so cost any member with 256 KiB on its way its next response.
 
 ## Cause
@@ -23,7 +23,14 @@ None in ordinary use. A league can keep more than 64 MiB unread with fewer membe
 `TestALongResponseOutlastsItsReadersPause` was expected to fail. `TestASmallLeagueCostsNoMemberItsSecondResponse` is new.
 Equal parts of the whole 512 MiB failed `TestUnreadResponsesAreBoundedHoweverLargeTheLeague`, since a league just within its parts then had a long response dropped that was being read.
 
-## What is still open
+## One long response
 
-One honest response can be longer than its member's part. Beside a league of 200, a reader of 4 MiB that pauses for a second loses it. `TestAPausedReaderKeepsOneLongResponseBesideALargeLeague` is expected to fail.
-A long response for each of 600 members does not fit in memory. A cure would keep stalled ones on disk, or let readers ask for shorter pages. Neither was built.
+One honest response can be longer than its member's part. Beside a league of 200, a reader of 4 MiB that paused for a second still lost it. A long response for each of 600 members does not fit in memory.
+Shorter pages would not do, since the answer to `Submit` has no pages, and a response may be made before the league comes.
+
+So a response of over 256 KiB that would be dropped is moved to a file without a name (apiserver/shelf.go). The log shares that disk. So a member has one there at a time, and earns 64 KiB of writing a second, which is the pace
+below which a reader has stalled. All 600 together can cause 39 MB a second, after a burst of 16 MiB each. If less than 8 GiB is free, or 64 MiB are being written already, the response is dropped as before.
+
+Every response of over 256 KiB is now copied once more as it is sent, 64 KiB at a time. Nothing is written unless 512 MiB are unread. It has not been driven on real processes.
+
+`TestAPausedReaderKeepsOneLongResponseBesideALargeLeague` was expected to fail. It now goes through the filter, and checks the bytes. `TestANearlyFullDiskKeepsNoResponse` and `TestAMemberCanNeitherFillTheShelfNorKeepItBusy` are for the bounds.

@@ -57,9 +57,9 @@ type admissionFilter struct {
 	scheduler *Scheduler
 }
 
-func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, s *Scheduler) *admissionFilter {
+func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, s *Scheduler, scratchDir string) *admissionFilter {
 	return &admissionFilter{
-		next: next, check: check, refusals: connecthttp.NewErrorWriter(), scheduler: s, unsent: newUnsent(),
+		next: next, check: check, refusals: connecthttp.NewErrorWriter(), scheduler: s, unsent: newUnsent(scratchDir),
 		shares: memberBytes{held: map[string]int{}},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"path/filepath"
 	"runtime/debug"
 	"time"
 
@@ -79,7 +80,8 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 		if err != nil {
 			return err
 		}
-		server := serving.NewServer(newAdmissionFilter(withVersions(n.Net, withSlowness(n, mux)), anyAuthToken(n), s), n.Log)
+		filter := newAdmissionFilter(withVersions(n.Net, withSlowness(n, mux)), anyAuthToken(n), s, filepath.Join(n.Config.DataDir, "unread"))
+		server := serving.NewServer(filter, n.Log)
 		server.Protocols = bothProtocols()
 		server.HTTP2.MaxReceiveBufferPerConnection = 4<<20 - 1
 		server.BaseContext = func(net.Listener) context.Context { return ctx }

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 )
@@ -24,32 +23,49 @@ const (
 //
 // When there are many, a member that has its part already loses those that are made for it next. Only a large league can fill
 // the memory even so. Among members with more than their part of pausedBytes, the response that has stalled for longest
-// then goes, or if all are being read, one of the member that has the most.
+// then goes, or if all are being read, one of the member that has the most. It goes to the [shelf] if it can, and is otherwise dropped.
 type unsent struct {
 	mu        sync.Mutex
 	bytes     int
 	byMember  map[string]int
 	responses map[*unsentResponse]struct{}
+	shelf     shelf
 }
 
 type unsentResponse struct {
 	member string
 	bytes  int
+	body   *responseBody
 	// evict breaks its stream, and moved is when it was made or last read from.
 	evict func()
 	moved time.Time
 }
 
-func newUnsent() *unsent {
-	return &unsent{byMember: map[string]int{}, responses: map[*unsentResponse]struct{}{}}
+func newUnsent(scratchDir string) *unsent {
+	return &unsent{byMember: map[string]int{}, responses: map[*unsentResponse]struct{}{}, shelf: newShelf(scratchDir)}
 }
 
-// take reports whether a response may be kept until it is sent.
+// take reports whether a response may be kept until it is sent. Either way it must be given back.
 func (u *unsent) take(r *unsentResponse) bool {
+	kept, leaving := u.makeRoom(r)
+	for _, loser := range leaving {
+		err := loser.body.shelve(&u.shelf)
+		u.mu.Lock()
+		u.shelf.writing -= loser.bytes
+		if err != nil && u.shelf.holds[loser.member] == loser {
+			loser.evict()
+		}
+		u.mu.Unlock()
+	}
+	return kept
+}
+
+// makeRoom counts a response if it may be kept, and returns those that are to go to the shelf for it.
+func (u *unsent) makeRoom(r *unsentResponse) (kept bool, leaving []*unsentResponse) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.bytes+r.bytes > allUnsentBytes && u.byMember[r.member] >= u.partOf(allUnsentBytes) {
-		return false
+		return false, nil
 	}
 	r.moved = time.Now()
 	u.responses[r] = struct{}{}
@@ -58,12 +74,16 @@ func (u *unsent) take(r *unsentResponse) bool {
 	for u.bytes > mostUnsentBytes {
 		loser := u.loser(r)
 		u.remove(loser)
-		if loser == r {
-			return false
+		switch {
+		case u.shelf.admit(loser):
+			leaving = append(leaving, loser)
+		case loser == r:
+			return false, leaving
+		default:
+			loser.evict() // Its handler has not returned, because that needs the lock.
 		}
-		loser.evict() // Its handler has not returned, because that needs the lock.
 	}
-	return true
+	return true, leaving
 }
 
 // partOf divides so many bytes equally among the members that have anything unread. No part is less than assuredBytes.
@@ -110,6 +130,7 @@ func (u *unsent) give(r *unsentResponse) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.remove(r)
+	u.shelf.forget(r)
 }
 
 // A heldResponse keeps the body of a member's response until its handler has returned. All that the call has
@@ -146,13 +167,22 @@ func (h *heldResponse) Unwrap() http.ResponseWriter { return h.ResponseWriter }
 // send writes the body, or breaks the stream if it may not be kept.
 func (h *heldResponse) send(u *unsent) {
 	if len(h.body) > 0 {
-		r := &unsentResponse{member: h.visit.member, bytes: len(h.body), evict: h.visit.evict}
-		h.visit.call.Answers(len(h.body))
+		body := &responseBody{size: len(h.body), data: h.body}
+		h.body = nil
+		defer body.close()
+		r := &unsentResponse{member: h.visit.member, bytes: body.size, body: body, evict: h.visit.evict}
+		h.visit.call.Answers(body.size)
+		defer u.give(r)
 		if !u.take(r) {
 			panic(http.ErrAbortHandler)
 		}
-		defer u.give(r)
-		for piece := range slices.Chunk(h.body, pieceBytes) {
+		var piece []byte
+		for offset := 0; offset < body.size; offset += pieceBytes {
+			var err error
+			piece, err = body.piece(piece, offset)
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
 			if _, err := h.ResponseWriter.Write(piece); err != nil {
 				return // The caller has gone, or was evicted.
 			}

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,7 +22,6 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // A slowReader takes nothing of its response until a channel is closed.
@@ -26,12 +29,14 @@ type slowReader struct {
 	http.ResponseWriter
 	reads <-chan struct{}
 	got   int
+	sum   uint32
 	lost  bool
 }
 
 func (r *slowReader) Write(data []byte) (int, error) {
 	<-r.reads
 	r.got += len(data)
+	r.sum = crc32.Update(r.sum, crc32.IEEETable, data)
 	return len(data), nil
 }
 
@@ -47,12 +52,16 @@ type slowReaders struct {
 	filter *admissionFilter
 	reads  chan struct{}
 	calls  sync.WaitGroup
+	sum    uint32 // of the response
 }
 
-func newSlowReaders(responseBytes int) *slowReaders {
+func newSlowReaders(t *testing.T, responseBytes int) *slowReaders {
 	response := make([]byte, responseBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(response)
 	respond := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(response) })
-	return &slowReaders{port: serving.NewPort(nil, portLimits), reads: make(chan struct{}), filter: newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil))}
+	filter := newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil), t.TempDir())
+	filter.unsent.shelf.reserve = 0
+	return &slowReaders{port: serving.NewPort(nil, portLimits), reads: make(chan struct{}), filter: filter, sum: crc32.ChecksumIEEE(response)}
 }
 
 // call returns once the response is made.
@@ -82,7 +91,7 @@ func TestABusyLeagueCannotPushOutAResponseThatIsOnItsWay(t *testing.T) {
 	const requestBytes, responseBytes, calls = 2 << 20, assuredBytes + 1, allUnsentBytes/assuredBytes + 16
 	for _, league := range []int{25, 599} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newSlowReaders(responseBytes)
+			s := newSlowReaders(t, responseBytes)
 			for i := range calls {
 				s.call(fmt.Sprint("league", i%league), requestBytes-1)
 			}
@@ -101,7 +110,7 @@ func TestABusyLeagueCannotPushOutAResponseThatIsOnItsWay(t *testing.T) {
 func TestUnreadResponsesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const responseBytes, league = 1 << 20, 8
-		s := newSlowReaders(responseBytes)
+		s := newSlowReaders(t, responseBytes)
 		for i := range 4 * allUnsentBytes / responseBytes {
 			s.call(fmt.Sprint("league", i%league), 2*headSize)
 		}
@@ -126,7 +135,7 @@ func TestUnreadResponsesAreBoundedHoweverLargeTheLeague(t *testing.T) {
 		"a shorter one, before anybody's has stalled": {adaBytes: responseBytes - 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			u, kept := newUnsent(), c.adaBytes
+			u, kept := newUnsent(t.TempDir()), c.adaBytes
 			ada := &unsentResponse{member: "ada", bytes: c.adaBytes, evict: func() { t.Errorf("%s is lost", name) }}
 			u.take(ada)
 			for member := range 6000 {
@@ -174,7 +183,7 @@ func TestAMemberWithinItsPartLosesNoResponseHoweverSlowlyItReads(t *testing.T) {
 
 func pauseBesideALeague(t *testing.T, adaBytes, leagueBytes int) {
 	synctest.Test(t, func(t *testing.T) {
-		u := newUnsent()
+		u := newUnsent(t.TempDir())
 		u.take(&unsentResponse{member: "ada", bytes: adaBytes, evict: func() { t.Error("Ada has lost her response") }})
 		time.Sleep(time.Minute)
 		for member := range 3000 {
@@ -192,7 +201,7 @@ func TestALongResponseOutlastsItsReadersPause(t *testing.T) {
 }
 
 func TestASmallLeagueCostsNoMemberItsSecondResponse(t *testing.T) {
-	u := newUnsent()
+	u := newUnsent(t.TempDir())
 	for i := range 1000 {
 		u.take(&unsentResponse{member: fmt.Sprint(i % 8), bytes: 1 << 20})
 	}
@@ -203,15 +212,64 @@ func TestASmallLeagueCostsNoMemberItsSecondResponse(t *testing.T) {
 	}
 }
 
+// overfill has a league leave too much unread, once the calls so far have stalled. Its responses have no bodies.
+func (s *slowReaders) overfill() {
+	time.Sleep(stalledAfter)
+	for i := range 200 {
+		s.filter.unsent.take(&unsentResponse{member: fmt.Sprint("league", i), bytes: 4 << 20, evict: func() {}})
+	}
+}
+
 func TestAPausedReaderKeepsOneLongResponseBesideALargeLeague(t *testing.T) {
-	knownbug.Expect(t, "league-drops-responses", `has lost her only response`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			u := newUnsent()
-			u.take(&unsentResponse{member: "ada", bytes: 4 << 20, evict: func() { t.Error("Ada has lost her only response") }})
-			time.Sleep(stalledAfter)
-			for i := range 200 {
-				u.take(&unsentResponse{member: fmt.Sprint("league", i), bytes: 4 << 20, evict: func() {}})
+	const responseBytes = 4<<20 + 5
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlowReaders(t, responseBytes)
+		u := s.filter.unsent
+		ada := s.call("ada", 2*headSize)
+		if s.overfill(); u.byMember["ada"] > 0 || u.bytes > mostUnsentBytes {
+			t.Errorf("%d bytes are in memory, and %d are Ada's", u.bytes, u.byMember["ada"])
+		}
+		if s.readAll(); ada.lost || ada.got != responseBytes || ada.sum != s.sum {
+			t.Errorf("Ada has lost her only response, or part of it: she has %d bytes", ada.got)
+		}
+		if files, err := os.ReadDir(u.shelf.dir); err != nil || len(files)+len(u.shelf.holds)+u.shelf.writing > 0 {
+			t.Errorf("the shelf has %v and %v, or %v", files, u.shelf.holds, err)
+		}
+	})
+}
+
+func TestANearlyFullDiskKeepsNoResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlowReaders(t, 4<<20)
+		s.filter.unsent.shelf.reserve = math.MaxUint64
+		ada := s.call("ada", 2*headSize)
+		s.overfill()
+		if s.readAll(); !ada.lost || ada.got > pieceBytes {
+			t.Errorf("Ada has %d bytes, and lost is %v", ada.got, ada.lost)
+		}
+	})
+}
+
+func TestAMemberCanNeitherFillTheShelfNorKeepItBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseBytes, lasts = 4 << 20, time.Hour
+		s, written := newShelf(""), 0
+		response := func() *unsentResponse {
+			return &unsentResponse{member: "mallory", bytes: responseBytes, body: &responseBody{size: responseBytes}}
+		}
+		for range lasts / time.Second {
+			if r := response(); s.admit(r) {
+				s.writing -= responseBytes
+				written += responseBytes
+				if s.admit(response()) {
+					t.Fatal("it has two responses there")
+				}
+				s.forget(r)
 			}
-		})
+			time.Sleep(time.Second)
+		}
+		if earned := int(lasts/stalledAfter) * pieceBytes; written < earned || written > earned+shelvedBytes+responseBytes {
+			t.Errorf("%d bytes were written, and it has earned %d", written, earned)
+		}
 	})
 }
