@@ -417,6 +417,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs, machine.ChoiceOf(f.stateMachine)...)
 	f.recorded.Raise(block.Height)
 	n.forwarders.repay(effective)
+	n.Orderer.callers.noteBlock(entries, effective)
 	n.forwarders.noteBlock(entries, effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	if wasted := loaded.Wasted(); wasted > 0 && block.Maker != consensus.NoMaker && !f.standby.Load() { // The holder reports the same.

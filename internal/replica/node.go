@@ -91,6 +91,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		SignedIn:   func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
 		Closes:     machine.IsCut,
 		CanWait:    n.forwarders.canWait,
+		Withheld:   n.Orderer.callers.withholds,
 		IsBatch:    machine.IsBatch,
 		Distance:   func() time.Duration { return n.Lateness.Distance(n.Group) },
 		Vet:        n.screen,
@@ -162,7 +163,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	}
 	n.Proposers.listen()
 	n.forwarders = &forwarders{Self: self}
-	n.Orderer = &Orderer{logger: self.Log}
+	n.Orderer = &Orderer{logger: self.Log, callers: newCallers(func() int { return len(n.Net().Members) + len(n.Net().Venues) + 1 })}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
 	self.Go(func(ctx context.Context) error { return n.Followers.watchArchivedFiles(ctx, n.Fetcher.coldStorage) })

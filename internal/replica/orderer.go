@@ -62,9 +62,10 @@ func (mirroredLog) Prune(uint64)             {}
 
 // An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.
 type Orderer struct {
-	log    ownLog
-	logger *slog.Logger
-	hold   hold
+	log     ownLog
+	logger  *slog.Logger
+	hold    hold
+	callers *callers
 }
 
 // Log returns the log.

@@ -1,6 +1,6 @@
 # others-spend-allowances: others could spend a member's allowance of retries
 
-**Part of this bug is open.** The review of 0856bba found it in the documents and the journal.
+The review of 0856bba found it in the documents and the journal.
 
 ## How it showed
 
@@ -18,11 +18,20 @@ With 600 members, a Byzantine authority can have 4.1 million old rows ordered ag
 
 At first any such change excused any other, so a league's old cancellation could take a member's excuse. They now go by digest. That costs one reading of each rival batch, and only if a change of ours saved nothing.
 
-## What is still open
+## The allowance for forwarding
 
-A member can still spend an honest node's allowance for forwarding. That node's transactions then wait for its own turn to propose, and none is refused. Equal parts of that allowance would be 5 KB, which is less than one call.
-A cure would have a node stop forwarding the rows of a member whose earlier ones had no effect. That was not built. `TestOneMembersFruitlessRowsDelayNoOthersAtTheSameNode` is expected to fail.
+A member could also spend an honest node's allowance for forwarding, with rows that had no effect. Others' transactions there then waited for that node's turn to propose.
+Its peers cannot tell whose fault that is, since a Byzantine node can forward anybody's rows. But the honest node knows its callers.
+
+It now keeps an account for each (replica/callers.go). A caller owes for a row from when it is forwarded until it has an effect, and all debts together shrink at half the pace at which the allowance comes back.
+Half of the allowance is in equal portions, which is about eight rows each for 600. Beyond that a caller's entry is forwarded only while it owes less than is left of another third. So one waster leaves room for others' full calls,
+and no league spends the allowance or another's portion. An entry that is held back stays in the pool, is proposed in its node's turn, and is looked at again every 50 ms.
+
+Counting only what has proved fruitless was weighed. It would never touch honest load, but each of 600 members could then waste two full calls before it was known.
+The cost is a hash of each such row in each block, and that honest callers have about 1 MB on its way from one node, where they had 3.
 
 ## Tests
 
 `TestAMemberCanRetryAFullCallBesideALeague` was expected to fail. `TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry` and `TestALeaguesOldCancellationTakesNoOtherMembersExcuse` are new.
+
+`TestOneMembersFruitlessRowsDelayNoOthersAtTheSameNode` was expected to fail. It gave the peer rows directly, and now sends them through the forwarding node, where the cure is. Its neighbours in callers_test.go are for leagues and repeats.

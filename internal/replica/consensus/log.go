@@ -111,7 +111,9 @@ type Config struct {
 	Backed func(took time.Duration)
 	// CanWait, if set, picks out entries that need not begin a block at once while blocks are following each other closely.
 	CanWait func(entry []byte) bool
-	// IsBatch, if set, picks out those of them that wait less while the hosts are not busy (tempo.go).
+	// Withheld, if set, picks out those of this node's entries that must not be sent to its peers yet. It must not call the log.
+	Withheld func(entry []byte) bool
+	// IsBatch, if set, picks out those entries that can wait, but wait less while the hosts are not busy (tempo.go).
 	IsBatch func(entry []byte) bool
 	// Distance gives the round trip to a quorum, if IsBatch is set.
 	Distance func() time.Duration
@@ -262,6 +264,7 @@ func Open(cfg Config) (*Log, error) {
 	l.heardVotes.byMember = map[int][]*types.Vote{}
 	l.recalled.Store(new([]recalledVote))
 	l.pool.canWait = cfg.CanWait
+	l.pool.withheld = cfg.Withheld
 	l.pool.isBatch = cfg.IsBatch
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(func() error {

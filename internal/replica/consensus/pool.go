@@ -43,11 +43,12 @@ func (p *pending) weight() int { return len(p.entry) + entryWeight }
 
 // pool holds the entries that wait to be ordered.
 type pool struct {
-	self    int
-	arrived chan struct{}
-	canWait func(entry []byte) bool // It may be nil.
-	isBatch func(entry []byte) bool // Likewise.
-	tempo   tempo
+	self     int
+	arrived  chan struct{}
+	canWait  func(entry []byte) bool // It may be nil.
+	isBatch  func(entry []byte) bool // Likewise.
+	withheld func(entry []byte) bool // Likewise.
+	tempo    tempo
 
 	mu        sync.Mutex
 	queues    [2]list.List
@@ -342,6 +343,10 @@ func (p *pool) tick(t time.Time, roundsFailing bool) (due [][]byte) {
 				e.forwardAt = t.Add(transferTime(len(e.entry)))
 			}
 			if t.Before(e.forwardAt) {
+				continue
+			}
+			if p.withheld != nil && p.withheld(e.entry) {
+				e.forwardAt = t.Add(forwardAfter)
 				continue
 			}
 			room -= e.weight()

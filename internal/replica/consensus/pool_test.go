@@ -44,3 +44,16 @@ func TestEntriesThatCanWaitDoSoOnlyAfterARunOfBlocksAndForOnePeriod(t *testing.T
 		want("a batch after a pause", block("batch")+block("batch"), 0)
 	})
 }
+
+func TestAnEntryThatIsWithheldIsSentAsSoonAsItMayBe(t *testing.T) {
+	p, withheld, now := newPool(0, 4), true, time.Now().Add(time.Second)
+	p.withheld = func([]byte) bool { return withheld }
+	p.add(0, [32]byte{}, false, []byte("rows"), false)
+	if due, proposed := p.tick(now.Add(time.Hour), false), p.oldest(MaxEntry); len(due) != 0 || len(proposed) != 1 {
+		t.Errorf("it sends %q, and proposes %q", due, proposed)
+	}
+	withheld = false
+	if due := p.tick(now.Add(time.Hour+forwardAfter), false); len(due) != 1 {
+		t.Errorf("it then sends %q", due)
+	}
+}

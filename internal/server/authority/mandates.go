@@ -75,6 +75,7 @@ func (s *mandateService) latest(ctx context.Context) (now *mandatesInForce, at a
 
 // A mandateCall is the mandates of one call, on their way to the log.
 type mandateCall struct {
+	caller    string
 	checkedIn *protocol.Network
 	mandates  []protocol.Mandate
 	results   []*pb.Result
@@ -110,7 +111,7 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 		leave()
 		return nil, err
 	}
-	call := &mandateCall{checkedIn: now.net, results: make([]*pb.Result, len(request.Mandates))}
+	call := &mandateCall{caller: request.Pass.Member, checkedIn: now.net, results: make([]*pb.Result, len(request.Mandates))}
 	for _, m := range request.Mandates {
 		call.mandates = append(call.mandates, api.ToMandate(m))
 	}
@@ -172,7 +173,7 @@ func (s *mandateService) order(ctx context.Context, call *mandateCall, now *mand
 			}
 		}
 		if len(entry) > 0 {
-			_ = s.node.Orderer.Submit(machine.MandatesEntry(entry...)) // if the pool is full, the next turn tries again
+			_ = s.node.Orderer.SubmitFor(call.caller, machine.MandatesEntry(entry...)) // if the pool is full, the next turn tries again
 		}
 	}
 	_ = apiserver.Insist(ctx, submit, func(ctx context.Context) error { // It fails only with its context, which never ends.
