@@ -2,6 +2,7 @@ package council
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -18,12 +19,47 @@ import (
 //   - That cycle is disturbed, as a late one is, so trades that are over a mandate wait for room (patience.go).
 
 // An Absence is the cycles in which the service was away. Two that one obligation can have met count as one.
-type Absence struct{ first, last uint64 }
+type Absence struct {
+	first, last uint64
+	// overdue is oldest first, and is replaced to be changed.
+	overdue []overdueCuts
+}
+
+// An overdueCuts is some cycles that took rows until the time of a later one than the next.
+type overdueCuts struct {
+	Span
+	until uint64
+}
+
+// maxOverdue is how many of those are kept apart. Older ones merge, which can only lengthen a wait.
+const maxOverdue = 32
+
+// cut takes the cuts of some cycles. Those before the first that has open obligations no longer matter.
+func (a *Absence) cut(cycles Span, unfinished uint64) {
+	if a.last <= cycles.First+1 {
+		return
+	}
+	list := slices.DeleteFunc(slices.Clone(a.overdue), func(o overdueCuts) bool { return o.Last < unfinished })
+	cycles.Last = min(cycles.Last, a.last-2)
+	if last := len(list) - 1; last >= 0 && list[last].until == a.last {
+		cycles.First = list[last].First
+		list = list[:last]
+	}
+	list = append(list, overdueCuts{Span: cycles, until: a.last})
+	if len(list) > maxOverdue {
+		list[1].First = list[0].First
+		list = list[1:]
+	}
+	a.overdue = list
+}
 
 // Took returns the span that is owed to an obligation whose tries began in a cycle, or zero if they met no outage.
 func (a Absence) Took(first, carry uint64) Span {
-	if a.first <= first && first < a.last {
-		first++ // Its cut may have been overdue when it was saved.
+	// Its cut may have been overdue when it was saved.
+	if i := slices.IndexFunc(a.overdue, func(o overdueCuts) bool { return o.First <= first && first <= o.Last }); i >= 0 {
+		first = a.overdue[i].until
+	} else if a.first <= first && first < a.last {
+		first++
 	}
 	if first == 0 || first > a.last || first+carry < a.first {
 		return Span{}
@@ -117,7 +153,7 @@ func (c *Council) debt() (owed debt) {
 	if s.sweep.unfunded && d.cycle <= c.away.last {
 		owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 	}
-	if owed.tries != (Span{}) && d.cycle < c.away.last && !c.overdue() {
+	if owed.tries != (Span{}) && owed.tries.Last <= d.cycle+1 && d.cycle < c.away.last && !c.overdue() {
 		// The outage may have pushed a release or a covering purchase past the cut. This lasts until the cycle is late, and so spares.
 		owed.tries = Span{First: d.cycle + 1, Last: d.cycle + 1}
 	}
@@ -222,6 +258,7 @@ func (s *state) appendOutages(b []byte) []byte {
 		return b
 	}
 	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
+	b = wire.AppendList(b, s.away.overdue, func(o overdueCuts, b []byte) []byte { return wire.AppendUint(o.append(b), o.until) })
 	b = wire.AppendInt(wire.AppendUint(b, s.served.since), s.served.ms)
 	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
 	b = s.mandates.appendBacklog(s.openCounts.append(b))
@@ -239,6 +276,12 @@ func (s *state) readOutages(r *wire.Reader) {
 	s.away.first = r.Uint()
 	s.away.last = r.Uint()
 	s.mandates.patience = readPatience(r)
+	s.away.overdue = wire.List(r, 3, func(r *wire.Reader) overdueCuts {
+		return overdueCuts{
+			Span:  readSpan(r),
+			until: r.Uint(),
+		}
+	})
 	s.served.since = r.Uint()
 	s.served.ms = r.Int()
 	s.mandates.counts.latest = intake.ReadQueueCount(r)

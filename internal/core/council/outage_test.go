@@ -196,3 +196,14 @@ func TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay(t *testing.T) {
 	makeUpAll(w)
 	story.Want(t, "the second trade", w.Status(second).State, outcome.Settled)
 }
+
+// The first cut is held into the third cycle's time, in which the trade is sent.
+func TestATradeThatIsSavedLongAfterItsCutOffHasItsOwnCyclesTries(t *testing.T) {
+	w := story.New(t, carry(3))
+	w.Away(3)
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	for range 4 {
+		w.Settle()
+	}
+	wantOwed(t, w, council.Span{First: 3, Last: 6})
+}

@@ -22,6 +22,8 @@ const (
 type outageBook struct {
 	// before and after are what the log had said of outages, as the present block began and ended.
 	before, after absence
+	// takenUntil has the cycles that were cut only in the time of a later one than the next, with that one.
+	takenUntil map[uint64]uint64
 	// servedSince is the last cycle since whose opening five authorities have said that the service was there for long enough.
 	servedSince uint64
 	// madeUp is the last cycle whose wait for funding five authorities have ended.
@@ -49,7 +51,7 @@ type outageBook struct {
 type absence struct{ first, last uint64 }
 
 func newOutageBook(genesis *protocol.Network) *outageBook {
-	return &outageBook{net: genesis, mandates: mandateBook{}, revokedIn: map[mandateKey]uint64{}, revoking: map[mandateKey]uint64{}}
+	return &outageBook{net: genesis, takenUntil: map[uint64]uint64{}, mandates: mandateBook{}, revokedIn: map[mandateKey]uint64{}, revoking: map[mandateKey]uint64{}}
 }
 
 // take books a block. As it began, one cycle was open, and another was the oldest without a commit.
@@ -64,6 +66,9 @@ func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *
 	for _, e := range entries {
 		switch e.Claim.Kind {
 		case protocol.Cut:
+			for ; open <= e.Claim.Number && open+1 < b.before.last; open++ {
+				b.takenUntil[open] = b.before.last
+			}
 			open = max(open, e.Claim.Number+1)
 		case protocol.MadeUp:
 			b.madeUp = e.Claim.Number
@@ -146,7 +151,7 @@ func (b *outageBook) checkFunding(d *due, status outcome.Status) error {
 		return nil
 	}
 	// A new absence in this block may have come before the commit. The last one's time has then been served.
-	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.after.first && d.ref.Cycle > b.servedSince
+	owed := d.ref.Cycle <= b.before.last && d.ref.Cycle+b.carry >= b.after.first && max(d.ref.Cycle, b.takenUntil[d.ref.Cycle]) > b.servedSince
 	if d.queued || d.dequeued { // Its tries began only when it had room.
 		owed = owed && b.cycle <= b.before.last+b.carry
 	}

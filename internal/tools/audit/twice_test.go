@@ -474,7 +474,9 @@ func TestATradeThatAQueueLetsInCostsNoLaterOne(t *testing.T) {
 }
 
 func TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime(t *testing.T) {
-	if _, faults := playTwice(t, protocol.Version, 56, twists["the end of a last day"]); len(faults) > 0 {
-		t.Error(faults)
+	for _, seed := range []uint64{56, 2150} {
+		if _, faults := playTwice(t, protocol.Version, seed, twists["the end of a last day"]); len(faults) > 0 {
+			t.Error(faults)
+		}
 	}
 }
