@@ -43,7 +43,7 @@ func (h *Handle) Vetoes(ctx context.Context, trades ...protocol.Obligation) ([]V
 		ballots := make([]ballot[VetoStatus], len(response.GetStatuses()))
 		for i, m := range response.GetStatuses() {
 			s := VetoStatus{Reason: reasonOf(m.GetRefusal())}
-			s.VetoStatus = protocol.VetoStatus{Version: m.GetVersion(), InForce: m.GetInForce(), ReferenceUsed: m.GetReferenceUsed()}
+			s.VetoStatus = protocol.VetoStatus{Version: m.GetVersion(), InForce: m.GetInForce(), ReferenceUsed: m.GetReferenceUsed(), ReferenceEverUsed: m.GetReferenceEverUsed()}
 			if !passing(s.Reason) {
 				ballots[i] = ballot[VetoStatus]{value: s, need: protocol.Council.Quorum(), dated: s.Reason.Dated()}
 			}

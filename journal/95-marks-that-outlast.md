@@ -15,7 +15,23 @@ The manual has a firm send its day again. Each instruction then looks new.
 | Send old rows again, to see whether they are acknowledged | Rejected for new references. 10,000 releases would spend 20,000 retries. A probe with a future version could be kept, and lift a later veto. |
 | **Name each row after its instruction, and read by that name** | Chosen, for vetoes and modifications. |
 
-A revocation has no name, and a refusal at the door has no row. Both are rare, so they get the mark on a ledger. A refused side is withdrawn once its names are known. What found nothing to act on [is still open](bugs/replay-of-what-left-no-trace.md).
+A revocation has no name, and a refusal at the door has no row. Both are rare, so they get the mark on a ledger.
+
+## Notes
+
+That left [all that has no row and no ledger](bugs/replay-of-what-left-no-trace.md).
+
+| option | verdict |
+| --- | --- |
+| Withdraw or veto the refused row itself (30114e9c) | Failed. A side's name has no terms, and a trade's has no reference, so each [kept out](bugs/barred-side-blocks-its-correction.md) [a correction](bugs/rebooked-trade-called-cancelled.md). |
+| A mark on a ledger | Rejected. A venue has no account, and intake would wait for a ledger. |
+| Note each word that finds nothing | Rejected. Its repeat must still reach a trade that another desk has made since. |
+| Note each trade that is signed | Rejected. It would double the rows, and use up the room for vetoes. So a veto that the folder does not know of [takes a second instruction](bugs/replay-lifts-another-desks-veto.md). |
+| A new kind of row | Not needed. |
+| **The veto of a made-up trade, whose id is the hash of the fact** | Chosen. It is kept as long as its trade date, is read in bulk, and has its own limit. |
+
+The later instruction notes that it has outdone an earlier word, so no note is left unless there is something to protect. A note is in the folder from the commit that causes it.
+Its call leaves it, or else the gateway does so later, and again after a recovery of the council. A refusal waits for its note. Nothing else does, since a hold must be called saved once it is.
 
 ## Barring a mandate
 

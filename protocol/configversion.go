@@ -156,6 +156,15 @@ func (n *Network) Original() *Network { return cmp.Or(n.original, n) }
 // Amendments returns all that lead from the genesis to this configuration version. The caller must not modify them.
 func (n *Network) Amendments() []Amendment { return n.amendments }
 
+// AnyAdded reports whether an amendment has added any of some members, venues and securities, which the genesis lacks.
+func (n *Network) AnyAdded(names ...string) bool {
+	return n.original != nil && slices.ContainsFunc(names, func(name string) bool {
+		_, admitted := n.admitted.entries[name]
+		_, listed := n.listed.entries[name]
+		return admitted || listed || n.isVenue(name) && !n.original.isVenue(name)
+	})
+}
+
 func (n *Network) amendmentTree() Accumulator {
 	return func(index uint64) []Hash { return n.amendmentHashes[index] }
 }

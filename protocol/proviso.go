@@ -24,6 +24,8 @@ type VetoStatus struct {
 	InForce bool
 	// ReferenceUsed says that one of its vetoes has had the reference that was asked about.
 	ReferenceUsed bool
+	// ReferenceEverUsed says the same of the vetoes under all the keys that it has had.
+	ReferenceEverUsed bool
 }
 
 // WithProviso returns the row, not yet signed, by which a signer of the trade replaces a version of its proviso. The first is 0.
@@ -63,6 +65,17 @@ func (n *Network) SenderKeyAt(o *Obligation, configVersion uint32) *edsig.Public
 	}
 	sender, _ := n.Member(o.Sender())
 	return n.MemberKeyAt(sender, configVersion)
+}
+
+// FormerKeysOf returns the configuration versions in which a member or a venue last had each of its former keys.
+func (n *Network) FormerKeysOf(name string) []uint32 {
+	configVersions := n.keyChanges(name)
+	if venue, ok := n.Venue(name); ok {
+		for _, former := range n.venueStandings[venue-1].formerKeys {
+			configVersions = append(configVersions, former.until)
+		}
+	}
+	return configVersions
 }
 
 // SignerOf returns for whom a member or a venue signs a whole trade, or 0.

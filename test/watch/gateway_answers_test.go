@@ -23,7 +23,6 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func countersigned(terms string, signed *gw.Result) string {
@@ -453,7 +452,9 @@ func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
 	seller.instruct("C", "trade", countersigned(deal("C"), anew), "provisional VETOED")
 	buyer.instruct("D", "trade", deal("D"), "cancelled")
 
-	// A new instruction does.
+	// Nor does a new instruction, which may be the replay of one that was signed before the veto. The one after it does.
+	buyer.instruct("E-first", "trade", deal("E"), "refused VETOED")
+	buyer.instruct("F-first", "trade", deal("F"), "refused VETOED")
 	seller.instruct("E", "trade", countersigned(deal("E"), buyer.instruct("E-anew", "trade", deal("E"), "signed")), "saved")
 	buyer.instruct("F-anew", "trade", countersigned(deal("F"), seller.instruct("F", "trade", deal("F"), "signed")), "saved")
 }
@@ -514,6 +515,12 @@ func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 	buyer.instruct("C2-end", "cancel", byID("C"), "saved CANCELLATION_REQUESTED")
 }
 
+func (m market) listParties() {
+	m.admin(ada, "party", ada, "ADAADEF0", "70010000")
+	m.admin(ada, "party", bob, "7002EU01", "BOBBFRP0", "TEST00000000000BOB00")
+	m.admin(ada, "party", "KORVANE", "KORVDEF0")
+}
+
 func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
 	t.Parallel()
 	c := create(t, localnet.Options{})
@@ -525,17 +532,12 @@ func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
 	seller.instruct("S", "side", side, "saved")
 	whole := m.terms(ada, 1, "1.00", inAWeek(), `"mayHold": true`)
 	buyer.instruct("W", "trade", onHold(countersigned(whole, seller.instruct("W", "trade", whole, "signed"))), "withheld HELD")
-	listParties := func() {
-		m.admin(ada, "party", ada, "ADAADEF0", "70010000")
-		m.admin(ada, "party", bob, "7002EU01", "BOBBFRP0", "TEST00000000000BOB00")
-		m.admin(ada, "party", "KORVANE", "KORVDEF0")
-	}
 	buyer = buyer.forgetting(func(g gateway) {
 		for _, trade := range []string{"S", "W"} {
 			g.instruct(trade+"-go", "release", named(trade), "saved")
 			g.instruct(trade+"-stop", "hold", named(trade), "saved")
 		}
-		listParties()
+		m.listParties()
 		g.answers("POST", "iso20022", m.sese023("I"), 200)
 	})
 	for _, trade := range []string{"S", "W"} {
@@ -552,7 +554,7 @@ func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
 
 	// Nor is a message rejected that the network has had, though the directory is as old as the folder.
 	buyer.answers("POST", "iso20022", m.sese023("I"), 409, "directory")
-	listParties()
+	m.listParties()
 	buyer.answers("POST", "iso20022", m.sese023("I"), 200)
 }
 
@@ -588,7 +590,7 @@ func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
 		check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
 		g.instruct("S-anew", "side", terms, "saved UNMATCHED")
 	})
-	g.instruct("S", "side", terms, "refused SIDE_WITHDRAWN")
+	g.instruct("S", "side", terms, "refused REFUSED_BEFORE")
 }
 
 func TestARefusedTradeThatIsBookedAnewIsNotCancelled(t *testing.T) {
@@ -603,20 +605,4 @@ func TestARefusedTradeThatIsBookedAnewIsNotCancelled(t *testing.T) {
 	g.instruct("W-anew", "trade", terms, "withheld HELD")
 	g.instruct("GO", "release", named("W-anew"), "signed")
 	g.instruct("W-anew", "trade", terms, "signed")
-}
-
-func TestACancellationThatFoundNothingSparesTheLaterTradeInAReplay(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "replay-of-what-left-no-trace", `CANCELLATION_REQUESTED`, func(t *testing.T) {
-		c := create(t, localnet.Options{})
-		c.start(0)
-		m := plainMarket(c)
-		side := m.terms(ada, 1, "1.00", `"tradeId": "T"`, inAWeek())
-		byID := fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": "T"}`, m.today)
-		m.gatewayWith(bob, hung).instruct("S", "side", side, "saved UNMATCHED")
-		m.gatewayWith(ada, hung).forgetting(func(g gateway) {
-			g.instruct("END", "cancel", byID, "provisional NOT_SAVED")
-			g.instruct("S", "side", side, "saved")
-		}).instruct("END", "cancel", byID, "refused OVERTAKEN")
-	})
 }

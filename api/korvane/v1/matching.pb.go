@@ -715,8 +715,10 @@ type VetoStatus struct {
 	InForce bool   `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// One of the vetoes, in force or not, has had the question's reference.
 	ReferenceUsed bool `protobuf:"varint,4,opt,name=reference_used,json=referenceUsed,proto3" json:"reference_used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The same, of the vetoes under all the keys that the caller has had.
+	ReferenceEverUsed bool `protobuf:"varint,5,opt,name=reference_ever_used,json=referenceEverUsed,proto3" json:"reference_ever_used,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VetoStatus) Reset() {
@@ -773,6 +775,13 @@ func (x *VetoStatus) GetInForce() bool {
 func (x *VetoStatus) GetReferenceUsed() bool {
 	if x != nil {
 		return x.ReferenceUsed
+	}
+	return false
+}
+
+func (x *VetoStatus) GetReferenceEverUsed() bool {
+	if x != nil {
+		return x.ReferenceEverUsed
 	}
 	return false
 }
@@ -1000,13 +1009,14 @@ const file_korvane_v1_matching_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12.\n" +
 	"\x06trades\x18\x03 \x03(\v2\x16.korvane.v1.ObligationR\x06trades\"G\n" +
 	"\x11GetVetoesResponse\x122\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x16.korvane.v1.VetoStatusR\bstatuses\"\x97\x01\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x16.korvane.v1.VetoStatusR\bstatuses\"\xc7\x01\n" +
 	"\n" +
 	"VetoStatus\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bin_force\x18\x03 \x01(\bR\ainForce\x12%\n" +
-	"\x0ereference_used\x18\x04 \x01(\bR\rreferenceUsed\"\x94\x01\n" +
+	"\x0ereference_used\x18\x04 \x01(\bR\rreferenceUsed\x12.\n" +
+	"\x13reference_ever_used\x18\x05 \x01(\bR\x11referenceEverUsed\"\x94\x01\n" +
 	"\x18FindModificationsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12<\n" +

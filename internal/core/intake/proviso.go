@@ -36,10 +36,12 @@ type provisoKeys struct {
 	net   *protocol.Network
 	trade *protocol.Obligation
 	from  protocol.Party
+	// configVersion is one in which the signer had the key in question.
+	configVersion uint32
 }
 
 func (s *Shard) provisosOf(trade *Row, from protocol.Party) provisoKeys {
-	return provisoKeys{net: s.net, trade: trade.spell(s.net, new(protocol.Obligation)), from: from}
+	return provisoKeys{net: s.net, trade: trade.spell(s.net, new(protocol.Obligation)), from: from, configVersion: s.net.ConfigVersion}
 }
 
 func (k provisoKeys) versions() provisoChain       { return k.chain(protocol.LetIn, "") }
@@ -48,7 +50,7 @@ func (k provisoKeys) veto(reference string) []byte { return k.chain(protocol.Vet
 
 func (k provisoKeys) chain(p protocol.Proviso, reference string) provisoChain {
 	named := k.trade.WithProviso(p, k.from, reference, 0)
-	key := k.net.SenderKeyAt(&named, k.net.ConfigVersion).Bytes()
+	key := k.net.SenderKeyAt(&named, k.configVersion).Bytes()
 	hash := sha256.Sum256(named.Append(key[:]))
 	return append(binary.BigEndian.AppendUint32([]byte{keyProviso}, uint32(named.TradeDate)), hash[:20]...)
 }
@@ -72,9 +74,14 @@ func (s *Shard) lastProviso(c provisoChain) (uint64, protocol.Proviso) {
 
 // FindVeto tells of the vetoes of a checked proviso's sender, for its trade.
 func (s *Shard) FindVeto(o *protocol.Obligation) protocol.VetoStatus {
-	keys := provisoKeys{net: s.net, trade: o, from: o.Side.From}
+	keys := provisoKeys{net: s.net, trade: o, from: o.Side.From, configVersion: s.net.ConfigVersion}
 	version, last := s.lastProviso(keys.versions())
-	return protocol.VetoStatus{Version: version, InForce: last == protocol.Veto, ReferenceUsed: version > 0 && s.has(keys.veto(o.Side.Reference))}
+	used := version > 0 && s.has(keys.veto(o.Side.Reference))
+	usedBefore := slices.ContainsFunc(s.net.FormerKeysOf(o.Sender()), func(configVersion uint32) bool {
+		keys.configVersion = configVersion
+		return s.has(keys.veto(o.Side.Reference))
+	})
+	return protocol.VetoStatus{Version: version, InForce: last == protocol.Veto, ReferenceUsed: used, ReferenceEverUsed: used || usedBefore}
 }
 
 // heedProvisos says why its signers' provisos keep out a whole trade that could otherwise be saved, or else who holds it from the start.

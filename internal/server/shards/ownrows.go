@@ -43,7 +43,9 @@ func (s sideService) GetVetoes(ctx context.Context, request *pb.GetVetoesRequest
 	}
 	response := new(pb.GetVetoesResponse)
 	for _, f := range found {
-		response.Statuses = append(response.Statuses, &pb.VetoStatus{Refusal: api.Refusal(f.refusal, ""), Version: f.Version, InForce: f.InForce, ReferenceUsed: f.ReferenceUsed})
+		response.Statuses = append(response.Statuses, &pb.VetoStatus{
+			Refusal: api.Refusal(f.refusal, ""), Version: f.Version, InForce: f.InForce, ReferenceUsed: f.ReferenceUsed, ReferenceEverUsed: f.ReferenceEverUsed,
+		})
 	}
 	return response, nil
 }

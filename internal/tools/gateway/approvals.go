@@ -33,6 +33,7 @@ func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, appro
 	}
 	o := g.orderOf(e)
 	g.sendEarlier(ctx, []*order{o})
+	g.leaveNotesOf(ctx, []*order{o})
 	o.result.Reference = reference
 	return o.result, nil
 }

@@ -139,9 +139,10 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 	}
 	err := g.update(ctx, orders, func(n *names, orders []*order) {
 		for i, o := range orders {
-			recalled := stopReason(n.reload(o)) == recalling
-			if (recalled || !note(n.Tx, &entries[i])) && o.result.Outcome != saved {
+			if (recalled(n.reload(o)) || !note(n.Tx, &entries[i])) && o.result.Outcome != saved {
 				o.result = resultOf(&o.entry) // Another call was first.
+			} else if o.rivalled && o.result.Reason == string(protocol.BadSignature) {
+				n.owe(o, wasRefused(o)) // Its claim must not count in a replay.
 			}
 		}
 	})

@@ -57,9 +57,6 @@ type Gateway struct {
 	heard, silent atomic.Bool
 	// reachable says that both ledgers answered it too, that the firm's key is good, and that the folder can be written.
 	reachable atomic.Bool
-	// refusalsBarredIn is the configuration version in which barRefused was last through.
-	refusalsBarredIn atomic.Uint32
-	barringRefusals  atomic.Bool
 }
 
 // network is the part of the firm's handle by which the gateway makes sure that an instruction was not sent.
@@ -114,9 +111,10 @@ func (g *Gateway) watch(ctx context.Context) {
 	probing.Go(func() {
 		for idle.For(ctx, probeInterval) == nil {
 			for more := true; more && g.reachable.Load(); {
-				ctx := g.withPoints(context.WithValue(ctx, callerKey{}, unasked))
-				g.barRefused(ctx)
-				more = g.sweep(ctx)
+				more = g.sweep(g.withPoints(context.WithValue(ctx, callerKey{}, unasked)))
+			}
+			if g.heard.Load() {
+				g.leaveOwed(ctx)
 			}
 		}
 	})

@@ -67,7 +67,9 @@ func (emptyNetwork) Vetoes(_ context.Context, trades ...protocol.Obligation) ([]
 }
 
 func (n emptyNetwork) SendProvisos(_ context.Context, trades ...protocol.Obligation) ([]client.Answer, error) {
-	n.key.askedForBars.Add(int64(len(trades)))
+	if !strings.HasPrefix(trades[0].TradeID, notePrefix) {
+		n.key.askedForBars.Add(int64(len(trades)))
+	}
 	return slices.Repeat([]client.Answer{{Answered: true}}, len(trades)), nil
 }
 

@@ -17,6 +17,7 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 	o := protocol.Transaction{Ledger: protocol.LedgerOf(t.Asset), Kind: protocol.Transfer, ID: reference, From: g.firm.Name(), Postings: []protocol.Posting{posting}}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
 	return g.payment(o.Ledger, plan{
+		names: []string{o.From, t.To, t.Asset},
 		worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(o.Void()), g.readTransfer(o, true)),
 	})
 }
@@ -78,6 +79,7 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 		whose = g.request(q) // No read tells its id. But that is used, so to send it can do nothing except get its answer.
 	}
 	return g.payment(protocol.LedgerOf(q.Asset), plan{
+		names: []string{q.Member, q.Beneficiary, q.Asset},
 		worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(q.Void()), whose),
 	})
 }

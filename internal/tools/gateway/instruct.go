@@ -24,12 +24,11 @@ const (
 
 // Instruct implements the API.
 func (g *Gateway) Instruct(ctx context.Context, request *gw.InstructRequest) (*gw.InstructResponse, error) {
-	results, err := g.instruct(ctx, request.Instructions, "")
+	results, err := g.instruct(ctx, request.Instructions, origin{})
 	return &gw.InstructResponse{Results: results}, err
 }
 
-// instruct logs the source, which is the message that the instructions were read from, if there is one.
-func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, source string) ([]*gw.Result, error) {
+func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, from origin) ([]*gw.Result, error) {
 	count := int64(len(instructions))
 	if count == 0 || count > MaxInstructions {
 		return nil, refuse(badField, "A call has from 1 to %d instructions.", MaxInstructions)
@@ -43,18 +42,24 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 
 	var orders []*order
 	inPlace, first := make([]*order, count), make(map[string]*order, count)
+	identities := map[protocol.Identity]bool{}
 	for i, in := range instructions {
-		o := &order{Instruction: in, source: source, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
+		o := &order{Instruction: in, origin: from, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
 		if same := first[in.Reference]; same != nil && bytes.Equal(same.entry.Body, o.entry.Body) {
 			inPlace[i] = same
 			continue
 		}
 		o.plan, o.fault = g.plan(in)
+		if o.row != nil && o.row.TradeID != "" {
+			o.repeatsInCall = identities[o.row.Identity]
+			identities[o.row.Identity] = true
+		}
 		first[in.Reference] = o
 		inPlace[i] = o
 		orders = append(orders, o)
 	}
 	g.refresh(ctx, orders)
+	g.recallRefusals(ctx, orders)
 	known := g.lastRecovery(&plan{atLedger: true})
 	var removed error
 	err := g.update(ctx, orders, func(n *names, orders []*order) {
@@ -84,7 +89,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	}
 	g.refreshSides(ctx, remembered)
 	g.markRefusals(ctx, orders)
-	g.barRefused(ctx)
+	g.leaveNotesOf(ctx, orders)
 	return resultsOf(ctx, inPlace), nil
 }
 
@@ -162,7 +167,7 @@ func (n *names) take(orders []*order) {
 	var earlier []*order
 	for _, o := range orders {
 		o.entry.At = now
-		if old := n.Entry(o.Reference); old != nil {
+		if old := n.Entry(o.Reference); old != nil && !yieldsReference(old, o.entry.Body) {
 			n.repeat(o, old)
 		} else {
 			n.admit(o, &day)
@@ -175,6 +180,7 @@ func (n *names) take(orders []*order) {
 	if day.used != before {
 		n.SetUsed(now, day.used)
 	}
+	n.outdo(orders)
 	words := append(earlier, orders...)
 	for _, o := range those(words, func(o *order) bool { return o.cancels }) {
 		amend(o, n.stopMeant)
@@ -251,6 +257,7 @@ func (n *names) admit(o *order, day *allowance) {
 		o.turnAway(n.Tx, o.fault)
 		if certain && (r.reason.Dated() || r.reason == tradeRepeated) {
 			n.Refuse(e.Body, encode(o.result)) // The cause can pass, and by then the firm may have booked it anew.
+			n.owe(o, wasRefused(o))
 		}
 		return
 	}
@@ -277,6 +284,9 @@ func (n *names) admit(o *order, day *allowance) {
 	n.Add(e)
 	n.firstAdded = cmp.Or(n.firstAdded, e.Number)
 	n.LogAdded(e, o.source)
+	if o.unchecked && o.target == nil {
+		n.AddTry(uncheckedIn(e), store.Try{Row: []byte(o.message.Name)})
+	}
 	if e.Unsent() {
 		o.result = resultOf(e)
 	}
@@ -303,6 +313,9 @@ func (n *names) repeat(o *order, old *store.Entry) {
 		// Another release may encode the same instruction differently.
 		if first, err := instructionOf(old); err != nil || !proto.Equal(first, o.Instruction) {
 			o.turnAway(n.Tx, errReferenceReused)
+			if n.mayYieldReference(old) {
+				o.result = result(store.Unknown, referenceReused, "The reference names another instruction, unless that was refused before a restore. Send that one again, and then this.")
+			}
 			return
 		}
 	}
@@ -338,6 +351,7 @@ func (n *names) resume(o *order) {
 		if isStopped(o) {
 			o.result = barred(e)
 		}
+		n.owe(o, wasRefused(o))
 		setResult(e, o.result)
 		n.Save(e)
 		return
@@ -370,6 +384,9 @@ func (n *names) resume(o *order) {
 			n.Save(e)
 			n.AddTry(carriedBySide(&hold.entry), store.Try{Entry: hold.entry.Number})
 		}
+	}
+	if o.row != nil {
+		n.loadUnchecked(o)
 	}
 	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1
 }

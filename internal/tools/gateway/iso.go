@@ -152,7 +152,8 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		t.Tolerance = cmp.Or(tolerance, Money(s.Network, usualTolerance(s.Network, side.Cash)))
 	}
 	source := fmt.Sprintf("%s\nOnly noted: %s", bytes.TrimSpace(textfile.Decode(message)), strings.Join(read.Noted, " "))
-	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}}, source)
+	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}},
+		origin{source: source, message: messageRefused(key, side.TradeDate)})
 	if err != nil {
 		return 0, err
 	}
@@ -207,15 +208,23 @@ func (f *finding) standing() client.Status {
 func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.Statement, key []byte, fault *iso20022.Refusal) error {
 	reference, why := fault.Reference, encode(&gw.Result{Reason: fault.Code, Advice: fault.Error()})
 	lasting := fault.Path != "" && reference != ""
+	note := messageRefused(key, fault.Side.TradeDate)
+	var owed []store.Note
 	old, err := store.Update(ctx, g.store, func(tx *store.Tx) *store.Entry {
 		old := tx.Entry(reference)
 		if old == nil && lasting {
 			tx.Refuse(key, why) // The cause can pass, and by then the firm may have booked it anew.
+			if note.Date.Valid() && tx.Owe(note) {
+				owed = []store.Note{note}
+			}
 		}
 		return old
 	})
 	if err != nil {
 		return err
+	}
+	if g.leaveNotes(ctx, owed)[note] {
+		return fmt.Errorf("%s, but the network has yet to note that", fault.Error())
 	}
 	if old != nil {
 		fault.Code = duplicateCode
@@ -254,6 +263,11 @@ func keyOfMessage(message []byte) []byte {
 	}
 	hash := sha256.Sum256(text)
 	return append([]byte("message "), hash[:]...)
+}
+
+// messageRefused is the note of a message's refusal.
+func messageRefused(key []byte, date protocol.Date) store.Note {
+	return store.Note{Name: pseudonym(string(key)), Date: date}
 }
 
 // refusedBefore returns the refusal that a message has had, unless an instruction has its reference by now.

@@ -99,7 +99,7 @@ func (g *Gateway) payment(ledger protocol.Group, p plan) plan {
 	send, read := p.send, p.read
 	p.paysAt = ledger
 	p.send = func(ctx context.Context, e *store.Entry) *gw.Result {
-		if net := g.client.Network(); net.ConfigVersion == 0 || !readsByID(net) {
+		if net := g.client.Network(); !net.AnyAdded(p.names...) || !readsByID(net) {
 			return send(ctx, e) // Its names have always been known, or the ledger may not be able to tell.
 		}
 		switch marks, err := g.network.Transactions(ctx, ledger, markID(e)); {
@@ -108,7 +108,7 @@ func (g *Gateway) payment(ledger protocol.Group, p plan) plan {
 		case err != nil:
 			return ofError(err)
 		}
-		return cmp.Or(read(ctx, e), result(refused, refusedBefore, "The same was refused before the gateway's folder was restored, so it needs a new reference."))
+		return cmp.Or(read(ctx, e), ofError(errRefusedBefore))
 	}
 	return p
 }

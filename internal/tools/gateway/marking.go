@@ -60,7 +60,7 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	if err := m.refuseReplays(ctx, orders, found); err != nil {
+	if err := cmp.Or(m.heedOutdone(ctx, orders, found, overruled), m.refuseReplays(ctx, orders, found)); err != nil {
 		return err
 	}
 	trades := byTrade(found)

@@ -18,7 +18,7 @@ const sideBySide = 64
 type order struct {
 	*gw.Instruction
 	plan
-	source string
+	origin
 	// fault says why it cannot be taken, unless it has been before.
 	fault  error
 	entry  store.Entry
@@ -27,6 +27,10 @@ type order struct {
 	fresh bool
 	// rivalled says that another instruction has the identity of its whole trade.
 	rivalled bool
+	// repeatsInCall says that an earlier instruction of its call has the identity of its row.
+	repeatsInCall bool
+	// unchecked says that the network has yet to be asked whether it was refused before.
+	unchecked bool
 	// vetoed says that the network has just refused its whole trade for a veto, which may be the firm's own.
 	vetoed bool
 	// heldBack says that it is a row which has been held since it was first sent, and cannot carry a hold.
@@ -39,6 +43,14 @@ type order struct {
 	amended bool
 	// moved has the instructions that it has sent or ended, with their results.
 	moved []*order
+	// owes has the notes that it has caused, and that have not been left.
+	owes []store.Note
+}
+
+// An origin is the message that an instruction was read from, if any: its text for the log, and the note that its refusal would have left.
+type origin struct {
+	source  string
+	message store.Note
 }
 
 func those(orders []*order, wanted func(*order) bool) (some []*order) {

@@ -40,10 +40,11 @@ func (n *names) checkRepeated(o *order) error {
 }
 
 func isSigned(m *order) bool { return m.entry.Outcome == signed }
+func isSaved(m *order) bool  { return m.entry.Outcome == saved }
 
 // mayBeAbout reports whether the firm's signature on a whole trade may have left the gateway, and has no veto.
 func mayBeAbout(m *order) bool {
-	return !m.row.IsSide() && (underWay(&m.entry) || stopReason(&m.entry) == recalling)
+	return !m.row.IsSide() && (underWay(&m.entry) || recalled(&m.entry))
 }
 
 // signedAway fails if another of some instructions that have given out the firm's signature has the same trade. Nothing at the gateway can then keep it back.
@@ -72,7 +73,11 @@ func (n *names) claim(o *order) {
 	if tries := n.Tries(subject); tries == nil || tries[len(tries)-1].Entry != o.entry.Number {
 		n.AddTry(subject, store.Try{Entry: o.entry.Number, Version: uint64(len(tries) + 1)})
 	}
+	n.owe(o, hasClaimed(o))
 }
+
+// claimedBefore is the subject of a try which says that an instruction had made its claim before the folder was restored.
+func claimedBefore(o *order) string { return "claimed " + o.entry.Reference }
 
 // claimants returns the instructions that could own the trade with an identity, the best claim first.
 func (n *names) claimants(id protocol.Identity) []*order {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"korvane.example/korvane/client"
@@ -67,10 +66,12 @@ func (t *tradeChanges) stands(f protocol.FoundModification, tries []store.Try) b
 // side instead. A whole one cannot, so a word goes ahead once the folder has another like it, or a cancellation.
 func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*finding) error {
 	var all []*order
+	dates := map[*order]protocol.Date{}
 	uncancelled, err := store.View(ctx, g.store, func(tx *store.Tx) map[*order][]*order {
 		n, uncancelled := g.names(tx), map[*order][]*order{}
 		for i, o := range orders {
 			if f := found[i]; f.saved() && f.target.reference() == "" && f.maker == nil && (o.cancels || o.GetRelease() != nil) && !n.hasActed(o, f) {
+				dates[o] = f.id.TradeDate
 				earlier := func(c *order) bool { return (c.cancels || !o.cancels && c.GetRelease() != nil) && byNumber(c, o) < 0 }
 				uncancelled[o] = those(n.makersOf(f.id), func(m *order) bool {
 					byID := slices.ContainsFunc(n.About(store.ChangesOf(f.id), m.entry.Number), func(e *store.Entry) bool { return earlier(n.order(e)) })
@@ -89,6 +90,14 @@ func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*f
 	if err := cmp.Or(err, fill(ctx, sides, g.network.SideStatus)); err != nil {
 		return err
 	}
+	cancellations := those(orders, func(o *order) bool { return o.cancels && dates[o] != 0 })
+	outdone, err := g.forgottenNotes(ctx, cancellations, func(o *order) []store.Note { return []store.Note{wasRefused(o), wasOutdone(o, dates[o])} })
+	if err != nil {
+		return err
+	}
+	for _, o := range outdone {
+		o.result = result(refused, overtaken, "It was given before the gateway's folder was restored, and a later instruction has taken this id. If that trade is meant, give a new instruction.")
+	}
 	for o, makers := range uncancelled {
 		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
 			o.result = result(refused, overtaken, "What was instructed with this id has been cancelled, and something else has made the trade. If that is meant, give a new instruction, with the reference of your side if it has one.")
@@ -103,34 +112,59 @@ func (n *names) hasActed(o *order, f *finding) bool {
 	return o.cancels && n.g.hasAskedToCancel(f) || slices.ContainsFunc(n.Tries((&tradeChanges{id: f.id}).subject()), own)
 }
 
-// barRefused ends the sides that were refused for a name which an amendment has since made known. The network
-// could not be told before, and a restored folder would send them beside their replacements.
-func (g *Gateway) barRefused(ctx context.Context) {
-	version := g.client.Network().ConfigVersion
-	if g.refusalsBarredIn.Load() >= version || g.silent.Load() || !g.barringRefusals.CompareAndSwap(false, true) {
-		return
+// heedOutdone overrules the releases that a later word has outdone, which the folder has forgotten.
+func (g *Gateway) heedOutdone(ctx context.Context, orders []*order, found []*finding, overruled []bool) error {
+	places := map[*order]int{}
+	var releases []*order
+	for i, o := range orders {
+		if o.GetRelease() != nil && !overruled[i] && found[i].saved() && found[i].trade.Own.Hold {
+			places[o] = i
+			releases = append(releases, o)
+		}
 	}
-	defer g.barringRefusals.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
-	defer cancel()
-	sides, err := store.View(ctx, g.store, func(tx *store.Tx) map[protocol.SideID]client.SideStatus {
-		sides := map[protocol.SideID]client.SideStatus{}
-		for _, e := range tx.Refusals() {
-			if !protocol.Reason(resultOf(&e).Reason).Dated() {
-				continue
+	outdone, err := g.forgottenNotes(ctx, releases, func(o *order) []store.Note {
+		return []store.Note{wasRefused(o), wasOutdone(o, found[places[o]].id.TradeDate)}
+	})
+	for _, o := range outdone {
+		overruled[places[o]] = true
+	}
+	return err
+}
+
+// outdo notes the earlier words that could harm what a call's new instructions say, if they came again. A side or a trade outdoes
+// the cancellations and releases by its trade id, and a hold outdoes the releases of its trade.
+func (n *names) outdo(orders []*order) {
+	done := map[target]bool{}
+	for _, o := range slices.Backward(orders) {
+		switch {
+		case !o.fresh:
+		case o.row != nil && o.row.TradeID != "":
+			n.outdoByID(o, o.row.Identity, func(c *order) bool { return c.target.reference() == "" && (c.cancels || c.GetRelease() != nil) })
+		case o.GetHold() != nil && !done[*o.target]:
+			done[*o.target] = true
+			if o.target.id.TradeID != "" {
+				n.outdoByID(o, o.target.id.Identity, func(c *order) bool { return c.GetRelease() != nil })
 			}
-			if o := g.orderOf(&e); o.fault == nil && o.GetSide() != nil && tx.Entry(o.Reference) == nil {
-				sides[o.row.SideID()] = client.SideStatus{}
+			for _, m := range those(n.meant(*o.target, o.entry.Number), isRow) {
+				n.outdoReleases(o, m)
 			}
 		}
-		return sides
-	})
-	if cmp.Or(err, fill(ctx, sides, g.network.SideStatus)) != nil {
-		return
 	}
-	maps.DeleteFunc(sides, func(_ protocol.SideID, s client.SideStatus) bool { return s.State != client.Unknown })
-	_, err = g.withdraw(ctx, slices.Collect(maps.Keys(sides)))
-	if err == nil {
-		g.refusalsBarredIn.Store(version)
+}
+
+func (n *names) outdoByID(later *order, id protocol.Identity, harmful func(*order) bool) {
+	for _, e := range n.About(store.ChangesOf(id), 0) {
+		if c := n.order(e); c.target != nil && byNumber(c, later) < 0 && harmful(c) {
+			n.owe(later, wasOutdone(c, id.TradeDate))
+		}
+	}
+}
+
+// outdoReleases is for a hold that means a side or a trade.
+func (n *names) outdoReleases(hold, m *order) {
+	for _, c := range n.changesOf(m, 1) {
+		if c.GetRelease() != nil && byNumber(c, hold) < 0 {
+			n.owe(hold, wasOutdone(c, m.row.TradeDate))
+		}
 	}
 }

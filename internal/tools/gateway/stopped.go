@@ -20,7 +20,11 @@ const (
 	declining  protocol.Reason = "DECLINING"
 	cancelling protocol.Reason = "CANCELLING"
 	recalling  protocol.Reason = "RECALLING"
+	// One that yields is recalled for a veto that the folder does not know of.
+	yielding protocol.Reason = "YIELDING"
 )
+
+func recalled(e *store.Entry) bool { return stopReason(e) == recalling || stopReason(e) == yielding }
 
 // stop keeps an entry from being sent, for good.
 func stop(e *store.Entry, why protocol.Reason) {
@@ -33,7 +37,7 @@ func stopReason(e *store.Entry) protocol.Reason {
 	if e.Outcome != store.Stopped && e.Outcome != provisional {
 		return protocol.OK
 	}
-	if why := protocol.Reason(resultOf(e).Reason); why == declining || why == cancelling || why == recalling {
+	if why := protocol.Reason(resultOf(e).Reason); why == declining || why == cancelling || why == recalling || why == yielding {
 		return why
 	}
 	return protocol.OK
@@ -46,12 +50,15 @@ func barred(e *store.Entry) *gw.Result {
 	if stopReason(e) == declining {
 		return result(declined, protocol.OK, e.Decider+" declined it.")
 	}
+	if stopReason(e) == yielding {
+		return result(refused, protocol.Vetoed, "The firm has vetoed this very trade, at another desk or before the gateway's folder was restored. To lift that, give it again under a new reference.")
+	}
 	return &gw.Result{Outcome: cancelled}
 }
 
 // unbarred is the same for one that the network cannot bar, because its date is too old or the protocol version is.
 func unbarred(e *store.Entry) *gw.Result {
-	if stopReason(e) == recalling {
+	if recalled(e) {
 		return result(provisional, recalling, "It is not saved, and the gateway will not send it again. But it was signed, so whoever has seen it may yet have it saved.")
 	}
 	r := barred(e)
@@ -96,7 +103,7 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 			o.result = ofError(found[i].duplicate)
 		case found[i].taken != nil:
 			o.result = barred(&o.entry)
-		case found[i].saved() && o.result.Outcome == store.Unknown && stopReason(&o.entry) == recalling:
+		case found[i].saved() && o.result.Outcome == store.Unknown && recalled(&o.entry):
 			o.result = nil // The authorities do not tell the trade's terms. To send it again can do nothing except get its answer.
 			untold = append(untold, o)
 		case o.result != nil:

@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -51,15 +53,18 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 
 // sendRows signs and submits sides and trades. The SDK signs a venue's, in bundles.
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
-	rivalled := those(orders, func(o *order) bool { return o.rivalled || o.heldBack })
-	fail(rivalled, g.claimTrades(ctx, rivalled))
 	suspect := func(o *order) bool { return o.rivalled || o.vetoed }
-	suspects := those(unanswered(orders), suspect)
-	fail(suspects, g.heedVetoes(ctx, suspects))
 	onlySigned := func(o *order) bool {
 		return o.GetTrade() != nil && len(o.GetTrade().CounterpartySignature) == 0 && !g.isVenue()
 	}
-	unchecked := g.glanceAtVetoes(ctx, those(unanswered(orders), func(o *order) bool { return onlySigned(o) && !suspect(o) && !isStopped(o) }))
+	glance := func(o *order) bool { return onlySigned(o) && !suspect(o) && !isStopped(o) }
+	doubtful := those(orders, func(o *order) bool { return o.unchecked && !glance(o) && !isStopped(o) })
+	fail(doubtful, g.heedRefusals(ctx, doubtful))
+	rivalled := those(unanswered(orders), func(o *order) bool { return o.rivalled || o.heldBack })
+	fail(rivalled, g.claimTrades(ctx, rivalled))
+	suspects := those(unanswered(orders), suspect)
+	fail(suspects, g.heedVetoes(ctx, suspects))
+	unchecked := g.glanceAtVetoes(ctx, those(unanswered(orders), glance))
 	orders = unanswered(orders)
 	rows := make([]protocol.Obligation, len(orders))
 	for i, o := range orders {
@@ -151,9 +156,22 @@ func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	replayed, err := g.forgottenNotes(ctx, those(orders, func(o *order) bool { return o.rivalled }), func(o *order) []store.Note { return []store.Note{hasClaimed(o)} })
+	if err != nil {
+		return err
+	}
+	claimed := map[uint64]bool{}
+	for _, o := range replayed {
+		claimed[o.entry.Number] = true
+	}
 	return g.update(ctx, orders, func(n *names, orders []*order) {
 		for i, o := range orders {
+			if claimed[o.entry.Number] {
+				n.AddTry(claimedBefore(o), store.Try{})
+			}
 			switch f := found[i]; {
+			case claimed[o.entry.Number] && f.duplicate != nil && !f.vetoed && !o.heldBack && !slices.ContainsFunc(n.makersOf(o.row.Identity), isSaved):
+				n.claim(o)
 			case f.taken != nil, f.forgotten():
 				o.result = f.shows()
 			case o.heldBack:

@@ -13,7 +13,8 @@ import (
 
 // A whole trade that is stopped gets a veto, since a signature may be about that the folder does not know of. A later instruction
 // with the very same terms has the same signature, so it lets the trade in again, and owns it. Each veto is named
-// after its instruction, so that a restored folder can tell a repeat of that one from a later one.
+// after its instruction, so that a restored folder can tell a repeat of that one from a later one. A veto that the folder does not know of
+// may be later than a new instruction, since that may be a replay. So it is lifted only by one that follows a refusal.
 
 // vetoTrades gives stopped whole trades their results.
 func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
@@ -47,23 +48,28 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 		return err
 	}
 	var overruled []*order
-	lifts := map[string]uint64{}
+	lifts, why := map[string]uint64{}, map[uint64]protocol.Reason{}
 	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
 		e := n.Numbered(o.entry.Number)
 		if e != nil && !underWay(e) {
 			return provisoStep{result: resultOf(e)}
 		}
 		// Such a twin's veto may still be on its way, so its version must be used up.
-		unlifted := !isSigned(o) || slices.ContainsFunc(n.Tries(liftsOf(o)), func(t store.Try) bool { return t.Version >= s.Version })
+		tries := n.Tries(liftsOf(o))
+		unlifted := tries == nil && !isSigned(o) && n.Tries(claimedBefore(o)) == nil || slices.ContainsFunc(tries, func(t store.Try) bool { return t.Version >= s.Version })
 		follows := unlifted && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
-		if s.InForce && (s.ReferenceUsed || !o.fresh && !follows) {
+		if s.ReferenceUsed || s.InForce && !follows {
 			overruled = append(overruled, o)
+			why[o.entry.Number] = yielding
+			if s.ReferenceUsed || isSigned(o) {
+				why[o.entry.Number] = recalling
+			}
 			return provisoStep{}
 		}
-		if s.InForce || follows {
+		if follows {
 			lifts[liftsOf(o)] = s.Version
 		}
-		return provisoStep{send: s.InForce || follows}
+		return provisoStep{send: follows}
 	}
 	err := g.setProvisos(ctx, orders, protocol.LetIn, next, func(_ *order, a client.Answer) *gw.Result {
 		if a.Reason.Lasting() {
@@ -79,10 +85,19 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 			return true
 		})
 	}
+	g.overrule(ctx, overruled, func(o *order) protocol.Reason { return why[o.entry.Number] })
+	return err
+}
+
+// overrule stops and finishes rows that were about to be signed.
+func (g *Gateway) overrule(ctx context.Context, overruled []*order, why func(*order) protocol.Reason) {
+	if overruled == nil {
+		return
+	}
 	fail(overruled, g.update(ctx, overruled, func(n *names, orders []*order) {
 		for _, o := range orders {
 			if e := n.reload(o); underWay(e) && e.Outcome != saved {
-				stop(e, recalling)
+				stop(e, why(o))
 				n.Save(e)
 				n.Log(unasked.Name, "corrected", e.Reference, cancelled)
 			} else {
@@ -91,14 +106,13 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 		}
 	}))
 	g.finish(ctx, unanswered(overruled))
-	return err
 }
 
 // glanceAtVetoes is heedVetoes for trades that are only signed, which an outage must not keep back. It returns what their results must say.
 func (g *Gateway) glanceAtVetoes(ctx context.Context, orders []*order) (advice string) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
 	defer cancel()
-	if g.silent.Load() || g.heedVetoes(ctx, orders) != nil {
+	if g.silent.Load() || g.heedRefusals(ctx, orders) != nil || g.heedVetoes(ctx, unanswered(orders)) != nil {
 		return "The network could not be asked whether the firm has vetoed this trade. Send the same again to be sure."
 	}
 	return ""
@@ -110,7 +124,7 @@ func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
 		return nil, err
 	}
 	statuses, err := g.network.Vetoes(ctx, g.provisos([]*order{o}, protocol.Veto)...)
-	if err != nil || !statuses[0].InForce || !statuses[0].ReferenceUsed {
+	if err != nil || !statuses[0].ReferenceUsed {
 		return nil, err
 	}
 	return barred(&o.entry), nil

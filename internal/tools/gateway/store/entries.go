@@ -179,13 +179,6 @@ func (tx *Tx) Refusal(body []byte) (result []byte) {
 	return result
 }
 
-// Refusals returns the body and the result of each.
-func (tx *Tx) Refusals() (all []Entry) {
-	var e Entry
-	tx.each("SELECT body, result FROM refusals", nil, []any{&e.Body, &e.Result}, func() { all = append(all, e) })
-	return all
-}
-
 // An Event is a line of the log.
 type Event struct {
 	Number                            uint64

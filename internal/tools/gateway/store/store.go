@@ -44,6 +44,8 @@ const additions = `
 CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, row BLOB, last INTEGER, PRIMARY KEY (subject, version, entry, row)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, date INTEGER NOT NULL, left_in INTEGER NOT NULL) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS owed ON notes (left_in);
 CREATE INDEX IF NOT EXISTS failed ON entries (outcome, number) WHERE ` + isFailed + `;
 CREATE INDEX IF NOT EXISTS stopped ON entries (number) WHERE ` + isStopped + `;`
 

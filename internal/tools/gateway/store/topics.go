@@ -72,6 +72,9 @@ func (t Topic) before(number uint64) string {
 	return beforeKey + string(t[:1]) + strconv.FormatUint(number, 36)
 }
 
+// HasAny reports whether a topic has an entry.
+func (tx *Tx) HasAny(t Topic) bool { return tx.numberOf(string(t)) != 0 }
+
 // About returns a topic's entries with a number above after, oldest first.
 func (tx *Tx) About(t Topic, after uint64) (all []*Entry) {
 	for number := tx.numberOf(string(t)); number > after; number = tx.numberOf(t.before(number)) {

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+)
+
+// A restored folder takes all that it has forgotten for new. Most instructions have left a row by which the network can tell. For
+// the others the gateway leaves a note there: its veto of a made-up trade, whose id is the note's name. A note is recorded together
+// with its cause, and is left by that call, or else later. It counts only for a folder that lacks it.
+
+const notePrefix = "note-"
+
+// noteOn names a fact about an instruction's side, trade or target. It has no date if the instruction has none.
+func noteOn(fact string, o *order) (n store.Note) {
+	n.Name = pseudonym(fact + string(o.entry.Body))
+	if o.row != nil {
+		n.Date = o.row.TradeDate
+	} else if o.target != nil {
+		n.Date = o.target.id.TradeDate
+	}
+	return n
+}
+
+// wasRefused says that an instruction was refused for a cause that can pass.
+func wasRefused(o *order) store.Note { return noteOn("refused ", o) }
+
+// wasOutdone says that a change must not act on a saved trade any more. Its target may be a bare reference, so the date is the trade's.
+func wasOutdone(o *order, date protocol.Date) store.Note {
+	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}
+}
+
+// hasClaimed says that a whole trade has taken over from others with its identity, and so has lifted their vetoes.
+func hasClaimed(o *order) store.Note { return noteOn("claimed ", o) }
+
+// owe records a note that an order is the cause of.
+func (n *names) owe(cause *order, note store.Note) {
+	if note.Date.Valid() && n.Owe(note) {
+		cause.owes = append(slices.Clip(cause.owes), note)
+	}
+}
+
+// noteRows returns nil if the firm has no trade that it could veto, and so none that it could send.
+func (g *Gateway) noteRows(notes []store.Note) (rows []protocol.Obligation) {
+	net, self := g.client.Network(), g.firm.Name()
+	other := slices.IndexFunc(net.Members, func(m protocol.MemberInfo) bool { return m.Name != self })
+	if len(net.Members) < 2 || len(net.Securities) == 0 {
+		return nil
+	}
+	trade := protocol.Obligation{
+		Identity: protocol.Identity{Buyer: self, Seller: net.Members[other].Name}, Terms: protocol.Terms{ISIN: net.Securities[0], Quantity: 1, Cash: 1},
+	}
+	if g.isVenue() {
+		trade.Buyer = net.Members[1].Name
+		trade.Venue = self
+	} else if _, member := net.Member(self); !member {
+		return nil
+	}
+	for _, note := range notes {
+		trade.TradeDate = note.Date
+		trade.TradeID = notePrefix + note.Name
+		rows = append(rows, trade.WithProviso(protocol.Veto, trade.SignerOf(self), "note", 0))
+	}
+	return rows
+}
+
+// leaveNotes returns those that the network could have taken, and has not.
+func (g *Gateway) leaveNotes(ctx context.Context, notes []store.Note) (unleft map[store.Note]bool) {
+	rows := g.noteRows(notes)
+	if rows == nil || !g.client.Network().TakesProvisos() {
+		return nil
+	}
+	sending, cancel := context.WithTimeout(ctx, g.timeout/4)
+	defer cancel()
+	epoch := g.recovered(protocol.Council)
+	answers, _ := signAndSend(sending, rows, g.network.SendProvisos) // What has no answer stays owed.
+	unleft = map[store.Note]bool{}
+	for i, a := range answers {
+		if !a.Saved() && a.Reason != protocol.Forgotten {
+			unleft[notes[i]] = true
+		}
+	}
+	g.store.Later(ctx, func(tx *store.Tx) {
+		for _, note := range notes {
+			if !unleft[note] {
+				tx.SetLeft(note, epoch)
+			}
+		}
+	})
+	return unleft
+}
+
+// leaveNotesOf ends a call. It takes back each refusal that the network has yet to note.
+func (g *Gateway) leaveNotesOf(ctx context.Context, orders []*order) {
+	var notes []store.Note
+	for _, o := range orders {
+		notes = append(notes, o.owes...)
+		for _, m := range o.moved {
+			notes = append(notes, m.owes...)
+		}
+	}
+	unleft := g.leaveNotes(ctx, notes)
+	for _, o := range orders {
+		if o.owes != nil && o.result.GetOutcome() == refused && unleft[wasRefused(o)] {
+			o.result = result(store.Unknown, protocol.Reason(o.result.Reason), "The gateway will not send it, but the network has yet to note that. Send the same again.")
+		}
+	}
+}
+
+// leaveOwed leaves a page of the notes that their calls could not, or that a recovery may have lost.
+func (g *Gateway) leaveOwed(ctx context.Context) {
+	notes, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Note { return tx.Owed(g.recovered(protocol.Council), pageSize) })
+	if err == nil {
+		g.leaveNotes(ctx, notes)
+	}
+}
+
+// forgottenNotes returns the orders of which the network has a note that the folder lacks.
+func (g *Gateway) forgottenNotes(ctx context.Context, orders []*order, notesOn func(*order) []store.Note) ([]*order, error) {
+	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
+		return nil, err
+	}
+	var notes []store.Note
+	var about []*order
+	for _, o := range orders {
+		for _, note := range notesOn(o) {
+			if note.Date.Valid() {
+				notes = append(notes, note)
+				about = append(about, o)
+			}
+		}
+	}
+	rows := g.noteRows(notes)
+	if rows == nil {
+		return nil, nil
+	}
+	statuses, err := g.network.Vetoes(ctx, rows...)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range statuses {
+		if s.Reason != protocol.OK {
+			return nil, errors.New("the gateway's notes could not be read: " + string(s.Reason))
+		}
+	}
+	return store.View(ctx, g.store, func(tx *store.Tx) (noted []*order) {
+		for i, s := range statuses {
+			if s.ReferenceEverUsed && !tx.HasNote(notes[i]) {
+				noted = append(noted, about[i])
+			}
+		}
+		return slices.Compact(noted)
+	})
+}

@@ -1,0 +1,204 @@
+//go:build long
+
+package watch
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+// A step is an instruction, with its result at first and in the replay after a restore.
+type step struct{ reference, kind, fields, first, again string }
+
+func (g gateway) play(day []step) {
+	g.t.Helper()
+	for _, s := range day {
+		g.instruct(s.reference, s.kind, s.fields, s.first)
+	}
+}
+
+func (g gateway) replay(day []step) {
+	g.t.Helper()
+	for _, s := range day {
+		r := call[gw.InstructResponse](g, "%s", instruction(s.reference, s.kind, s.fields)).Results[0]
+		if got := strings.TrimSpace(r.Outcome + " " + r.Reason); got != s.again {
+			g.t.Errorf("%s is now %s, and not %s: %s", s.reference, got, s.again, r.Advice)
+		}
+	}
+}
+
+func (m market) deal(id, cash string) string {
+	return m.terms(ada, 1, cash, fmt.Sprintf(`"tradeId": %q`, id), inAWeek())
+}
+
+func (m market) byID(id string) string {
+	return fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": %q}`, m.today, id)
+}
+
+func TestAReplayedWordSparesWhatFollowedIt(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	seller := m.gatewayWith(bob, hung)
+	for _, id := range []string{"N", "R", "V", "O"} {
+		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
+	}
+	whole := func(id string) string {
+		return countersigned(m.deal(id, "1.00"), seller.instruct(id, "trade", m.deal(id, "1.00"), "signed"))
+	}
+	day := []step{
+		{"N-end", "cancel", m.byID("N"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"N", "side", m.deal("N", "1.00"), "saved", "saved"},
+
+		{"R-go", "release", m.byID("R"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"R", "side", onHold(m.deal("R", "1.00")), "saved", "saved"},
+
+		{"W1", "trade", m.deal("W", "9.00"), "signed", "cancelled"},
+		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
+		{"W1-end-again", "cancel", m.byID("W"), "noted CANCELLED", "refused OVERTAKEN"},
+		{"W2", "trade", whole("W"), "saved", "saved"},
+
+		{"T-signed", "trade", m.deal("T", "1.00"), "signed", "signed"},
+		{"T", "trade", whole("T"), "saved", "saved"},
+
+		{"V", "side", onHold(m.deal("V", "1.00")), "saved", "saved"},
+		{"V-go", "release", named("V"), "saved", "refused OVERTAKEN"},
+	}
+	for i := range protocol.ModificationsSearched + 1 {
+		day = append(day, step{fmt.Sprint("V-stop-", i), "hold", named("V"), "saved", "saved"})
+	}
+	other := step{"O-end", "cancel", m.byID("O"), "provisional NOT_SAVED", "saved CANCELLATION_REQUESTED"}
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(append(day, other)) })
+	buyer.replay(day)
+	if owner := call[gw.FindResponse](buyer, `{"target": %s}`, m.byID("T")).Status.Reference; owner != "T" {
+		t.Errorf("the trade has gone to %s", owner)
+	}
+
+	// A word that found nothing still reaches what another desk has made since.
+	buyer.forgetting(func(g gateway) { g.instruct("O", "side", m.deal("O", "1.00"), "saved") }).replay([]step{other})
+}
+
+func TestWhatWasRefusedStaysSoInAReplay(t *testing.T) {
+	t.Parallel()
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+	c.start(0)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 100_00)
+	m := plainMarket(c)
+	m.addCallers(exchange)
+	m.admin(exchange, "sums", "--cash", "unlimited", "--face", "unlimited")
+	const unknown, before = "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"
+	withEve := func(fields string) string { return strings.Replace(fields, bob, "Eve", 1) }
+	refusals := []step{
+		{"A", "trade", m.deal("D", "1.00"), "signed", "cancelled"},
+		{"B", "trade", m.deal("D", "1.00"), "refused TRADE_REPEATED", before},
+		{"A-end", "cancel", named("A"), "noted CANCELLED", "noted CANCELLED"},
+		{"W", "trade", withEve(m.deal("W", "1.00")), unknown, before},
+		{"H", "trade", withEve(onHold(m.deal("H", "1.00"))), unknown, before},
+		{"S-end", "cancel", withEve(m.byID("S")), unknown, before},
+		{"S", "side", withEve(m.deal("S", "1.00")), unknown, before},
+		{"P", "transfer", payment("Eve", "1.00"), unknown, before},
+	}
+	corrections := []step{
+		{"H-anew", "trade", withEve(onHold(m.deal("H", "1.00"))), "withheld HELD", "withheld HELD"},
+		{"S", "side", withEve(m.deal("S", "2.00")), "saved UNMATCHED", "saved UNMATCHED"},
+		{"P", "transfer", payment(bob, "1.00"), "saved", "saved"},
+	}
+	ofVenue := []step{{"W", "trade", withEve(m.deal("W", "1.00")), unknown, before}}
+	venue := m.gatewayWith(exchange, hung).forgetting(func(g gateway) { g.play(ofVenue) })
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.play(refusals)
+		g.answers("POST", "iso20022", m.sese023("I"), 422)
+		check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+		g.play(corrections)
+	})
+	m.listParties()
+	venue.replay(ofVenue)
+	buyer.replay(refusals)
+	buyer.answers("POST", "iso20022", m.sese023("I"), 422, "REFUSED_BEFORE")
+	buyer.replay(corrections)
+	buyer.answers("POST", "iso20022", m.sese023("I-anew"), 200)
+}
+
+// The network is asked before a row is signed, if it could not be when that was recorded.
+func TestWhatWasRefusedStaysSoInAReplayDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	side := strings.Replace(m.deal("S", "1.00"), bob, "Eve", 1)
+	m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.instruct("S", "side", side, "refused UNKNOWN_MEMBER") }).kill()
+	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+	council := localnet.All()[:protocol.Authorities]
+	c.each(c.Kill, council...)
+	blind := m.gatewayWith(ada, 2*time.Second)
+	blind.instruct("S", "side", side, "unknown")
+	correction := m.deal("S", "1.00")
+	blind.instruct("S", "side", correction, "unknown REFERENCE_REUSED")
+	blind.kill()
+	c.each(c.StartNode, council...)
+	g := m.gatewayWith(ada, hung)
+	g.instruct("S", "side", side, "refused REFUSED_BEFORE")
+	g.instruct("S", "side", correction, "saved UNMATCHED")
+	g.kill()
+	m.gatewayWith(ada, hung).instruct("S", "side", correction, "saved UNMATCHED")
+}
+
+func TestNoReplayLiftsAnotherDesksVeto(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	// The older folder is the other desk.
+	veto := func(g gateway, id string) gateway {
+		return g.forgetting(func(desk gateway) {
+			desk.instruct("desk-"+id, "trade", onHold(m.deal(id, "1.00")), "withheld HELD")
+			desk.instruct("desk-end-"+id, "cancel", named("desk-"+id), "noted CANCELLED")
+		})
+	}
+	day := []step{
+		{"A", "trade", m.deal("A", "1.00"), "signed", "refused VETOED"},
+		{"B1", "trade", m.deal("B", "1.00"), "signed", "cancelled"},
+		{"B1-end", "cancel", named("B1"), "noted CANCELLED", "noted CANCELLED"},
+		{"B2", "trade", m.deal("B", "1.00"), "signed", "refused VETOED"},
+	}
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) })
+	buyer = veto(veto(veto(buyer, "A"), "B"), "C")
+	buyer.replay(day)
+
+	// A trade that waited is told why, just as one that did not, and the next lifts the veto.
+	buyer.instruct("C1", "trade", onHold(m.deal("C", "1.00")), "withheld HELD")
+	buyer.instruct("C1-go", "release", named("C1"), "refused VETOED")
+	buyer.instruct("C2", "trade", onHold(m.deal("C", "1.00")), "withheld HELD")
+	signature := buyer.instruct("C2-go", "release", named("C2"), "signed")
+	m.gatewayWith(bob, hung).instruct("C", "trade", countersigned(m.deal("C", "1.00"), signature), "saved")
+}
+
+func TestANewKeyRevivesNothingInAReplay(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	day := []step{
+		{"A", "trade", m.deal("A", "1.00"), "signed", "refused REFUSED_BEFORE"},
+		{"A-end", "cancel", named("A"), "noted CANCELLED", "provisional UNKNOWN_REFERENCE"},
+		{"B", "trade", m.deal("B", "1.00"), "signed", "signed"},
+		{"B-twice", "trade", m.deal("B", "1.00"), "refused TRADE_REPEATED", "refused REFUSED_BEFORE"},
+	}
+	m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) }).kill()
+	m.tool(harness.Korvane(t), "keygen", "--dir", "new", "--member", ada)
+	key, err := config.ReadKey(filepath.Join(c.dir, "new", "member.key"))
+	check(t, err)
+	check(t, c.Enact(t.Context(), c.sdk, protocol.ReplaceKey{Member: ada, Key: key.Public()}))
+	m.gatewayWith(ada, hung, "--key", "new/member.key").replay(day)
+}
