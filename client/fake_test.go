@@ -80,6 +80,8 @@ type fake struct {
 	closed atomic.Uint64
 	// A node says that it has applied so many blocks, and settled so many cycles.
 	reached atomic.Uint64
+	// An authority says that it has the receipts of so many instructions.
+	receipts atomic.Uint64
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
 	governance  fakeGovernance
@@ -168,6 +170,7 @@ func (w *world) serve(id protocol.NodeID, l net.Listener, link [32]byte) *fake {
 	rpc.RegisterRouteServiceHandler(services, f)
 	rpc.RegisterMandateServiceHandler(services, fakeMandates{node: f})
 	rpc.RegisterProofServiceHandler(services, fakeProofs{node: f})
+	rpc.RegisterRecoveryServiceHandler(services, fakeKeeper{node: f})
 	connecthttp.Mount(mux, services)
 	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: log.New(io.Discard, "", 0)}
 	go f.server.ServeTLS(l, "", "")

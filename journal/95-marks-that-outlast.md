@@ -66,4 +66,4 @@ No. Promises 2, 6 and 7, and those about cancelling, all begin with the acknowle
 | `obligation` calls a conflicting side pending | It now compares the row's reference too. |
 | A repeat says `signed` where `Find` says `refused` | Both are true: it is signed, and other terms have been saved. |
 
-Only the second was run. A gateway now also refuses a folder on CephFS, GFS2, OCFS2 or Lustre, which has no test. FUSE and 9p do not tell whether another host shares them, and containers use them for local disks.
+Only the second was run. A gateway now also refuses a folder on CephFS, GFS2, OCFS2 or Lustre. FUSE and 9p do not tell whether another host shares them, and containers use them for local disks.

@@ -5,4 +5,4 @@ Found by the attempt to break [restored-gateway-pays-refused](restored-gateway-p
 - **Cause.** The read of a refusal's mark, which those nodes lack, used up the whole timeout.
 - **Fix.** Marks are read only from version 3.
 - **Cost.** Before that, a replay of a refused payment or of a revocation is not recognised.
-- **Test.** None in the repository. The finder's script was run again.
+- **Test.** `TestANewcomerIsPaidBeforeTheLedgersAreUpgraded`.

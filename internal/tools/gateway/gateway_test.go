@@ -25,6 +25,7 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -108,6 +109,11 @@ func (f *fixture) must(err error) {
 
 // start has daily sums of 100.00, and a bond whose unit has a face value of 1.00.
 func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
+	return startAmended(t, nil, changes...)
+}
+
+// startAmended is start with a first amendment, unless that is nil.
+func startAmended(t *testing.T, amendment protocol.Change, changes ...func(*protocol.Genesis)) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, key: new(jammedKey), dir: filepath.Join(t.TempDir(), "gateway"), tokens: map[string]string{}}
 	g := protocol.DefaultGenesis("test")
@@ -125,7 +131,20 @@ func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
 		f.must(err)
 	}
 	s.Later(t.Context(), func(tx *store.Tx) { tx.SetDailySums(store.Sums{Cash: 100_00, Face: 100_00}) })
-	c := client.New(cluster.Network(), client.FailFast())
+	net := cluster.Network()
+	if amendment != nil {
+		a := protocol.Amendment{ConfigVersion: 1, Cycle: 2, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{amendment}}}
+		for operator := range protocol.Council.Quorum() {
+			key, err := config.ReadKey(cluster.OperatorKeyPath(operator))
+			f.must(err)
+			signature, err := key.Sign(net.MotionDigest(a.Motion))
+			f.must(err)
+			a.Approvals = append(a.Approvals, protocol.SignatureShare{Signer: uint8(operator), Signature: signature})
+		}
+		net, err = net.Amend(a)
+		f.must(err)
+	}
+	c := client.New(net, client.FailFast())
 	f.Gateway, err = New(t.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
 	f.network = emptyNetwork{f.firm, f.key}

@@ -563,3 +563,64 @@ func TestACancellationThatACorrectionFollowedOutlastsARecovery(t *testing.T) {
 	f.recorded("end", saved)
 	f.give("end", cancel, `"saved"`, "SIDE_WITHDRAWN")
 }
+
+// unreadLedgers apply every transfer, and count the reads by id, of which an old ledger answers none.
+type unreadLedgers struct {
+	countingNetwork
+	reads atomic.Int64
+}
+
+func (n *unreadLedgers) Transactions(ctx context.Context, ledger protocol.Group, ids ...string) ([]client.TransactionStatus, error) {
+	n.reads.Add(1)
+	return oldLedgers{}.Transactions(ctx, ledger, ids...)
+}
+
+func TestANewcomerIsPaidBeforeTheLedgersAreUpgraded(t *testing.T) {
+	admit := protocol.Admit{Member: "Eve", Key: edsig.NewKey([32]byte{1}).Public()}
+	f, network := startAmended(t, admit, func(g *protocol.Genesis) { g.Version = 2 }), new(unreadLedgers)
+	f.network = network
+	f.give("P", `"transfer": {"to": "Eve", "asset": "CASH", "amount": "1.00"}`, `"saved"`)
+	if reads := network.reads.Load(); reads != 0 {
+		t.Errorf("%d reads would each have waited for an answer that never comes", reads)
+	}
+}
+
+// A notingNetwork counts the notes that it is sent, and takes them unless it is away.
+type notingNetwork struct {
+	emptyNetwork
+	away  atomic.Bool
+	notes atomic.Int64
+}
+
+func (n *notingNetwork) SendProvisos(ctx context.Context, rows ...protocol.Obligation) ([]client.Answer, error) {
+	if n.away.Load() {
+		return make([]client.Answer, len(rows)), context.DeadlineExceeded
+	}
+	n.notes.Add(int64(len(rows)))
+	return n.emptyNetwork.SendProvisos(ctx, rows...)
+}
+
+func TestANoteIsLeftAfterAnOutageAndAgainAfterARecovery(t *testing.T) {
+	f := start(t)
+	network := &notingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
+	f.network = network
+	leaves := func(want int64) {
+		t.Helper()
+		f.leaveOwed(t.Context())
+		_, err := store.Update(t.Context(), f.store, func(*store.Tx) bool { return true }) // This follows what is only written later.
+		f.must(err)
+		if got := network.notes.Swap(0); got != want {
+			t.Errorf("%d notes were left, and not %d", got, want)
+		}
+	}
+	f.give("A", row("trade", "500.00"), "awaiting_approval")
+	network.away.Store(true)
+	f.give("B", row("trade", "500.00"), `"unknown"`, "TRADE_REPEATED")
+	network.away.Store(false)
+	leaves(1)
+	f.give("B", row("trade", "500.00"), "refused", "TRADE_REPEATED")
+	leaves(0)
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	leaves(1)
+	leaves(0)
+}

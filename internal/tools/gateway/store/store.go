@@ -86,7 +86,7 @@ func Create(dir string) (*Store, error) {
 
 // Open opens a folder that [Create] has made.
 func Open(dir string) (_ *Store, err error) {
-	if err := checkFolder(dir); err != nil {
+	if err := checkFolder(dir, syscall.Statfs); err != nil {
 		return nil, err
 	}
 	s := &Store{readers: make(chan *Tx, readers), changes: make(chan change, queueSize), closing: make(chan struct{}), closed: make(chan struct{})}
@@ -128,7 +128,7 @@ var networkFileSystems = map[uint32]string{
 	0x6969: "NFS", 0xfe534d42: "SMB", 0xff534d42: "CIFS", 0x00c36400: "CephFS", 0x01161970: "GFS2", 0x7461636f: "OCFS2", 0x0bd00bd0: "Lustre",
 }
 
-func checkFolder(dir string) error {
+func checkFolder(dir string, statfs func(string, *syscall.Statfs_t) error) error {
 	for _, path := range []string{dir, filepath.Join(dir, fileName)} {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -139,7 +139,7 @@ func checkFolder(dir string) error {
 		}
 	}
 	var system syscall.Statfs_t
-	if err := syscall.Statfs(dir, &system); err != nil {
+	if err := statfs(dir, &system); err != nil {
 		return err
 	}
 	if kind := networkFileSystems[uint32(system.Type)]; kind != "" {

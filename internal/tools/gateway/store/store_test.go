@@ -252,3 +252,25 @@ func freeze(t *testing.T, s *Store) (thaw func()) {
 	<-frozen
 	return func() { close(thawed) }
 }
+
+func TestAFolderThatOtherHostsCanShareIsRefused(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "g")
+	check(t, open(t, dir).Close())
+	for magic, name := range map[int64]string{
+		0x6969: "NFS", 0xfe534d42: "SMB", 0xff534d42: "CIFS", 0xc36400: "CephFS", 0x1161970: "GFS2", 0x7461636f: "OCFS2", 0xbd00bd0: "Lustre",
+		0xef53: "", 0x58465342: "", 0x9123683e: "", 0x794c7630: "", // ext4, XFS, Btrfs and overlayfs
+	} {
+		err := checkFolder(dir, func(_ string, system *syscall.Statfs_t) error {
+			return setNumber(&system.Type, magic)
+		})
+		if (err != nil) != (name != "") || err != nil && !strings.Contains(err.Error(), "("+name+")") {
+			t.Errorf("on %#x: %v", magic, err)
+		}
+	}
+}
+
+// setNumber is for a field whose type differs between systems.
+func setNumber[N int32 | int64 | uint32](field *N, value int64) error {
+	*field = N(value)
+	return nil
+}
