@@ -72,6 +72,10 @@ func TestAReplayedWordSparesWhatFollowedIt(t *testing.T) {
 		{"T-signed", "trade", m.deal("T", "1.00"), "signed", "signed"},
 		{"T", "trade", whole("T"), "saved", "saved"},
 
+		{"U-held", "trade", onHold(m.deal("U", "1.00")), "withheld HELD", "withheld HELD"},
+		{"U-go", "release", named("U-held"), "signed", "refused NO_TRADE"},
+		{"U", "trade", whole("U"), "saved", "saved"},
+
 		{"V", "side", onHold(m.deal("V", "1.00")), "saved", "saved"},
 		{"V-go", "release", named("V"), "saved", "refused OVERTAKEN"},
 	}

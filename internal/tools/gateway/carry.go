@@ -141,8 +141,8 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 		for i, o := range orders {
 			if (recalled(n.reload(o)) || !note(n.Tx, &entries[i])) && o.result.Outcome != saved {
 				o.result = resultOf(&o.entry) // Another call was first.
-			} else if o.rivalled && o.result.Reason == string(protocol.BadSignature) {
-				n.owe(o, wasRefused(o)) // Its claim must not count in a replay.
+			} else if o.rivalled && o.result.Outcome == saved {
+				n.outdoTwins(o)
 			}
 		}
 	})

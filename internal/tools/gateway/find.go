@@ -160,6 +160,15 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 	if err != nil {
 		return err
 	}
+	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.onlySigned), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
+	if err != nil {
+		return err
+	}
+	disowned := map[uint64]bool{}
+	maps.Copy(disowned, vetoed)
+	for _, m := range outdone {
+		disowned[m.entry.Number] = true
+	}
 	for _, f := range findings {
 		if f.namesTrade() {
 			f.trade = trades[f.id]
@@ -168,7 +177,7 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 			return errors.New("the authorities do not yet show the trade of a side that has matched")
 		}
 		f.vetoed = f.target.reference() != "" && f.maker != nil && vetoed[f.maker.entry.Number]
-		f.attribute(those(claimants[f.name.Identity], func(m *order) bool { return !vetoed[m.entry.Number] }), sides)
+		f.attribute(those(claimants[f.name.Identity], func(m *order) bool { return !disowned[m.entry.Number] }), sides)
 	}
 	return nil
 }

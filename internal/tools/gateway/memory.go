@@ -82,6 +82,9 @@ func (g *Gateway) correction(ctx context.Context, o *order) func(*names) {
 				e.Decider = ""
 			}
 		}
+		if r.Outcome == saved && o.GetTrade() != nil {
+			n.outdoTwins(o)
+		}
 		setResult(e, r)
 		e.Point = point
 		n.Save(e)
@@ -115,13 +118,13 @@ func (g *Gateway) correct(ctx context.Context, orders []*order) {
 }
 
 // recheck asks the network about instructions that the folder takes for unsent, and corrects those that it has had.
-// An order is left with no result if it is truly unsent.
+// One whose very trade is saved under another reference is refused, so that it keeps out no replay of that. An order is left with no result if it is truly unsent.
 func (g *Gateway) recheck(ctx context.Context, orders []*order) {
 	rows := those(orders, isRow)
 	found, err := g.findEach(ctx, rows, itself)
 	fail(rows, err)
 	for i, o := range rows {
-		if err == nil && found[i].taken == nil {
+		if err == nil && (found[i].taken == nil || found[i].duplicate != nil) {
 			o.result = found[i].shows()
 		}
 	}

@@ -29,12 +29,13 @@ func noteOn(fact string, o *order) (n store.Note) {
 // wasRefused says that an instruction was refused for a cause that can pass.
 func wasRefused(o *order) store.Note { return noteOn("refused ", o) }
 
-// wasOutdone says that a change must not act on a saved trade any more. Its target may be a bare reference, so the date is the trade's.
+// wasOutdone says that a change must not act on a saved trade any more, or that a signed trade belongs to another reference.
+// A target may be a bare reference, so the date is the trade's.
 func wasOutdone(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}
 }
 
-// hasClaimed says that a whole trade has taken over from others with its identity, and so has lifted their vetoes.
+// hasClaimed says that a whole trade has followed others with its identity, and so has lifted their vetoes.
 func hasClaimed(o *order) store.Note { return noteOn("claimed ", o) }
 
 // owe records a note that an order is the cause of.

@@ -40,7 +40,6 @@ func (n *names) checkRepeated(o *order) error {
 }
 
 func isSigned(m *order) bool { return m.entry.Outcome == signed }
-func isSaved(m *order) bool  { return m.entry.Outcome == saved }
 
 // mayBeAbout reports whether the firm's signature on a whole trade may have left the gateway, and has no veto.
 func mayBeAbout(m *order) bool {
@@ -59,7 +58,7 @@ func signedAway(o *order, makers []*order) error {
 
 func repeats(owner *order) error {
 	if owner == nil {
-		return refuse(tradeRepeated, "A side with another reference has made the trade with this date, parties and trade id.")
+		return refuse(tradeRepeated, "Something with another reference has made the trade with this date, parties and trade id.")
 	}
 	return refuse(tradeRepeated, "The instruction %q has the same date, parties and trade id.", owner.entry.Reference)
 }
@@ -74,6 +73,13 @@ func (n *names) claim(o *order) {
 		n.AddTry(subject, store.Try{Entry: o.entry.Number, Version: uint64(len(tries) + 1)})
 	}
 	n.owe(o, hasClaimed(o))
+}
+
+// outdoTwins notes that the instructions which have only signed a saved trade do not own it.
+func (n *names) outdoTwins(owner *order) {
+	for _, m := range those(n.twinsOf(owner), n.g.onlySigned) {
+		n.owe(owner, wasOutdone(m, m.row.TradeDate))
+	}
 }
 
 // claimedBefore is the subject of a try which says that an instruction had made its claim before the folder was restored.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -51,13 +50,15 @@ func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 	return plan{worth: worth, hold: hold, markable: o.IsSide() && f.TakesMarkedSides(), row: o}
 }
 
+// onlySigned reports whether an instruction is a whole trade that the counterparty is to send.
+func (g *Gateway) onlySigned(o *order) bool {
+	return o.GetTrade() != nil && len(o.GetTrade().CounterpartySignature) == 0 && !g.isVenue()
+}
+
 // sendRows signs and submits sides and trades. The SDK signs a venue's, in bundles.
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	suspect := func(o *order) bool { return o.rivalled || o.vetoed }
-	onlySigned := func(o *order) bool {
-		return o.GetTrade() != nil && len(o.GetTrade().CounterpartySignature) == 0 && !g.isVenue()
-	}
-	glance := func(o *order) bool { return onlySigned(o) && !suspect(o) && !isStopped(o) }
+	glance := func(o *order) bool { return g.onlySigned(o) && !suspect(o) && !isStopped(o) }
 	doubtful := those(orders, func(o *order) bool { return o.unchecked && !glance(o) && !isStopped(o) })
 	fail(doubtful, g.heedRefusals(ctx, doubtful))
 	rivalled := those(unanswered(orders), func(o *order) bool { return o.rivalled || o.heldBack })
@@ -79,7 +80,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	}
 	ready := rows[:0]
 	for i, o := range orders {
-		if onlySigned(o) {
+		if g.onlySigned(o) {
 			signature := *rows[i].Signature(o.row.PartyOf(g.firm.Name()))
 			o.result = &gw.Result{Outcome: signed, Signature: signature[:], Advice: unchecked}
 		} else {
@@ -170,8 +171,6 @@ func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
 				n.AddTry(claimedBefore(o), store.Try{})
 			}
 			switch f := found[i]; {
-			case claimed[o.entry.Number] && f.duplicate != nil && !f.vetoed && !o.heldBack && !slices.ContainsFunc(n.makersOf(o.row.Identity), isSaved):
-				n.claim(o)
 			case f.taken != nil, f.forgotten():
 				o.result = f.shows()
 			case o.heldBack:
