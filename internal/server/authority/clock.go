@@ -102,7 +102,7 @@ func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blo
 	n.Monitor.Gauge("clock_unwitnessed_seconds", "How far this node's time is ahead of the ledgers' and the log's. It cuts cycles by theirs.", func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return max(0, c.unwitnessed(n.Net()).Seconds())
+		return c.unwitnessed(n.Net()).Seconds()
 	})
 	n.Monitor.Gauge("vote_round", "The round of the authorities' clock votes. It rises every minute, and after a restart.", func() float64 {
 		c.mu.Lock()
@@ -313,7 +313,7 @@ func (c *clock) unwitnessed(net *protocol.Network) time.Duration {
 	if !net.MeasuresOutages() {
 		return 0
 	}
-	return c.outages.uptime.unwitnessed(c.outages.now(), net.Opened(c.closed+1))
+	return c.outages.uptime.unwitnessed(c.node.Now(), net.Opened(c.closed+1))
 }
 
 // witnessed returns the time by which this node votes.

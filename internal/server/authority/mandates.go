@@ -218,7 +218,6 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 	}
 	response.Incomplete = !open.complete
 	describe := func() {
-		clock := later(s.clock.witnessed(), s.node.Now())
 		for _, p := range pairs {
 			standing := now.Of(p.venue, p.member)
 			m := &pb.MandateStatus{Live: standing.Live(now.net, p.member), Skipped: standing.Skipped, Mandate: &pb.Mandate{
@@ -226,7 +225,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
-			s.ages.describe(m, now, p, clock)
+			s.ages.describe(m, now, p, s.node.Now())
 			response.Mandates = append(response.Mandates, m)
 		}
 	}

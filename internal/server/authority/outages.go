@@ -129,7 +129,7 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 		return due
 	}
 	// Three authorities include an honest one that has seen the time pass. A faster clock may have said it before the outage.
-	seen, doubted := upTo, protocol.Council.Faults()+v.uptime.faster(now, ahead)
+	seen, doubted := upTo, protocol.Council.Faults()+v.uptime.faster(now)
 	for seen > closed && v.heard(net.ClockVote(protocol.Cut, seen, round)) <= doubted {
 		seen--
 	}

@@ -60,23 +60,17 @@ func TestAHeldCutIsToldAsAnOutageOfTheNextCycle(t *testing.T) {
 	}
 }
 
-// So many authorities, and replicas of each ledger, are a minute ahead of this one.
-func TestASlowClockFollowsOnlyAMajorityOfEveryGroup(t *testing.T) {
-	for later, want := range map[[3]int]time.Duration{{4, 3, 3}: -time.Minute, {3, 4, 4}: 0, {6, 2, 4}: 0, {6, 4, 2}: 0} {
-		p := newPulsing()
-		p.pass(time.Second)
-		for _, g := range protocol.Groups {
-			for i := range later[g] {
-				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.now.Add(time.Minute)})
-			}
-		}
-		story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), p.now), want)
-		p.pass(time.Second)
-		story.Want(t, "that once they agree with it", p.unwitnessed(p.moment(), p.now), 0)
+// Four authorities and both ledgers are a minute ahead. A fifth that went by their time would cut a cycle early.
+func TestNoClockFollowsFasterOnes(t *testing.T) {
+	p := newPulsing()
+	p.pass(time.Second)
+	for id := protocol.NodeID(3); id < protocol.Nodes; id++ {
+		p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(time.Minute), Working: true})
 	}
+	story.Want(t, "what is taken off its time", p.unwitnessed(p.now, p.now), 0)
 }
 
-// passWithTwoSlow has two authorities down, and two whose clocks are two minutes slow. The three others are too few for those to follow.
+// passWithTwoSlow has two authorities down, and two whose clocks are two minutes slow.
 func (p *pulsing) passWithTwoSlow(d time.Duration) {
 	for range d / replica.PulsePeriod {
 		p.pass(replica.PulsePeriod, 3, 4, 5, 6)
@@ -106,7 +100,7 @@ func TestCutsThatWaitForSlowClocksCountAsAnOutage(t *testing.T) {
 		p.passWithTwoSlow(59 * time.Second)
 		story.Want(t, "the cycles named before the cut-off", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64(nil))
 		p.passWithTwoSlow(31 * time.Second)
-		story.Want(t, "and after it", numbersOf(v.leftBehind(net, 0, 5, p.unwitnessed(p.moment(), net.Cutoff(5)))), []uint64{7})
+		story.Want(t, "and after it", numbersOf(v.leftBehind(net, 0, 5, p.unwitnessed(p.moment().node, net.Cutoff(5)))), []uint64{7})
 	}
 }
 
@@ -137,7 +131,7 @@ func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
 			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-30 * time.Second), Working: true})
 		}
 	}
-	ahead := p.unwitnessed(p.moment(), net.Opened(1))
+	ahead := p.unwitnessed(p.moment().node, net.Opened(1))
 	story.Want(t, "what is taken off its time", ahead, 30*time.Second)
 	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, ahead)), []uint64{2})
 }
@@ -154,31 +148,17 @@ func TestASlowClockHoldsACutThatFasterOnesHaveSaid(t *testing.T) {
 	story.Want(t, "the last cut that it says", v.lastCut(net, council.Stakes{Dated: true}, 0, 0, 1, 0), 0)
 }
 
-// Most of every group are an hour ahead, or a minute, but one of each has been gone for a while when the last of them starts.
-func TestTheClocksOfDeadNodesWitnessNothing(t *testing.T) {
-	for fast, own := range map[time.Duration]time.Duration{time.Minute: 0, time.Hour: time.Hour} {
-		p := newPulsing()
-		p.wrongBy = own
-		began := p.now
-		hear := func(g protocol.Group, i int) { p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.now.Add(fast)}) }
-		for _, g := range protocol.Groups {
-			hear(g, 0)
-		}
-		p.pass(time.Minute, 0, protocol.TitleNet.Node(0), protocol.ReserveLedger.Node(0))
-		for _, g := range protocol.Groups {
-			for i := range g.Size() / 2 {
-				hear(g, i+1)
-			}
-		}
-		story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), began), own)
-	}
-}
-
-func TestNoClockFollowsOthersToAnotherDate(t *testing.T) {
+// Three replicas of a ledger are as wrong as this authority, but one has been gone for a while when the others start.
+func TestTheClockOfADeadNodeWitnessesNothing(t *testing.T) {
 	p := newPulsing()
-	p.wrongBy = -24 * time.Hour
-	p.pass(time.Second)
-	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment(), p.moment().node), 0)
+	p.wrongBy = time.Hour
+	began := p.now
+	hear := func(i int) { p.hear(p.moment(), protocol.TitleNet.Node(i), replica.Pulse{Time: p.moment().node}) }
+	hear(0)
+	p.pass(time.Minute, protocol.TitleNet.Node(0))
+	hear(1)
+	hear(2)
+	story.Want(t, "what is taken off its time", p.unwitnessed(p.moment().node, began), time.Hour)
 }
 
 func TestAWaitThatGoesByASlowClockKeepsItsLength(t *testing.T) {

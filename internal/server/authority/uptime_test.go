@@ -168,11 +168,11 @@ func TestAClockCountsOnlyAsFarAsItIsWitnessed(t *testing.T) {
 				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.moment().node})
 			}
 		}
-		if got := p.unwitnessed(p.moment(), lastCut); got != wrongBy+10*time.Hour {
+		if got := p.unwitnessed(p.moment().node, lastCut); got != wrongBy+10*time.Hour {
 			t.Errorf("with only the log to go by, a clock that is %s ahead is set back by %s", wrongBy, got)
 		}
 		p.pass(time.Second, protocol.TitleNet.Node(2), protocol.TitleNet.Node(3))
-		if got := p.unwitnessed(p.moment(), lastCut); got != wrongBy {
+		if got := p.unwitnessed(p.moment().node, lastCut); got != wrongBy {
 			t.Errorf("by one ledger's clocks, one that is %s ahead is set back by %s", wrongBy, got)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxFollowed is how far a slow clock follows the others. A larger leap needs five authorities' own clocks.
-	maxFollowed = 5 * time.Minute
+	// lagMemory is after how long without one a lag counts as a new spell.
+	lagMemory = 5 * time.Minute
 	// clockMemory is for how long a silent node's clock counts. So clocks that are wrong at different times do not add up.
 	clockMemory = 10 * time.Second
 	// unheard is the lead over a clock that does not count.
@@ -44,7 +44,7 @@ func (c *clocks) hearTime(now moment, from protocol.NodeID, at time.Time) {
 	c.leads[from] = now.node.Sub(at)
 	c.told[from] = now
 	if g := from.Group(); g.IsLedger() {
-		lead := c.leadOverMost(now, g)
+		lead := c.leadOver(now, g, g.Quorum(), clockMemory)
 		c.ahead = min(c.ahead, lead)
 		c.ledgerHeard = c.ledgerHeard || lead != unheard
 	}
@@ -65,10 +65,6 @@ func (c *clocks) leadOver(now moment, g protocol.Group, many int, lately time.Du
 	return leads[many-1]
 }
 
-func (c *clocks) leadOverMost(now moment, g protocol.Group) time.Duration {
-	return c.leadOver(now, g, g.Size()/2+1, clockMemory)
-}
-
 // leadOverCuts returns the lead over the fifth clock of the authorities that work. It needs the lock.
 func (u *uptime) leadOverCuts(now moment) time.Duration {
 	working := clocks{leads: u.leads, told: u.working}
@@ -86,7 +82,7 @@ func (u *uptime) noteLag(now moment) {
 		return
 	}
 	if twice := min(lead, l.sample); twice > fundingSlack {
-		if now.node.Sub(l.until) > maxFollowed {
+		if now.node.Sub(l.until) > lagMemory {
 			l.by = 0
 		}
 		l.by = max(l.by, twice)
@@ -100,7 +96,7 @@ func (u *uptime) noteLag(now moment) {
 func (u *uptime) opened(scheduled time.Time, ahead time.Duration) time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.lag.by <= max(0, ahead)+fundingSlack {
+	if u.lag.by <= ahead+fundingSlack {
 		return scheduled.Add(ahead)
 	}
 	return later(scheduled.Add(ahead), earlier(scheduled.Add(u.lag.by), u.lag.until))
@@ -108,15 +104,10 @@ func (u *uptime) opened(scheduled time.Time, ahead time.Duration) time.Time {
 
 // unwitnessed returns by how much this node's clock is ahead of all that it can be checked against: a quorum of either ledger's
 // clocks, and a time which the log shows to have passed. No clock jumps while its node runs, so one that has agreed once stays right.
-// It is negative if most of every group are ahead of this clock, since with two authorities down the cuts would otherwise wait for it.
-func (u *uptime) unwitnessed(now moment, passed time.Time) time.Duration {
+func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.ahead = min(u.ahead, now.node.Sub(passed))
-	lead := max(u.leadOverMost(now, protocol.Council), u.leadOverMost(now, protocol.TitleNet), u.leadOverMost(now, protocol.ReserveLedger))
-	if lead < -replica.ShortestOutage && lead >= -maxFollowed {
-		return lead
-	}
+	u.ahead = min(u.ahead, now.Sub(passed))
 	if u.ahead <= steadyclock.Tolerance {
 		return 0
 	}
@@ -136,12 +127,12 @@ func (u *uptime) times(now moment, ahead time.Duration) (reached, cuts time.Time
 	return now.node.Add(-lead), now.node.Add(-max(fifth, ahead)), true
 }
 
-// faster counts the authorities that work, and whose clocks are well ahead of this one's once that is set back by so much.
-func (u *uptime) faster(now moment, ahead time.Duration) (count int) {
+// faster counts the authorities that work, and whose clocks are well ahead of this one's.
+func (u *uptime) faster(now moment) (count int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for id := range protocol.Authorities {
-		if now.since(u.working[id]) <= replica.ShortestOutage && u.leads[id] < min(0, ahead)-fundingSlack {
+		if now.since(u.working[id]) <= replica.ShortestOutage && u.leads[id] < -fundingSlack {
 			count++
 		}
 	}
