@@ -14,7 +14,7 @@ import (
 
 const (
 	// MostYielding is how many members may have to leave out debits for one claim.
-	MostYielding = 1 << 30
+	MostYielding = 4
 	// In each pass, a seller's claims may take claimShare steps for each obligation that it has signed, and leastClaimSteps more.
 	// Those that need more share claimSpare.
 	claimShare      = 8
