@@ -176,3 +176,22 @@ func TestATradeWaitsBehindOneThatGotInBesideAQueue(t *testing.T) {
 	w.Settle()
 	settleAndWant(t, w, sendQueue(w, 2, protocol.Timing{}), "qo", "so")
 }
+
+// The flood is more than 32 days of the mandate, and has had all its room for 26.
+func TestAnOldFloodCostsNoNewTradeItsLastDay(t *testing.T) {
+	w := roomForOne(t, fourADay, carry(0))
+	w.Deposit("ada", cash, 2000)
+	w.Deposit("bob", "GILT", 200)
+	w.Away(1)
+	sendQueue(w, 140, protocol.Timing{})
+	for range 26 * 4 {
+		w.Settle()
+	}
+	o := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 10)
+	o.TradeDate, o.LastDay = w.Today(), w.Today().AddDays(2)
+	w.SubmitBundle(o)
+	for range 3 * 4 {
+		w.Settle()
+	}
+	story.Want(t, "the new trade", w.Status(o).State, outcome.Settled)
+}
