@@ -137,7 +137,7 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 		for i, e := range a.carried.fromVenues() {
 			switch {
 			case !e.queued || e.presses(a.day) != pressing:
-			case a.patience.spent(a.rules, x.cycle, e.waitedBefore(x.cycle)) && a.rules.Elapsed(x.cycle)-a.rules.Elapsed(e.ref.Cycle) < longestWaitMS/2:
+			case a.patience.spent(a.rules, x.cycle, e.waitedBefore(x.cycle)):
 				a.standby = append(a.standby, uint32(i))
 			default:
 				admit(a.queuedAt(uint32(i)))

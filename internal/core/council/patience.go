@@ -131,7 +131,8 @@ func (j *waitJudge) hopeless(w *waiter) bool {
 // tooOld reports whether a trade without dates has stood by for as long as it may.
 func (j *waitJudge) tooOld(w *waiter) bool {
 	rules, n := j.dates.rules, j.Tally.noteAt(int(w.position))
-	return !j.disturbed && !n.dated() && rules.Elapsed(j.cycle)-rules.Elapsed(w.cycle) >= longestWaitMS
+	_, standsBy := slices.BinarySearch(j.room.admission.standby, w.position)
+	return standsBy && !j.disturbed && !n.dated() && rules.Elapsed(j.cycle)-rules.Elapsed(w.cycle) >= longestWaitMS
 }
 
 // waitedBefore returns how many cycles before one have counted towards the wait of a queued trade.
