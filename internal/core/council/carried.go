@@ -136,7 +136,7 @@ func (c *carried) dropTerms() { c.deals = narrow.Table{} }
 
 func (c *carried) findOldestPlain() {
 	for position := range c.len() {
-		if n := c.note(position); !n.dated() {
+		if n := c.note(position); !n.dated() && !n.queued {
 			c.oldestPlain = c.ref(position).Cycle
 			return
 		}
