@@ -136,7 +136,7 @@ func (c *carried) dropTerms() { c.deals = narrow.Table{} }
 
 func (c *carried) findOldestPlain() {
 	for position := range c.len() {
-		if n := c.note(position); !n.dated() && !n.queued {
+		if n := c.note(position); !n.dated() {
 			c.oldestPlain = c.ref(position).Cycle
 			return
 		}

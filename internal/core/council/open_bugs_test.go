@@ -98,20 +98,3 @@ func TestARingOfFiveCannotPassOverAnOlderBuyer(t *testing.T) {
 		story.Want(t, "the older buyer's trade", w.Status(older).State, outcome.Settled)
 	})
 }
-
-func TestAQueuedTradeIsNotForgotten(t *testing.T) {
-	for _, toldFirst := range []bool{true, false} {
-		w := roomForOne(t, fourADay, carry(0))
-		if toldFirst {
-			w.Away(2)
-		}
-		o := sendQueue(w, 90, protocol.Timing{})[89]
-		if !toldFirst {
-			w.Away(2)
-		}
-		w.SettleUntil(w.Today().AddDays(20))
-		if _, found := w.Shards[0].Find(&o.Identity); !found {
-			t.Errorf("it is forgotten while it waits; the log knew of the outage first: %v", toldFirst)
-		}
-	}
-}

@@ -16,9 +16,6 @@ func lastingKey(row *Row) []byte {
 
 // lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved.
 func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool) {
-	if !row.Timing.Dated() && row.bundledBy() != 0 && (s.queues.count.All > 0 || s.present() > s.Open()) {
-		return s.net.Day(s.Open()).AddDays(protocol.MaxDays + 3), true // It may be queued.
-	}
 	if !row.Timing.Dated() {
 		return 0, false
 	}
