@@ -9,7 +9,7 @@ The review of 0856bba showed members' commands moving the wrong money in plain u
 | Demand `--id` | It breaks every script that follows the guide. |
 | Derive the id from the terms and the day | Two equal payments on one day become one, and a repeat after midnight is still a second. |
 | One note for each command line | Two equal commands at once would share an id, and one payment would be lost. |
-| **A locked note for each order** | Chosen. A repeat takes the oldest note that no running command has. The kernel frees a killed command's lock. |
+| **A locked note for each order** | Chosen. A repeat takes the oldest note that no running command has. The kernel frees a killed command's lock. Beside a running repeat the line [is ambiguous](bugs/overlapping-repeats-pay-twice.md). |
 
 Notes lie beside the genesis, and not beside the key, which may be replaced between a try and its repeat. If that folder cannot be written they go to the user's state folder, and both are always searched.
 

@@ -25,7 +25,8 @@ import (
 
 // A command that makes up a value notes it on disk before it sends anything, and removes the note once it has printed
 // a final result. Meanwhile the same command finds the note, and is the same order. Each note is a folder that its
-// command keeps locked, so commands that run at the same time never share one.
+// command keeps locked, so commands that run at the same time never share one. The run that wrote it also keeps a folder in it
+// locked. Beside that run the same line is another order. Beside a repeat it may be either, and so sends nothing.
 
 var (
 	// madeUpFlags are those whose values a command may make up.
@@ -37,6 +38,7 @@ var (
 const (
 	notesFolder = "unanswered"
 	noteFile    = "order.json"
+	firstRun    = "first-run"
 )
 
 // An order is what one command asks for, with the values that make a repeat of it the same request.
@@ -55,13 +57,15 @@ type order struct {
 	// places are the folders in which notes are looked for. A new one goes in the first that takes it.
 	places []string
 	// note is the folder of its note, once it has one, and recalled says that an earlier run wrote that.
-	note     string
-	lock     io.Closer
-	recalled bool
+	note           string
+	lock, firstRun io.Closer
+	recalled       bool
 	// stale says that no run has tried the order for so long that its user may have learnt the result in another way.
 	stale bool
 	// foreign says that the note is of a payment that was sent to what may be another copy of the network.
 	foreign bool
+	// beingRepeated is the same order if a running command has recalled it.
+	beingRepeated *order
 	// unseen says why some notes could not be looked at.
 	unseen error
 }
@@ -121,21 +125,36 @@ func (c *caller) recall(subject any) error {
 		return fmt.Errorf("an earlier run of this command may be unanswered, and its note cannot be read: %w", err)
 	}
 	if !o.recalled {
-		return nil
+		return o.checkNotBeingRepeated()
 	}
 	c.sent = true
 	if err := c.settleDate(protocol.DateOf(time.Now())); err != nil {
 		return err
 	}
-	flags := ""
 	for _, name := range slices.Sorted(maps.Keys(o.MadeUp)) {
-		flags += fmt.Sprintf(" --%s %s", name, o.MadeUp[name])
 		if err := c.cmd.Flags().Set(name, o.MadeUp[name]); err != nil {
 			return fmt.Errorf("%s: %w", o.note, err)
 		}
 	}
-	c.warn("this command has had no final result since %s, so this is that order again, with%s, and no second one", o.Since.Format(time.RFC3339), flags)
+	c.warn("this command has had no final result since %s, so this is that order again, with%s, and no second one", o.Since.Format(time.RFC3339), o.madeUpFlags())
 	return nil
+}
+
+func (o *order) madeUpFlags() (flags string) {
+	for _, name := range slices.Sorted(maps.Keys(o.MadeUp)) {
+		flags += fmt.Sprintf(" --%s %s", name, o.MadeUp[name])
+	}
+	return flags
+}
+
+// checkNotBeingRepeated fails if a new order would differ from one that another command is repeating.
+func (o *order) checkNotBeingRepeated() error {
+	earlier := o.beingRepeated
+	if earlier == nil || maps.Equal(earlier.MadeUp, map[string]string{"trade-date": fmt.Sprint(protocol.DateOf(time.Now()))}) {
+		return nil
+	}
+	return exitError{code: exitSayWhich, error: fmt.Errorf("nothing was sent: the same command has had no final result since %s, and is being repeated just now.\n"+
+		"If you mean that order, add%s. For a new one, wait until that has its result, or give values of your own", earlier.Since.Format(time.RFC3339), earlier.madeUpFlags())}
 }
 
 // claimNote takes over the oldest note of this order that no running command has, if there is one.
@@ -187,6 +206,9 @@ func (o *order) claim(note string) error {
 	if errors.Is(err, disk.ErrLocked) && len(o.Given) == len(earlier.Given)+len(earlier.MadeUp) {
 		lock = io.NopCloser(nil) // This command names that very order, so its result ends the note, though the first still runs.
 	} else if err != nil {
+		if errors.Is(err, disk.ErrLocked) && firstRunIsOver(note) {
+			o.beingRepeated = earlier
+		}
 		return err
 	}
 	tried, err := os.Stat(note)
@@ -201,6 +223,28 @@ func (o *order) claim(note string) error {
 	o.lock = lock
 	o.recalled = true
 	return nil
+}
+
+// firstRunIsOver takes a shared lock, so that those who look do not take each other for that run.
+func firstRunIsOver(note string) bool {
+	dir, err := os.Open(filepath.Join(note, firstRun))
+	if err != nil {
+		return false // The order has just had its result.
+	}
+	defer dir.Close()
+	return unix.Flock(int(dir.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
+}
+
+// lockAsFirstRun returns the lock that only the writer of a note has.
+func lockAsFirstRun(note string) (io.Closer, error) {
+	dir := filepath.Join(note, firstRun)
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(dir, 0o755); err != nil { // The note's folder decides who may look.
+		return nil, err
+	}
+	return disk.Lock(dir)
 }
 
 // repeats reports whether an order gives the flags of an earlier one, and at most adds what that one made up.
@@ -255,6 +299,10 @@ func (o *order) saveIn(place string) error {
 		return errors.Join(err, os.Remove(draft))
 	}
 	o.note = draft
+	o.firstRun, err = lockAsFirstRun(draft)
+	if err != nil {
+		return err
+	}
 	if err := o.write(draft); err != nil {
 		return err
 	}
@@ -311,5 +359,10 @@ func (o *order) end(over bool) (err error) {
 		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}
 	o.note = ""
-	return errors.Join(err, o.lock.Close())
+	err = errors.Join(err, o.lock.Close())
+	if o.firstRun != nil { // This comes last, lest a first run that is ending pass for a repeat.
+		err = errors.Join(err, o.firstRun.Close())
+		o.firstRun = nil
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,13 +61,31 @@ func TestCommandsThatRunAtTheSameTimeShareNoID(t *testing.T) {
 	_ = first.conclude(err)
 	_ = second.conclude(err)
 	ids := map[string]bool{}
-	for range 3 {
+	for range 2 {
 		c, id, _ := sendUnanswered(dir)
 		t.Cleanup(func() { _ = c.conclude(err) })
 		ids[id] = true
 	}
-	if len(ids) != 3 || !ids[firstID] || !ids[secondID] {
-		t.Errorf("%s and %s are unanswered, and three commands send %v", firstID, secondID, ids)
+	if len(ids) != 2 || !ids[firstID] || !ids[secondID] {
+		t.Errorf("%s and %s are unanswered, and two commands send %v", firstID, secondID, ids)
+	}
+}
+
+func TestALineIsNoNewOrderWhileItsRepeatRuns(t *testing.T) {
+	dir := t.TempDir()
+	first, id, unanswered := sendUnanswered(dir)
+	_ = first.conclude(unanswered)
+	repeat, _, _ := sendUnanswered(dir)
+	defer repeat.conclude(unanswered)
+	another, sent, err := sendUnanswered(dir)
+	if exit, _ := errors.AsType[exitError](another.conclude(err)); sent != "" || exit.code != exitSayWhich || !strings.Contains(err.Error(), "--id "+id) {
+		t.Errorf("beside the repeat of %s it sends %q: %v", id, sent, err)
+	}
+	for _, given := range []string{id, "own"} {
+		c, sent, err := sendUnanswered(dir, "--id", given)
+		if _ = c.conclude(err); sent != given {
+			t.Errorf("with --id %s it sends %q: %v", given, sent, err)
+		}
 	}
 }
 

@@ -320,14 +320,15 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 func (g *Gateway) reconsider(ctx context.Context, m *order, shown *gw.Result, doubted bool) *gw.Result {
 	e, outcome := &m.entry, shown.GetOutcome()
 	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved
+	waitIsOver := m.row != nil && waitsForOther(e) && !protocol.Reason(shown.GetReason()).Kept()
 	switch {
 	case ended(e) && shown.GetReason() == string(protocol.SideWithdrawn): // It arrived just before its withdrawal.
 		return resultOf(e)
-	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted), outcome == refused && sent, outcome == cancelled, outcome == forgotten && e.Outcome == store.Unknown:
+	case outcome == saved && e.Outcome != signed && (e.Outcome != saved || doubted || waitIsOver), outcome == refused && sent, outcome == cancelled, outcome == forgotten && e.Outcome == store.Unknown:
 		corrected := &order{Instruction: m.Instruction, plan: m.plan, entry: *e, result: shown}
 		note := g.correction(ctx, corrected)
 		g.store.Later(ctx, func(tx *store.Tx) { note(g.names(tx)) })
-	case outcome == refused && e.Outcome == signed, waitsForOther(e) && (outcome == saved || outcome == store.Unknown):
+	case outcome == refused && e.Outcome == signed, waitsForOther(e) && (outcome == saved || outcome == store.Unknown || outcome == forgotten):
 	case doubted:
 		shown = mayBeLost()
 	default:

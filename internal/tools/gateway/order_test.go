@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"github.com/ncruces/go-sqlite3"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -623,4 +624,107 @@ func TestANoteIsLeftAfterAnOutageAndAgainAfterARecovery(t *testing.T) {
 	f.recovered = func(protocol.Group) uint32 { return 1 }
 	leaves(1)
 	leaves(0)
+}
+
+// A forgetfulNetwork has the trade T, of one unit for 1.00, and has forgotten the date of every side but those that it lists.
+type forgetfulNetwork struct {
+	emptyNetwork
+	trade client.Trade
+	sides map[string]client.State
+}
+
+var oneForOne = protocol.Terms{ISIN: "XS0000000009", Quantity: 1, Cash: 1_00}
+
+func (n *forgetfulNetwork) SideStatus(_ context.Context, ids ...protocol.SideID) (all []client.SideStatus, _ error) {
+	for _, id := range ids {
+		s := client.SideStatus{SideID: id, State: client.Forgotten}
+		if state, remembered := n.sides[id.Reference]; remembered {
+			s.State, s.Terms = state, oneForOne
+		}
+		if s.State == client.Matched {
+			s.Trade, s.Match.Reference = id.Identity, "theirs"
+		}
+		all = append(all, s)
+	}
+	return all, nil
+}
+
+func (n *forgetfulNetwork) Trades(_ context.Context, ids ...protocol.Identity) ([]client.Trade, error) {
+	return slices.Repeat([]client.Trade{n.trade}, len(ids)), nil
+}
+
+// keep gives a row for T, and has it answered as if the network had kept a side, or a whole trade had been signed.
+func (f *fixture) keep(reference, kind string) {
+	f.give(reference, row(kind, "1.00"), `"unknown"`)
+	_, err := store.Update(f.Context(), f.store, func(tx *store.Tx) bool {
+		e := tx.Entry(reference)
+		setResult(e, map[string]*gw.Result{"side": kept(protocol.Unmatched), "trade": {Outcome: signed}}[kind])
+		tx.Save(e)
+		return true
+	})
+	f.must(err)
+}
+
+func TestASideThatNeverMatchedOwnsNoTradeOnceItIsForgotten(t *testing.T) {
+	for name, c := range map[string]struct {
+		signedBefore, cancelled, replaced bool
+		remembered, told, want            string
+	}{
+		"its replacement is remembered": {replaced: true, remembered: "NEW", want: "NEW"},
+		"its replacement is forgotten":  {replaced: true, want: "NEW"},
+		"another desk's side is told":   {told: "desk"},
+		"it was cancelled":              {cancelled: true},
+		"a trade was signed beside it":  {signedBefore: true, cancelled: true, want: "WHOLE"},
+		"nothing speaks against it":     {want: "OLD"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			if c.signedBefore {
+				f.keep("WHOLE", "trade")
+			}
+			f.keep("OLD", "side")
+			if c.cancelled {
+				f.give("X", `"cancel": {"reference": "OLD"}`, "SIDE_WITHDRAWN")
+			}
+			if c.replaced {
+				f.keep("NEW", "side")
+			}
+			trade := client.Trade{Status: client.Status{State: client.Pending, FirstCycle: 1}, Terms: oneForOne, OwnReference: c.told}
+			trade.Matched = !c.signedBefore
+			f.network = &forgetfulNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}, trade: trade, sides: map[string]client.State{c.remembered: client.Matched}}
+			id := protocol.SideID{Identity: protocol.Identity{TradeDate: 20270104, Buyer: "Ada", Seller: "Bob", TradeID: "T"}, From: protocol.BuyerParty}
+			found, _, err := f.find(f.withPoints(t.Context()), target{id: id})
+			f.must(err)
+			owner := ""
+			if found.maker != nil {
+				owner = found.maker.entry.Reference
+			}
+			if owner != c.want {
+				t.Errorf("the trade belongs to %q", owner)
+			}
+		})
+	}
+}
+
+func TestASideDoesNotWaitAgainOnceItsDateIsForgotten(t *testing.T) {
+	for seen, want := range map[client.State]string{client.Matched: `"tradeId"`, client.Expired: "SIDE_EXPIRED", client.Unmatched: `"forgotten"`} {
+		t.Run(string(seen), func(t *testing.T) {
+			f := start(t)
+			f.keep("S", "side")
+			trade := client.Trade{Status: client.Status{State: client.Settled, FirstCycle: 1}, Terms: oneForOne}
+			network := &forgetfulNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}, trade: trade, sides: map[string]client.State{"S": seen}}
+			f.network = network
+			ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+			_, _, err := f.find(ctx, target{own: "S"})
+			f.must(err)
+			_, err = store.Update(ctx, f.store, func(*store.Tx) bool { return true }) // This follows what is only written later.
+			f.must(err)
+			network.sides = nil
+			_, record, err := f.find(ctx, target{own: "S"})
+			f.must(err)
+			if text := protojson.Format(record.Result); !strings.Contains(text, want) || strings.Contains(text, "UNMATCHED") {
+				t.Errorf("it is now %s", text)
+			}
+		})
+	}
 }

@@ -31,6 +31,8 @@ type order struct {
 	repeatsInCall bool
 	// unchecked says that the network has yet to be asked whether it was refused before.
 	unchecked bool
+	// neverMatched says that it is a claimant's side which has ended without a trade.
+	neverMatched bool
 	// vetoed says that the network has just refused its whole trade for a veto, which may be the firm's own.
 	vetoed bool
 	// heldBack says that it is a row which has been held since it was first sent, and cannot carry a hold.

@@ -88,6 +88,9 @@ func claimedBefore(o *order) string { return "claimed " + o.entry.Reference }
 // claimants returns the instructions that could own the trade with an identity, the best claim first.
 func (n *names) claimants(id protocol.Identity) []*order {
 	makers := those(n.makersOf(id), func(m *order) bool { return m.entry.Outcome != refused })
+	for _, m := range makers {
+		m.neverMatched = m.row.IsSide() && n.neverMatched(m)
+	}
 	if len(makers) < 2 {
 		return makers
 	}
@@ -114,24 +117,38 @@ func (n *names) claimants(id protocol.Identity) []*order {
 	return makers
 }
 
-// ownerOf returns the claimant to which a saved trade belongs, or nil if it came another way.
+// neverMatched reports whether the folder knows that a side which was saved has ended without a trade.
+func (n *names) neverMatched(m *order) bool {
+	ends := func(o *order) bool {
+		why := protocol.Reason(resultOf(&o.entry).Reason)
+		return o.entry.Outcome == saved && (why == protocol.SideWithdrawn || why == protocol.SideExpired || why == protocol.Conflict)
+	}
+	return ends(m) || waitsForOther(&m.entry) && slices.ContainsFunc(n.changesOf(m, m.entry.Number), ends)
+}
+
+// ownerOf returns the claimant to which a saved trade belongs, or nil if it came another way. Of the sides that the network has
+// forgotten only the last can own it, since none is saved after one that has matched. That one yields to whatever is known to be saved.
 func ownerOf(trade client.Trade, claimants []*order, sides map[protocol.SideID]client.SideStatus) *order {
+	var last *order
 	for _, m := range claimants {
 		var owns bool
 		switch side := sides[m.row.SideID()]; {
 		case !m.row.IsSide():
 			owns = !trade.Matched && !differs(m.row, trade.Terms, 0)
 		case side.State == client.Forgotten:
-			owns = m.entry.Outcome == saved && protocol.Mismatch(m.row.Terms, trade.Terms, m.row.Side.Tolerance) == 0
+			fits := protocol.Mismatch(m.row.Terms, trade.Terms, m.row.Side.Tolerance) == 0 && (trade.OwnReference == "" || trade.OwnReference == m.row.Side.Reference)
+			if fits && m.entry.Outcome == saved && !m.neverMatched && (last == nil || byNumber(last, m) < 0) {
+				last = m
+			}
 		default:
 			// A side has no counterpart if the trade was saved without it.
 			owns = side.State == client.Matched && !differs(m.row, side.Terms, side.Tolerance) && (side.Match.Reference != "" || !trade.Matched)
 		}
-		if owns {
+		if owns && (last == nil || m.row.IsSide() || m.entry.Outcome == saved) {
 			return m
 		}
 	}
-	return nil
+	return last
 }
 
 // differs reports whether the network has other terms under a row's name.
