@@ -86,3 +86,37 @@ func (c *cluster) signShaped(id int, row hostilebook.Row) protocol.Obligation {
 		Terms:    protocol.Terms{ISIN: c.net.AssetName(row.Security), Quantity: uint64(row.Quantity) << protocol.MaxParts, Cash: uint64(row.Cash) << protocol.MaxParts, Shape: protocol.MaxParts},
 	}, row.Buyer, row.Seller)
 }
+
+// BenchmarkTooShortACycle has cycles of two round trips, and a lock and a commit take more. It says how late the oldest cycle without a commit is.
+func BenchmarkTooShortACycle(b *testing.B) {
+	for _, trading := range []bool{false, true} {
+		b.Run(fmt.Sprint("trading=", trading), func(b *testing.B) {
+			g := protocol.DefaultGenesis("too-short")
+			g.CycleMS = 400
+			g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}
+			g.Securities = []string{generate.ISIN(0)}
+			c := start(b, g, localnet.Options{RTT: 200 * time.Millisecond})
+			c.mint([]protocol.Leg{{Account: protocol.AccountOf(0, protocol.Cash), Amount: 1 << 40}, {Account: protocol.AccountOf(1, 1), Amount: 1 << 40}})
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			var late time.Duration
+			for tick := 1; tick <= 200; tick++ {
+				time.Sleep(200 * time.Millisecond)
+				if trading {
+					senders.Go(func() {
+						_, _ = c.as(0).Submit(c.ctx, c.signShaped(tick, hostilebook.Row{Seller: 1, Security: 1, Quantity: 1, Cash: 1}))
+					})
+				}
+				if tick%50 != 0 {
+					continue
+				}
+				info, err := c.sdk.UnconfirmedInfo(c.ctx, protocol.Council.Node(0))
+				c.must(err)
+				late = time.Since(c.net.Cutoff(info.SettledCycle + 1))
+				b.Logf("cycle %d is %v late", info.SettledCycle+1, late.Round(100*time.Millisecond))
+			}
+			b.ReportMetric(late.Seconds(), "s-late")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
