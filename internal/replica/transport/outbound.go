@@ -210,7 +210,7 @@ func (o *outbound) tick() {
 	if silence >= o.timeout() {
 		signal(o.suspect)
 	}
-	if silence >= abandonTicks {
+	if silence >= abandonTicks+o.distance {
 		o.close(errSilent)
 	}
 }
