@@ -70,8 +70,6 @@ type state struct {
 	// proposing says that the present block makes an attempt, and waits for the job that nets it.
 	proposing  bool
 	concluding *conclusion
-	// passed says that the last attempt was committed unheard. It is not yet part of a snapshot.
-	passed bool
 	// chosen is what the present block has chosen, if that is to be recorded. It is not part of a snapshot.
 	chosen *netting.Fit
 	drafts drafts

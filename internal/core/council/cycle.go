@@ -105,8 +105,7 @@ func (c *Council) advance() {
 	}
 	for _, ledger := range protocol.Ledgers {
 		// The last commit has gone out without this attempt, so that its locks wait neither for this cycle's terms nor for its netting.
-		stream := &c.ledgers.Streams[ledger]
-		if !stream.KnowsLastCommit() && (!c.passed || stream.Issued-stream.Received >= maxUnanswered) || stream.Received < s.replies[ledger].to {
+		if stream := &c.ledgers.Streams[ledger]; !stream.KnowsLastCommit() || stream.Received < s.replies[ledger].to {
 			return
 		}
 	}

@@ -29,6 +29,7 @@ func (c *Council) assertAfterBlock() {
 	last := &attempts[len(attempts)-1]
 	assert(last.Proposal.Cycle == c.settled+1 && last.Proposal.Cycle <= c.closed, "an attempt belongs to the oldest cycle that is cut and has no commit")
 	assert(last.Proposal.Previous == c.previous, "an attempt follows from the last commit")
+	assert(c.Reported() == c.settled, "both ledgers report a commit before the next attempt is made")
 	assert(last.Verdict != protocol.Commit, "a commit ends its cycle")
 	// A block makes at most one attempt, so earlier blocks have checked all the others.
 	assert(len(attempts) == 1 || attempts[len(attempts)-2].Verdict == protocol.Abort, "an attempt is aborted before the next is made")

@@ -106,13 +106,6 @@ func (c *Council) Resume(j *Job) (instructions []machine.Bulletin) {
 	if !c.proposing && !c.drafts.staging {
 		return nil
 	}
-	if c.proposing {
-		c.passed = false
-		if c.passes() {
-			c.pass()
-			c.mandates.endBlock(c.height, c.governance)
-		}
-	}
 	c.proposing = false
 	c.drafts.staging = false
 	return c.finishBlock()

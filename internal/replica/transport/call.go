@@ -44,8 +44,8 @@ const (
 	// stallTicks is how long a call waits for each chunk. It sets no pace, because whatever pace a peer must keep, some
 	// honest link is too thin for it. A caller that cannot wait for a slow peer asks another too, as package pace judges.
 	stallTicks = 200
-	// farthestTicks is how long a round trip may have grown since the handshake.
-	farthestTicks = 50
+	// farthestTicks is the longest round trip over which a link can be made.
+	farthestTicks = int32(handshakeTimeout / tick)
 	// trustedLength is how much of a reply must arrive before room is made for the rest.
 	trustedLength = 1 << 20
 	// maxFailure is the length to which an error's text is cut.
@@ -207,7 +207,7 @@ func (p *peer) callable() bool {
 // tick, so its echoes keep coming however long the way has grown. While they do, the peer hears us, and may only be far off.
 func (p *peer) roundTrip(bulk *outbound) int32 {
 	if urgent := p.out[Urgent].current.Load(); urgent != nil && urgent.silence.Load() < callTicks {
-		return max(farthestTicks, bulk.distance)
+		return farthestTicks
 	}
 	return bulk.distance
 }
@@ -224,10 +224,6 @@ func (p *peer) count(bytes int) {
 func (p *peer) tickCalls() {
 	callable := p.callable()
 	mayResume := p.connected.Load() && !p.own()
-	distance := 0
-	if out := p.out[Bulk].current.Load(); out != nil {
-		distance = int(out.distance)
-	}
 	for _, c := range p.calls {
 		c.silence++
 		all, fromPeer := p.transport.received.Load(), p.replied.Load()
@@ -238,7 +234,7 @@ func (p *peer) tickCalls() {
 		c.fromPeer = fromPeer
 		if !callable && (!c.underWay || !mayResume) {
 			c.fail(ErrDown)
-		} else if c.silence >= stallTicks+distance {
+		} else if c.silence >= stallTicks {
 			c.fail(ErrStalled)
 		}
 	}

@@ -26,11 +26,11 @@ const (
 	// and would stay so if each attempt were replaced before it came to it.
 	knockEvery   = 200 * time.Millisecond
 	knockAtMost  = 600 * time.Millisecond
-	knockTimeout = 15 * time.Second
+	knockTimeout = 5 * time.Second
 	// handshakeAlone is how long a handshake goes on before another may start beside it.
 	handshakeAlone = 2 * time.Second
 	// handshakeTimeout allows for a long way and a busy host. Like knockTimeout, it is given anew for each round trip.
-	handshakeTimeout = 15 * time.Second
+	handshakeTimeout = 5 * time.Second
 	// misconfiguredWait is the wait after the wrong party answered.
 	misconfiguredWait = time.Second
 	// lastChance is how long a silent connection has to echo once its successor is ready.

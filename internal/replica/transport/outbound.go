@@ -210,7 +210,7 @@ func (o *outbound) tick() {
 	if silence >= o.timeout() {
 		signal(o.suspect)
 	}
-	if silence >= abandonTicks+o.distance {
+	if silence >= abandonTicks {
 		o.close(errSilent)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"runtime/debug"
 	"sync"
-	"time"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
@@ -179,7 +178,7 @@ func (o *outbound) newStreams() *connect.Client {
 
 // ping makes a call on topic zero, which nobody serves. The refusal shows that the peer still hears us.
 func (o *outbound) ping() {
-	ctx, cancel := context.WithTimeout(WithMaxReply(o.ctx, 0), time.Duration(abandonTicks+o.distance)*tick)
+	ctx, cancel := context.WithTimeout(WithMaxReply(o.ctx, 0), abandonTicks*tick)
 	defer cancel()
 	_, _ = exchange(ctx, o.streams, packet{}, new(atomic.Int64), func() {})
 }

@@ -364,7 +364,7 @@ func (m *Transport) Greets(peer int) bool {
 		return false
 	}
 	at := p.greetedAt.Load()
-	return at != nil && time.Since(*at) < 5*time.Second
+	return at != nil && time.Since(*at) < handshakeTimeout
 }
 
 // Rest implements [Network].

@@ -50,7 +50,7 @@ type clock struct {
 	wake     chan struct{} // told when the votes must be signed afresh
 
 	mu                                  sync.Mutex
-	balanceChecked, closed, backlog     uint64
+	balanceChecked, closed              uint64
 	deadline                            deadline
 	retentionCutoff, dueRetentionCutoff protocol.Date
 	// retentionCutoffVote has the root of the state from which dueRetentionCutoff was worked out, since a repair changes both.
@@ -149,7 +149,6 @@ func (c *clock) observe(state *council.Council) {
 	answered := !slices.ContainsFunc(protocol.Ledgers[:], func(ledger protocol.Group) bool { return !state.Answered(ledger, c.askedUpTo[ledger]) })
 	c.balanceChecked = balanceChecked
 	c.closed = state.Closed()
-	c.backlog = state.Closed() - state.Settled()
 	c.deadline.observe(state, c.outages.now())
 	if !c.asked.IsZero() && (answered || c.closed >= balanceChecked) {
 		const remembered = 8
@@ -359,10 +358,6 @@ func (c *clock) mayCut(net *protocol.Network, due uint64, ahead time.Duration) u
 
 // lastCutToSay adds no cuts to those that a stalled log has yet to order. They would be ordered one by one, and only cycles that are cut together hand on their room.
 func (c *clock) lastCutToSay(due uint64, stalled bool) uint64 {
-	// Behind a backlog, cuts wait and then come together. All new rows are then in one cycle, and the others can be passed.
-	if c.backlog > 1 {
-		return min(due, c.saidUpTo)
-	}
 	if !stalled || c.saidUpTo <= c.closed {
 		c.saidUpTo = min(due, c.closed+maxCutsAhead)
 	}
