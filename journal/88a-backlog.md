@@ -42,3 +42,19 @@ They now have a sixth of its rate beside it, and a member goes ahead again once 
 
 The model had missed the second row: the least rate, at seven processes and 16 parts, let in over twice what could be settled. The first two runs were stopped at 150 s, with intake still far above settlement's pace.
 The brake comes on only after three slow cycles, and what was let in before must be worked off. It then lets go, so under a load that never ends, lateness rises and falls. Its second peak was 48 s.
+
+## Cycles that are too short even when empty
+
+No brake helps if the lock and the commit alone outlast a cycle. Two cures were built, and run by `BenchmarkTooShortACycle`. It has real processes, cycles of 400 ms and round trips of 200.
+These are single runs of 40 s. The figures say how late the oldest cycle without a commit was, after 10 s and at the end.
+
+| program | no trades | five trades a second |
+| --- | --- | --- |
+| as it is | 8.1 s, 29.0 s | 8.6 s, 29.1 s |
+| An empty overdue cycle is committed in the instruction that locks it, and the next waits for no receipt (2c950b07) | 0.5 s, 1.4 s | 7.0 s, 27.9 s |
+| That, and cuts wait behind a backlog and then come together, so that all cycles but one are empty (81bd652a) | 0.4 s, 0.5 s | 4.5 s, 9.0 s |
+
+The first cures only a network that has no trades and carries none. The second slows the growth, and does not end it: a cycle still takes a block of each log, and a run of them begins with a whole one.
+Both also cost promises. A certificate would come before the ledgers' locks, one ledger could be 32 cycles ahead of the other, and cuts would be late with no outage. The audit and the snapshot were not brought along, so those commits fail other tests.
+
+Many cycles in one block would gain more. But every cut-off makes a cycle, with its own five votes, digest and certificate, so some length is too short for any design. Neither trial was kept.

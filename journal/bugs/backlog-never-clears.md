@@ -26,4 +26,7 @@ In such an overload, acknowledgements wait in place of finality, and fewer rows 
 ## What is still open
 
 If a cycle takes longer than it lasts with hardly any new rows, because it is very short or its carried book is very large, the backlog still grows. Operators must lengthen the cycle.
-A cure would settle several cycles by one certificate, which changes what proposals, ledgers and statements mean. `TestABacklogClearsThoughEvenEmptyCyclesAreTooSlow` shows it in a model of one process.
+`TestABacklogClearsThoughEvenEmptyCyclesAreTooSlow` shows it in a model of one process, and `BenchmarkTooShortACycle` on real ones.
+
+Two cures were [tried in vain](../88a-backlog.md#cycles-that-are-too-short-even-when-empty). Commit 2c950b07 passes empty overdue cycles without waiting for the ledgers, which fails at five trades a second. Commit 81bd652a also gathers the cuts.
+The backlog then still grew, at a fifth of the pace, and cuts were late. Settling several cycles by one certificate would break promise 8 and D2.

@@ -17,6 +17,9 @@ So any bound on a stranger's time is a bound on distance. Saving a round trip co
 
 More time for connections from a listed peer's address was weighed too, and not built. A connection is also closed after 10 s of silence, and a call ends after 20 s, so it would move the limit by a few seconds.
 
+Commit 3234107a gave each round trip 15 s, and added the distance to those two limits. On real processes a wiped authority was then rebuilt over a round trip of 6 s, in 72 s. Over 12 s it was not ready within two minutes.
+So the limit only moved. A stranger could hold a connection for 30 s, and each dialer would keep three times as many knocks open at a paused peer. It was taken back.
+
 ## Tests
 
 `TestAPeerIsAdmittedHoweverDistant` tries 6 s on a fake clock. It is expected to fail, and prints `i/o timeout`.
