@@ -29,6 +29,10 @@ The day has a fixed number of commits, none may pass a mandate (V2), and no late
 | would have been over without the outage | Trades carry no time. Of three that were held up, the first two may have been meant for one cycle, or the last two. The log is the same, and another trade would have settled. |
 | was sent later, and was within the mandate | It is open (V3). This case came with the fix of [lent-room-passes-mandate](lent-room-passes-mandate.md). |
 
+The last case has no way out. The later trade was within the mandate when it was saved, so it must stay open (V3). Beside it the earlier one is over (V2), and it cannot settle first, since cycles settle in order.
+To count the earlier one against it would make a trade revocable that V3 calls safe. To put it off, a shard would have to know the open amounts, or stop the venue for all of a ledger's outage (promise 9).
+We keep the fix that brought the case. Without it a member pays beyond its limit, which cannot be undone, whereas a rejected trade can be sent again.
+
 A venue that takes over 10 s to send again also finds the missed cycles cut. Any wait for it has some bound, and delays everybody whenever no venue has anything to send.
 
 ## Tests

@@ -16,7 +16,12 @@ The set-up cancels such trades, which changes its workload, and not what is asse
 
 ## What is still open
 
-Promise 7 does not require that all later dates stay too, but the retention cut-off is one date. A cure would keep such a trade apart, as one with a distant last day is. A shard decides that as it saves a trade, and never hears which are queued. Nobody has tried it.
+Promise 7 does not require that all later dates stay too, but the retention cut-off is one date. A cure would keep such a trade apart, as one with a distant last day is. A shard decides that as it saves a trade, and never hears which are queued.
+
+d9441f1d had the shard keep apart each venue's trade that it saved while it knew of an outage or a queue, and the council let go of their dates. Later dates were then archived. But a trade that was saved before the log heard of its outage was forgotten while it waited, against promise 7, so it is undone.
+It also kept those copies for good, to spare the data folder some days for three weeks. And the status of a trade without dates is read from each of its cycles, which would by then be in the archive.
+A whole cure needs the council to name old queued trades to the shards, and to give them trails as dated ones have. That is not built.
+
 `TestAQueuedTradeKeepsNoLaterDateFromTheArchive` is expected to fail.
 
 ## Tests

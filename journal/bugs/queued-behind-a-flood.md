@@ -21,6 +21,11 @@ A runaway file that comes around an outage settles at a limit a cycle, unless th
 ## What is still open
 
 If new trades leave too little room for 32 days, the good trade is rejected with the flood. It cannot be told from them, so only a wait without end would save it, and that would [stop archiving](no-day-archived.md) for good.
+That can also be a later trade, which the queue has pushed behind itself while it still went first.
+
+4eac4027 let a trade go first again after 16 days. That saves one behind a flood of up to 16 days of the mandate, and no other. Behind a larger flood it cost a new trade its last day, which `TestAnOldFloodCostsNoNewTradeItsLastDay` shows, so it is undone.
+No order can save all: any of the flood may be the good one, each cycle settles one limit (V2), and so some trade waits for as long as the flood is large.
+
 `TestATradeBehindAFloodOutlastsAMonthOfFullCycles` is expected to fail.
 
 ## Tests

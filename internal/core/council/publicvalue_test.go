@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // Bob is not told what Ada lacks, but he is party to all the cycle's trades.
@@ -28,4 +29,22 @@ func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 	}
 	story.Want(t, "the published bound", published(6789, 0), published(5678, 0))
 	story.Want(t, "that of a cycle which he has padded", published(6789, 1000), published(5678, 1000))
+}
+
+// Ada knows her own trade, and the cycle's counts say that it had only one other.
+func TestTheSettledShareDoesNotTellWhatAnotherTradeIsWorth(t *testing.T) {
+	t.Parallel()
+	published := func(worth uint64) (settled uint32) {
+		w := story.New(t)
+		w.Deposit("ada", protocol.CashName, 100)
+		w.Deposit("bob", "GILT", 1)
+		w.Trade("ada", "bob", "GILT", 1, 100)
+		w.Trade("cyd", "dee", "GILT", 1, worth)
+		w.Settle()
+		settled, _ = new(w.Council.Cycle(1)).PublicValue().BasisPoints()
+		return settled
+	}
+	knownbug.Expect(t, "settled-share-tells-amounts", `the published share`, func(t *testing.T) {
+		story.Want(t, "the published share", published(300), published(400))
+	})
 }
