@@ -72,6 +72,8 @@ type Client struct {
 	foilSuffix  string
 	warn        func(error) // It may be nil.
 
+	askedIfGoneBack [len(protocol.Groups)]atomic.Pointer[time.Time]
+
 	turns [len(protocol.Groups)]atomic.Uint32
 	// spread says that, by the last answer to Submit, too many rows are coming for all clients to use one authority.
 	spread   atomic.Bool

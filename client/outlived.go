@@ -10,9 +10,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// ErrLostPoint means that a read cannot include its point, since a recovery has given up history that the point may have had.
+// ErrLostPoint means that a read cannot include its point, since a recovery, or a return of all nodes to backups, has given up history that the point may have had.
 // What was written up to there must be checked, and sent again. A [Reader] says so once, and then goes on from what has survived.
-var ErrLostPoint = errors.New("a recovery has given up history that this read was to include: read again without that point, and send again what is missing")
+var ErrLostPoint = errors.New("the network has given up history that this read was to include: read again without that point, and send again what is missing")
 
 // lostIn reports whether a recovery, which followed so many others, may have given up some of what a point has.
 func lostIn(r protocol.Recovery, earlier int, point Point) bool {

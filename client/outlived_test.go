@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // The ledger is recovered from before the reader's point, so its new replicas are never ready for that.
@@ -46,23 +45,45 @@ func TestAReadDoesNotWaitForAPointThatWasLost(t *testing.T) {
 
 func TestAReaderIsToldThatAllNodesHaveGoneBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "reads-wait-for-lost-history", `the reader is told no agreed answer`, func(t *testing.T) {
-		w := newWorld(t)
-		var err error
-		for _, version := range []uint64{5, 0} {
-			for id := bonds.Node(0); id < protocol.Nodes; id++ {
-				w.fakes[id].version.Store(version)
-			}
-			ctx := w.ctx
-			if version == 0 {
-				ctx = w.briefly()
-			}
-			_, err = w.alice.Positions(ctx, Query{})
+	w := newWorld(t)
+	var reader Reader
+	w.putLedgersAt(5)
+	_, err := w.alice.Positions(w.ctx, Query{Reader: &reader})
+	w.must(err)
+	stored := reader.Point()
+	w.putLedgersAt(0)
+	for name, read := range map[string]func() (Portfolio, error){
+		"handle": func() (Portfolio, error) { return w.alice.Positions(w.ctx, Query{}) },
+		"reader": func() (Portfolio, error) { return w.bob.Positions(w.ctx, Query{Reader: &reader}) },
+	} {
+		if _, err := read(); !errors.Is(err, ErrLostPoint) {
+			t.Errorf("the %s is told %v", name, err)
 		}
-		if !errors.Is(err, ErrLostPoint) {
-			t.Errorf("the reader is told %v", err)
-		}
-	})
+		_, err = read()
+		w.must(err)
+	}
+	if _, err := w.bob.Positions(AtLeast(w.ctx, stored), Query{}); !errors.Is(err, ErrLostPoint) {
+		t.Errorf("a read at a stored point is told %v", err)
+	}
+}
+
+// Two replicas may be far behind, while the others lack only the block itself.
+func TestReplicasThatLagHaveNotGoneBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.putLedgersAt(0)
+	for i := range 2 {
+		w.fakes[cash.Node(i)].version.Store(4)
+	}
+	if w.lacks(w.ctx, cash, 5) || !w.lacks(w.ctx, cash, 6) {
+		t.Error("a block counts as lost, unless a quorum lacks the one before it")
+	}
+}
+
+func (w *world) putLedgersAt(version uint64) {
+	for id := bonds.Node(0); id < protocol.Nodes; id++ {
+		w.fakes[id].version.Store(version)
+	}
 }
 
 // recoveryOfCashFromNothing is a first handover, which gives up all of that ledger's history.

@@ -90,7 +90,7 @@ func WithReader(ctx context.Context, r *Reader) context.Context {
 }
 
 // AtLeast returns a context under which every read includes all that had happened at the point.
-// Such a read waits for nodes that have come so far, so a point that was made up may never be answered. One that was lost gives [ErrLostPoint].
+// Such a read waits for nodes that have come so far, so a point that was made up may never be answered. One that was lost, or is beyond the end of a log, gives [ErrLostPoint].
 func AtLeast(ctx context.Context, point Point) context.Context {
 	r := &Reader{given: point}
 	r.advance(point.Counts())
@@ -204,7 +204,8 @@ func exchangePoints(r *http.Request, send func(*http.Request) (*http.Response, e
 // A locator is the part of a poll that finds the point of its answers.
 type locator struct {
 	readers *readers
-	// atLeast is the point to ask for, as of this epoch.
+	// floor is the point to ask for, as of this epoch, and atLeast is its text.
+	floor   Point
 	atLeast string
 	epoch   uint32
 	// wanted says that no row is settled until its point is sure.
@@ -218,7 +219,8 @@ func (p *poll[V]) locatorFor(ctx context.Context) locator {
 	l := locator{readers: readersIn(ctx), epoch: p.client.Network().Epoch()}
 	l.wanted = l.readers.anyFollows() && !(p.write && p.shard != nil)
 	if !p.write {
-		l.atLeast = l.readers.floor(p.shard).String()
+		l.floor = l.readers.floor(p.shard)
+		l.atLeast = l.floor.String()
 	}
 	return l
 }

@@ -148,7 +148,7 @@ func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
-	err := p.loop(ctx, &calls)
+	err := p.client.unlessGoneBack(ctx, p.locator.readers, p.locator.floor, func(ctx context.Context) error { return p.loop(ctx, &calls) })
 	cancel()
 	if err != nil && p.write {
 		calls.Wait() // Only now is it certain whether anything left.

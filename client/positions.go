@@ -248,7 +248,12 @@ func (h *Handle) read(ctx context.Context, ledger protocol.Group, q Query, f flo
 			return []ballot[Holdings]{{value: got, need: 1}}, err
 		},
 	}
-	got, err := p.run(ctx)
+	got := make([]Holdings, 1)
+	least := api.PointOf(map[api.Mark]uint64{api.VersionMark(ledger): f.version})
+	err = h.client.unlessGoneBack(ctx, readersIn(h.seen.floorOf(ctx)), least, func(ctx context.Context) (err error) {
+		got, err = p.run(ctx)
+		return err
+	})
 	return got[0], err
 }
 
