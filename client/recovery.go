@@ -73,14 +73,15 @@ func (c *Client) InstructionsTaken(ctx context.Context, ledger protocol.Group) (
 	})
 }
 
-// CheckAuditLog fails unless a quorum of a ledger has the audit log that ends with a claim. They may have gone on since.
-func (c *Client) CheckAuditLog(ctx context.Context, end protocol.Claim) error {
+// CheckAuditLog fails unless a quorum of its group has the audit log that ends with a claim. They may have gone on since.
+// The shard is nil for the council's own, and for a ledger's.
+func (c *Client) CheckAuditLog(ctx context.Context, end protocol.Claim, shard *uint32) error {
 	objection, err := c.askQuorum(ctx, end.Speaker(), func(ctx context.Context, n *node) (string, error) {
-		response, err := n.recovery.CheckTape(ctx, &pb.CheckTapeRequest{Frames: end.Number, Root: end.Root[:]})
+		response, err := n.recovery.CheckTape(ctx, &pb.CheckTapeRequest{Frames: end.Number, Root: end.Root[:], Shard: shard})
 		if err != nil || response.Holds {
 			return "", err
 		}
-		return "the running replicas do not have it: export another disk", nil
+		return "the running nodes do not have it", nil
 	})
 	if objection != "" {
 		return errors.New(objection)

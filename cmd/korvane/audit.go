@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -133,7 +134,8 @@ func auditCommand() *cobra.Command {
 		Long: `Audit needs no key and no network. It verifies every signature in what korvane export
 wrote, nets every cycle again, and follows each certificate to both ledgers' receipts,
 balances and supply, through every amendment and change of roster. It names the first
-thing that is wrong. A changed byte or a missing part is wrong too.
+thing that is wrong. A changed byte or a missing part is wrong too. Only if an export's
+signers have been replaced does it ask the running nodes whether they have that history.
 
 An older export is sound as far as it goes, so look at the cycle in which it ends. So is
 that of a network which was restored from backups and went on. To find that, name an earlier
@@ -251,6 +253,7 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	case cmd.Flags().Changed("balances"):
 		return nil, false, usageErrorf(`--balances takes a cycle's number or "end", and not %q`, balances)
 	}
+	a.Confirm = confirmOnline(network)
 	end := showAudit(cmd, a)
 	report, err := a.Run(cmd.Context())
 	passed = err == nil && report.Passed
@@ -277,11 +280,23 @@ func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, ea
 	if err != nil {
 		return nil, false, err
 	}
+	a.Confirm = confirmOnline(network)
 	end := showAudit(cmd, a)
 	report, err := a.RunShards(cmd.Context(), reports, key)
 	passed = err == nil && report.Passed
 	end(passed)
 	return report, passed, err
+}
+
+// confirmOnline lets an audit ask the running network about heads whose signers have been replaced.
+func confirmOnline(network *protocol.Network) func(context.Context, protocol.Claim, *uint32) error {
+	return func(ctx context.Context, end protocol.Claim, shard *uint32) error {
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		connections := client.New(network, client.FailFast())
+		defer connections.Close()
+		return connections.CheckAuditLog(ctx, end, shard)
+	}
 }
 
 func auditorsKey(cmd *cobra.Command) (edsig.Signer, error) {

@@ -160,7 +160,7 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 func (r *rescuer) confirm(ctx context.Context, end protocol.Claim) error {
 	ctx, cancel := r.limit(ctx)
 	defer cancel()
-	return r.connections.CheckAuditLog(ctx, end)
+	return r.connections.CheckAuditLog(ctx, end, nil)
 }
 
 func (r *rescuer) instructionsTaken(ctx context.Context) (taken map[protocol.Group]uint64, err error) {

@@ -9,7 +9,6 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/heads"
-	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
@@ -207,15 +206,6 @@ func (h *history) auditMark(number uint64) (heads.Mark, heads.Finding) {
 func (f *Follower[M, Out]) recordedUpTo() (height, auditRecords uint64) {
 	height = f.recorded.Load()
 	return height, f.auditLog.Head().AuditRecords
-}
-
-// AuditHeadAtHand returns the head that ends in an audit record. It reads no archived day.
-func (f *Follower[M, Out]) AuditHeadAtHand(number uint64) (auditlog.Head, bool) {
-	if end := f.auditLog.Head(); end.AuditRecords == number {
-		return end, true
-	}
-	mark, _ := f.auditMark(number)
-	return auditlog.Head{AuditRecords: number, Chain: mark.Hash}, mark.Record > 0
 }
 
 func (f *Follower[M, Out]) auditMark(number uint64) (mark heads.Mark, finding heads.Finding) {

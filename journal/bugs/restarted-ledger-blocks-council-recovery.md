@@ -11,7 +11,7 @@ A ledger's disk [counted only if a quorum had signed its end](revoked-issuer-blo
 
 ## Fix
 
-The planner, and each signer for itself, asks the running ledger whether it has that end. A quorum must say so. The call needs no key, and tells nothing to one who lacks the hash. It reads one record and no archive, at most 500 times a second.
+The planner, and each signer for itself, asks the running ledger whether it has that end. A quorum must say so. The call needs no key, and tells nothing to one who lacks the hash. It reads one record, at most 500 times a second.
 
 | other option, not built | why not |
 | --- | --- |

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/localnet"
@@ -291,6 +293,27 @@ func TestDrillARevocationIsBroughtToALedgerThatHearsNoCouncil(t *testing.T) {
 		thief := fmt.Sprintf("--genesis %s --key %s", d.Local.GenesisPath(), d.Local.IssuerKeyPath(protocol.ReserveLedger))
 		d.refused("KEY_REPLACED", "mint %s --timeout %v --to %s --asset CASH --amount 5 --id stolen", thief, hung, strings.ReplaceAll(outsider(0), " ", "~"))
 		d.refused("NOT_READY", "export %s --timeout 3s --history stolen --as reserve", thief)
+
+		// The council may be an epoch ahead of a ledger that does not hear it.
+		d.enact("resume")
+		d.await("the next amendment's seal", func() bool { return d.client.Refresh(d.ctx) == nil && !d.client.Network().Halted })
+		last := d.client.Network().ConfigVersion
+		var sealed *pb.GetAmendmentsResponse
+		d.await("an authority to give it", func() bool {
+			sealed, _ = rpc.NewGovernanceServiceClient(d.listed(authorities[0])).GetAmendments(d.ctx, &pb.GetAmendmentsRequest{After: last - 1})
+			return len(sealed.GetAmendments()) > 0
+		})
+		notice, err := wire.Parse(slices.Concat(sealed.Amendments[0].Amendment, sealed.Amendments[0].Seal), protocol.ReadNotice)
+		d.must(err)
+		notice.Seal.Epoch++
+		var answer *pb.PutNoticeResponse
+		d.await("a replica to answer the notice", func() bool {
+			answer, err = rpc.NewRecoveryServiceClient(d.listed(reserve[0])).PutNotice(d.ctx, &pb.PutNoticeRequest{Notice: notice.Append(nil)})
+			return err == nil
+		})
+		if answer.Heard != last {
+			d.failf("a notice from the next epoch gets the answer %v", answer)
+		}
 	})
 }
 
@@ -579,7 +602,7 @@ func TestDrillTheCouncilIsRecoveredWithTheDiskOfARestartedLedger(t *testing.T) {
 		d.mintCash("late", 7)
 		for _, records := range []uint64{0, 1, 1 << 60} {
 			forged := auditlog.Head{AuditRecords: records}.SignedHead(d.Network, protocol.ReserveLedger)
-			if err := d.client.CheckAuditLog(d.ctx, forged); err == nil || !strings.Contains(err.Error(), "do not have it") {
+			if err := d.client.CheckAuditLog(d.ctx, forged, nil); err == nil || !strings.Contains(err.Error(), "do not have it") {
 				d.failf("a false audit log of %d records gets the answer %v", records, err)
 			}
 		}

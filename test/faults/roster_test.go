@@ -19,6 +19,8 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
@@ -133,6 +135,8 @@ func TestThePastIsProvedAfterThreeSeatsHaveChanged(t *testing.T) {
 		old := attempts[len(attempts)-1]
 		absent, sleeper := authorities[5], client.New(p.genesis())
 		defer sleeper.Close()
+		history := filepath.Join(t.TempDir(), "history")
+		p.must(audit.Export(p.ctx, p.client, history, audit.AllParts(p.Local.GenesisPath()), hung, nil))
 		p.kill(absent)
 		for _, id := range slices.Concat(authorities[:3], titleNet[:2]) {
 			p.replace(id)
@@ -180,6 +184,23 @@ func TestThePastIsProvedAfterThreeSeatsHaveChanged(t *testing.T) {
 		}
 		p.must(p.genesis().VerifyCertificate(certificate, old.Certificate))
 		p.start(authorities[3], authorities[4], titleNet[2])
+
+		for _, name := range slices.Concat(auditlog.Names(p.Network, protocol.Council)[:2], auditlog.Names(p.Network, protocol.TitleNet)) {
+			file, err := os.Open(filepath.Join(history, name.File()))
+			p.must(err)
+			blocks, err := auditlog.NewReader(file, p.genesis(), name)
+			p.must(errors.Join(err, file.Close()))
+			var shard *uint32
+			if name == auditlog.Shard(0) {
+				shard = new(uint32)
+			}
+			end := blocks.SignedHead.Claim
+			p.await("the nodes to confirm the old "+name.File(), func() bool { return sleeper.CheckAuditLog(p.ctx, end, shard) == nil })
+			end.Root[0]++
+			if err := sleeper.CheckAuditLog(p.ctx, end, shard); err == nil {
+				p.failf("a forged %s is confirmed", name.File())
+			}
+		}
 	})
 }
 

@@ -613,8 +613,10 @@ func (x *PutNoticeResponse) GetObjection() string {
 type CheckTapeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number and the root of the claim with which that audit log ends.
-	Frames        uint64 `protobuf:"varint,1,opt,name=frames,proto3" json:"frames,omitempty"`
-	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Frames uint64 `protobuf:"varint,1,opt,name=frames,proto3" json:"frames,omitempty"`
+	Root   []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// Names a shard's audit log. Without it the audit log is the council's own, or the ledger's.
+	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,10 +665,16 @@ func (x *CheckTapeRequest) GetRoot() []byte {
 	return nil
 }
 
+func (x *CheckTapeRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 type CheckTapeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It may be false if that record has been archived.
-	Holds         bool `protobuf:"varint,1,opt,name=holds,proto3" json:"holds,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         bool                   `protobuf:"varint,1,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,10 +753,12 @@ const file_korvane_v1_recovery_proto_rawDesc = "" +
 	"\x06notice\x18\x01 \x01(\fR\x06notice\"G\n" +
 	"\x11PutNoticeResponse\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\rR\x05heard\x12\x1c\n" +
-	"\tobjection\x18\x02 \x01(\tR\tobjection\">\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection\"c\n" +
 	"\x10CheckTapeRequest\x12\x16\n" +
 	"\x06frames\x18\x01 \x01(\x04R\x06frames\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\")\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x19\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\")\n" +
 	"\x11CheckTapeResponse\x12\x14\n" +
 	"\x05holds\x18\x01 \x01(\bR\x05holds2\xbb\x04\n" +
 	"\x0fRecoveryService\x12Q\n" +
@@ -816,6 +826,7 @@ func file_korvane_v1_recovery_proto_init() {
 	if File_korvane_v1_recovery_proto != nil {
 		return
 	}
+	file_korvane_v1_recovery_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

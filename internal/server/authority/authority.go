@@ -85,7 +85,7 @@ func (a *authority) serveAPI() error {
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
 		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
 		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
-		korvanev1connect.RegisterRecoveryServiceHandler(server, commitPaths{Keeper: apiserver.Keeper{Node: a.node}, authority: a, turns: apiserver.NewTurns()})
+		korvanev1connect.RegisterRecoveryServiceHandler(server, commitPaths{Keeper: a.shards.Keeper(a.council), authority: a, turns: apiserver.NewTurns()})
 		korvanev1connect.RegisterProofServiceHandler(server, s)
 		korvanev1connect.RegisterHistoryServiceHandler(server, a.shards.History(a.council))
 	})

@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
 
@@ -111,7 +112,7 @@ func (s *service) proveCommit(ctx context.Context, caller string, cycle uint64) 
 
 // commitPaths is an authority's recovery service. A path has only hashes of commits, so it is given to anybody.
 type commitPaths struct {
-	apiserver.Keeper
+	shards.Keeper
 	authority *authority
 	turns     apiserver.Turns
 }

@@ -2,7 +2,6 @@ package ledgernode
 
 import (
 	"context"
-	"crypto/subtle"
 	"fmt"
 
 	"korvane.example/korvane/api"
@@ -23,10 +22,12 @@ type decrees struct {
 	apiserver.Keeper
 	books    *follower
 	checking apiserver.Turns
+	heads    *apiserver.HeadChecker
 }
 
 func newDecrees(n *replica.Node, books *follower) *decrees {
-	return &decrees{Keeper: apiserver.Keeper{Node: n}, books: books, checking: apiserver.NewTurns()}
+	heads := apiserver.NewHeadChecker(n, func(*uint32) apiserver.Audited { return books })
+	return &decrees{Keeper: apiserver.Keeper{Node: n}, books: books, checking: apiserver.NewTurns(), heads: heads}
 }
 
 func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
@@ -41,15 +42,7 @@ func (s *decrees) GetKeptHeads(ctx context.Context, request *pb.GetKeptHeadsRequ
 }
 
 func (s *decrees) CheckTape(ctx context.Context, request *pb.CheckTapeRequest) (*pb.CheckTapeResponse, error) {
-	if err := s.checking.Await(ctx); err != nil {
-		return nil, err
-	}
-	if !s.Node.Ready() {
-		return nil, api.Error(protocol.NotReady)
-	}
-	head, found := s.books.AuditHeadAtHand(request.Frames)
-	own := head.SignedHead(s.Node.Net(), s.Node.Group)
-	return &pb.CheckTapeResponse{Holds: found && subtle.ConstantTimeCompare(own.Root[:], request.Root) == 1}, nil
+	return s.heads.Check(ctx, request)
 }
 
 // awaitTurn lets callers through one at a time, in the order in which they came.

@@ -26,6 +26,7 @@ func (s *decrees) PutNotice(ctx context.Context, request *pb.PutNoticeRequest) (
 	if !n.Ready() {
 		return nil, api.Error(protocol.NotReady)
 	}
+	t.Seal.Epoch = n.Net().Epoch() // A handover since, or one that this ledger has missed, may have left all its signers in their seats.
 	response, unsealed := new(pb.PutNoticeResponse), n.Net().VerifyNotice(t)
 	return response, s.order(ctx, machine.NoticeEntry(t), func(l *ledger.Ledger) bool {
 		response.Heard = l.Heard().ConfigVersion

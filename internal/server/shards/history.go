@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
@@ -19,7 +20,11 @@ import (
 // History serves the shards' audit logs, wherever they are. A call that names no shard gets councilLog,
 // or is refused if that is nil.
 func (set *Set) History(councilLog apiserver.Audited) rpc.HistoryServiceHandler {
-	here := apiserver.History(set.Scheduler, func(shard *uint32) apiserver.Audited {
+	return routedHistory{set: set, here: apiserver.History(set.Scheduler, set.auditLogs(councilLog))}
+}
+
+func (set *Set) auditLogs(councilLog apiserver.Audited) apiserver.AuditLogs {
+	return func(shard *uint32) apiserver.Audited {
 		switch {
 		case shard == nil:
 			return councilLog
@@ -27,8 +32,42 @@ func (set *Set) History(councilLog apiserver.Audited) rpc.HistoryServiceHandler 
 			return set.batchers[*shard].shard
 		}
 		return nil
+	}
+}
+
+// A Keeper also checks the heads of the audit logs that [Set.History] serves.
+type Keeper struct {
+	apiserver.Keeper
+	set   *Set
+	heads *apiserver.HeadChecker
+}
+
+// Keeper returns this process's part of the recovery service.
+func (set *Set) Keeper(councilLog apiserver.Audited) Keeper {
+	return Keeper{Keeper: apiserver.Keeper{Node: set.node}, set: set, heads: apiserver.NewHeadChecker(set.node, set.auditLogs(councilLog))}
+}
+
+// CheckTape implements the recovery service.
+func (k Keeper) CheckTape(ctx context.Context, request *pb.CheckTapeRequest) (response *pb.CheckTapeResponse, _ error) {
+	shard := int(request.GetShard())
+	_, why := k.set.batcher(shard)
+	if request.Shard == nil || why == nil {
+		return k.heads.Check(ctx, request)
+	}
+	if api.ReasonOf(why) == protocol.Malformed {
+		return nil, why
+	}
+	worker := k.set.process.Elsewhere(shard)
+	if worker == nil {
+		return nil, why
+	}
+	err := k.heads.Slowly(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		response, err = rpc.NewRecoveryServiceClient(worker).CheckTape(ctx, request)
+		return fromWorker(err)
 	})
-	return routedHistory{set: set, here: here}
+	return response, err
 }
 
 // blobTimeout is how long a reader's core waits for a batch that this process has lost.

@@ -14,7 +14,7 @@ import (
 
 // atWorkers lists the calls that a worker takes. All others need the council.
 var atWorkers = []string{
-	rpc.RecoveryServiceCheckHistoryProcedure,
+	rpc.RecoveryServiceCheckHistoryProcedure, rpc.RecoveryServiceCheckTapeProcedure,
 	rpc.ClearingServiceSubmitProcedure, rpc.ClearingServiceGetStatusProcedure,
 	rpc.MatchingServiceGetSidesProcedure, rpc.MatchingServiceListSidesProcedure, rpc.MatchingServiceGetVetoesProcedure, rpc.MatchingServiceFindModificationsProcedure,
 	rpc.FeedServiceGetOutcomesProcedure, rpc.FeedServiceGetUnsettledProcedure, rpc.FeedServiceGetLastBatchProcedure,
@@ -53,7 +53,7 @@ func (w *worker) serveAPI() error {
 	w.node.Links.Serve(replica.TopicUnsettled, w.node.ForOwn(feeds.ServeUnsettled))
 	s := service{Service: shards.NewService(w.shards)}
 	apiserver.API(w.shards.Scheduler, w.shards.Cycles, apiserver.NoWorkers, func(server *connect.Server) {
-		rpc.RegisterRecoveryServiceHandler(server, apiserver.Keeper{Node: w.node})
+		rpc.RegisterRecoveryServiceHandler(server, w.shards.Keeper(nil))
 		rpc.RegisterClearingServiceHandler(server, s)
 		rpc.RegisterMatchingServiceHandler(server, s.Matching())
 		rpc.RegisterRouteServiceHandler(server, s)

@@ -51,6 +51,9 @@ type Audit struct {
 	extension      *Extension
 	allowsSalvaged bool
 	loss           *loss // nil unless a recovery is being planned
+	// Confirm, unless it is nil, is asked about each audit log whose signers have been replaced. It is as [client.Client.CheckAuditLog].
+	Confirm     func(ctx context.Context, end protocol.Claim, shard *uint32) error
+	unconfirmed atomic.Bool
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
@@ -161,7 +164,7 @@ func (a *Audit) skim(ctx context.Context) {
 		return
 	}
 	for _, r := range a.replayedLogs {
-		r.checkSigners()
+		r.checkSigners(ctx)
 	}
 }
 

@@ -2,8 +2,10 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -459,4 +461,33 @@ func TestASignedHeadByRetiredKeysFails(t *testing.T) {
 	}
 	must(t, old.network.Learn(w.Net.HandoversAfter(0)...))
 	old.fails(auditlog.Shard(0), "retired keys could have forged it")
+}
+
+func TestAnExportOutlastsItsSignersIfTheNetworkHasIt(t *testing.T) {
+	w := story.New(t)
+	w.Settle()
+	old := exportOf(t, w)
+	for seat := range protocol.NodeID(3) {
+		w.Enact(w.Successor(seat))
+		w.Run()
+		w.HandOver()
+	}
+	must(t, old.network.Learn(w.Net.HandoversAfter(0)...))
+	for _, forged := range []auditlog.Name{{}, auditlog.Council, auditlog.Shard(w.Net.Shards - 1)} {
+		a, err := audit.New(old.network, old.dir)
+		must(t, err)
+		a.Confirm = func(_ context.Context, end protocol.Claim, shard *uint32) error {
+			name := auditlog.Council
+			if shard != nil {
+				name = auditlog.Shard(int(*shard))
+			}
+			if head, _ := w.AuditLogs[name].HeadAt(end.Number); name == forged || head.SignedHead(w.Net, protocol.Council) != end {
+				return errors.New("they do not have it")
+			}
+			return nil
+		}
+		report, err := a.Run(t.Context())
+		must(t, err)
+		story.Want(t, fmt.Sprint("it passes if they lack ", forged), report.Passed, forged == auditlog.Name{})
+	}
 }

@@ -210,7 +210,7 @@ func (s *shardPart) takeReport(ctx context.Context) (err error) {
 // takeDamage is takeReport for a report of an audit log that was missing or damaged. If the one here is whole, that was another copy.
 func (s *shardPart) takeDamage(ctx context.Context) error {
 	s.skim(ctx)
-	s.checkSigners()
+	s.checkSigners(ctx)
 	if s.finding == nil {
 		return fmt.Errorf("%s is of another copy than %s, which is whole; audit that shard again", s.reportPath, s.path)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/auditlog"
@@ -125,17 +126,36 @@ func (r *replayedLog) skim(ctx context.Context) {
 	}
 }
 
-// checkSigners refuses a signed head that retired keys could have signed. It must follow the skim of
+// checkSigners refuses a signed head that retired keys could have signed, unless the running group has it. It must follow the skim of
 // every audit log, so that it goes by the latest roster that the genesis or any part of the export has.
-func (r *replayedLog) checkSigners() {
+func (r *replayedLog) checkSigners(ctx context.Context) {
 	if r.finding != nil || r.audit.loss.is(r.name.Group) {
 		return
 	}
 	if r.salvage != nil {
 		r.checkSalvage()
 	} else if err := r.audit.genesis.VerifyCurrent(r.signedHead); err != nil {
-		r.note(&Finding{What: fmt.Sprintf("its signed head is of epoch %d, and %v; export it again", r.signedHead.Epoch, err)})
+		if err = r.confirm(ctx, err); err != nil {
+			r.note(&Finding{What: fmt.Sprintf("its signed head is of epoch %d, and %v; export it again", r.signedHead.Epoch, err)})
+		}
 	}
+}
+
+// confirm returns what is left of the doubt about a signed head. After one failure the audit fails, so it asks no more.
+func (r *replayedLog) confirm(ctx context.Context, doubt error) error {
+	a := r.audit
+	if a.Confirm == nil || a.unconfirmed.Load() || !errors.Is(doubt, protocol.ErrRetiredSigners) {
+		return doubt
+	}
+	var shard *uint32
+	if i := slices.Index(auditlog.Names(a.genesis, r.name.Group), r.name); i > 0 {
+		shard = new(uint32(i - 1))
+	}
+	if err := a.Confirm(ctx, r.signedHead.Claim, shard); err != nil {
+		a.unconfirmed.Store(true)
+		return fmt.Errorf("%w, and the network does not confirm it (%w)", doubt, err)
+	}
+	return nil
 }
 
 // A player is a state machine under audit, with the books that are kept beside it.

@@ -117,7 +117,7 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 			return errors.New("export it from the running nodes")
 		}
 		if err := q.Confirm(ctx, end); err != nil {
-			unconfirmed[of] = fmt.Errorf("%s is from one node's disk, and is not confirmed: %w", auditlog.Ledger(of).File(), err)
+			unconfirmed[of] = fmt.Errorf("%s is from one node's disk, and is not confirmed, so try again or export another: %w", auditlog.Ledger(of).File(), err)
 		}
 		return unconfirmed[of]
 	}

@@ -109,7 +109,7 @@ type RecoveryServiceClient interface {
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
 	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
 	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
-	// Only a ledger's replica serves this. It says whether an audit log from one node's disk is the start of its own.
+	// Says whether an audit log, for whose end no present quorum has signed, is the start of this node's. Workers serve this too.
 	CheckTape(context.Context, *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error)
 }
 
@@ -132,7 +132,7 @@ type RecoveryServiceHandler interface {
 	PutHandover(context.Context, *v1.PutHandoverRequest) (*v1.PutHandoverResponse, error)
 	// Only a ledger's replica serves this. If the notice is of the next amendment, it answers once its log has ordered that.
 	PutNotice(context.Context, *v1.PutNoticeRequest) (*v1.PutNoticeResponse, error)
-	// Only a ledger's replica serves this. It says whether an audit log from one node's disk is the start of its own.
+	// Says whether an audit log, for whose end no present quorum has signed, is the start of this node's. Workers serve this too.
 	CheckTape(context.Context, *v1.CheckTapeRequest) (*v1.CheckTapeResponse, error)
 }
 
