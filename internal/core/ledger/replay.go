@@ -22,7 +22,7 @@ type replay struct {
 	// rehearsing has the deposits noted as they are needed, where they would be held against those that the issuer has signed for.
 	rehearsing bool
 	surplus    surplus
-	// repayable says that the lost payments are known, and so the deposits are advances.
+	// repayable says that this replay or an earlier one has named lost payments, and so the deposits are advances.
 	repayable bool
 	// traced says that the lost replicas had come to version 3, though the surviving history may not.
 	traced bool
@@ -50,8 +50,8 @@ func (l *Ledger) beginReplay(e machine.Entry, p protocol.Replay) {
 
 // startReplay is for a rehearsal too, which must do just as the replay will.
 func (l *Ledger) startReplay(p replay, gap bool) {
+	p.repayable = l.replay.repayable || len(p.Trace.Payments) > 0
 	l.replay = p
-	l.replay.repayable = len(p.Trace.Payments) > 0
 	l.replay.traced = !p.Trace.Empty()
 	l.replay.Trace = protocol.Trace{}
 	l.recallPayments(p.Trace.Payments)

@@ -103,7 +103,7 @@ func (l *ledgerAudit) beginReplay(b *loaded, e machine.Entry) error {
 		return nil
 	}
 	l.funding = replay.Funding
-	l.repayable = len(replay.Trace.Payments) > 0
+	l.repayable = l.repayable || len(replay.Trace.Payments) > 0
 	for _, tag := range replay.Trace.Payments {
 		l.lost[tag] = true
 	}

@@ -157,3 +157,16 @@ func TestTheIssuerTakesBackNoMoreThanIsStillOwed(t *testing.T) {
 	story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, 100+90-80)
 	story.Want(t, "the supply", s.audited().Cash, 100+90)
 }
+
+func TestASecondRecoveryLetsTheIssuerTakeBackNoMore(t *testing.T) {
+	s, l, lost := loseADeposit(t)
+	l.order(cast.FromMembers(&lost))
+	s.export(cash)
+	l = s.recoverCash()
+	back := s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 10)
+	back.ID = "recovery-1"
+	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+	l.order(cast.FromMembers(&back))
+	answer, _ := l.Answer(&back)
+	story.Want(t, "the answer to a burn of what was repaid", answer.Reason, protocol.Shortfall)
+}

@@ -28,7 +28,7 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 	s.Enact(s.consented(plan))
 	s.HandOver()
 
-	records, name := machine.Memory{}, auditlog.Ledger(cash)
+	records, name, epoch := machine.Memory{}, auditlog.Ledger(cash), s.Net.Epoch()
 	l := ledger.New(s.Net, cash, records)
 	s.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
 	apply := func(height uint64, epoch uint32, entries ...[]byte) {
@@ -47,10 +47,10 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 		return nil
 	})
 	must(s.t, err)
-	blocks, blobs, err := plan.blocks(s.Net, 1)
+	blocks, blobs, err := plan.blocks(s.Net, epoch)
 	must(s.t, err)
 	s.Keep(blobs...)
-	apply(blocks[0].Height, 1, blocks[0].Entries...)
+	apply(blocks[0].Height, epoch, blocks[0].Entries...)
 	for int(l.Taken()) < len(s.Instructions[cash]) {
 		var block [][]byte
 		for _, instruction := range s.Instructions[cash][l.Taken():] {
@@ -59,11 +59,11 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 		if l.Network().LeavesTraces() != s.Ledgers[cash].Network().LeavesTraces() { // Its snapshots are still those of an earlier version.
 			must(s.t, l.Restore(l.Snapshot()))
 		}
-		apply(l.Version()+1, 1, block...)
+		apply(l.Version()+1, epoch, block...)
 	}
 	order := func(entries ...[]byte) {
 		must(s.t, l.Restore(l.Snapshot()))
-		apply(l.Version()+1, 1, entries...)
+		apply(l.Version()+1, epoch, entries...)
 	}
 	return successor{Ledger: l, records: records, order: order}
 }
