@@ -490,6 +490,48 @@ func (d *drill) decree(file string) {
 	}
 }
 
+// Each of two lost transfers lacks the other's money.
+func TestDrillLostPaymentsToAndFroAreMadeAgain(t *testing.T) {
+	t.Parallel()
+	rehearse(t, 0, func(d *drill) {
+		genesis := d.Local.GenesisPath()
+		d.export("history", protocol.ReserveLedger)
+		pay := func(from, to string, amount uint64) error {
+			o := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Transfer, ID: "to and fro", From: from, Postings: []protocol.Posting{{Member: to, Asset: protocol.CashName, Amount: amount}}}
+			payer := d.as(from)
+			if err := payer.SignTransaction(&o); err != nil {
+				return err
+			}
+			results, err := payer.SubmitTransactions(d.ctx, o.Ledger, o)
+			if err == nil && !results[0].Applied() {
+				err = fmt.Errorf("%s's payment is refused: %s", from, results[0].Reason)
+			}
+			return err
+		}
+		d.must(pay(outsider(1), outsider(0), 1000))
+		d.must(pay(outsider(0), outsider(1), 900))
+		d.awaitState(d.save("settled", 900), client.Settled)
+		d.awaitCash(outsider(2), 900)
+		d.loseReserve()
+
+		d.export("history", protocol.Council, protocol.TitleNet)
+		heirs := d.nominateAll(reserve)
+		d.korvane("recover plan --genesis %s --history history plan.json new", genesis)
+		d.korvane("recover sign --genesis %s --history history --key %s plan.json", genesis, d.Local.IssuerKeyPath(protocol.ReserveLedger))
+		d.enact("recover plan.json")
+		d.restore(heirs, "history", "plan.json")
+
+		first := make(chan error, 1)
+		go func() { first <- pay(outsider(1), outsider(0), 1000) }()
+		d.must(pay(outsider(0), outsider(1), 900))
+		d.must(<-first)
+		d.awaitCash(outsider(0), 100)
+		if f := d.auditAll(); f.Cash != 1000 {
+			d.failf("the history holds %+v", f)
+		}
+	})
+}
+
 func TestDrillAHalfDismissalAndAnOvertakenPlanAreTold(t *testing.T) {
 	t.Parallel()
 	rehearse(t, 0, func(d *drill) {

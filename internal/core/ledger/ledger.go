@@ -126,7 +126,9 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 		} else if e.Claim.Kind == protocol.Recovering {
 			l.takeRecovering(e)
 		} else if e.Claim.Kind != protocol.Instruction {
-			transactions.Apply(e)
+			if !l.takeRing(e) {
+				transactions.Apply(e)
+			}
 		} else if l.settled > settledBefore && l.net.EndsBlocksAtCommits() {
 			e.Postpone()
 		} else if steps, ok := l.read(e); ok && len(receipts) > 0 && l.replaysACommit(steps) {

@@ -35,11 +35,12 @@ type service struct {
 	watches                     *apiserver.Queue
 	transactionCores, readCores *apiserver.Cores
 	inFlight                    *apiserver.InFlight[protocol.Transaction]
+	rings                       *ringFinder
 }
 
 func newService(n *replica.Node, s *apiserver.Scheduler, books *follower) *service {
 	return &service{
-		node: n, books: books,
+		node: n, books: books, rings: newRingFinder(n, books),
 		transactions: s.Queue(apiserver.Transactions), reads: s.Queue(apiserver.Positions), watches: s.Queue(apiserver.Verdicts),
 		transactionCores: s.Cores(apiserver.Checking), readCores: s.Cores(apiserver.Reading),
 		inFlight: &apiserver.InFlight[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
@@ -88,6 +89,7 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 		case l.Postponed(o):
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
 		case l.Outstanding(o): // Every release takes this reason for no answer, and sends the row again.
+			s.rings.offer(o)
 			return &pb.Result{Refusal: &pb.Refusal{Reason: string(protocol.QuotaSpent), Message: outstanding}}, true
 		case l.CannotWait(o): // It is submitted once there is room, or no more need to wait.
 			return lockWait.Result(), true

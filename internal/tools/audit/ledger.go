@@ -120,12 +120,16 @@ func (l *ledgerAudit) play(b *loaded) error {
 				return err
 			}
 		case 0:
-			for _, o := range machine.FromMembers(e, protocol.ReadTransaction) {
+			rows, earlier := machine.FromMembers(e, protocol.ReadTransaction), l.overdraft
+			for _, o := range rows {
 				if answer, ok := l.Answer(&o); !ok || answer.Instruction != 0 {
 					l.waiting = append(l.waiting, o)
 				} else {
 					l.placeIfApplied(&o, 0)
 				}
+			}
+			if l.overdraft != earlier && l.isRing(rows) {
+				l.overdraft = earlier
 			}
 		}
 	}

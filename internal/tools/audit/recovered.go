@@ -156,6 +156,14 @@ func (l *ledgerAudit) repay(o *protocol.Transaction) {
 	}
 }
 
+// isRing reports whether the rows of an entry, once booked, are lost transfers that leave no payer overdrawn. They may be so on the way.
+func (l *ledgerAudit) isRing(rows []protocol.Transaction) bool {
+	return !slices.ContainsFunc(rows, func(o protocol.Transaction) bool {
+		return o.Kind != protocol.Transfer || !l.lost[l.Network().PaymentTag(&o)] ||
+			slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return l.balances[l.account(o.From, p.Asset)] < 0 })
+	})
+}
+
 // giveBack books as much of what recoveries have withheld as the supplies have room for.
 func (l *ledgerAudit) giveBack() {
 	l.withheld = slices.DeleteFunc(l.withheld, func(a protocol.Account) bool { return l.owed[a] >= 0 })

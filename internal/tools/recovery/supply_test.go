@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/tools/audit"
@@ -36,17 +35,7 @@ func (s scene) sendAgain(l successor, lost []protocol.Transaction) {
 	for _, o := range lost {
 		l.order(cast.FromMembers(&o))
 	}
-	for _, name := range []string{"dee", "ada", "bob", "cyd"} {
-		p := position(s.World, l.Ledger, name)
-		story.Want(s.t, name+"'s cash", p, position(s.World, s.Ledgers[cash], name))
-		entries, _ := ledger.Entries(l.records, s.Account(name, "CASH").Member(), ledger.Place{Cycle: 1}, l.Settled()+1)
-		var sum int64
-		for _, e := range entries {
-			sum += e.Changes[0].Amount
-		}
-		story.Want(s.t, "the sum of "+name+"'s movements", sum, p.Available+p.Locked)
-	}
-	story.Want(s.t, "what is owed either way", s.audited().Unrepaid, nil)
+	s.wantLostBooks(l)
 }
 
 func TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply(t *testing.T) {
