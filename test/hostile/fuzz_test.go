@@ -131,6 +131,8 @@ func FuzzEndpoints(f *testing.F) {
 	c, _ := ward(f)
 	trade := c.trade(mallory, trudy, "t")
 	side := new(c.trade(mallory, trudy, "")).AsSide(protocol.BuyerParty, "b")
+	ownRows, shard := []*pb.Obligation{api.FromObligation(&trade), api.FromObligation(&side)}, uint32(c.net.Shard(&trade.Identity))
+	ownRows[0].Reference, ownRows[0].Replaces = "r", 2
 	endpoints := []struct {
 		procedure string
 		node      protocol.NodeID
@@ -163,8 +165,8 @@ func FuzzEndpoints(f *testing.F) {
 			api.FromObligation(new(new(side.SideID()).Withdrawal())), api.FromObligation(new(trade.CancellationRequest(protocol.BuyerParty, 1))),
 		}}},
 		{rpc.MatchingServiceGetSidesProcedure, authority, &pb.GetSidesRequest{Shard: 1, Sides: []*pb.SideId{api.FromSideID(side.SideID())}}},
-		{rpc.MatchingServiceGetVetoesProcedure, authority, &pb.GetVetoesRequest{Shard: 1, Trades: []*pb.Obligation{api.FromObligation(&side)}}},
-		{rpc.MatchingServiceFindModificationsProcedure, authority, &pb.FindModificationsRequest{Shard: 1, Modifications: []*pb.Obligation{api.FromObligation(&side)}}},
+		{rpc.MatchingServiceGetVetoesProcedure, authority, &pb.GetVetoesRequest{Shard: shard, Trades: ownRows}},
+		{rpc.MatchingServiceFindModificationsProcedure, authority, &pb.FindModificationsRequest{Shard: shard, Modifications: ownRows}},
 		{rpc.MatchingServiceListSidesProcedure, authority, &pb.ListSidesRequest{Allegements: true, From: &pb.SideCursor{Other: 1, Number: 1}, MostEach: 1}},
 		{rpc.MandateServiceGetMandatesProcedure, authority, &pb.GetMandatesRequest{Counterparty: stolen, AfterMember: ada}},
 		{rpc.MandateServiceGetOverrunsProcedure, authority, &pb.GetOverrunsRequest{ToBatches: []uint64{0, 1}}},
