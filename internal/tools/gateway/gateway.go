@@ -50,6 +50,8 @@ type Gateway struct {
 	now     func() time.Time
 	// recovered gives the epoch of a group's last recovery.
 	recovered func(protocol.Group) uint32
+	// evidenceLosses counts the times that the folder's counterfoils have been given up.
+	evidenceLosses uint32
 
 	callers  callers
 	underWay *semaphore.Weighted
@@ -84,10 +86,14 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	if owner != self {
 		return nil, fmt.Errorf("the folder is that of %s, and not of %s", owner, self)
 	}
+	losses, err := s.EvidenceLosses(ctx)
+	if err != nil {
+		return nil, err
+	}
 	recovered := func(group protocol.Group) uint32 { return c.Network().Roster().Recovered(group) }
 	return &Gateway{
 		client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
-		callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
+		evidenceLosses: uint32(losses), callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
 	}, nil
 }
 

@@ -11,13 +11,14 @@ import (
 // A stored result is only a memory. A recovery of the network can lose what was saved, and a restored folder forgets what was sent.
 
 // lastRecovery returns the epoch of the last recovery that can have lost an instruction, or 0.
+// Each loss of the counterfoils adds one, since that is how a firm accepts that a group has gone back.
 func (g *Gateway) lastRecovery(p *plan) (epoch uint32) {
 	for _, group := range protocol.Groups {
 		if group == protocol.Council || p.atLedger {
 			epoch = max(epoch, g.recovered(group))
 		}
 	}
-	return epoch
+	return epoch + g.evidenceLosses
 }
 
 // mayBeLost reports whether an instruction was saved by a group that has been recovered since.
@@ -31,7 +32,7 @@ func (n *names) barMayBeLost(o *order) bool {
 }
 
 func mayBeLost() *gw.Result {
-	return result(store.Unknown, protocol.OK, "It was saved, but the network has been recovered since, and may have lost it. Send the same again.")
+	return result(store.Unknown, protocol.OK, "It was saved, but the network has been recovered since, or the counterfoils were given up, so it may be lost. Send the same again.")
 }
 
 // learnOfRecoveries gives the network a moment to tell of one, unless it has just answered a probe. An outage takes back nothing.

@@ -77,7 +77,7 @@ func (g *Gateway) leaveNotes(ctx context.Context, notes []store.Note) (unleft ma
 	}
 	sending, cancel := context.WithTimeout(ctx, g.timeout/4)
 	defer cancel()
-	epoch := g.recovered(protocol.Council)
+	epoch := g.lastRecovery(&plan{})
 	answers, _ := signAndSend(sending, rows, g.network.SendProvisos) // What has no answer stays owed.
 	unleft = map[store.Note]bool{}
 	for i, a := range answers {
@@ -114,7 +114,7 @@ func (g *Gateway) leaveNotesOf(ctx context.Context, orders []*order) {
 
 // leaveOwed leaves a page of the notes that their calls could not, or that a recovery may have lost.
 func (g *Gateway) leaveOwed(ctx context.Context) {
-	notes, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Note { return tx.Owed(g.recovered(protocol.Council), pageSize) })
+	notes, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Note { return tx.Owed(g.lastRecovery(&plan{}), pageSize) })
 	if err == nil {
 		g.leaveNotes(ctx, notes)
 	}

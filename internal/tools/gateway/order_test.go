@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -726,5 +727,29 @@ func TestASideDoesNotWaitAgainOnceItsDateIsForgotten(t *testing.T) {
 				t.Errorf("it is now %s", text)
 			}
 		})
+	}
+}
+
+func TestWhatWasSavedIsInDoubtOnceTheCounterfoilsAreMovedAside(t *testing.T) {
+	f, network := start(t), new(countingNetwork)
+	f.network = network
+	f.give("P", strings.Replace(largePayment, "500", "5", 1), "saved")
+	payment, err := f.entry(t.Context(), "P")
+	f.must(err)
+	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	for i, moved := range []bool{false, true, false, true} {
+		if moved {
+			f.must(os.Rename(filepath.Join(f.dir, store.Counterfoils), filepath.Join(f.dir, fmt.Sprint("aside-", i))))
+		}
+		restarted, err := New(ctx, f.client, f.firm, f.store, time.Minute, f.log)
+		f.must(err)
+		restarted.network = network
+		open, err := restarted.ListOpen(ctx, &gw.ListOpenRequest{})
+		f.must(err)
+		before := network.calls.Load()
+		restarted.sendEarlier(ctx, []*order{restarted.orderOf(payment)})
+		if sent := network.calls.Load() > before; sent != moved || moved && !open.Incomplete {
+			t.Errorf("after start %d, the repeat is sent: %t; and the list is %v", i, sent, open)
+		}
 	}
 }
