@@ -232,3 +232,45 @@ func TestNothingBehindDamageIsTakenWithoutAQuorumsSignatures(t *testing.T) {
 
 // provesAll suits a store whose records are not real blocks.
 func provesAll([]byte, uint64) bool { return true }
+
+// Blocks 1 and 2 are from before a restart, so only the later ones are in memory. Every file then rots.
+func TestDroppingADamagedBlockLosesNoneThatIsInMemory(t *testing.T) {
+	dir := t.TempDir()
+	var s *store
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	restart := func() {
+		var err error
+		if s != nil {
+			must(s.close())
+		}
+		s, err = openStore(dir, provesAll, slog.New(slog.DiscardHandler))
+		must(err)
+	}
+	block := func(height uint64) stored {
+		return stored{Block: Block{Height: height}, record: bytes.Repeat([]byte{byte(height)}, segmentSize/4)}
+	}
+	const top = 10
+	restart()
+	for height := uint64(1); height <= top; height++ {
+		if must(s.append(block(height))); height == 2 {
+			restart()
+		}
+	}
+	must(errors.Join(os.WriteFile(s.path(1), nil, 0o600), os.WriteFile(s.path(5), nil, 0o600), os.WriteFile(s.path(9), nil, 0o600)))
+	must(s.excise(2))
+	for height := uint64(3); height <= top; height++ {
+		must(s.mend(height))
+	}
+	restart()
+	defer s.close()
+	for height := uint64(3); height <= top; height++ {
+		if b, err := s.load(height); err != nil || !bytes.Equal(b.record, block(height).record) {
+			t.Errorf("block %d is lost (%v)", height, err)
+		}
+	}
+}

@@ -98,6 +98,7 @@ func (s *store) prepend(blocks fetched) error {
 }
 
 // excise forgets a damaged block. The sound ones that follow it in its file get files of their own.
+// Later blocks stay in memory, which may have their last sound copies.
 func (s *store) excise(height uint64) error {
 	s.removing.Lock()
 	defer s.removing.Unlock()
@@ -111,6 +112,10 @@ func (s *store) excise(height uint64) error {
 	var sound [][]byte
 	for at := damaged.next() - 1; at >= height; at-- {
 		if at > height {
+			if b, ok := s.remembered(at); ok {
+				sound = slices.Insert(sound, 0, b.record)
+				continue
+			}
 			record, err := s.read(damaged, at)
 			if err == nil {
 				sound = slices.Insert(sound, 0, record)
@@ -138,8 +143,9 @@ func (s *store) excise(height uint64) error {
 	all = slices.Insert(all, slices.Index(all, damaged)+1, rescued...)
 	damaged.endAt(height)
 	s.arrange(all)
-	s.recent = nil
-	s.recentWeight = 0
+	for len(s.recent) > 0 && s.recent[0].Height <= height {
+		s.forgetOldest()
+	}
 	if !wasLast {
 		return nil
 	}

@@ -35,11 +35,12 @@ func (s *store) mend(height uint64) error {
 		return nil // It has just been pruned.
 	}
 	_, err := s.read(seg, height)
-	if !errors.Is(err, errDamaged) || len(s.recent) == 0 || height < s.recent[0].Height {
+	b, ok := s.remembered(height)
+	if !errors.Is(err, errDamaged) || !ok {
 		return err
 	}
 	s.log.Warn("a stored block is damaged, and will be written again", "height", height)
-	return s.rewrite(seg, s.recent[height-s.recent[0].Height])
+	return s.rewrite(seg, b)
 }
 
 func (s *store) rewrite(seg *segment, b stored) error {

@@ -276,13 +276,26 @@ func (s *store) append(blocks ...stored) error {
 		s.recentWeight += b.weight()
 	}
 	for s.recentWeight > maxRecent {
-		s.recentWeight -= s.recent[0].weight()
-		s.recent[0] = stored{}
-		s.recent = s.recent[1:]
+		s.forgetOldest()
 	}
 	s.noteHeight()
 	s.announce()
 	return nil
+}
+
+// forgetOldest takes a block out of memory. It needs the lock.
+func (s *store) forgetOldest() {
+	s.recentWeight -= s.recent[0].weight()
+	s.recent[0] = stored{}
+	s.recent = s.recent[1:]
+}
+
+// remembered returns a block's copy in memory. It needs the lock, and a height that is not above the last.
+func (s *store) remembered(height uint64) (_ stored, ok bool) {
+	if len(s.recent) == 0 || height < s.recent[0].Height {
+		return stored{}, false
+	}
+	return s.recent[height-s.recent[0].Height], true
 }
 
 // announce wakes the readers that wait for blocks. It needs the lock.
@@ -319,11 +332,11 @@ func (s *store) load(height uint64) (stored, error) {
 	// meanwhile and be taken for damaged.
 	defer s.mu.Unlock()
 	base, last := s.spanLocked()
-	switch {
-	case height > last:
+	if height > last {
 		return stored{}, errNotYet
-	case height >= base && len(s.recent) > 0 && height >= s.recent[0].Height:
-		return s.recent[height-s.recent[0].Height], nil
+	}
+	if b, ok := s.remembered(height); ok && height >= base {
+		return b, nil
 	}
 	switch seg := s.holder(height); {
 	case seg != nil:
