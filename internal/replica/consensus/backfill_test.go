@@ -68,13 +68,13 @@ func TestNoBlockIsDiscardedOnThePeersWord(t *testing.T) {
 	_, base, top := n.stopAndLose(0)
 	var calls atomic.Int64
 	for i, peer := range c.nodes[:3] {
-		l := peer.log.Load()
+		reply := []byte{kindBlocks}
+		if i == 0 { // It is made now, since a call may still come as the peer is being closed.
+			reply = must(peer.log.Load().Serve(encodeRequest(kindEarlier, base-1)))
+		}
 		peer.replyWith(func([]byte) []byte {
 			calls.Add(1)
-			if i > 0 {
-				return []byte{kindBlocks}
-			}
-			return must(l.Serve(encodeRequest(kindEarlier, base-1)))
+			return reply
 		})
 	}
 	l := n.open()
