@@ -194,7 +194,7 @@ func (j *judge) aborts() {
 		if causes["outage"]+causes["mandate"] == 0 {
 			continue
 		}
-		stopped, oldest := 0, number
+		stopped, oldest, anyVenue := 0, number, false
 		for id, t := range j.obligations() {
 			if id.venue != "" && t.final.Cycle == number && struck(t.final) && j.mayHaveWaited(t) && j.mayHaveEnded(t, j.earliestCut(number), number) {
 				stopped++
@@ -202,17 +202,19 @@ func (j *judge) aborts() {
 			if t.final.Cycle >= number && !isDated(t.saved) {
 				oldest = min(oldest, t.first)
 			}
+			anyVenue = anyVenue || id.venue != "" && t.first <= number && number <= t.final.Cycle
 		}
 		if causes["mandate"] > 0 && j.simulated() {
 			j.hold(threeAttempts, "each abort for a mandate stops a trade that waited, and whose mandate ended after the cut", causes["mandate"] <= stopped, "cycle", number, causes, "for", stopped)
 		}
 		if causes["outage"] > 0 {
 			// A cycle waits for funding once, and turns out to be disturbed once. If it becomes late meanwhile, it may have to begin that wait again.
+			// No later cycle is an excuse, since a claim that covers one before this commit covers this one too.
 			allowed := 0
-			if number+1 == uint64(len(j.cycles)) || slices.ContainsFunc(j.cycles[oldest:number+2], (*cycleFacts).GetDisturbed) || j.dayEndsDisturbed(number) {
+			if slices.ContainsFunc(j.cycles[oldest:number+1], (*cycleFacts).GetDisturbed) {
 				allowed++
 			}
-			if c.Disturbed {
+			if c.Disturbed && anyVenue {
 				allowed++
 			}
 			if c.Disturbed && !j.timely(number) {
@@ -221,10 +223,4 @@ func (j *judge) aborts() {
 			j.hold(threeAttempts, "a cycle aborts for an outage once if it owes time to fund, and once if it is disturbed", causes["outage"] <= allowed, "cycle", number, causes)
 		}
 	}
-}
-
-// dayEndsDisturbed reports whether the last cycle of a cycle's day is disturbed, and had opened by that one's commit.
-func (j *judge) dayEndsDisturbed(number uint64) bool {
-	last := j.net.open(timeOf(daysAfter(j.net.dayOf(number), 1)).UnixMicro()-1) - 1
-	return last < uint64(len(j.cycles)) && j.cycles[last].GetDisturbed() && j.earliestCut(last-1) < j.latestCommit(number)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -123,6 +124,17 @@ func TestTheJudgeNoticesEachWrongInAStoryOfAnOutage(t *testing.T) {
 		{"a last try does not wait", "time to fund", func(s *story) { s.committed[2].at = 32 * second }},
 		{"a cycle waits again and again", "aborts for an outage", func(s *story) { s.abort(3, "outage", "outage") }},
 		{"a cycle waits long after the outage", "aborts for an outage", func(s *story) { s.abort(9, "outage") }},
+		{"a cycle waits for an outage of the next", "aborts for an outage", func(s *story) { s.abort(2, "outage") }},
+		{"a cycle waits for an outage at the end of its day", "aborts for an outage", func(s *story) {
+			s.net.configVersions[0].baseMS = -125_000
+			s.cycles[12].Disturbed = true
+			s.abort(9, "outage")
+		}},
+		{"a cycle begins again for a queue that no venue has", "aborts for an outage", func(s *story) {
+			delete(s.trades, identityOf(s.queued.saved))
+			s.committed[2].at = s.net.cutoff(3) + second
+			s.abort(3, "outage")
+		}},
 		{"an abort blames a mandate that goes on", "abort for a mandate", func(s *story) { s.abort(5, "mandate") }},
 		{"a timely cycle is aborted as late", "first attempt of a late", func(s *story) { s.abort(5, "late") }},
 		{"a disturbed cycle rejects what is over", "may wait for room", func(s *story) { s.rejectQueued(3) }},
@@ -190,6 +202,75 @@ func TestAnAbortForLatenessMustBeginTheAttempts(t *testing.T) {
 		}
 		if s.aborts(); (s.broken() == nil) != allowed {
 			t.Errorf("after aborts for %s, the judge finds %v broken", causes, s.broken())
+		}
+	}
+}
+
+// The credit has run out by cycle 10. Ada's limit is 100, and she buys for 60 in that cycle, which queues the trade.
+func TestWithoutCreditOnlyWhatTheOutageHasDisplacedIsQueued(t *testing.T) {
+	type open struct {
+		buyer       string
+		cash, first uint64
+	}
+	for name, c := range map[string]struct {
+		others  []open
+		slow    bool // Cycle 9 is committed after cycle 11 has opened.
+		allowed bool
+	}{
+		"one that got in with credit has its room":          {others: []open{{"ada", 50, 8}}, allowed: true},
+		"that one leaves enough":                            {others: []open{{"ada", 40, 8}}},
+		"that one only shares a party that has no limit":    {others: []open{{"cy", 50, 8}}},
+		"one that got in without credit has its room":       {others: []open{{"ada", 50, 9}}},
+		"it would not fit even without the one with credit": {others: []open{{"ada", 10, 8}, {"ada", 50, 9}}},
+		"it would just fit without that":                    {others: []open{{"ada", 10, 8}, {"ada", 40, 9}}, allowed: true},
+		"a later cycle's has its room":                      {others: []open{{"ada", 50, 11}}, slow: true, allowed: true},
+		"a later cycle's leaves enough":                     {others: []open{{"ada", 40, 11}}, slow: true},
+		"a later cycle's came after the commit":             {others: []open{{"ada", 50, 11}}},
+		"it would not fit even without the later cycle's":   {others: []open{{"ada", 50, 9}, {"ada", 50, 11}}, slow: true},
+	} {
+		s := newStory()
+		s.give("cy", noLimit, second)
+		add := func(o open) *trade {
+			t := *s.queued
+			t.saved, t.obligations = proto.CloneOf(t.saved), []*trade{&t}
+			t.saved.TradeId, t.saved.Buyer, t.saved.Cash = fmt.Sprint(len(s.trades)), o.buyer, o.cash
+			t.first, t.firstSent, t.acknowledged = o.first, s.net.cutoff(o.first-1), s.net.cutoff(o.first-1)+second
+			t.queued, t.final = nil, &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 11}
+			s.trades[identityOf(t.saved)] = &t
+			return &t
+		}
+		for _, o := range c.others {
+			add(o)
+		}
+		add(open{"ada", 60, 10}).queued = map[uint64]bool{10: false}
+		if c.slow {
+			s.committed[8].at = s.net.cutoff(10) + second/2
+		}
+		s.reckonCredit()
+		if s.queues(); (s.broken() == nil) != c.allowed {
+			t.Errorf("%s, and the judge finds %v broken", name, s.broken())
+		}
+	}
+}
+
+// Bob's queue lasts until cycle 10. A trade that got in behind it may displace a new one, and a stranger's may not.
+func TestOnlyAQueueOfItsOwnPartiesSheltersATrade(t *testing.T) {
+	for seller, allowed := range map[string]bool{"bob": true, "di": false} {
+		s := newStory()
+		s.give("di", noLimit, second)
+		s.queued.saved.Buyer, s.queued.final.Cycle = "cy", 10
+		for number := uint64(5); number < 10; number++ {
+			s.queued.queued[number] = false
+		}
+		add := func(o *pb.Obligation, first uint64, queued map[uint64]bool) {
+			t := &trade{saved: o, first: first, queued: queued, final: &pb.Status{State: pb.Status_STATE_SETTLED, Cycle: 12}, firstSent: s.net.cutoff(first - 1)}
+			t.obligations, s.trades[identityOf(o)] = []*trade{t}, t
+		}
+		add(&pb.Obligation{Venue: oldVenue, TradeId: "open", Buyer: "ada", Seller: seller, Cash: 50}, 9, nil)
+		add(&pb.Obligation{Venue: oldVenue, TradeId: "new", Buyer: "ada", Seller: "di", Cash: 60}, 11, map[uint64]bool{11: false})
+		s.reckonCredit()
+		if s.queues(); (s.broken() == nil) != allowed {
+			t.Errorf("a purchase from %s has its room, and the judge finds %v broken", seller, s.broken())
 		}
 	}
 }

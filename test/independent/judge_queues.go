@@ -65,22 +65,30 @@ func (j *judge) grantsAfterWaiting(member string, t *trade) []*grant {
 
 // queues holds every wait for room against the disturbed cycles.
 func (j *judge) queues() {
-	queuedIn := map[uint64][]*trade{}
-	var everQueued, neverQueued []*trade
+	queuedIn, byMandate := map[uint64][]*trade{}, map[mandateID][]*trade{}
 	for id, t := range j.obligations() {
-		if len(t.queued) == 0 {
-			if id.venue != "" {
-				neverQueued = append(neverQueued, t)
+		if id.venue != "" {
+			for _, key := range mandatesOf(t) {
+				byMandate[key] = append(byMandate[key], t)
 			}
+		}
+		if len(t.queued) == 0 {
 			continue
 		}
 		cycles := slices.Sorted(maps.Keys(t.queued))
 		j.hold(limitsHold, "only a venue's trade is queued, from its first cycle on and without a break",
 			id.venue != "" && cycles[0] == t.first && cycles[len(cycles)-1] == t.opens()-1 && j.net.protocolVersion(t.first) >= 3, id, cycles)
-		everQueued = append(everQueued, t)
 		for _, cycle := range cycles {
 			queuedIn[cycle] = append(queuedIn[cycle], t)
 		}
+	}
+	// sheltered reports whether a trade's first cycle can have queued it whatever had made it over, for credit or a queue of either party.
+	lingers := map[uint64]bool{}
+	sheltered := func(t *trade) bool {
+		return j.cycles[t.first].credit.most > 0 || lingers[t.first] && slices.ContainsFunc(queuedIn[t.first-1], func(other *trade) bool {
+			own, theirs := mandatesOf(t), mandatesOf(other)
+			return slices.Contains(own[:], theirs[0]) || slices.Contains(own[:], theirs[1])
+		})
 	}
 	var lastDisturbed, patience uint64
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
@@ -93,28 +101,60 @@ func (j *judge) queues() {
 			lastDisturbed = number
 			patience = max(patience, c.credit.most)
 		}
+		lingers[number] = number <= lastDisturbed+16*patience
 		for _, t := range queuedIn[number] {
-			sharesParty := func(other *trade) bool {
-				parties := []string{other.saved.Buyer, other.saved.Seller}
-				return other.saved.Venue == t.saved.Venue && (slices.Contains(parties, t.saved.Buyer) || slices.Contains(parties, t.saved.Seller))
-			}
-			behindQueue := number <= lastDisturbed+16*patience && slices.ContainsFunc(queuedIn[number-1], sharesParty) || slices.ContainsFunc(everQueued, func(other *trade) bool {
-				return other.opens() < number && (other.final == nil || other.final.Cycle >= number) && sharesParty(other)
-			}) || slices.ContainsFunc(neverQueued, func(other *trade) bool {
-				return other.first < number && other.final.GetCycle() >= number && sharesParty(other) && (j.cycles[other.first].credit.most > 0 || len(queuedIn[other.first-1]) > 0)
-			})
 			for _, later := range queuedIn[number-1] {
 				if !t.queued[number] && j.goesAhead(t, later) {
 					j.hold(limitsHold, oldestFirst, later.opens() > number || !within(later), later.saved, "passed", t.saved, "in cycle", number)
 				}
 			}
-			yields := slices.ContainsFunc(neverQueued, func(other *trade) bool {
-				return other.first > number && other.firstSent < j.latestCommit(number-1) && sharesParty(other)
-			})
-			borrowed := reachedBy(j.committed, j.earliestCut(number)) < number-1 && (t.queued[number] || j.heldBy(t, number) != 0 || yields || j.net.dayOf(number) < t.saved.SettlementDate)
-			j.hold(limitsHold, "a trade is queued only after an outage", t.first < number || c.credit.most > 0 || behindQueue || borrowed, t.saved, "cycle", number)
+			if t.first == number {
+				borrowed := j.mayLend(number) && (t.queued[number] || j.heldBy(t, number) != 0 || j.net.dayOf(number) < t.saved.SettlementDate)
+				j.hold(limitsHold, "a trade is queued only after an outage", sheltered(t) || borrowed || j.displaced(t, byMandate, sheltered), t.saved, "cycle", number)
+			}
 		}
 	}
+}
+
+func mandatesOf(t *trade) [2]mandateID {
+	return [...]mandateID{{member: t.saved.Buyer, venue: t.saved.Venue}, {member: t.saved.Seller, venue: t.saved.Venue}}
+}
+
+// mayLend reports whether a cycle can have been cut by the commit before its own.
+func (j *judge) mayLend(number uint64) bool {
+	return reachedBy(j.committed, j.earliestCut(number)) < number-1
+}
+
+// displaced reports whether a new trade can have been over only because an outage had left others open, or let later cycles' in first.
+// It must fit beside all else that earlier cycles left open, and those others must be enough to take one of its parties over.
+func (j *judge) displaced(t *trade, byMandate map[mandateID][]*trade, sheltered func(*trade) bool) (displaced bool) {
+	for _, id := range mandatesOf(t) {
+		own, crowded := j.exposureOf(id.member, t), false
+		least, most := own, own
+		for _, other := range byMandate[id] {
+			earlier := other.first < t.first
+			later := other.first > t.first && j.mayLend(t.first) && other.firstSent < j.latestCommit(t.first-1)
+			if other == t || other.final.Cycle < t.first || other.first > t.first && !later {
+				continue
+			}
+			most = most.plus(j.exposureOf(id.member, other))
+			switch {
+			case later && len(other.queued) == 0 && !over(other), earlier && other.opens() < t.first && (len(other.queued) > 0 || sheltered(other)):
+				crowded = true
+			case earlier && len(other.queued) == 0:
+				least = least.plus(j.exposureOf(id.member, other))
+			}
+		}
+		fits := false
+		for _, g := range j.grantsDuring(id.member, id.venue, t.firstSent, max(t.acknowledged, j.latestCommit(t.first-1))) {
+			fits = fits || g != nil && g.allows(least, own)
+			displaced = displaced || g != nil && crowded && !g.allows(most, own)
+		}
+		if !fits {
+			return false
+		}
+	}
+	return displaced
 }
 
 const oldestFirst = "a queue gives room to the oldest that fits"

@@ -237,6 +237,11 @@ func (j *judge) exposureOf(member string, t *trade) exposure {
 	return e
 }
 
+// allows reports whether a mandate has room for a sum that includes a trade's own part. A purchase adds no face amount, so the face limit does not judge it.
+func (g *grant) allows(sum, own exposure) bool {
+	return sum.cash <= g.CashLimit && (own.face == 0 || sum.face <= g.FaceLimit)
+}
+
 func over(t *trade) bool { return t.final.Refusal.GetReason() == "OVER_MANDATE" }
 
 // within reports whether a trade was certainly found within the limits. One that its first cycle strikes for another reason may not have been.
@@ -306,11 +311,10 @@ func (j *judge) mandateLimits() {
 			least, most = least.plus(own), most.plus(own)
 			grants := j.liveGrants(id.member, t)
 			for i, g := range slices.Concat(grants, j.grantsAfterWaiting(id.member, t)) {
-				// A purchase adds no face amount, so the face limit does not judge it.
-				fits = fits || least.cash <= g.CashLimit && (own.face == 0 || least.face <= g.FaceLimit)
+				fits = fits || g.allows(least, own)
 				switch party := (partyTo{member: id.member, trade: t}); {
 				case i >= len(grants):
-				case most.cash > g.CashLimit || own.face > 0 && most.face > g.FaceLimit:
+				case !g.allows(most, own):
 					j.overWhenSaved[party] = true
 				default:
 					j.roomLeft[party] = append(j.roomLeft[party], exposure{cash: g.CashLimit - most.cash, face: g.FaceLimit - min(g.FaceLimit, most.face)})

@@ -55,7 +55,7 @@ func (j *judge) mayHaveEnded(t *trade, after int64, cycle uint64) bool {
 
 // mayHaveLostALoan reports whether a trade that its first cycle rejected can have had lent room until then.
 func (j *judge) mayHaveLostALoan(t *trade) bool {
-	return j.mayHaveWaited(t) && reachedBy(j.committed, j.earliestCut(t.first)) < t.first-1 && (j.mayHaveEnded(t, t.firstSent, t.first) || j.overByItself(t))
+	return j.mayHaveWaited(t) && j.mayLend(t.first) && (j.mayHaveEnded(t, t.firstSent, t.first) || j.overByItself(t))
 }
 
 // waitsForRoom checks that no trade is rejected while it has a right to wait, and that none outlasts its mandate in a queue.
