@@ -73,6 +73,18 @@ var doctorsOfClerks = []doctor{
 			settle(nil, o.Status)
 		}
 	})},
+	{"a sese.023 settles for other cash than its confirmation says", gatewaySaves, alterEndings(dealer, func(_ *pb.GetOutcomesResponse, o *pb.Outcome) {
+		if o.Obligation.SettlementDate != 0 {
+			o.Obligation.Cash--
+		}
+	})},
+	{"a restored gateway pays again", gatewaySaves, func(j *judge) {
+		alterAll(j, func(x positionsCall) {
+			if x.q.Pass.GetMember() == dealer && groupOf(x.Node) == reserve && len(x.r.Positions) > 0 {
+				x.r.Positions[0].Available -= restoredTransfer
+			}
+		})
+	}},
 	{"a gateway pledges twice", gatewaySaves, func(j *judge) {
 		alterAll(j, func(x positionsCall) {
 			if x.q.Pass.GetMember() == dealer && len(x.r.Positions) > 0 {

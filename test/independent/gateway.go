@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,29 +69,38 @@ type standing struct {
 	Trade            struct{ TradeID, Quantity, Cash string }
 }
 
-func (g gateway) ask(ctx context.Context, token, method, body string) reply {
-	unknown := reply{Outcome: "unknown"}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.url+"/korvane.gateway.v1.GatewayService/"+method, strings.NewReader(body))
+// call returns the status and the body of a response. The status is 503 if none came.
+func (g gateway) call(ctx context.Context, token, method, path, contentType, body string) (int, []byte) {
+	request, err := http.NewRequestWithContext(ctx, method, g.url+path, strings.NewReader(body))
 	if err != nil {
-		return unknown
+		return http.StatusServiceUnavailable, nil
 	}
-	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {contentType}}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return unknown
+		return http.StatusServiceUnavailable, nil
 	}
 	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return http.StatusServiceUnavailable, nil
+	}
+	return response.StatusCode, answer
+}
+
+func (g gateway) ask(ctx context.Context, token, method, body string) reply {
+	status, answer := g.call(ctx, token, http.MethodPost, "/korvane.gateway.v1.GatewayService/"+method, "application/json", body)
 	var said struct {
 		reply
 		Result  *reply
 		Results []reply
 		Message string
 	}
-	switch err := json.NewDecoder(response.Body).Decode(&said); {
-	case err != nil || response.StatusCode == http.StatusServiceUnavailable:
-		return unknown
-	case response.StatusCode != http.StatusOK:
-		return reply{Outcome: response.Status, Reason: said.Message}
+	switch err := json.Unmarshal(answer, &said); {
+	case err != nil || status == http.StatusServiceUnavailable:
+		return reply{Outcome: "unknown"}
+	case status != http.StatusOK:
+		return reply{Outcome: http.StatusText(status), Reason: said.Message}
 	case len(said.Results) == 1:
 		return said.Results[0]
 	case said.Result != nil:
@@ -111,6 +121,7 @@ func (g gateway) insist(ctx context.Context, token, method, body string) reply {
 type desk struct {
 	*clerk
 	doomed, survivor gateway
+	folder           string
 	token, chief     string
 }
 
@@ -120,11 +131,13 @@ func (c *clerk) openDesk(round int, sum string) *desk {
 	caller := func(name string) string {
 		return strings.TrimSpace(c.atGatewayFolder(dir, "caller", name, "--may", "read,instruct,approve"))
 	}
-	k := &desk{clerk: c, token: caller("desk"), chief: caller("chief")}
+	k := &desk{clerk: c, folder: dir, token: caller("desk"), chief: caller("chief")}
 	c.atGatewayFolder(dir, "sums", "--cash", sum, "--face", sum, "--genesis", c.door.genesis)
-	k.doomed, k.survivor = c.startGateway(dir), c.startGateway(dir)
+	k.start()
 	return k
 }
+
+func (k *desk) start() { k.doomed, k.survivor = k.startGateway(k.folder), k.startGateway(k.folder) }
 
 func (k *desk) close() {
 	k.doomed.kill()
@@ -148,15 +161,20 @@ func (k *desk) instruct(i instruction) reply {
 	return k.survivor.insist(k.ctx, k.token, "Instruct", i.call())
 }
 
-// despiteAKill first gives an instruction to a gateway that dies, and may have its answers lost.
-func (k *desk) despiteAKill(i instruction) reply {
+// killDuring makes a call to a gateway that dies, and may have its answers lost.
+func (k *desk) killDuring(call func(gateway)) {
 	life := upTo(k.dice, cycle/2)
 	k.door.losing.Store(k.dice.IntN(2) == 0)
-	race(func() { k.doomed.ask(k.ctx, k.token, "Instruct", i.call()) }, func() {
+	race(func() { call(k.doomed) }, func() {
 		sleep(k.ctx, life)
 		k.doomed.kill()
 	})
 	k.door.losing.Store(false)
+}
+
+// despiteAKill first gives an instruction to such a gateway.
+func (k *desk) despiteAKill(i instruction) reply {
+	k.killDuring(func(g gateway) { g.ask(k.ctx, k.token, "Instruct", i.call()) })
 	return k.instruct(i)
 }
 
@@ -170,24 +188,25 @@ func (k *desk) approve(i instruction) reply {
 	}
 }
 
+func transferToBank(cents uint64) string {
+	return fmt.Sprintf(`{"to": %q, "asset": %q, "amount": %q}`, bank, cash, decimal(cents))
+}
+
 func (c *clerk) payThroughGateways(round int) {
 	const small, large = 7, 1001
 	k := c.openDesk(round, "10.00")
 	defer k.close()
 	c.deposit(c.ctx, c.name, cash, 10*large)
-	transfer := func(cents uint64) string {
-		return fmt.Sprintf(`{"to": %q, "asset": %q, "amount": %q}`, bank, cash, decimal(cents))
-	}
 
-	i := k.instruction("transfer", transfer(small))
+	i := k.instruction("transfer", transferToBank(small))
 	k.mustSave(k.despiteAKill, i)
 	k.mustSave(k.instruct, i)
 	c.noteJSON(notePayment, payment{From: c.name, To: bank, Asset: cash, Amount: small})
-	i.contents = transfer(small + 1)
+	i.contents = transferToBank(small + 1)
 	r := k.instruct(i)
 	c.observe(gatewaySaves, "a reference names one instruction", r.Reason == "REFERENCE_REUSED", r)
 
-	i = k.instruction("transfer", transfer(large))
+	i = k.instruction("transfer", transferToBank(large))
 	for range 2 {
 		r = k.instruct(i)
 		c.observe(twoPersons, "what passes the daily sum awaits an approval, which its own caller cannot give", r.Outcome == "awaiting_approval", r)
@@ -205,4 +224,29 @@ func (c *clerk) atGatewayFolder(dir string, args ...string) string {
 	out, err := exec.CommandContext(c.ctx, c.binary, append([]string{"gateway", "--dir", dir}, args...)...).Output()
 	c.observe(commandsObey, "a command of the guide succeeds", err == nil, args, err)
 	return string(out)
+}
+
+const restoredTransfer = 13
+
+// payAcrossARestore makes a transfer and a trade, puts an older copy of the folder back, and instructs both again. It has the money to pay twice.
+func (k *desk) payAcrossARestore() {
+	older := k.folder + "-older"
+	k.close()
+	err := exec.CommandContext(k.ctx, "cp", "-a", k.folder, older).Run()
+	k.start()
+	d := k.fundedPurchase()
+	k.deposit(k.ctx, k.name, cash, 2*restoredTransfer+d.Cash)
+	transfer, side := k.instruction("transfer", transferToBank(restoredTransfer)), k.instruction("side", d.json(""))
+	k.mustSave(k.instruct, transfer)
+	k.mustSave(k.instruct, side)
+	k.noteJSON(notePayment, payment{From: k.name, To: bank, Asset: cash, Amount: restoredTransfer})
+	k.believe(gatewaySaves, "a side that is instructed again after a restore settles once", d, settles)
+	k.submit(bank, k.side(d.unsigned(), seller))
+
+	k.close()
+	err = errors.Join(err, os.RemoveAll(k.folder), os.Rename(older, k.folder))
+	k.observe(commandsObey, "a gateway's folder is restored", err == nil, err)
+	k.start()
+	k.mustSave(k.despiteAKill, transfer)
+	k.mustSave(k.instruct, side)
 }

@@ -14,7 +14,9 @@ import (
 var dealer = vaults[1]
 
 // dealings are the ways in which a round can go.
-var dealings = []func(*desk){(*desk).settleOnce, (*desk).withdraw, (*desk).holdLast, (*desk).veto, (*desk).revoke, (*desk).pledge}
+var dealings = []func(*desk){
+	(*desk).settleOnce, (*desk).withdraw, (*desk).holdLast, (*desk).veto, (*desk).revoke, (*desk).pledge, (*desk).payAcrossARestore, (*desk).buyByMessage,
+}
 
 func (c *clerk) tradeThroughGateways(round int) {
 	k := c.openDesk(round, "1000000.00")
@@ -35,7 +37,8 @@ func (d deal) json(more string) string {
 
 // unsigned returns a deal as a row.
 func (d deal) unsigned() *pb.Obligation {
-	return &pb.Obligation{Venue: d.Venue, TradeDate: d.Date, Buyer: d.Buyer, Seller: d.Seller, TradeId: d.ID, Isin: d.ISIN, Quantity: d.Quantity, Cash: d.Cash, LastDay: d.LastDay}
+	return &pb.Obligation{Venue: d.Venue, TradeDate: d.Date, Buyer: d.Buyer, Seller: d.Seller, TradeId: d.ID, Isin: d.ISIN, Quantity: d.Quantity, Cash: d.Cash,
+		SettlementDate: d.Due, LastDay: d.LastDay}
 }
 
 // fundedPurchase returns one that settles if it is ever saved.
