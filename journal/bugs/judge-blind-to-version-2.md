@@ -34,9 +34,25 @@ Tests: `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`, `TestNoMandateAfterARev
 
 `internal/lab/sim` has a model of provisos too. Its runs end only when every queue has drained, or waits behind dated trades.
 
+## Three excuses that were too wide
+
+A second reader found them in [the ninth hunt](../runs/ninth-hunt.md). Nine planted errors passed the old rules, and fail the new.
+
+| it did this | it now does this |
+| --- | --- |
+| excused a queued trade if its venue had any queue, or a party had any trade that got in with credit | wants one of that trade's own parties to have had the queue. The new trade must fit without such trades, and they must be enough to take one of its parties over |
+| excused it if a party had any trade of a later cycle | holds those to the same two sums |
+| allowed an abort for an outage if the next cycle, or the day's last, was disturbed | allows neither, since a claim that covers a later cycle before this commit covers this one too. A second abort needs a venue's trade in the cycle |
+
+The sums leave out the cycle's own earlier trades from what must fit, since no answer says which of them would have fitted.
+
+Tests: `TestWithoutCreditOnlyWhatTheOutageHasDisplacedIsQueued`, `TestOnlyAQueueOfItsOwnPartiesSheltersATrade`, and three cases of `TestTheJudgeNoticesEachWrongInAStoryOfAnOutage`.
+
+`TestClerks` now also repeats a transfer and a side at a gateway whose folder is an older copy, and buys by a sese.023 that a dying gateway has had first. Each has a doctor.
+
 ## What remains
 
-- Of the gateway it does not judge ISO 20022, the page, or a restored folder.
+- Of the gateway it does not judge the page, a seller's sese.023, or holds and mandates after a restore. test/watch has cases of those.
 - After a recovery with a gap, it does not send lost payments again.
 - On real processes it still believes `disturbed`, since a busy host stalls nodes that have no fault.
 - What a queue spares, an abort for a mandate, and a status after a revocation are judged only in a simulation.

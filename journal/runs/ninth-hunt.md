@@ -69,8 +69,8 @@ A second reader went through these, mostly by reading. The first four are weaker
 | --- | --- |
 | the end of 800 million obligations | It needed 117 MB of an allowed 103, at 1/64 of full size. Its workload was then changed to fewer and larger cycles, and needs 96. That a fixed cost for each cycle was the cause was not measured. CI runs 200 million. |
 | the stand-in for authorities in the council's `twice_test.go` | After seed 2176 failed by the stand-in's error, it also stopped sending new trades ahead of overdue cuts. It sends them again now, unless the only cut is on time. |
-| the judge's `neverQueued` and `yields` | Any queue of a venue or a party is an excuse, and amounts are not checked. |
-| the judge's `dayEndsDisturbed` | It allows an abort though no venue has an obligation. |
+| the judge's `neverQueued` and `yields` | Any queue of a venue or a party is an excuse, and amounts are not checked. [Since mended](../bugs/judge-blind-to-version-2.md#three-excuses-that-were-too-wide). |
+| the judge's `dayEndsDisturbed` | It allows an abort though no venue has an obligation. Since removed. |
 | the judge's `calmSince` and `mayHaveLostALoan` | They follow the new rules. |
 | the simulation's sum of records | It ignores their order. Each key is written once. |
 | `TestCyclesSettleWhileEveryHolderOfABatchIsStopped` | It has five real workers, and no longer a batch that only one has. |
