@@ -14,7 +14,7 @@ const (
 	sharedForwards = maxForwardAllowance / 3
 	// forgivenPerSecond is what all callers' debts shrink by together, so the allowance comes back faster.
 	forgivenPerSecond = forwardBytesPerSecond / 2
-	// A row that has had no effect is remembered for between one and two of these.
+	// A row that is never ordered is remembered for between one and two of these.
 	rowsRemembered = time.Minute
 )
 
@@ -33,8 +33,7 @@ type callers struct {
 
 type calledRow struct {
 	caller    string
-	charged   float64
-	forwarded bool // since it was last ordered
+	forwarded bool
 }
 
 func newCallers(count func() int) *callers {
@@ -89,7 +88,7 @@ func (c *callers) charge(e machine.Entry) bool {
 	unpaid := map[*calledRow]float64{}
 	for _, item := range e.Items {
 		if row := c.find(maphash.Bytes(rowSeed, item)); row != nil && !row.forwarded {
-			unpaid[row] = float64(len(item) + itemOverhead)
+			unpaid[row] = rowCost(item)
 			cost += unpaid[row]
 			caller = row.caller
 		}
@@ -103,11 +102,12 @@ func (c *callers) charge(e machine.Entry) bool {
 	}
 	for row, cost := range unpaid {
 		row.forwarded = true
-		row.charged += cost
 		c.debts[row.caller] += cost
 	}
 	return true
 }
+
+func rowCost(item []byte) float64 { return float64(len(item) + itemOverhead) }
 
 // forgive brings the debts up to date, and returns their sum.
 func (c *callers) forgive() (all float64) {
@@ -127,17 +127,13 @@ func (c *callers) forgive() (all float64) {
 }
 
 // noteBlock takes the entries that a state machine was given in one block, and those of them that had an effect, whoever had them ordered.
+// The others' rows stay owed, and count as new if they come again.
 func (c *callers) noteBlock(given, effective []machine.Entry) {
-	c.eachRow(effective, func(key uint64, row *calledRow) {
-		c.debts[row.caller] = max(0, c.debts[row.caller]-row.charged)
-		delete(c.rows[0], key)
-		delete(c.rows[1], key)
-	})
-	c.eachRow(given, func(_ uint64, row *calledRow) { row.forwarded = false })
+	c.forget(effective, true)
+	c.forget(given, false)
 }
 
-// eachRow visits, with c.mu, the rows of some entries that callers have sent here.
-func (c *callers) eachRow(entries []machine.Entry, visit func(key uint64, row *calledRow)) {
+func (c *callers) forget(entries []machine.Entry, repaid bool) {
 	for _, e := range entries {
 		if forwardCost(e) == 0 {
 			continue
@@ -145,9 +141,11 @@ func (c *callers) eachRow(entries []machine.Entry, visit func(key uint64, row *c
 		c.mu.Lock()
 		for _, item := range e.Items {
 			key := maphash.Bytes(rowSeed, item)
-			if row := c.find(key); row != nil {
-				visit(key, row)
+			if row := c.find(key); row != nil && row.forwarded && repaid {
+				c.debts[row.caller] = max(0, c.debts[row.caller]-rowCost(item))
 			}
+			delete(c.rows[0], key)
+			delete(c.rows[1], key)
 		}
 		c.mu.Unlock()
 	}

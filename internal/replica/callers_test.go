@@ -99,6 +99,8 @@ func TestTheSameFruitlessRowsArePaidForEachTime(t *testing.T) {
 			n.callers.noteBlock([]machine.Entry{adas}, nil)
 			_ = n.SubmitFor("ada", adas)
 		}
+		n.callers.noteBlock([]machine.Entry{adas}, nil)
+		story.Want(t, "rows that are remembered", len(n.callers.rows[0]), 0)
 		story.Want(t, "entries that the peer has refused", n.wire.peer.byPeer[1].refused, uint64(0))
 	})
 }
