@@ -20,15 +20,15 @@ The tests then showed that a lost mint needed room even for the part that repays
 | other option, not built | why not |
 | --- | --- |
 | Let the supply pass 2^63 for a while | A commit or a draw could then overflow an account, and neither can be refused. |
-| Withhold from the richest | Its money may be confirmed, and no part of the gap. |
+| Always withhold from the richest | Its money may be confirmed, and no part of the gap. That is only the last resort, if the receipts have left the burnt accounts to a later page. |
 
 ## What is left
 
 What is withheld cannot be transferred. If a member had paid nearly all that it held to another, from whom it was burnt, neither can be sent again until the issuer burns something else. A lost mint can wait for room in the same way, with the burn that it funds.
 Of 300 random gaps in a full supply, 157 needed something withheld. All were recovered and passed the audit, and in 6 something still waited after all had been sent again in order.
-The plan still fails if the burnt account was left to a later page of the receipts, or the lost payments are not known.
+The plan still fails if no lost payment is known, as before version 3.
 
 ## Tests
 
-`TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply`, `TestWhatIsWithheldComesBackAsSoonAsThereIsRoom` and `TestRoomIsTakenFromSeveralAccounts` pass.
+`TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply`, `TestRoomIsMadeThoughNoReceiptShowsWhoseMoneyWasBurnt`, `TestWhatIsWithheldComesBackAsSoonAsThereIsRoom` and `TestRoomIsTakenFromSeveralAccounts` pass.
 `TestALostTransferOfWhatIsWithheldIsMadeAgain` is expected to fail.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -10,7 +11,7 @@ import (
 )
 
 // A replay lacks the burns that are lost, so an advance may not fit in its asset's supply. The issuer then withholds the excess from
-// accounts that the lost receipts show to have had less. That is an advance below zero. It still counts for a burn, and is
+// accounts that the lost receipts show to have had less, or else from the richest. That is an advance below zero. It still counts for a burn, and is
 // given back as soon as there is room. So something is withheld only while the supply is full.
 
 // A surplus is for a rehearsal. It has how much more each account holds than the last receipt that listed it said.
@@ -44,21 +45,36 @@ func (l *Ledger) makeRoom(deposit protocol.Leg, legsOf func(protocol.Member) []p
 	case deposit.Amount <= l.roomIn(asset) || !p.repayable:
 	case p.rehearsing:
 		p.surplus.update(l)
-		for _, a := range slices.Sorted(maps.Keys(p.surplus.of)) {
+		withhold := func(a protocol.Account, most int64) {
 			spare, legs := l.available(a), legsOf(a.Member())
 			if i, found := protocol.FindLeg(legs, a); found {
 				spare += min(0, legs[i].Amount)
 			}
-			if amount := min(deposit.Amount-l.roomIn(asset), p.surplus.of[a], spare); a.Asset() == asset && amount > 0 {
-				p.surplus.of[a] -= amount
+			if amount := min(deposit.Amount-l.roomIn(asset), most, spare); a.Asset() == asset && amount > 0 {
+				p.surplus.of[a] = max(0, p.surplus.of[a]-amount)
 				l.advance(protocol.Leg{Account: a, Amount: -amount})
 			}
+		}
+		for _, a := range slices.Sorted(maps.Keys(p.surplus.of)) {
+			withhold(a, p.surplus.of[a])
+		}
+		// The receipts may have left the burnt accounts to a later page. The step fitted once, so the others can spare enough.
+		for _, a := range l.richestFirst(asset) {
+			withhold(a, math.MaxInt64)
 		}
 	default:
 		for len(p.Funding) > 0 && p.Funding[0].Amount < 0 {
 			l.advance(p.Funding[0].Leg)
 		}
 	}
+}
+
+func (l *Ledger) richestFirst(asset protocol.Asset) (accounts []protocol.Account) {
+	for m := range protocol.Member(len(l.portfolios)) {
+		accounts = append(accounts, protocol.AccountOf(m, asset))
+	}
+	slices.SortStableFunc(accounts, func(a, b protocol.Account) int { return cmp.Compare(l.available(b), l.available(a)) })
+	return accounts
 }
 
 // burn takes first what is withheld from an account.

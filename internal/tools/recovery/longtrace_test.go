@@ -13,14 +13,21 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// padReceipts has the council take ReserveLedger's new receipts, each with so many more payments. One tag stands for them all.
+// padReceipts gives each so many more payments. One tag stands for them all.
 func (s scene) padReceipts(payments int) {
+	s.editReceipts(func(report *protocol.Report) {
+		report.Trace.Payments = append(report.Trace.Payments, make([]protocol.PaymentTag, payments)...)
+	})
+}
+
+// editReceipts has the council take ReserveLedger's new receipts, after a change.
+func (s scene) editReceipts(edit func(*protocol.Report)) {
 	s.Instruct(cash)
 	for i := s.Council.Received(cash); i < uint64(len(s.Receipts[cash])); i++ {
 		receipt := &s.Receipts[cash][i]
 		report, err := protocol.ParseReport(receipt.Items)
 		must(s.t, err)
-		report.Trace.Payments = append(report.Trace.Payments, make([]protocol.PaymentTag, payments)...)
+		edit(&report)
 		*receipt = machine.Issue(machine.Memory{}, receipt.Claim.Slot, report.Items())
 	}
 	s.Report(cash)

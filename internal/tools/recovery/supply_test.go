@@ -68,3 +68,18 @@ func TestRoomIsTakenFromSeveralAccounts(t *testing.T) {
 	story.Want(t, "Ada's cash", position(s.World, l.Ledger, "ada").Available, 60)
 	s.sendAgain(l, lost)
 }
+
+func TestRoomIsMadeThoughNoReceiptShowsWhoseMoneyWasBurnt(t *testing.T) {
+	s := newScene(t)
+	s.Deposit("dee", "CASH", hoard)
+	s.export(cash)
+	lost := []protocol.Transaction{s.NewTransaction(protocol.Burn, "", "ada", "CASH", 80), s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 80)}
+	for _, o := range lost {
+		s.Place(o)
+	}
+	s.Reserve("cyd", "bob", "CASH", 30)
+	s.editReceipts(func(report *protocol.Report) { report.Changed = nil }) // They are left to a later page.
+	l := s.recoverCash()
+	story.Want(t, "what is owed", s.audited().Unrepaid, []audit.Deposit{{Member: "cyd", Asset: "CASH", Amount: 30}, {Member: "dee", Asset: "CASH", Amount: -30}})
+	s.sendAgain(l, lost)
+}
