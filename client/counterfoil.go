@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/wary"
 	"korvane.example/korvane/protocol"
@@ -147,6 +148,12 @@ func (c *Client) exchangeCounterfoils(n *node, r *http.Request, send func(*http.
 	shows := n.shownIn.Load() != turn && needsCounterfoil(r.URL.Path)
 	if shows {
 		if foil := c.counterfoil(g); foil.Height > 0 {
+			if err := n.examinesCounterfoils(r.Context(), turn); err != nil {
+				if r.Body != nil {
+					r.Body.Close()
+				}
+				return nil, err
+			}
 			r.Header.Set(api.CounterfoilHeader, api.FormatCounterfoil(foil))
 		}
 	}
@@ -166,6 +173,24 @@ func (c *Client) exchangeCounterfoils(n *node, r *http.Request, send func(*http.
 		}
 	}
 	return response, nil
+}
+
+// examinesCounterfoils fails for a node of an earlier release, which would ignore one and do as it is asked. Only version 3 gives them,
+// so such a node lacks that block.
+func (n *node) examinesCounterfoils(ctx context.Context, turn uint64) error {
+	if n.askedIn.Load() == turn {
+		return nil
+	}
+	switch info, err := n.about.GetInfo(context.WithValue(ctx, pointExchangeKey{}, nil), &pb.GetInfoRequest{}); {
+	case err != nil:
+		return err
+	case info.ExaminesCounterfoils:
+		n.askedIn.Store(turn)
+		return nil
+	case info.Signing:
+		return api.Error(protocol.LostHistory)
+	}
+	return api.Error(protocol.NotReady)
 }
 
 // countingBreaks returns the client's dialer, for one group's nodes.

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"korvane.example/korvane/api"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -26,6 +30,7 @@ func (w *world) counterfoilOfCash(height uint64) protocol.Counterfoil {
 // exchange has a replica answer a call with a counterfoil, and returns the height of the one that it was shown.
 func (w *world) exchange(c *Client, replica int, given protocol.Counterfoil) uint64 {
 	request := httptest.NewRequest(http.MethodPost, rpc.LedgerServicePlaceOrdersProcedure, nil)
+	c.seat(cash.Node(replica)).askedIn.Store(c.foils[cash].breaks.Load() + 1) // Its copy of the network may have no nodes.
 	response, err := c.exchangeCounterfoils(c.seat(cash.Node(replica)), request, func(*http.Request) (*http.Response, error) {
 		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{api.CounterfoilHeader: {api.FormatCounterfoil(given)}}, Body: http.NoBody}, nil
 	})
@@ -119,5 +124,28 @@ func TestADrillsCounterfoilIsNotShownToTheRealNetwork(t *testing.T) {
 			t.Errorf("in step %d it shows block %d, and not %d", i, shown, step.shown)
 		}
 		c.Close()
+	}
+}
+
+func TestNodesThatHaveGoneBackToAnEarlierReleaseAreSentNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.exchange(w.Client, 0, w.counterfoilOfCash(5))
+	w.foils[cash].breaks.Add(1)
+	for i := range cash.Size() {
+		w.fakes[cash.Node(i)].earlierRelease.Store(true)
+	}
+	w.give(func(context.Context, proto.Message) error {
+		t.Error("a replica is called")
+		return nil
+	}, cash, 0, 1, 2, 3)
+	payment := protocol.Transaction{Ledger: cash, Kind: protocol.Transfer, ID: "b", From: w.alice.Name(), Postings: []protocol.Posting{{Member: w.bob.Name(), Asset: protocol.CashName, Amount: 1}}}
+	w.must(w.alice.SignTransaction(&payment))
+	_, paid := w.alice.SubmitTransactions(w.ctx, cash, payment)
+	_, read := w.alice.LedgerPositions(w.ctx, cash, Query{})
+	for _, err := range []error{paid, read} {
+		if !strings.Contains(fmt.Sprint(err), string(protocol.LostHistory)) {
+			t.Errorf("the member is told %v", err)
+		}
 	}
 }

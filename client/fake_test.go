@@ -67,6 +67,7 @@ type world struct {
 }
 
 type fake struct {
+	earlierRelease atomic.Bool
 	rpc.UnimplementedMatchingServiceHandler
 	id      protocol.NodeID
 	network *protocol.Network
@@ -426,7 +427,7 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
 	return &pb.GetInfoResponse{
-		GenesisHash: f.network.ID[:], Signing: true, Ready: true, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
+		GenesisHash: f.network.ID[:], Signing: true, Ready: true, ExaminesCounterfoils: !f.earlierRelease.Load(), Height: f.version.Load(), ClosedCycle: f.closed.Load(),
 		Applied: f.reached.Load(), SettledCycle: f.reached.Load(),
 	}, nil
 }

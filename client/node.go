@@ -49,6 +49,8 @@ type node struct {
 	// client, unless it is nil, keeps the counterfoils. The node last took one while their breaks were shownIn - 1.
 	client  *Client
 	shownIn atomic.Uint64
+	// askedIn is the same for when it last said that it examines them.
+	askedIn atomic.Uint64
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node
 	routes     routes

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -53,5 +54,13 @@ func TestNoOperatorSignsARecoveryThatAReceiptHasOvertaken(t *testing.T) {
 		if errors.Is(err, ErrOvertakenPlan) != overtaken || signer.asked.Load() == overtaken {
 			t.Errorf("with %d authorities ahead, signing is %t: %v", ahead, signer.asked.Load(), err)
 		}
+	}
+}
+
+func TestAnEarlierReleaseDoesNotCountAsWhole(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t) // Its nodes do not serve CheckHistory.
+	if whole, err := w.UnconfirmedWholeSince(w.ctx, cash.Node(0), time.Now(), protocol.Mark{}); whole || !errors.Is(err, ErrCannotReread) {
+		t.Errorf("it is whole: %v (error: %v)", whole, err)
 	}
 }

@@ -208,8 +208,11 @@ func (c *Client) putDecree(ctx context.Context, ledger protocol.Group, d protoco
 // ErrLacksBlock means that a node's log ends before a block, or has another there.
 var ErrLacksBlock = errors.New("its history lacks this disk's last block")
 
+// ErrCannotReread is what [Client.UnconfirmedWholeSince] gives for a node of an earlier release.
+var ErrCannotReread = errors.New("its release cannot be asked to read its history again")
+
 // UnconfirmedWholeSince has a node and its workers read all their history again, and reports whether they have found it intact since some time.
-// It does not wait for that. A release that cannot be asked counts as whole. If the node lacks a block, the error is [ErrLacksBlock].
+// It does not wait for that. A release that cannot be asked gives [ErrCannotReread]. If the node lacks a block, the error is [ErrLacksBlock].
 func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, since time.Time, block protocol.Mark) (whole bool, _ error) {
 	n, err := c.node(id)
 	if err != nil {
@@ -234,10 +237,12 @@ func (c *Client) UnconfirmedWholeSince(ctx context.Context, id protocol.NodeID, 
 		if response.GetLacksBlock() {
 			return false, ErrLacksBlock
 		}
-		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return false, ErrCannotReread
+		} else if err != nil {
 			return false, fmt.Errorf("%s: %w", id, err)
 		}
-		whole = whole && (err != nil || response.Whole)
+		whole = whole && response.Whole
 	}
 	return whole, nil
 }

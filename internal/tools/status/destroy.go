@@ -159,13 +159,16 @@ func (s *observations) clearDiskAfresh(ctx context.Context, timeout time.Duratio
 	defer cancel()
 	unread := nodesOf(seat.Group(), func(id protocol.NodeID) bool { return id != seat && s.answers(id) })
 	read := make(chan protocol.NodeID, len(unread))
-	var lacking atomic.Bool
+	var lacking, earlier atomic.Bool
 	for _, id := range unread {
 		go func() {
 			for ; ctx.Err() == nil; idle.For(ctx, 100*time.Millisecond) {
 				whole, err := isWhole(ctx, id)
 				if errors.Is(err, client.ErrLacksBlock) {
 					lacking.Store(true)
+				}
+				if errors.Is(err, client.ErrCannotReread) {
+					earlier.Store(true)
 				}
 				if whole {
 					read <- id
@@ -178,6 +181,8 @@ func (s *observations) clearDiskAfresh(ctx context.Context, timeout time.Duratio
 		if answer := s.clearDisk(seat, vouchedAfter, unread...); answer.Yes || ctx.Err() != nil {
 			if !answer.Yes && lacking.Load() {
 				answer.Reasons = []string{"Other nodes lack this disk's last block, so it may have the only copy of some history. Keep it, or at least what 'korvane export --disk' makes of it."}
+			} else if !answer.Yes && earlier.Load() {
+				answer.Reasons = []string{"Other nodes run an earlier release, which cannot be asked whether their history is intact. Keep this disk until they are upgraded."}
 			}
 			return answer
 		}
