@@ -292,7 +292,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	if x.Priced {
 		x.share *= pricedFactor
 	}
-	if x.Thrifty {
+	if x.Bounded {
 		x.share = min(x.share, thriftyPairs)
 	}
 	pairsBefore := len(x.pairs)
