@@ -292,7 +292,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	if x.Priced {
 		x.share *= pricedFactor
 	}
-	if x.Bounded {
+	if x.Thrifty {
 		x.share = min(x.share, thriftyPairs)
 	}
 	pairsBefore := len(x.pairs)
