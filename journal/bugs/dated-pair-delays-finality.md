@@ -18,6 +18,9 @@ The defaults must hold a member that is a party to half of 11.5 million, and no 
 
 After so slow an attempt, the later ones are now [thrifty](../98-bounding-a-cycle.md#time), and take 41 s each. The pair can still delay finality by about 160 s.
 
+Over half of that first attempt goes to one account's weighing of exchanges. Commit fd6abb75 gave every attempt a thrifty one's bound on that. Honest books were netted alike, but the pair's fell only from 2,049 million steps to 1,830.
+It was taken back.
+
 A pair's excess could take turns, even in a book that has room. But the market's own largest pair is far over the test's bound, and all its trades must be tried in one cycle. So only weights could tell the two apart before a first try.
 
 ## Tests
