@@ -148,10 +148,13 @@ func (j *judge) disturbances() {
 				j.hold(limitsHold, "a cycle in which a group had no quorum for a second is disturbed", cycles[number].Disturbed, "cycle", number, "opened at", opened, s)
 			}
 		}
-		// A cut may be held for what a fault took from its cycle, or from earlier tries. After a second, that disturbs the cycle whose time it is.
+		// A cut may be held for what a fault took from its cycle, or from earlier tries. After a second, that disturbs the cycle whose time it is, and so its own.
 		calmSince := opened
+		firstTry := func(held uint64) int64 { return j.net.cutoff(held - min(held, j.net.configVersionOf(held).carry+1)) }
 		if held := reachedBy(j.closed, opened) + 1; held < number-1 || reachedBy(j.closed, opened+second-pulseSlack) < number-1 {
-			calmSince = j.net.cutoff(held - min(held, j.net.configVersionOf(held).carry+1))
+			calmSince = firstTry(held)
+		} else if reachedBy(j.closed, j.net.cutoff(number)+second-pulseSlack) < number {
+			calmSince = firstTry(number)
 		}
 		if j.timely(number) && !slices.ContainsFunc(troubles, func(s spell) bool { return s.overlap(calmSince, j.latestCommit(number)) > 0 }) {
 			j.hold(limitsHold, "a timely cycle with no fault or halt is not disturbed", !cycles[number].Disturbed, "cycle", number, "opened at", opened, troubles)

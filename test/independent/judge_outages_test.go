@@ -190,6 +190,22 @@ func TestNoMandateAfterARevocationGivesRoomToWhatWaited(t *testing.T) {
 	}
 }
 
+func TestAHeldCutDisturbsItsOwnCycleOnlyForAnOutageInItsTries(t *testing.T) {
+	for _, c := range []struct {
+		number        uint64
+		held, allowed bool
+	}{{4, true, true}, {4, false, false}, {5, true, false}} {
+		s := newStory()
+		if s.cycles[c.number].Disturbed = true; c.held {
+			s.closed[c.number-1].at += 2 * second
+			s.committed[c.number-1].at += 2 * second
+		}
+		if s.disturbances(); (s.broken() == nil) != c.allowed {
+			t.Errorf("%+v, and the judge finds %v broken", c, s.broken())
+		}
+	}
+}
+
 func TestAnAbortForLatenessMustBeginTheAttempts(t *testing.T) {
 	for causes, allowed := range map[string]bool{
 		"late": true, "late shortfall": true, "outage late": true, "shortfall deadline late": true,
