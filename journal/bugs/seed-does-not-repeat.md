@@ -24,3 +24,10 @@ Before, one of four runs side by side parted from the others. Afterwards twelve 
 ## Test
 
 `TestSimulatedSeeds` plays seed 1 twice again, and fails if the traces differ. It also races two timers with their addresses in either order, which fails every time without the fix.
+
+## From one build to the next
+
+Seed 7710089 took one of two courses, by the build, though the source was the same. The first packets to differ were JSON bodies of 413 and 405 bytes.
+The protobuf library adds spaces to its JSON, or does not, by a hash of the program's file. That file names a temporary folder. So each run of `TestSimulatedSeeds` drew one of two sets of courses, and a pass said nothing of the other.
+
+The simulation's program now hides its file from that library. `TestSimulatedSeeds` wants its JSON without spaces, which failed in half of all builds before.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -18,6 +19,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/lab/sim/plant"
 	"korvane.example/korvane/test/harness"
 	"korvane.example/korvane/test/simulation"
@@ -36,6 +40,9 @@ func TestSeed(t *testing.T) {
 	}
 	if !simulation.Exact {
 		fmt.Println(mayNotRepeat)
+	}
+	if text, _ := protojson.Marshal(&pb.Cursor{Cycle: 1, Row: 1}); simulation.Exact && bytes.Contains(text, []byte(" ")) {
+		t.Fatal("FAILED: this build spaces its JSON, so another would take another course")
 	}
 	t.Setenv("TMPDIR", *dirFlag) // Another run of this seed draws the same names for its temporary folders.
 	s, start := draw(*seedFlag)

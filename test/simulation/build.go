@@ -65,6 +65,8 @@ var libraryEdits = []plant.Edit{
 	{"net/http/server.go", "c := range s.activeConn {\n\t\tc.rwc", `_, c := range slices.SortedFunc(maps.Keys(s.activeConn), func(a, b *conn) int {
 		return strings.Compare(a.rwc.RemoteAddr().String(), b.rwc.RemoteAddr().String())
 	}) { c.rwc`},
+	// The protobuf library spaces its JSON by a hash of the program's file, which differs from one build to the next.
+	{"os/executable.go", "return executable()", "return DevNull, nil"},
 }
 
 // Build compiles a package's long tests into a folder, with some edits of this module's files, and returns the program.
