@@ -33,6 +33,7 @@ So a run now goes on for as long as its queues or their credit shrink every ten 
 | --- | --- |
 | 3 of 12 seeds of dusk | A held cut had begun to disturb the cycle whose time it is. |
 | seed 7710089, of dusk | The claim that a held cut makes also covers that cut's own cycle. |
+| seed 7720016, a lost ledger | A version that the recovered ledger gave was taken for one from before the loss. |
 | a seed with five times the load | Packets that were queued on a thin line kept a ledger away for over 2 s after the line was mended. The judge is unchanged. |
 | `TestShortRun` | A new doctor made an answer with cycle 0, on which the judge panicked. |
 | `TestShortRun` | Lent room had begun to count against a mandate. The judge left out a trade that had it, and that a revocation then rejected. |

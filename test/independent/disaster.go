@@ -68,6 +68,8 @@ type rescue struct {
 	warnings  *slog.Logger
 	plan      *recovery.Plan
 	abandon   func()
+	// confirmed is the highest version that the lost nodes gave a ledger transaction.
+	confirmed uint64
 }
 
 // endRecord stops the load, and tells the judge not to expect a final state.
@@ -338,6 +340,9 @@ func (d *rescue) approve(ctx context.Context) error {
 
 // restore fills the folders of a quorum of the heirs, and starts them all.
 func (d *rescue) restore(ctx context.Context) error {
+	d.mu.Lock()
+	d.confirmed = d.versions[d.lost]
+	d.mu.Unlock()
 	for _, heir := range some(d.dice, d.heirs, d.lost.Quorum()) {
 		paths, err := heir.Configure()
 		if err != nil {
@@ -385,8 +390,8 @@ func (d *rescue) check(ctx context.Context) error {
 			}
 		}
 	}
-	if r := d.plan.Recovery(); !r.HasGap() && d.versions[d.lost] > r.Kept.Height {
-		return fmt.Errorf("version %d was confirmed, and is lost with no gap stated", d.versions[d.lost])
+	if r := d.plan.Recovery(); !r.HasGap() && d.confirmed > r.Kept.Height {
+		return fmt.Errorf("version %d was confirmed, and is lost with no gap stated", d.confirmed)
 	} else if !r.HasGap() || d.lost.IsLedger() {
 		if err := d.findAcknowledged(ctx); err != nil {
 			return err
