@@ -15,7 +15,7 @@ import (
 // are already signed, and returns a result for each that three authorities agree
 // on. Beside an error it still returns the results that it has. A result has no
 // version, so call [Handle.CatchUp] before a read of positions that must show it, as [Handle.Funding] does.
-// A reservation whose funds a cycle has locked is answered once the cycle lets go of them.
+// A reservation whose funds a cycle has locked is answered once the cycle lets go of them, or from version 3 a few seconds after a deposit covers it.
 func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]Result, error) {
 	results := make([]Result, len(requests))
 	messages := make([]*pb.ReservationRequest, len(requests))
@@ -28,10 +28,15 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 			results[i] = Result{Answered: true, Reason: h.client.Network().CheckRequestTerms(&q)}
 		}
 	}
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	waiting := &reminders{handle: h, smallest: map[string]protocol.Request{}}
 	write := func(rows []int) error {
 		return h.write(ctx, protocol.Council, &h.client.reservePace, slices.Collect(slices.Chunk(rows, api.MaxRequests)), results,
 			func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error) {
-				response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: pick(messages, part)})
+				asked := pick(messages, part)
+				response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: asked})
+				waiting.hear(watching, asked, response.GetResults())
 				return response.GetResults(), err
 			})
 	}

@@ -28,3 +28,14 @@ func (q Request) Void() Request {
 func (q Request) IsVoid() bool {
 	return q.Action == Release && q.Member == q.Beneficiary && q.Reservation == q.ID
 }
+
+// Reminder returns the unsigned row, with a new id, by which a member has a reservation tried again that waits for a cycle's lock.
+// It releases that reservation in the member's own name, and so is itself refused.
+func (q Request) Reminder(id string) Request {
+	return Request{Action: Release, ID: id, Member: q.Member, Beneficiary: q.Member, Asset: q.Asset, Amount: 1, Reservation: q.ID}
+}
+
+// IsReminder reports whether it has the form of such a row.
+func (q Request) IsReminder() bool {
+	return q.Action == Release && q.Member == q.Beneficiary && q.Reservation != q.ID
+}

@@ -16,7 +16,7 @@ A block that credits any account ends by carrying out the waiting transfers and 
 
 ## Cost
 
-Up to four passes over the queue in such a block. A deposit [does not end a reservation's wait](blocked-reservation-ignores-deposit.md), since the council hears of none. That lasts only to the deadline, unless the council cannot reach the ledger at all.
+Up to four passes over the queue in such a block. A reservation [needs a reminder](blocked-reservation-ignores-deposit.md), since the council hears of no deposit.
 
 ## Tests
 

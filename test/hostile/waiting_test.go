@@ -3,6 +3,7 @@
 package hostile
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -179,4 +180,26 @@ func (c *cluster) firstResult(t *testing.T, id protocol.NodeID, call func(*line)
 		}
 		pause(t.Context(), 20*time.Millisecond)
 	}
+}
+
+func TestADepositEndsAReservationsWaitWhileTheLockLasts(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, func(g *protocol.Genesis) {
+		g.CycleMS = 2000
+		g.DeadlineMS = (10 * time.Minute).Milliseconds()
+	})
+	pledge := margin(ada, bob, "pledge")
+	pledge.Amount = c.lockCash(t) + 1
+	pledge = c.signRequest(pledge, ada)
+	request := &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(pledge)}}
+	refusedRow(t, "the reservation", c.firstResult(t, authority, func(l *line) (results, error) { return l.Reserve(t.Context(), request) }).Refusal, protocol.WaitingForLock)
+	deposit := protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "more", Postings: []protocol.Posting{{Member: ada, Asset: cash, Amount: 1}}}
+	must(c.as(ada).SubmitTransactions(t.Context(), protocol.ReserveLedger, c.signTransaction(deposit, protocol.ReserveLedger.String())))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	if got, err := c.as(ada).Reserve(ctx, pledge); err != nil || !got[0].Applied() {
+		t.Errorf("while TitleNet is away it gets %+v: %v", got, err)
+	}
+	c.eachOfTitleNet(t, c.Resume)
 }

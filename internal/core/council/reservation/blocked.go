@@ -11,6 +11,7 @@ import (
 // blocked and goes on with its instructions, and the council keeps it open and asks again after the next verdict on a
 // cycle. That is straight after a commit, but behind the lock that travels with an abort, so it cannot take the cover.
 // A blocked reservation counts towards its member's [protocol.MaxReservations], which bounds the queue.
+// From version 3 its member can also have it asked again by a reminder, since the council hears of no deposit meanwhile.
 // It keeps its place there until it is answered or dropped, so that reservations are asked again in order of arrival.
 
 // These bound how many blocked reservations one instruction carries. The rest follow in later instructions, which the receipts call for.
@@ -60,13 +61,57 @@ func (d Desk) askAgain(ledger protocol.Group) {
 		if mayComeBack || s.askedAgain >= limit {
 			break
 		}
-		if o.blocked && d.unblock(o) {
-			o.behind = verdict
-			s.AddForCycle(protocol.Reserve{Request: o.request}.Append(nil))
-			s.ExpectMove(d.accountOf(&o.request), -int64(o.request.Amount))
-			s.askedAgain++
+		if o.blocked {
+			d.askOnceMore(s, o)
 		}
 	}
+	s.closeGaps()
+}
+
+func (d Desk) askOnceMore(s line, o *openRequest) {
+	if d.unblock(o) {
+		o.behind = s.LatestVerdict()
+		s.AddForCycle(protocol.Reserve{Request: o.request}.Append(nil))
+		s.ExpectMove(d.accountOf(&o.request), -int64(o.request.Amount))
+		s.askedAgain++
+	}
+}
+
+// hearReminder notes the account of the blocked reservation, if any, that a refused request is a reminder of.
+func (d Desk) hearReminder(q *protocol.Request) {
+	o := d.open[requestKey{signer: q.Member, id: q.Reservation}]
+	if !q.IsReminder() || o == nil || !o.blocked || !d.net().EndsWaitsEarly() {
+		return
+	}
+	s := d.line(d.ledgerOf(&o.request))
+	if s.reminded == nil {
+		s.reminded = map[protocol.Account]bool{}
+	}
+	s.reminded[d.accountOf(&o.request)] = true
+}
+
+// askReminded asks again for the oldest blocked reservations of each such account, since a deposit may have come. Each try
+// counts against its member's quota, as a new request does. An account whose turn after a verdict is yet to come waits for that.
+func (d Desk) askReminded(ledger protocol.Group) {
+	s := d.line(ledger)
+	if s.reminded == nil {
+		return
+	}
+	for _, o := range s.queue {
+		if s.askedAgain >= fewAskedAgain {
+			break
+		}
+		if !o.queued || !o.blocked || !s.reminded[d.accountOf(&o.request)] {
+			continue
+		}
+		if account := d.accountOf(&o.request); o.behind < s.LatestVerdict() || d.usage[account.Member()] >= protocol.RequestQuota {
+			delete(s.reminded, account)
+		} else {
+			d.usage.Add(account.Member(), 1)
+			d.askOnceMore(s, o)
+		}
+	}
+	s.reminded = nil
 	s.closeGaps()
 }
 

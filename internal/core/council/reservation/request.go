@@ -100,6 +100,7 @@ func (d Desk) request(q *protocol.Request) {
 	switch {
 	case reason != protocol.OK:
 		d.answer(q, reason)
+		d.hearReminder(q)
 	case q.Action.Reserves():
 		s := d.line(d.ledgerOf(q))
 		s.Add(protocol.Reserve{Request: *q}.Append(nil))

@@ -39,6 +39,8 @@ type backlog struct {
 	askedAgain, released int
 	// takenBack says that the present block has left gaps in the queue.
 	takenBack bool
+	// reminded has the accounts for which the present block has a reminder.
+	reminded map[protocol.Account]bool
 }
 
 // A line is a ledger's stream, with its backlog.
@@ -81,6 +83,7 @@ func (d Desk) line(ledger protocol.Group) line {
 // EndBlock gives a ledger's instruction its part of the backlog, just before it is issued.
 func (d Desk) EndBlock(ledger protocol.Group) {
 	d.askAgain(ledger)
+	d.askReminded(ledger)
 	s := d.line(ledger)
 	if s.takenBack {
 		s.closeGaps()
