@@ -44,23 +44,20 @@ func (o *order) tellHolds(trades []uint64) (failures error) {
 	for _, trade := range trades {
 		changed[trade] = true
 	}
-	for _, place := range o.places {
-		notes, _ := os.ReadDir(place) // No hold of this user could take over what it cannot read.
-		for _, entry := range notes {
-			note := filepath.Join(place, entry.Name())
-			hold, err := readNote(note)
-			if err != nil || note == o.note {
-				continue
+	notes, _, _ := o.allNotes() // No hold of this user could take over what it cannot read.
+	for _, note := range notes {
+		hold, err := readNote(note)
+		if err != nil || filepath.Base(note) == filepath.Base(o.note) {
+			continue
+		}
+		var rows []int
+		for row, trade := range hold.Held {
+			if changed[trade] {
+				rows = append(rows, row)
 			}
-			var rows []int
-			for row, trade := range hold.Held {
-				if changed[trade] {
-					rows = append(rows, row)
-				}
-			}
-			if err := writeChanged(note, rows); !errors.Is(err, fs.ErrNotExist) { // It may just have had its result.
-				failures = errors.Join(failures, err)
-			}
+		}
+		if err := writeChanged(note, rows); !errors.Is(err, fs.ErrNotExist) { // It may just have had its result.
+			failures = errors.Join(failures, err)
 		}
 	}
 	return failures

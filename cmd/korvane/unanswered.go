@@ -70,18 +70,6 @@ type order struct {
 	unseen error
 }
 
-// placesOfNotes names a folder beside the genesis, which may be read-only, and one in the user's own state.
-func placesOfNotes(genesis string) []string {
-	places := []string{filepath.Join(filepath.Dir(genesis), notesFolder)}
-	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
-		places = append(places, filepath.Join(state, "korvane", notesFolder))
-	}
-	if home, err := os.UserHomeDir(); err == nil {
-		places = append(places, filepath.Join(home, ".local", "state", "korvane", notesFolder))
-	}
-	return places
-}
-
 func (c *caller) orderOfFlags() *order {
 	o := &order{Command: c.cmd.CommandPath(), Given: map[string]string{}, MadeUp: map[string]string{}, places: placesOfNotes(c.genesis)}
 	c.cmd.Flags().VisitAll(func(flag *pflag.Flag) {
@@ -99,15 +87,11 @@ func (c *caller) orderOfFlags() *order {
 // mayRepeat is for a command that has failed before recall. It reports whether one with the same flags is unanswered.
 func (c *caller) mayRepeat() bool {
 	o := c.orderOfFlags()
-	for _, place := range o.places {
-		notes, _ := os.ReadDir(place)
-		for _, note := range notes {
-			if earlier, err := readNote(filepath.Join(place, note.Name())); err == nil && earlier.Command == o.Command && o.repeats(earlier) {
-				return true
-			}
-		}
-	}
-	return false
+	notes, _, _ := o.allNotes()
+	return slices.ContainsFunc(notes, func(note string) bool {
+		earlier, err := readNote(note)
+		return err == nil && earlier.Command == o.Command && o.repeats(earlier)
+	})
 }
 
 // recall must come before any value is made up. If the same order is unanswered, it gives the command
@@ -159,21 +143,17 @@ func (o *order) checkNotBeingRepeated() error {
 
 // claimNote takes over the oldest note of this order that no running command has, if there is one.
 func (o *order) claimNote() error {
-	for _, place := range o.places {
-		notes, err := os.ReadDir(place)
-		if errors.Is(err, fs.ErrPermission) {
-			o.unseen = err
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
-			return err
+	notes, unseen, err := o.allNotes()
+	if err != nil {
+		return err
+	}
+	o.unseen = unseen
+	for _, note := range notes {
+		if o.recalled || !strings.HasPrefix(filepath.Base(note), o.line) {
+			continue
 		}
-		for _, note := range notes {
-			if o.recalled || !strings.HasPrefix(note.Name(), o.line) {
-				continue
-			}
-			err := o.claim(filepath.Join(place, note.Name()))
-			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrLocked) {
-				return err
-			}
+		if err := o.claim(note); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrLocked) {
+			return err
 		}
 	}
 	return nil
@@ -197,6 +177,9 @@ func (o *order) claim(note string) error {
 	earlier, err := readNote(note)
 	if err != nil || !o.repeats(earlier) {
 		return err
+	}
+	if earlier.MadeUp["id"] == "" && o.Where.mayDifferFrom(earlier.Where) && !slices.Contains(o.places, filepath.Dir(note)) {
+		return nil // Only a link has led here, and a drill must not end the real network's order.
 	}
 	over, answeredElsewhere := o.Where.answered(note)
 	if over {
@@ -264,6 +247,7 @@ func (o *order) save() error {
 	for _, place := range o.places {
 		err := o.saveIn(place)
 		if err == nil {
+			o.link()
 			return nil
 		}
 		failures = append(failures, err, o.end(true))
@@ -355,6 +339,7 @@ func (o *order) end(over bool) (err error) {
 		err = disk.WriteOutput(o.Where.markIn(o.note), nil)
 	case over:
 		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
+		o.unlink()
 	case !o.stale:
 		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}

@@ -20,6 +20,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// ownComputer returns a folder for the genesis, and gives the test a user whose state no other test has.
+func ownComputer(t *testing.T) string {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	return t.TempDir()
+}
+
 // sendUnanswered runs one line as far as sending, and returns it with the id that it has used.
 func sendUnanswered(dir string, flags ...string) (*caller, string, error) {
 	return sendUnansweredTo("real", dir, flags...)
@@ -52,7 +58,7 @@ func sendUnansweredTo(site, dir string, flags ...string) (*caller, string, error
 }
 
 func TestCommandsThatRunAtTheSameTimeShareNoID(t *testing.T) {
-	dir := t.TempDir()
+	dir := ownComputer(t)
 	first, firstID, err := sendUnanswered(dir)
 	second, secondID, _ := sendUnanswered(dir)
 	if firstID == "" || firstID == secondID {
@@ -72,7 +78,7 @@ func TestCommandsThatRunAtTheSameTimeShareNoID(t *testing.T) {
 }
 
 func TestALineIsNoNewOrderWhileItsRepeatRuns(t *testing.T) {
-	dir := t.TempDir()
+	dir := ownComputer(t)
 	first, id, unanswered := sendUnanswered(dir)
 	_ = first.conclude(unanswered)
 	repeat, _, _ := sendUnanswered(dir)
@@ -90,7 +96,7 @@ func TestALineIsNoNewOrderWhileItsRepeatRuns(t *testing.T) {
 }
 
 func TestARepeatByIDEndsAnOrderWhoseFirstRunStillWaits(t *testing.T) {
-	dir := t.TempDir()
+	dir := ownComputer(t)
 	first, id, unanswered := sendUnanswered(dir)
 	repeat, _, _ := sendUnanswered(dir, "--id", id)
 	_ = repeat.conclude(repeat.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
@@ -102,7 +108,7 @@ func TestARepeatByIDEndsAnOrderWhoseFirstRunStillWaits(t *testing.T) {
 }
 
 func TestAResultInADrillEndsNoOrderOfTheRealNetwork(t *testing.T) {
-	dir := t.TempDir()
+	dir := ownComputer(t)
 	first, id, unanswered := sendUnanswered(dir)
 	_ = first.conclude(unanswered)
 	drill, _, _ := sendUnansweredTo("drill", dir)
@@ -118,7 +124,7 @@ func TestAResultInADrillEndsNoOrderOfTheRealNetwork(t *testing.T) {
 
 func TestANoteIsOpenToTheGroupThatSharesItsFolder(t *testing.T) {
 	for mode, shared := range map[os.FileMode]bool{0o770: true, 0o755: false} {
-		dir := t.TempDir()
+		dir := ownComputer(t)
 		if err := os.Chmod(dir, mode); err != nil {
 			t.Fatal(err)
 		}
@@ -144,7 +150,7 @@ func TestAnOldNoteGivesNoOtherTradeDateUnasked(t *testing.T) {
 }
 
 func TestNothingIsSentBeforeItsIDIsOnDisk(t *testing.T) {
-	dir := t.TempDir()
+	dir := ownComputer(t)
 	blocked := filepath.Join(dir, notesFolder)
 	if err := os.WriteFile(blocked, nil, 0o600); err != nil {
 		t.Fatal(err)
@@ -217,5 +223,32 @@ func TestARepeatThatFailsBeforeItFindsItsNoteMayStillBeSaved(t *testing.T) {
 		if got, _ := errors.AsType[exitError](again.conclude(&client.UnansweredError{Cause: context.DeadlineExceeded})); got.code != want {
 			t.Errorf("with a transfer unanswered, %s exits with %d, and not %d", command, got.code, want)
 		}
+	}
+}
+
+func TestARepeatFindsItsNoteWhereverItsGenesisIs(t *testing.T) {
+	dir, copied, linked := ownComputer(t), t.TempDir(), t.TempDir()
+	genesis := filepath.Join(dir, "real.json")
+	if err := errors.Join(os.WriteFile(genesis, nil, 0o600), os.Symlink(genesis, filepath.Join(linked, "real.json"))); err != nil {
+		t.Fatal(err)
+	}
+	first, id, unanswered := sendUnanswered(linked)
+	_ = first.conclude(unanswered)
+	repeat := func(what, dir string) *caller {
+		c, again, _ := sendUnanswered(dir)
+		if again != id {
+			t.Errorf("%s sends %q, and not %s", what, again, id)
+		}
+		return c
+	}
+	state := os.Getenv("XDG_STATE_HOME")
+	_ = repeat("the same user with a copy", copied).conclude(unanswered)
+	ownComputer(t)
+	_ = repeat("another user with the file that the link names", dir).conclude(unanswered)
+	t.Setenv("XDG_STATE_HOME", state)
+	last := repeat("the last repeat", copied)
+	_ = last.conclude(last.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
+	if left, _ := filepath.Glob(filepath.Join(state, "korvane", notesFolder, "*")); left != nil {
+		t.Errorf("the order is over, and leaves %q", left)
 	}
 }

@@ -150,24 +150,15 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 	if err := fill(ctx, trades, g.network.Trades); err != nil {
 		return err
 	}
-	var unconfirmed []*order
+	var wholes []protocol.Identity
 	for id, trade := range trades {
-		if trade.FirstCycle != 0 && !trade.Matched && !slices.ContainsFunc(claimants[id], func(m *order) bool { return m.entry.Outcome == saved }) {
-			unconfirmed = append(unconfirmed, claimants[id]...)
+		if trade.FirstCycle != 0 && !trade.Matched {
+			wholes = append(wholes, id)
 		}
 	}
-	vetoed, err := g.everVetoed(ctx, unconfirmed)
+	vetoed, err := g.dropDisowned(ctx, claimants, wholes)
 	if err != nil {
 		return err
-	}
-	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.onlySigned), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
-	if err != nil {
-		return err
-	}
-	disowned := map[uint64]bool{}
-	maps.Copy(disowned, vetoed)
-	for _, m := range outdone {
-		disowned[m.entry.Number] = true
 	}
 	for _, f := range findings {
 		if f.namesTrade() {
@@ -177,7 +168,7 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 			return errors.New("the authorities do not yet show the trade of a side that has matched")
 		}
 		f.vetoed = f.target.reference() != "" && f.maker != nil && vetoed[f.maker.entry.Number]
-		f.attribute(those(claimants[f.name.Identity], func(m *order) bool { return !disowned[m.entry.Number] }), sides)
+		f.attribute(claimants[f.name.Identity], sides)
 	}
 	return nil
 }

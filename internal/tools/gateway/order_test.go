@@ -753,3 +753,30 @@ func TestWhatWasSavedIsInDoubtOnceTheCounterfoilsAreMovedAside(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStatementNamesAnInstructionThatWasCancelled(t *testing.T) {
+	for name, forgotten := range map[string]bool{"as the folder knows": false, "as only the network knows": true} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			network := &vetoingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
+			f.network = network
+			f.keep("W", "trade")
+			outcomes := []client.Outcome{{Identity: protocol.Identity{TradeDate: 20270104, Buyer: "Ada", Seller: "Bob", TradeID: "T"}, Terms: oneForOne}}
+			named := func() string {
+				copied := slices.Clone(outcomes)
+				f.must(f.nameOutcomes(t.Context(), copied))
+				return copied[0].BuyerReference
+			}
+			before := named()
+			if forgotten {
+				network.rows = []protocol.Side{{Proviso: protocol.Veto, Reference: pseudonym("W")}, {Proviso: protocol.LetIn}}
+			} else {
+				f.give("END", `"cancel": {"reference": "W"}`, "noted")
+				network.rows = nil // Its date is forgotten.
+			}
+			if after := named(); before != "W" || after != "" {
+				t.Errorf("the trade was that of %q, and is now that of %q", before, after)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"korvane.example/korvane/client"
@@ -115,6 +116,26 @@ func (n *names) claimants(id protocol.Identity) []*order {
 		return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(claims[b.entry.Number], claims[a.entry.Number]))
 	})
 	return makers
+}
+
+// dropDisowned is for whole trades that are saved, though not yet under any claimant. It takes out the claimants that the network
+// shows to have been vetoed or outdone, and returns the numbers of the former.
+func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Identity][]*order, trades []protocol.Identity) (vetoed map[uint64]bool, err error) {
+	var unconfirmed []*order
+	for _, id := range trades {
+		if !slices.ContainsFunc(claimants[id], func(m *order) bool { return m.entry.Outcome == saved && !m.neverMatched }) {
+			unconfirmed = append(unconfirmed, claimants[id]...)
+		}
+	}
+	vetoed, err = g.everVetoed(ctx, unconfirmed)
+	if err != nil {
+		return nil, err
+	}
+	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.onlySigned), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
+	for _, m := range slices.Concat(outdone, those(unconfirmed, func(m *order) bool { return vetoed[m.entry.Number] })) {
+		claimants[m.row.Identity] = those(claimants[m.row.Identity], func(other *order) bool { return !m.is(other) })
+	}
+	return vetoed, err
 }
 
 // neverMatched reports whether the folder knows that a side which was saved has ended without a trade.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -137,11 +138,14 @@ func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) e
 		n, claimants := g.names(tx), map[protocol.Identity][]*order{}
 		for _, o := range outcomes {
 			if o.BuyerReference == "" && o.SellerReference == "" {
-				claimants[o.Identity] = n.claimants(o.Identity)
+				claimants[o.Identity] = those(n.claimants(o.Identity), func(m *order) bool { return !ended(&m.entry) })
 			}
 		}
 		return claimants
 	})
+	if err == nil {
+		_, err = g.dropDisowned(ctx, claimants, slices.Collect(maps.Keys(claimants)))
+	}
 	sides := sidesAmong(claimants)
 	if err == nil {
 		err = fill(ctx, sides, g.network.SideStatus)
