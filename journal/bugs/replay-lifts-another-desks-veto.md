@@ -6,4 +6,4 @@ The ninth hunt left a lead: a whole trade that awaits approval ends `cancelled` 
 - **Cause.** The gateway took an instruction for later than the veto just if its present call had recorded it.
 - **Fix.** No folder can tell which came first, so a veto that it does not know of is never lifted in silence. The trade is `refused` as `VETOED`, and told that a new reference will lift the veto. An instruction lifts one veto at most, and [a note](../95-marks-that-outlast.md#notes) says that it has.
 - **Cost.** To overrule another desk takes two instructions.
-- **Test.** `TestNoReplayLiftsAnotherDesksVeto`. `TestAnOlderFolderHeedsTheVetoesThatItHasForgotten` now gives that second instruction.
+- **Test.** `TestReplays/AnotherDesksVetoStands`. `TestAnOlderFolderHeedsTheVetoesThatItHasForgotten` now gives that second instruction.

@@ -29,4 +29,4 @@ The gateway [leaves a note](../95-marks-that-outlast.md#notes) on the network fo
 
 ## Tests
 
-All of test/watch/gateway_replay_test.go, and `TestANoteIsLeftAfterAnOutageAndAgainAfterARecovery`.
+`TestReplays`, and `TestANoteIsLeftAfterAnOutageAndAgainAfterARecovery`.

@@ -3,11 +3,12 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/lab/localnet"
@@ -45,11 +46,27 @@ func (m market) byID(id string) string {
 	return fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": %q}`, m.today, id)
 }
 
-func TestAReplayedWordSparesWhatFollowedIt(t *testing.T) {
+// TestReplays has its parts share one cluster, one after another. Each begins with empty folders.
+func TestReplays(t *testing.T) {
 	t.Parallel()
-	c := create(t, localnet.Options{})
+	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
 	c.start(0)
-	m := plainMarket(c)
+	for _, part := range []struct {
+		name string
+		run  func(market)
+	}{
+		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
+		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
+	} {
+		t.Run(part.name, func(t *testing.T) {
+			check(t, errors.Join(os.RemoveAll(filepath.Join(c.dir, ada)), os.RemoveAll(filepath.Join(c.dir, bob))))
+			part.run(plainMarket(&cluster{Cluster: c.Cluster, t: t, dir: c.dir, sdk: c.sdk}))
+		})
+	}
+}
+
+func aWordSparesWhatFollowedIt(m market) {
+	t := m.t
 	seller := m.gatewayWith(bob, hung)
 	for _, id := range []string{"N", "R", "V", "O"} {
 		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
@@ -93,20 +110,17 @@ func TestAReplayedWordSparesWhatFollowedIt(t *testing.T) {
 	buyer.forgetting(func(g gateway) { g.instruct("O", "side", m.deal("O", "1.00"), "saved") }).replay([]step{other})
 }
 
-func TestWhatWasRefusedStaysSoInAReplay(t *testing.T) {
-	t.Parallel()
-	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
-	c.start(0)
+func aRefusalStands(m market) {
+	t, c := m.t, m.cluster
 	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 100_00)
-	m := plainMarket(c)
 	m.addCallers(exchange)
 	m.admin(exchange, "sums", "--cash", "unlimited", "--face", "unlimited")
 	const unknown, before = "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"
 	withEve := func(fields string) string { return strings.Replace(fields, bob, "Eve", 1) }
 	refusals := []step{
-		{"A", "trade", m.deal("D", "1.00"), "signed", "cancelled"},
-		{"B", "trade", m.deal("D", "1.00"), "refused TRADE_REPEATED", before},
-		{"A-end", "cancel", named("A"), "noted CANCELLED", "noted CANCELLED"},
+		{"D", "trade", m.deal("D", "1.00"), "signed", "cancelled"},
+		{"D-twice", "trade", m.deal("D", "1.00"), "refused TRADE_REPEATED", before},
+		{"D-end", "cancel", named("D"), "noted CANCELLED", "noted CANCELLED"},
 		{"W", "trade", withEve(m.deal("W", "1.00")), unknown, before},
 		{"H", "trade", withEve(onHold(m.deal("H", "1.00"))), unknown, before},
 		{"S-end", "cancel", withEve(m.byID("S")), unknown, before},
@@ -135,34 +149,28 @@ func TestWhatWasRefusedStaysSoInAReplay(t *testing.T) {
 }
 
 // The network is asked before a row is signed, if it could not be when that was recorded.
-func TestWhatWasRefusedStaysSoInAReplayDuringAnOutage(t *testing.T) {
-	t.Parallel()
-	c := create(t, localnet.Options{})
-	c.start(0)
-	m := plainMarket(c)
-	side := strings.Replace(m.deal("S", "1.00"), bob, "Eve", 1)
-	m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.instruct("S", "side", side, "refused UNKNOWN_MEMBER") }).kill()
-	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+func aRefusalOutlastsAnOutage(m market) {
+	t, c := m.t, m.cluster
+	side := strings.Replace(m.deal("F", "1.00"), bob, "Fay", 1)
+	m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.instruct("F", "side", side, "refused UNKNOWN_MEMBER") }).kill()
+	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Fay", Key: cast.Key("Fay")}))
 	council := localnet.All()[:protocol.Authorities]
 	c.each(c.Kill, council...)
-	blind := m.gatewayWith(ada, 2*time.Second)
-	blind.instruct("S", "side", side, "unknown")
-	correction := m.deal("S", "1.00")
-	blind.instruct("S", "side", correction, "unknown REFERENCE_REUSED")
+	blind := m.gatewayWith(ada, hung)
+	blind.instruct("F", "side", side, "unknown")
+	correction := m.deal("F", "1.00")
+	blind.instruct("F", "side", correction, "unknown REFERENCE_REUSED")
 	blind.kill()
 	c.each(c.StartNode, council...)
+	check(t, c.WaitReady(t.Context(), council...))
 	g := m.gatewayWith(ada, hung)
-	g.instruct("S", "side", side, "refused REFUSED_BEFORE")
-	g.instruct("S", "side", correction, "saved UNMATCHED")
+	g.instruct("F", "side", side, "refused REFUSED_BEFORE")
+	g.instruct("F", "side", correction, "saved UNMATCHED")
 	g.kill()
-	m.gatewayWith(ada, hung).instruct("S", "side", correction, "saved UNMATCHED")
+	m.gatewayWith(ada, hung).instruct("F", "side", correction, "saved UNMATCHED")
 }
 
-func TestNoReplayLiftsAnotherDesksVeto(t *testing.T) {
-	t.Parallel()
-	c := create(t, localnet.Options{})
-	c.start(0)
-	m := plainMarket(c)
+func anotherDesksVetoStands(m market) {
 	// The older folder is the other desk.
 	veto := func(g gateway, id string) gateway {
 		return g.forgetting(func(desk gateway) {
@@ -188,16 +196,13 @@ func TestNoReplayLiftsAnotherDesksVeto(t *testing.T) {
 	m.gatewayWith(bob, hung).instruct("C", "trade", countersigned(m.deal("C", "1.00"), signature), "saved")
 }
 
-func TestANewKeyRevivesNothingInAReplay(t *testing.T) {
-	t.Parallel()
-	c := create(t, localnet.Options{})
-	c.start(0)
-	m := plainMarket(c)
+func aNewKeyRevivesNothing(m market) {
+	t, c := m.t, m.cluster
 	day := []step{
-		{"A", "trade", m.deal("A", "1.00"), "signed", "refused REFUSED_BEFORE"},
-		{"A-end", "cancel", named("A"), "noted CANCELLED", "provisional UNKNOWN_REFERENCE"},
-		{"B", "trade", m.deal("B", "1.00"), "signed", "signed"},
-		{"B-twice", "trade", m.deal("B", "1.00"), "refused TRADE_REPEATED", "refused REFUSED_BEFORE"},
+		{"K", "trade", m.deal("K", "1.00"), "signed", "refused REFUSED_BEFORE"},
+		{"K-end", "cancel", named("K"), "noted CANCELLED", "provisional UNKNOWN_REFERENCE"},
+		{"L", "trade", m.deal("L", "1.00"), "signed", "signed"},
+		{"L-twice", "trade", m.deal("L", "1.00"), "refused TRADE_REPEATED", "refused REFUSED_BEFORE"},
 	}
 	m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) }).kill()
 	m.tool(harness.Korvane(t), "keygen", "--dir", "new", "--member", ada)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
@@ -48,7 +47,7 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 		case err != nil:
 			return ofError(err)
 		case statuses[0].State == client.Waiting, statuses[0].State == client.Unknown && used:
-			return ofError(errors.New("a transfer with its id waits at the ledger"))
+			return notDecided("A transfer with its id waits at the ledger.")
 		case statuses[0].State == client.Decided && statuses[0].Digest == g.client.Network().TransactionDigest(&o):
 			return ofPlaced([]client.Result{statuses[0].Result}, nil)
 		}
@@ -103,11 +102,11 @@ func (g *Gateway) readRequest(q protocol.Request) sender {
 		case err != nil:
 			return ofError(err)
 		case !q.Action.Reserves() && r.Verdict != 0:
-			return ofError(errors.New("the reservation has ended, perhaps by this instruction: approve, decline or cancel it to learn that"))
+			return notDecided("The reservation has ended, perhaps by this instruction: approve, decline or cancel it to learn that.")
 		case r.Request != q || r.State == client.Refused:
 			return nil
 		case r.State == client.Locking:
-			return ofError(errors.New("a reservation with its id awaits the ledger"))
+			return notDecided("A reservation with its id awaits the ledger.")
 		}
 		return &gw.Result{Outcome: saved}
 	}

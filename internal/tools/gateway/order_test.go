@@ -780,3 +780,34 @@ func TestNoStatementNamesAnInstructionThatWasCancelled(t *testing.T) {
 		})
 	}
 }
+
+// unsteadyLedgers give one answer to every read by id.
+type unsteadyLedgers struct {
+	emptyNetwork
+	state client.State
+	err   error
+}
+
+func (n unsteadyLedgers) Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error) {
+	return []client.TransactionStatus{{State: n.state}}, n.err
+}
+
+func TestTheSweepPassesNoPaymentThatItCouldNotRead(t *testing.T) {
+	for state, want := range map[client.State]string{client.Unknown: store.Unknown, client.Waiting: saved} {
+		t.Run(string(state), func(t *testing.T) {
+			f := start(t)
+			f.network = new(countingNetwork)
+			f.give("P", strings.Replace(largePayment, "500", "5", 1), "saved")
+			f.recovered = func(protocol.Group) uint32 { return 1 }
+			ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+			f.network = unsteadyLedgers{err: context.DeadlineExceeded}
+			f.sweep(ctx)
+			f.ask(Read, "ListOpen", "{}", 200, "incomplete")
+			f.network = unsteadyLedgers{state: state}
+			if !f.sweep(ctx) {
+				t.Error("the sweep does not go on")
+			}
+			f.recorded("P", want)
+		})
+	}
+}

@@ -42,6 +42,7 @@ const (
 	overDailySum     protocol.Reason = "OVER_DAILY_SUM"
 	released         protocol.Reason = "RELEASED"
 	notChecked       protocol.Reason = "NOT_CHECKED"
+	undecided        protocol.Reason = "UNDECIDED"
 	secondPerson     protocol.Reason = "SECOND_PERSON"
 )
 
@@ -84,6 +85,11 @@ func ofError(err error) *gw.Result {
 		return result(provisional, r.reason, r.advice)
 	}
 	return result(refused, r.reason, r.advice)
+}
+
+// notDecided is for a read that the network has answered, but not with the instruction's result.
+func notDecided(why string) *gw.Result {
+	return result(store.Unknown, undecided, why+" Send the same again.")
 }
 
 // kept is for a side or a request to cancel that the network keeps.

@@ -110,7 +110,11 @@ func (g *Gateway) missing(ctx context.Context, orders []*order) (lost []*order, 
 		}
 		return o.read
 	})
-	// Until the time is up, a read says unknown only of what is under way, or of a reservation that has ended.
+	for _, o := range others {
+		if o.result.GetOutcome() == store.Unknown && o.result.Reason != string(undecided) {
+			return nil, fmt.Errorf("%q could not be read: %s", o.entry.Reference, o.result.Advice)
+		}
+	}
 	return append(lost, those(others, func(o *order) bool { return o.result == nil || o.result.Outcome == refused })...), ctx.Err()
 }
 
@@ -120,7 +124,10 @@ func (g *Gateway) readNumber(venue string) sender {
 		last, err := g.lastMandate(ctx, venue)
 		tries, unread := store.View(ctx, g.store, func(tx *store.Tx) []store.Try { return tx.Tries(triesFor(venue)) })
 		beyond := func(t store.Try) bool { return t.Entry == e.Number && t.Version > last.Number }
-		if err != nil || unread != nil || e.Basis != store.NoBasis && e.Basis > last.Number || slices.ContainsFunc(tries, beyond) {
+		if err := cmp.Or(err, unread); err != nil {
+			return ofError(err)
+		}
+		if e.Basis != store.NoBasis && e.Basis > last.Number || slices.ContainsFunc(tries, beyond) {
 			return nil
 		}
 		return ofMandate(nil)
