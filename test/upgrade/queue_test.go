@@ -49,6 +49,12 @@ func TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion(t *testing.T) {
 		r.start(ids...)
 	}
 	restart(old, localnet.All()...)
+	// Its patience counts from a trade's first cycle. One that is saved ahead of the overdue cuts would have hardly any left.
+	due := r.Network().Due(time.Now().Add(2 * time.Minute))
+	await(r.ctx, t, "the missed cycles to be final", func() (bool, error) {
+		last, err := r.sdk.LastCommitted(r.ctx)
+		return last >= due, err
+	})
 	short := send("short", 1000)
 	queued := []protocol.Obligation{send("first", 1), send("second", 1)}
 	wantQueued := func(when string, by uint64) {
