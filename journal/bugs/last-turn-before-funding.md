@@ -17,7 +17,7 @@ Each attempt at a day's last cycle sweeps those that have no turn and would end.
 ## Cost
 
 That cycle reads those lots up to eight times for each attempt. It finds no ring of trades that fit only together, and no chain of over eight in reverse order.
-After netting it credits no account that an exclusion blames, since that exclusion would then be false.
+After netting it credits no account that an exclusion blames, since that exclusion would then be false. [A trial fit](sweep-rejects-covering-purchase.md) settles such a trade beforehand.
 
 ## Tests
 

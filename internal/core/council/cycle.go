@@ -186,14 +186,14 @@ func (c *Council) fit(chooser Chooser) {
 	case guaranteed:
 		funds = link.FundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
-	s.sweep.before(c.due(), funds)
+	trial := s.sweep.before(c.due(), c.rules, funds)
 	left := s.sweep.leaves(funds)
 	request := requestUnder(c.rules, left)
 	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
 	request.WithoutSearch = c.withoutSearch
 	s.thrifty = s.thrifty || request.Bounded && book.Costly(s.netting.Steps, len(s.attempts))
 	request.Thrifty = s.thrifty
-	request.FromDraft = len(c.drafts.marks) > 0
+	request.FromDraft = len(c.drafts.marks) > 0 && !trial
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
 	s.fit = c.choose(chooser, book, request)
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {

@@ -18,6 +18,8 @@ import (
 // An obligation may be funded after its last turn. So from version 3, each attempt at a day's last cycle sweeps those that have no
 // turn in it and would end with it. It goes through them in their lots, and settles each that fits by itself: first in the funds
 // which the book cannot need, and after the fit in those which it has left. That takes memory only for accounts, and a bit for each obligation.
+//
+// One that would cure a shortfall must come before the fit, or an exclusion would be false. So it may also have what a trial fit leaves.
 
 // A sweep is what that has settled.
 type sweep struct {
@@ -29,6 +31,8 @@ type sweep struct {
 	// These are not part of a snapshot.
 	legs  []protocol.Leg
 	value netting.Sum
+	// crowded says that some did not fit only because of what was left for the book.
+	crowded bool
 }
 
 // sweepPasses bounds how often a sweep reads the lots, since an obligation may be funded by a later one.
@@ -36,16 +40,15 @@ const sweepPasses = 4
 
 // A purse is one account's part in a sweep.
 type purse struct {
-	spare, moved int64
-	debited      bool
-	// blamed says that an exclusion rests on its lack, so it must not be credited.
-	blamed bool
+	// aside is the part of its funds that the book's legs take.
+	spare, aside, moved int64
+	debited             bool
 }
 
 // canPay reports whether one account can pay another. Only false figures can leave no room in the second.
 func (p *purse) canPay(to *purse, amount int64) bool {
 	p.debited = true
-	return p.spare >= amount && !to.blamed && max(to.spare, to.moved) <= math.MaxInt64-amount
+	return p.spare >= amount && max(to.spare, to.moved) <= math.MaxInt64-amount
 }
 
 func (p *purse) pay(to *purse, amount int64) {
@@ -69,19 +72,39 @@ func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 	return heldBy == 0 && r.Due <= d.dates.day && d.dates.day <= r.Last
 }
 
-// before sweeps ahead of the fit.
-func (s *sweep) before(d *due, funds link.Funds) {
+// before sweeps ahead of the fit, and reports whether that took a trial fit. The tally then has no draft.
+func (s *sweep) before(d *due, rules *protocol.Network, funds link.Funds) (tried bool) {
 	*s = sweep{}
-	if d.sweeps() {
-		needed, _ := d.book.Whole()
-		s.run(d, funds, slices.DeleteFunc(slices.Clone(needed), func(l protocol.Leg) bool { return l.Amount > 0 }), func(protocol.Account) bool { return false })
+	if !d.sweeps() {
+		return false
 	}
+	needed, _ := d.book.Whole()
+	s.run(d, funds, debitsOf(needed), func(_, _ protocol.Account) bool { return true })
+	if !s.crowded || !s.unfunded {
+		return false
+	}
+	left := s.leaves(funds)
+	request := requestUnder(rules, left)
+	request.WithoutSearch = true
+	request.Thrifty = true
+	trial := d.book.Fit(request)
+	wanting := func(account protocol.Account) bool {
+		_, found := slices.BinarySearch(trial.Wanting, account)
+		return found
+	}
+	s.run(d, left, debitsOf(trial.Legs), func(cash, bonds protocol.Account) bool { return wanting(cash) || wanting(bonds) })
+	return true
+}
+
+func debitsOf(legs []protocol.Leg) []protocol.Leg {
+	return slices.DeleteFunc(slices.Clone(legs), func(l protocol.Leg) bool { return l.Amount > 0 })
 }
 
 // after sweeps what a fit to some funds has left of them, and adds all the sweep's legs to it.
 func (s *sweep) after(d *due, funds link.Funds, fit *netting.Fit) {
 	if s.unfunded {
-		s.run(d, funds, fit.Legs, blamedBy(fit))
+		blamed := blamedBy(fit)
+		s.run(d, funds, fit.Legs, func(cash, bonds protocol.Account) bool { return !blamed(cash) && !blamed(bonds) })
 	}
 	if len(s.legs) > 0 {
 		fit.Legs, _ = protocol.AddLegs(fit.Legs, s.legs) // Only false figures can make a sum too large, and no honest ledger then locks it.
@@ -102,22 +125,26 @@ func blamedBy(fit *netting.Fit) func(protocol.Account) bool {
 	}
 }
 
+// A credits says whether a sweep may settle what pays one account and delivers to another.
+type credits func(cash, bonds protocol.Account) bool
+
 // run settles what fits in some funds beside the book's legs.
-func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, blamed func(protocol.Account) bool) {
+func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) {
 	purses := map[protocol.Account]*purse{}
 	purseOf := func(account protocol.Account) *purse {
 		p := purses[account]
 		if p == nil {
-			p = &purse{spare: funds.Of(account), blamed: blamed(account)}
+			p = &purse{spare: funds.Of(account)}
 			if i, found := protocol.FindLeg(book, account); found {
 				p.spare += min(book[i].Amount, math.MaxInt64-p.spare)
+				p.aside = max(0, funds.Of(account)-p.spare)
 			}
 			purses[account] = p
 		}
 		return p
 	}
 	for pass, again := 0, true; again && pass < sweepPasses; pass++ {
-		again = s.pass(d, purseOf) && s.unfunded
+		again = s.pass(d, purseOf, may) && s.unfunded
 	}
 	var legs []protocol.Leg
 	for _, account := range slices.Sorted(maps.Keys(purses)) {
@@ -134,7 +161,7 @@ func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, blamed func(p
 }
 
 // pass goes once through the lots, and reports whether it has settled any.
-func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse) (settled bool) {
+func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse, may credits) (settled bool) {
 	s.unfunded = false
 	modified := sorted.LastOfEach(slices.Clone(d.modifiedEarly), compareModifications)
 	var strand intake.Ref
@@ -154,8 +181,9 @@ func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse) (settled boo
 		o := &r.Terms
 		payer, payee := purseOf(protocol.AccountOf(o.Buyer, protocol.Cash)), purseOf(protocol.AccountOf(o.Seller, protocol.Cash))
 		from, to := protocol.AccountOf(o.Seller, o.Security), protocol.AccountOf(o.Buyer, o.Security)
-		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) {
+		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) || !may(protocol.AccountOf(o.Seller, protocol.Cash), to) {
 			s.unfunded = true
+			s.crowded = s.crowded || payer.spare >= o.Cash-payer.aside && purseOf(from).spare >= o.Quantity-purseOf(from).aside
 			continue
 		}
 		payer.pay(payee, o.Cash)

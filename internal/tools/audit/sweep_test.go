@@ -112,3 +112,59 @@ func TestASweepIsHeldUpNeitherByOrderNorByWhatFails(t *testing.T) {
 		t.Fatalf("FAILED: %v", report.Finding)
 	}
 }
+
+// Cyd has sold on the bond that she is buying. Her other purchases fail for their seller, and would take all her cash.
+func TestASweepSettlesAPurchaseThatCoversAShortfall(t *testing.T) {
+	for place := 0; place < 30; place += 7 {
+		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 1 })
+		ending, later := protocol.Timing{LastDay: cast.Today.AddDays(1)}, protocol.Timing{LastDay: cast.Today.AddDays(3)}
+		var cover protocol.Obligation
+		for i := range 30 {
+			w.DatedTrade(later, "cyd", "dee", "BUND", 1, 100)
+			if i == place {
+				cover = w.DatedTrade(ending, "cyd", "dee", "GILT", 1, 100)
+			}
+		}
+		for w.Net.Day(w.Council.Closed()+2) <= ending.LastDay {
+			w.Settle()
+		}
+		w.Deposit("ada", protocol.CashName, 1)
+		w.Deposit("cyd", protocol.CashName, 100)
+		w.Deposit("dee", "GILT", 1)
+		onward := w.Trade("ada", "cyd", "GILT", 1, 1)
+		if place%2 == 1 {
+			w.DraftEveryBook()
+			w.CheckBalances()
+			w.Run()
+			w.Draft()
+		}
+		w.Settle()
+		story.Want(t, "the purchase", w.Status(cover).State, outcome.Settled)
+		story.Want(t, "the sale", w.Status(onward).State, outcome.Settled)
+		if report := exportOf(t, w).audit(); !report.Passed {
+			t.Fatalf("FAILED: %v", report.Finding)
+		}
+	}
+}
+
+// Cyd's cash pays for one purchase. The one that has a turn keeps it, though the other would cover a sale.
+func TestASweepTakesNoFundsThatTheBookCanUse(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 1 })
+	ending := protocol.Timing{LastDay: cast.Today.AddDays(1)}
+	for i := range 30 {
+		w.DatedTrade(protocol.Timing{LastDay: cast.Today.AddDays(3)}, "cyd", "dee", "BUND", 1, 1000)
+		if i == 7 {
+			w.DatedTrade(ending, "cyd", "dee", "GILT", 1, 100)
+		}
+	}
+	for w.Net.Day(w.Council.Closed()+2) <= ending.LastDay {
+		w.Settle()
+	}
+	w.Deposit("cyd", protocol.CashName, 100)
+	w.Deposit("dee", "GILT", 1)
+	w.Deposit("bob", "BUND", 1)
+	w.Trade("ada", "cyd", "GILT", 1, 1)
+	tried := w.Trade("cyd", "bob", "BUND", 1, 100)
+	w.Settle()
+	story.Want(t, "the purchase that is tried", w.Status(tried).State, outcome.Settled)
+}
