@@ -280,7 +280,7 @@ func (h *Health) Readiness() error {
 		return err
 	}
 	if days := h.followers.daysToFetch(); days > 0 {
-		return fmt.Errorf("it is still fetching %d days of archived history", days)
+		return fmt.Errorf("it has yet to fetch and store %d days of archived history", days)
 	}
 	if h.mirror != nil {
 		return h.mirror.Readiness()

@@ -74,7 +74,6 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 		} else if err != nil && ctx.Err() == nil {
 			c.self.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
 			wait = coldStorageRetry
-			c.daysGivenUp.Store(c.MissingDays())
 		}
 	}
 	return nil

@@ -122,3 +122,19 @@ func TestABareMountPointIsNotRefilled(t *testing.T) {
 		t.Errorf("new storage is not refilled (error: %v)", err)
 	}
 }
+
+func TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady(t *testing.T) {
+	p, dir := withEmptyArchive(t, func([]byte) bool { return true })
+	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 2 {
+		t.Errorf("with a bare mount point, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
+	}
+	must(0, errors.Join(os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600), p.fetcher.coldStorage.look()))
+	p.followFolder()
+	select {
+	case <-p.scrubSoon:
+	default:
+	}
+	if err := p.scrubArchivedRound(t.Context()); err != nil || p.followers.daysToFetch() != 0 || p.MissingDays() != 0 {
+		t.Errorf("with its storage, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
+	}
+}

@@ -12,10 +12,10 @@ Readiness did not count missing days.
 
 ## Fix
 
-A node is not ready while it lacks archived days that it has yet to try for. It signs meanwhile, and gives `NOT_READY` to a read of a day that it cannot reach, as before.
+A node is not ready while it lacks archived days that it has yet to try for, or that a peer gives and its own folder will not take. It signs meanwhile, and gives `NOT_READY` to a read of a day that it cannot reach, as before.
 
-Days that no peer gives, and an archive folder that is away or takes nothing, do not keep it unready. They would take a whole group out of service for a loss that nobody can mend. `status`, an alert and `may-destroy` tell of those.
+Days that no peer gives do not keep it unready. A peer that is down cannot be told from one that has lost its disk, so that would take a whole group out of service for a loss that nobody can mend. `status`, an alert and `may-destroy` tell of those.
 
 ## Tests
 
-replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`. `TestANodeThatCannotFetchItsArchivedHistoryIsNotReady` is expected to fail.
+replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`, `TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady`. `TestANodeThatCannotFetchItsArchivedHistoryIsNotReady` is expected to fail.

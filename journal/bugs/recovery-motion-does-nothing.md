@@ -17,6 +17,11 @@ Heeding a plan that lacks a receipt would not be safe: the new replicas would no
 Without that motion, each approval is refused once the plan is overtaken, so its keys can be used again. From the fifth approval on, the council takes no receipt.
 A receipt can still be ordered between the fifth operator's check and its ballot. `motion show` then says that the recovery has no effect. **That much is open.** The motion cannot be made void, since every shard enacts motions too, and shards read no receipts. To require `shut-out` would stop 0856bba's commands from recovering a ledger.
 
+| other cure, not built | why not |
+| --- | --- |
+| Let a new plan use the same keys | 0856bba's SDK checks each amendment, and would stop at one that uses a key twice. |
+| Take no receipt from the third approval on | A motion that is given up half way, because the ledger has come back, would stop settlement until it lapsed. Three approvals at once would still race. |
+
 `shut-out` costs one more cut.
 
 ## Tests

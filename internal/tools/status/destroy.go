@@ -206,12 +206,12 @@ func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64, unre
 		switch info := s.infos[id]; {
 		case s.health(id) != Signing:
 			return string(s.health(id))
+		case info.MissingArchiveDays > 0:
+			return fmt.Sprintf("it lacks %d days of archived history", info.MissingArchiveDays)
 		case !info.Ready:
 			return "not ready"
 		case len(info.UnservedShards) > 0:
 			return "no process answers for some of its shards"
-		case info.MissingArchiveDays > 0:
-			return fmt.Sprintf("it lacks %d days of archived history", info.MissingArchiveDays)
 		case info.StoredCycle < lapsedBy:
 			return fmt.Sprintf("it may need a batch from this disk until cycle %d is cut, at %s", lapsedBy, s.network.Cutoff(lapsedBy).UTC().Format(time.RFC3339))
 		case slices.Contains(unread, id):
