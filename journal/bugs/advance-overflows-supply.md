@@ -24,7 +24,7 @@ The tests then showed that a lost mint needed room even for the part that repays
 
 ## What is left
 
-What is withheld cannot be transferred. If a member had paid nearly all that it held to another, from whom it was burnt, neither can be sent again until the issuer burns something else. A lost mint can wait for room in the same way, with the burn that it funds.
+What is withheld cannot be transferred. If a member had paid nearly all that it held to another, from whom it was burnt, neither can be sent again until the issuer burns something else. A lost mint can wait for room in the same way, with the burn that it funds, even if nothing is withheld. The tenth hunt showed that on real nodes. A [ring](lost-payments-wait-for-each-other.md) cannot bridge either, since a bridge needs room.
 Of 300 random gaps in a full supply, 157 needed something withheld. All were recovered and passed the audit, and in 6 something still waited after all had been sent again in order.
 The plan still fails if no lost payment is known, as before version 3.
 

@@ -179,6 +179,9 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 		p.Trace.Payments = append(p.Trace.Payments, report.Trace.Payments...)
 		p.Trace.Times = append(p.Trace.Times, report.Trace.Times...)
 	}
+	if len(p.Trace.Payments) == 0 && !l.net.LeavesTraces() && l.switchesIn(exchanges) {
+		p.Trace.Payments = []protocol.PaymentTag{{}} // It names nothing, and has the deposits kept as advances.
+	}
 	l.startReplay(replay{Replay: p, through: l.taken + uint64(len(exchanges)), rehearsing: true}, false)
 	more := &l.replay.surplus
 	more.of = map[protocol.Account]int64{}
@@ -195,6 +198,21 @@ func (l *Ledger) Rehearse(exchanges []Exchange) (p protocol.Replay, _ error) {
 	}
 	p.Funding = l.replay.Funding
 	return p, nil
+}
+
+// switchesIn reports whether some instructions take the ledger to a version that leaves traces.
+func (l *Ledger) switchesIn(exchanges []Exchange) bool {
+	net := l.net
+	for _, x := range exchanges {
+		for _, item := range x.Instruction {
+			step, _ := wire.Parse(item, protocol.ReadStep)
+			if a, amends := step.(protocol.Amendment); amends {
+				next, _ := net.Amend(a) // The rehearsal fails if that does.
+				net = cmp.Or(next, net)
+			}
+		}
+	}
+	return net.LeavesTraces()
 }
 
 // knowsRecovery is also true of a ledger that is recovered from a history of version 1, and has yet to replay the switch.

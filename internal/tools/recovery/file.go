@@ -152,7 +152,7 @@ func (p *Plan) Describe(net *protocol.Network) (sentences []string, _ error) {
 		sentences = append(sentences, "The supply is full. What is withheld counts towards a burn, and is given back as soon as there is room.")
 	}
 	if len(replay.Funding) > 0 && len(replay.Trace.Payments) > 0 {
-		sentences = append(sentences, "A lost payment that is sent again repays its payee's deposit by itself, unless it was made before version 3. Afterwards, burn only what the audit lists as not repaid.")
+		sentences = append(sentences, "A lost payment that is sent again repays its payee's deposit by itself, unless it was made before version 3. Afterwards, burn of these only what the audit lists as not repaid.")
 	} else if len(replay.Funding) > 0 {
 		sentences = append(sentences, "The ledger cannot tell which payments were lost. The issuer must burn each deposit once its payment has been sent again.")
 	}

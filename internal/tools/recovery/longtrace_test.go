@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
@@ -109,4 +110,16 @@ func TestWhatIsLostAfterTheSwitchCountsOnceThoughTheExportIsOlder(t *testing.T) 
 	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
 	l.order(cast.FromMembers(&back))
 	story.Want(t, "dee's cash", position(s.World, l.Ledger, "dee").Available, 0)
+}
+
+func TestADepositIsOwedThoughNoPaymentWasLostAfterTheSwitch(t *testing.T) {
+	s := newScene(t, func(g *protocol.Genesis) { g.Version = 2 })
+	s.export(cash)
+	s.Deposit("dee", "CASH", 7)
+	s.Trade("dee", "bob", "GILT", 1, 7)
+	s.Settle()
+	s.Enact(protocol.SetVersion{Version: 3})
+	s.Run()
+	s.recoverCash()
+	story.Want(t, "what is owed", s.audited().Unrepaid, []audit.Deposit{{Member: "dee", Asset: "CASH", Amount: 7}})
 }
