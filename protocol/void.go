@@ -30,9 +30,13 @@ func (q Request) IsVoid() bool {
 }
 
 // Reminder returns the unsigned row, with a new id, by which a member has a reservation tried again that waits for a cycle's lock.
-// It releases that reservation in the member's own name, and so is itself refused.
+// It releases that reservation in the member's own name and with another amount, and so is itself refused.
 func (q Request) Reminder(id string) Request {
-	return Request{Action: Release, ID: id, Member: q.Member, Beneficiary: q.Member, Asset: q.Asset, Amount: 1, Reservation: q.ID}
+	amount := uint64(1)
+	if q.Amount == 1 {
+		amount = 2
+	}
+	return Request{Action: Release, ID: id, Member: q.Member, Beneficiary: q.Member, Asset: q.Asset, Amount: amount, Reservation: q.ID}
 }
 
 // IsReminder reports whether it has the form of such a row.

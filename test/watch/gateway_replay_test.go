@@ -68,7 +68,7 @@ func TestReplays(t *testing.T) {
 func aWordSparesWhatFollowedIt(m market) {
 	t := m.t
 	seller := m.gatewayWith(bob, hung)
-	for _, id := range []string{"N", "R", "V", "O"} {
+	for _, id := range []string{"N", "R", "Q", "V", "O"} {
 		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
 	}
 	whole := func(id string) string {
@@ -80,6 +80,10 @@ func aWordSparesWhatFollowedIt(m market) {
 
 		{"R-go", "release", m.byID("R"), "provisional NOT_SAVED", "refused OVERTAKEN"},
 		{"R", "side", onHold(m.deal("R", "1.00")), "saved", "saved"},
+
+		{"Q-stop", "hold", m.byID("Q"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"Q-go", "release", m.byID("Q"), "provisional NOT_SAVED", "saved"},
+		{"Q", "side", m.deal("Q", "1.00"), "saved", "saved"},
 
 		{"W1", "trade", m.deal("W", "9.00"), "signed", "cancelled"},
 		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
@@ -93,6 +97,13 @@ func aWordSparesWhatFollowedIt(m market) {
 		{"U-go", "release", named("U-held"), "signed", "refused NO_TRADE"},
 		{"U", "trade", whole("U"), "saved", "saved"},
 
+		{"X-side", "side", m.deal("X", "1.00"), "saved UNMATCHED", "refused TRADE_REPEATED"},
+		{"X", "trade", whole("X"), "saved", "saved"},
+
+		{"Y-signed", "trade", m.deal("Y", "1.00"), "signed", "refused TRADE_REPEATED"},
+		{"Y", "trade", whole("Y"), "saved", "saved"},
+		{"Z", "trade", whole("Z"), "saved", "saved"},
+
 		{"V", "side", onHold(m.deal("V", "1.00")), "saved", "saved"},
 		{"V-go", "release", named("V"), "saved", "refused OVERTAKEN"},
 	}
@@ -100,10 +111,16 @@ func aWordSparesWhatFollowedIt(m market) {
 		day = append(day, step{fmt.Sprint("V-stop-", i), "hold", named("V"), "saved", "saved"})
 	}
 	other := step{"O-end", "cancel", m.byID("O"), "provisional NOT_SAVED", "saved CANCELLATION_REQUESTED"}
-	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(append(day, other)) })
+	buyer := m.gatewayWith(ada, hung)
+	buyer.instruct("Y-side", "side", m.deal("Y", "1.00"), "saved UNMATCHED")
+	buyer.instruct("Y-side-end", "cancel", named("Y-side"), "saved SIDE_WITHDRAWN")
+	buyer.instruct("Z-side", "side", m.deal("Z", "1.00"), "saved UNMATCHED")
+	buyer = buyer.forgetting(func(g gateway) { g.play(append(day, other)) })
 	buyer.replay(day)
-	if owner := call[gw.FindResponse](buyer, `{"target": %s}`, m.byID("T")).Status.Reference; owner != "T" {
-		t.Errorf("the trade has gone to %s", owner)
+	for _, id := range []string{"T", "U", "X", "Y", "Z"} {
+		if owner := call[gw.FindResponse](buyer, `{"target": %s}`, m.byID(id)).Status.Reference; owner != id {
+			t.Errorf("the trade %s has gone to %s", id, owner)
+		}
 	}
 
 	// A word that found nothing still reaches what another desk has made since.

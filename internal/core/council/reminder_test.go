@@ -61,3 +61,15 @@ func TestEachTryThatAReminderCausesSpendsTheQuota(t *testing.T) {
 	}
 	story.Want(t, "the reminders that the quota allows", reminders, protocol.RequestQuota/(len(requests)+more)-1)
 }
+
+func TestAReminderReleasesNothing(t *testing.T) {
+	for amount := range uint64(3) {
+		w := story.New(t)
+		w.Deposit("ada", cash, 10)
+		own := w.Reserve("ada", "ada", cash, 1+amount)
+		w.Instruct(reserve)
+		w.Report(reserve)
+		remind(w, own)
+		story.Want(t, "still reserved", w.Holding("ada", cash).Reserved, int64(own.Amount))
+	}
+}

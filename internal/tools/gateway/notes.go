@@ -29,7 +29,7 @@ func noteOn(fact string, o *order) (n store.Note) {
 // wasRefused says that an instruction was refused for a cause that can pass.
 func wasRefused(o *order) store.Note { return noteOn("refused ", o) }
 
-// wasOutdone says that a change must not act on a saved trade any more, or that a signed trade belongs to another reference.
+// wasOutdone says that a change must not act on a saved trade any more, or that a side's or a signed trade belongs to another reference.
 // A target may be a bare reference, so the date is the trade's.
 func wasOutdone(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}

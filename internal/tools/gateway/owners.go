@@ -76,12 +76,18 @@ func (n *names) claim(o *order) {
 	n.owe(o, hasClaimed(o))
 }
 
-// outdoTwins notes that the instructions which have only signed a saved trade do not own it.
+// outdoTwins notes that a whole trade which is saved belongs to none of the others that could pass for its maker.
 func (n *names) outdoTwins(owner *order) {
-	for _, m := range those(n.twinsOf(owner), n.g.onlySigned) {
-		n.owe(owner, wasOutdone(m, m.row.TradeDate))
+	for _, m := range those(n.makersOf(owner.row.Identity), n.g.leavesTradeToOthers) {
+		if !m.is(owner) {
+			n.claim(owner)
+			n.owe(owner, wasOutdone(m, m.row.TradeDate))
+		}
 	}
 }
+
+// leavesTradeToOthers reports whether something else must follow a row before there is a trade.
+func (g *Gateway) leavesTradeToOthers(m *order) bool { return m.row.IsSide() || g.onlySigned(m) }
 
 // claimedBefore is the subject of a try which says that an instruction had made its claim before the folder was restored.
 func claimedBefore(o *order) string { return "claimed " + o.entry.Reference }
@@ -118,12 +124,12 @@ func (n *names) claimants(id protocol.Identity) []*order {
 	return makers
 }
 
-// dropDisowned is for whole trades that are saved, though not yet under any claimant. It takes out the claimants that the network
+// dropDisowned is for whole trades that are saved, though not yet under a whole trade of the folder. It takes out the claimants that the network
 // shows to have been vetoed or outdone, and returns the numbers of the former.
 func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Identity][]*order, trades []protocol.Identity) (vetoed map[uint64]bool, err error) {
 	var unconfirmed []*order
 	for _, id := range trades {
-		if !slices.ContainsFunc(claimants[id], func(m *order) bool { return m.entry.Outcome == saved && !m.neverMatched }) {
+		if !slices.ContainsFunc(claimants[id], func(m *order) bool { return m.entry.Outcome == saved && !m.row.IsSide() }) {
 			unconfirmed = append(unconfirmed, claimants[id]...)
 		}
 	}
@@ -131,7 +137,7 @@ func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Ident
 	if err != nil {
 		return nil, err
 	}
-	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.onlySigned), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
+	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.leavesTradeToOthers), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
 	for _, m := range slices.Concat(outdone, those(unconfirmed, func(m *order) bool { return vetoed[m.entry.Number] })) {
 		claimants[m.row.Identity] = those(claimants[m.row.Identity], func(other *order) bool { return !m.is(other) })
 	}

@@ -112,59 +112,79 @@ func (n *names) hasActed(o *order, f *finding) bool {
 	return o.cancels && n.g.hasAskedToCancel(f) || slices.ContainsFunc(n.Tries((&tradeChanges{id: f.id}).subject()), own)
 }
 
-// heedOutdone overrules the releases that a later word has outdone, which the folder has forgotten.
+// heedOutdone overrules the holds and releases that a later word has outdone, which the folder has forgotten. A hold goes ahead if that cannot be read.
 func (g *Gateway) heedOutdone(ctx context.Context, orders []*order, found []*finding, overruled []bool) error {
 	places := map[*order]int{}
-	var releases []*order
+	var words []*order
 	for i, o := range orders {
-		if o.GetRelease() != nil && !overruled[i] && found[i].saved() && found[i].trade.Own.Hold {
+		if o.mark == holdMark && !overruled[i] && found[i].saved() && found[i].trade.Own.Hold != o.on {
 			places[o] = i
-			releases = append(releases, o)
+			words = append(words, o)
 		}
 	}
-	outdone, err := g.forgottenNotes(ctx, releases, func(o *order) []store.Note {
-		return []store.Note{wasRefused(o), wasOutdone(o, found[places[o]].id.TradeDate)}
-	})
-	for _, o := range outdone {
-		overruled[places[o]] = true
+	heed := func(ctx context.Context, on bool) error {
+		outdone, err := g.forgottenNotes(ctx, those(words, func(o *order) bool { return o.on == on }), func(o *order) []store.Note {
+			return []store.Note{wasRefused(o), wasOutdone(o, found[places[o]].id.TradeDate)}
+		})
+		for _, o := range outdone {
+			overruled[places[o]] = true
+		}
+		return err
 	}
-	return err
+	briefly, cancel := context.WithTimeout(ctx, g.timeout/4)
+	defer cancel()
+	_ = heed(briefly, true)
+	return heed(ctx, false)
 }
 
-// outdo notes the earlier words that could harm what a call's new instructions say, if they came again. A side or a trade outdoes
-// the cancellations and releases by its trade id, and a hold outdoes the releases of its trade.
+// outdoes reports whether an earlier word of the same trade could harm what an instruction says, if it came again.
+// A hold that was saved needs no note, since the network has its name.
+func (o *order) outdoes(c *order) bool {
+	switch {
+	case c.target == nil || byNumber(c, o) >= 0:
+		return false
+	case o.row != nil:
+		return c.target.reference() == "" && (c.cancels || o.hold && c.GetRelease() != nil)
+	}
+	return c.mark == holdMark && c.on != o.on && (!c.on || c.entry.Outcome != saved)
+}
+
+// outdo notes the earlier words that a call's new sides, trades, holds and releases have outdone.
 func (n *names) outdo(orders []*order) {
-	done := map[target]bool{}
+	type word struct {
+		target
+		on bool
+	}
+	done := map[word]bool{}
 	for _, o := range slices.Backward(orders) {
 		switch {
 		case !o.fresh:
-		case o.row != nil && o.row.TradeID != "":
-			n.outdoByID(o, o.row.Identity, func(c *order) bool { return c.target.reference() == "" && (c.cancels || c.GetRelease() != nil) })
-		case o.GetHold() != nil && !done[*o.target]:
-			done[*o.target] = true
-			if o.target.id.TradeID != "" {
-				n.outdoByID(o, o.target.id.Identity, func(c *order) bool { return c.GetRelease() != nil })
-			}
+		case o.row != nil:
+			n.outdoByID(o, o.row.Identity)
+		case o.mark == holdMark && !done[word{target: *o.target, on: o.on}]:
+			done[word{target: *o.target, on: o.on}] = true
+			n.outdoByID(o, o.target.id.Identity)
 			for _, m := range those(n.meant(*o.target, o.entry.Number), isRow) {
-				n.outdoReleases(o, m)
+				n.outdoChangesOf(o, m)
 			}
 		}
 	}
 }
 
-func (n *names) outdoByID(later *order, id protocol.Identity, harmful func(*order) bool) {
+func (n *names) outdoByID(later *order, id protocol.Identity) {
+	if id.TradeID == "" {
+		return
+	}
 	for _, e := range n.About(store.ChangesOf(id), 0) {
-		if c := n.order(e); c.target != nil && byNumber(c, later) < 0 && harmful(c) {
+		if c := n.order(e); later.outdoes(c) {
 			n.owe(later, wasOutdone(c, id.TradeDate))
 		}
 	}
 }
 
-// outdoReleases is for a hold that means a side or a trade.
-func (n *names) outdoReleases(hold, m *order) {
-	for _, c := range n.changesOf(m, 1) {
-		if c.GetRelease() != nil && byNumber(c, hold) < 0 {
-			n.owe(hold, wasOutdone(c, m.row.TradeDate))
-		}
+// outdoChangesOf is for a hold or a release that means a side or a trade.
+func (n *names) outdoChangesOf(later, m *order) {
+	for _, c := range those(n.changesOf(m, 1), later.outdoes) {
+		n.owe(later, wasOutdone(c, m.row.TradeDate))
 	}
 }
