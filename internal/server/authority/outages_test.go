@@ -104,9 +104,21 @@ func TestCutsThatWaitForSlowClocksCountAsAnOutage(t *testing.T) {
 	}
 }
 
+// Three have come back with clocks that are behind the log. They can only go by the ledgers.
+func TestThreeSlowAuthoritiesTellOfTheirOutage(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	p.wrongBy, p.now = -5*time.Minute, net.Cutoff(7).Add(time.Second)
+	p.pass(time.Second, 0, 1, 2, 5, 6)
+	for id := range protocol.NodeID(3) {
+		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node, Working: true})
+	}
+	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64{8})
+}
+
 // So many authorities, and replicas of one ledger, are an hour ahead. No cut is late for it.
 func TestFastClocksAloneCallNoCutLate(t *testing.T) {
-	for _, fast := range [][2]int{{0, 0}, {2, 4}, {4, 1}} {
+	for _, fast := range [][2]int{{0, 0}, {2, 4}, {4, 1}, {3, 2}, {4, 4}} {
 		p := newPulsing()
 		net, v := p.inMinutes(), p.votes()
 		p.pass(30 * time.Second)
@@ -120,19 +132,20 @@ func TestFastClocksAloneCallNoCutLate(t *testing.T) {
 }
 
 // Each ledger has one replica down and one slow. The council cannot tell that from its own clocks being fast, with two of each ledger's.
+// So it names no cycle but the next.
 func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
 	p := newPulsing()
 	net, v := p.inMinutes(), p.votes()
-	p.now = net.Cutoff(1).Add(10 * time.Second)
+	p.now = net.Cutoff(5).Add(10 * time.Second)
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if !id.Group().IsLedger() || id.Index() > 1 {
 			p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true})
 		} else if id.Index() == 1 {
-			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-30 * time.Second), Working: true})
+			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-270 * time.Second), Working: true})
 		}
 	}
 	ahead := p.unwitnessed(p.moment().node, net.Opened(1))
-	story.Want(t, "what is taken off its time", ahead, 30*time.Second)
+	story.Want(t, "what is taken off its time", ahead, 270*time.Second)
 	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, ahead)), []uint64{2})
 }
 

@@ -114,17 +114,19 @@ func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	return u.ahead
 }
 
-// times returns the latest time that some honest authority and some honest replica have reached, and the one that the cuts go by.
-// That is earlier if the fifth clock is slow, or if this one must be set back by so much.
-func (u *uptime) times(now moment, ahead time.Duration) (reached, cuts time.Time, known bool) {
+// leadOverLedgers returns how far this node's clock is ahead of the latest time that so many replicas of each ledger have reached.
+func (u *uptime) leadOverLedgers(now moment, many int) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	honest := func(g protocol.Group) time.Duration { return u.leadOver(now, g, g.Faults()+1, replica.ShortestOutage) }
-	lead, fifth := max(honest(protocol.Council), min(honest(protocol.TitleNet), honest(protocol.ReserveLedger))), u.leadOverCuts(now)
-	if lead == unheard || fifth == unheard {
-		return reached, cuts, false
-	}
-	return now.node.Add(-lead), now.node.Add(-max(fifth, ahead)), true
+	return max(u.leadOver(now, protocol.TitleNet, many, replica.ShortestOutage), u.leadOver(now, protocol.ReserveLedger, many, replica.ShortestOutage))
+}
+
+// cutTime returns the time that the cuts go by, if five authorities work. This node's clock must be set back by so much.
+func (u *uptime) cutTime(now moment, ahead time.Duration) (_ time.Time, known bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	fifth := u.leadOverCuts(now)
+	return now.node.Add(-max(fifth, ahead)), fifth != unheard
 }
 
 // faster counts the authorities that work, and whose clocks are well ahead of this one's.
