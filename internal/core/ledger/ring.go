@@ -107,11 +107,22 @@ func (l *Ledger) takeRing(e machine.Entry) bool {
 	return true
 }
 
-// RingAmong returns a ring of some well-signed ledger transactions, if it finds one. It drops the last payment of an account that would
-// be short, until none is.
+// RingAmong returns a ring of some well-signed ledger transactions, if it finds one. It drops those that fund no other, and the last payment of
+// an account that would be short, until none is. So another order may find one that this does not.
 func (l *Ledger) RingAmong(rows []protocol.Transaction) []protocol.Transaction {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(o protocol.Transaction) bool { return !l.mayBeInRing(&o) })
 	for {
+		payers := map[string]bool{}
+		for i := range rows {
+			payers[rows[i].From] = true
+		}
+		before := len(rows)
+		rows = slices.DeleteFunc(rows, func(o protocol.Transaction) bool {
+			return !slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return payers[p.Member] })
+		})
+		if len(rows) < before {
+			continue
+		}
 		_, short, _ := l.tryTogether(rows)
 		if len(short) == 0 {
 			break

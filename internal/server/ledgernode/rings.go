@@ -2,6 +2,7 @@ package ledgernode
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -73,7 +74,8 @@ func (f *ringFinder) search(l *ledger.Ledger, g protocol.Group) (e machine.Entry
 			rows = append(rows, f.rows[i])
 		}
 	}
-	f.rows = rows
+	f.rows = slices.Clone(rows)
+	rand.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 	for _, o := range l.RingAmong(rows) {
 		e.Items = append(e.Items, o.Append(nil))
 	}

@@ -132,3 +132,19 @@ func TestAllThatIsLostCanBeMadeAgainInAnyOrder(t *testing.T) {
 		})
 	}
 }
+
+// Dee's first payment needs a deposit that has not been sent again.
+func TestARingIsFoundBesideAPaymentThatMustStillWait(t *testing.T) {
+	s := newScene(t)
+	s.export(cash)
+	lost := []protocol.Transaction{
+		s.NewTransaction(protocol.Mint, "", "dee", "CASH", 500), s.NewTransaction(protocol.Transfer, "dee", "cyd", "CASH", 500),
+		s.NewTransaction(protocol.Transfer, "ada", "dee", "CASH", 100), s.NewTransaction(protocol.Transfer, "dee", "ada", "CASH", 90),
+	}
+	for _, o := range lost {
+		s.Place(o)
+	}
+	s.Trade("ada", "bob", "GILT", 1, 90)
+	s.Settle()
+	story.Want(t, "the ring", s.recoverCash().RingAmong(lost[1:]), lost[2:])
+}
