@@ -55,4 +55,15 @@ Each bug was planted by somebody who had not changed the test.
 
 These were only read. `TestCyclesSettleWhileEveryHolderOfABatchIsStopped` now stops five honest holders, and has no forged signatures. `TestTheFullestBookOfTheDefaultRulesFitsItsHost` weighs the spill again.
 `TestWhatAStolenVenueKeyCanDo` lets only a queued trade be listed again, and the gateway's model no longer excuses a word that the firm's own later one overtook.
-`TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` and `TestATimelineOutlastsARestart` are still weaker, as their hunts say. The other changed tests of those hunts were not read again.
+`TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured` and `TestATimelineOutlastsARestart` are still weaker, as their hunts say.
+
+A later reading, also without planted bugs, took the rest of those hunts' rows.
+
+| test | finding |
+| --- | --- |
+| the coup, and the gateway's stub | Both are as strict as at 0856bba again. |
+| the many days | The model works out version 3's queues itself. It believes `Disturbed` only of a cycle that passes singly, which a busy host may disturb. It still has no queues of version 2. |
+| the council's outlook | Version 2 has the old check. Version 3 excuses a doubt only in a cycle that was cut before the previous commit, as promise B3 allows. |
+| `archiveSomeDays` | It cancels only queued trades without dates, and asserts the same. |
+| `TestATimelineOutlastsARestart` | It asks more of the cycle that it checks, but still does not bound how soon after a start that comes. Any bound would fail on a busy host. |
+| `TestTimersThatAreDueTogether` | `TestSimulatedSeeds` does run it, and now fails if it prints nothing. |

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -115,7 +116,7 @@ func (s simulator) raceTimers(t *testing.T, swap bool) string {
 	cmd := exec.CommandContext(t.Context(), s.program, "-test.run=^TestTimersThatAreDueTogether$", "-dir="+s.dir, fmt.Sprint("-swap=", swap))
 	cmd.Env = append(os.Environ(), simulation.Environment...)
 	out, err := cmd.CombinedOutput()
-	if err != nil {
+	if err != nil || !regexp.MustCompile(`[ab]{64}`).Match(out) { // Or it was skipped.
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return string(out)
