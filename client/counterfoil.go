@@ -27,6 +27,9 @@ import (
 // With each confirmation a node gives a [protocol.Counterfoil]. The client keeps each group's latest, and shows it to a
 // node before it believes that node again. A group cannot go back without a restart, so once for each connection is enough.
 
+// counterfoilsSince is the first protocol version that has them.
+const counterfoilsSince = 3
+
 // counterfoilsSavedEvery bounds how often a running client writes its counterfoils.
 const counterfoilsSavedEvery = time.Second
 
@@ -184,7 +187,7 @@ func (n *node) examinesCounterfoils(ctx context.Context, turn uint64) error {
 	switch info, err := n.about.GetInfo(context.WithValue(ctx, pointExchangeKey{}, nil), &pb.GetInfoRequest{}); {
 	case err != nil:
 		return err
-	case info.ExaminesCounterfoils:
+	case max(info.ProtocolVersion, info.LatestVersion) >= counterfoilsSince:
 		n.askedIn.Store(turn)
 		return nil
 	case info.Signing:

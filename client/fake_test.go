@@ -426,8 +426,12 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 }
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
+	latest := uint32(counterfoilsSince)
+	if f.earlierRelease.Load() {
+		latest--
+	}
 	return &pb.GetInfoResponse{
-		GenesisHash: f.network.ID[:], Signing: true, Ready: true, ExaminesCounterfoils: !f.earlierRelease.Load(), Height: f.version.Load(), ClosedCycle: f.closed.Load(),
+		GenesisHash: f.network.ID[:], Signing: true, Ready: true, LatestVersion: latest, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
 		Applied: f.reached.Load(), SettledCycle: f.reached.Load(),
 	}, nil
 }

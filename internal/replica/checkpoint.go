@@ -106,7 +106,7 @@ type checkpoints struct {
 	recentRounds, archivedRounds rounds
 	// daysGivenUp counts the archived days that were still missing when the scrub last had tried for all.
 	daysGivenUp atomic.Uint32
-	// cannotStore says that its last round ended at something that a peer gave, and that this node could not keep.
+	// cannotStore says that its last round ended at something that a peer gave, and that this node has not had and could not keep.
 	cannotStore atomic.Bool
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList

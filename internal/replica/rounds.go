@@ -46,7 +46,7 @@ func (c *checkpoints) scrubRecentRound(ctx context.Context) (err error) {
 func (c *checkpoints) scrubArchivedRound(ctx context.Context) (err error) {
 	c.archivedRounds.run(func() bool {
 		err = c.scrubArchivedDays(ctx)
-		c.cannotStore.Store(err != nil)
+		c.cannotStore.Store(err != nil && !c.hadArchivedDays())
 		return err == nil && len(c.archivedWants.hashes) == 0 && len(c.scrubSoon) == 0
 	})
 	return err

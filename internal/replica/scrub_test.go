@@ -138,3 +138,13 @@ func TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady(t *testing.T) {
 		t.Errorf("with its storage, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
 	}
 }
+
+func TestANodeWhoseArchiveIsOnlyAwayIsReady(t *testing.T) {
+	p, _ := withEmptyArchive(t, func([]byte) bool { return true })
+	p.inventory.set(1, true)
+	p.inventory.set(2, true)
+	_ = p.saveInventory() // Only the data folder takes its copy.
+	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 0 {
+		t.Errorf("it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
+	}
+}

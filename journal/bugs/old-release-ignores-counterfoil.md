@@ -10,7 +10,7 @@ An earlier release ignores the header, and the client took any answer for its ch
 
 ## Fix
 
-Before it shows a counterfoil on a new connection, the client asks whether the node examines them. Only version 3 gives any, so a node that does not has lost that block. It is sent nothing, and counts as having said `LOST_HISTORY`.
+Before it shows a counterfoil on a new connection, the client asks whether the node knows version 3. Only that gives any, so a node that does not has lost that block. It is sent nothing, and counts as having said `LOST_HISTORY`.
 A mark in the response would have come after the payment.
 
 ## Cost

@@ -3879,12 +3879,10 @@ type GetInfoResponse struct {
 	ReadyVersion    uint32 `protobuf:"varint,82,opt,name=ready_version,json=readyVersion,proto3" json:"ready_version,omitempty"`
 	// Unless it is 0, its history lacks the head that its group signed at this block, so it does not sign or answer.
 	// It has another history there if it is forked, and otherwise has not come that far.
-	LackedHeight uint64 `protobuf:"varint,90,opt,name=lacked_height,json=lackedHeight,proto3" json:"lacked_height,omitempty"`
-	Forked       bool   `protobuf:"varint,91,opt,name=forked,proto3" json:"forked,omitempty"`
-	// False at an earlier release, which would ignore a counterfoil that it is shown.
-	ExaminesCounterfoils bool `protobuf:"varint,92,opt,name=examines_counterfoils,json=examinesCounterfoils,proto3" json:"examines_counterfoils,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	LackedHeight  uint64 `protobuf:"varint,90,opt,name=lacked_height,json=lackedHeight,proto3" json:"lacked_height,omitempty"`
+	Forked        bool   `protobuf:"varint,91,opt,name=forked,proto3" json:"forked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInfoResponse) Reset() {
@@ -4144,13 +4142,6 @@ func (x *GetInfoResponse) GetLackedHeight() uint64 {
 func (x *GetInfoResponse) GetForked() bool {
 	if x != nil {
 		return x.Forked
-	}
-	return false
-}
-
-func (x *GetInfoResponse) GetExaminesCounterfoils() bool {
-	if x != nil {
-		return x.ExaminesCounterfoils
 	}
 	return false
 }
@@ -4707,7 +4698,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xdf\b\n" +
+	"\x0eGetInfoRequest\"\xaa\b\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4742,8 +4733,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x0elatest_version\x18Q \x01(\rR\rlatestVersion\x12#\n" +
 	"\rready_version\x18R \x01(\rR\freadyVersion\x12#\n" +
 	"\rlacked_height\x18Z \x01(\x04R\flackedHeight\x12\x16\n" +
-	"\x06forked\x18[ \x01(\bR\x06forked\x123\n" +
-	"\x15examines_counterfoils\x18\\ \x01(\bR\x14examinesCounterfoils\"\x9a\x02\n" +
+	"\x06forked\x18[ \x01(\bR\x06forked\"\x9a\x02\n" +
 	"\rIntakeBacklog\x12!\n" +
 	"\fwaiting_rows\x18\x01 \x01(\x04R\vwaitingRows\x12$\n" +
 	"\x0eoldest_wait_ms\x18\x02 \x01(\x04R\foldestWaitMs\x12'\n" +
