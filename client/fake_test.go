@@ -67,6 +67,7 @@ type world struct {
 }
 
 type fake struct {
+	logEpoch       atomic.Uint32
 	earlierRelease atomic.Bool
 	rpc.UnimplementedMatchingServiceHandler
 	id      protocol.NodeID
@@ -431,7 +432,7 @@ func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse
 		latest--
 	}
 	return &pb.GetInfoResponse{
-		GenesisHash: f.network.ID[:], Signing: true, Ready: true, LatestVersion: latest, Height: f.version.Load(), ClosedCycle: f.closed.Load(),
+		GenesisHash: f.network.ID[:], Signing: true, Ready: true, LatestVersion: latest, LogEpoch: f.logEpoch.Load(), Height: f.version.Load(), ClosedCycle: f.closed.Load(),
 		Applied: f.reached.Load(), SettledCycle: f.reached.Load(),
 	}, nil
 }

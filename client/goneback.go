@@ -75,12 +75,27 @@ func (c *Client) lacks(ctx context.Context, g protocol.Group, height uint64) boo
 		if has != "" {
 			return false
 		}
-		// The point may be from the successors of a group that was thought lost.
-		if err == nil && c.Refresh(ctx) == nil && c.Network().Epoch() == epoch {
+		if err == nil && c.hasNoSuccessors(ctx, g, epoch) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasNoSuccessors reports whether those who would know of a group's recovery are in no later epoch. A point may be from its new nodes.
+func (c *Client) hasNoSuccessors(ctx context.Context, g protocol.Group, epoch uint32) bool {
+	witness := protocol.Council
+	if g == protocol.Council {
+		witness = protocol.ReserveLedger
+	}
+	later, err := c.askQuorum(ctx, witness, func(ctx context.Context, n *node) (string, error) {
+		m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
+		if m.GetLogEpoch() > epoch {
+			return "it is in a later epoch", err
+		}
+		return "", err
+	})
+	return later == "" && err == nil && c.Network().Epoch() == epoch
 }
 
 // forget has each reader that had come to a lost block begin again, unless its point was given.

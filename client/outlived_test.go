@@ -80,6 +80,18 @@ func TestReplicasThatLagHaveNotGoneBack(t *testing.T) {
 	}
 }
 
+// The council that answers has been dismissed, and knows of no successor.
+func TestAPointOfARecoveredCouncilIsNotLostAtTheOldOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i := range cash.Size() {
+		w.fakes[cash.Node(i)].logEpoch.Store(1)
+	}
+	if w.lacks(w.briefly(), protocol.Council, 2*protocol.RecoveryLeap) {
+		t.Error("the point counts as lost")
+	}
+}
+
 func (w *world) putLedgersAt(version uint64) {
 	for id := bonds.Node(0); id < protocol.Nodes; id++ {
 		w.fakes[id].version.Store(version)
