@@ -47,6 +47,9 @@ func (c *checkpoints) scrubArchivedRound(ctx context.Context) (err error) {
 	c.archivedRounds.run(func() bool {
 		err = c.scrubArchivedDays(ctx)
 		c.cannotStore.Store(err != nil && !c.hadArchivedDays())
+		if err != nil {
+			c.daysGivenUp.Store(c.MissingDays())
+		}
 		return err == nil && len(c.archivedWants.hashes) == 0 && len(c.scrubSoon) == 0
 	})
 	return err

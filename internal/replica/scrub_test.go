@@ -144,6 +144,8 @@ func TestANodeWhoseArchiveIsOnlyAwayIsReady(t *testing.T) {
 	p.inventory.set(1, true)
 	p.inventory.set(2, true)
 	_ = p.saveInventory() // Only the data folder takes its copy.
+	p.followFolder()
+	<-p.scrubSoon
 	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 0 {
 		t.Errorf("it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
 	}
