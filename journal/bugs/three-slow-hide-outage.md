@@ -7,8 +7,9 @@ And three authorities and two replicas of one ledger were an hour fast for some 
 
 **Cause.** A cut counted as late by the time of three authorities and two replicas of either ledger. That was too many authorities for the first case, and too few replicas for the second. We had thought that a false outage could only cost time.
 
-**Fix.** It goes by three replicas of each ledger, and by no authority. Two of each, with an authority's own clock, can name only the cycle after the open one.
+**Fix.** It goes by two replicas of each ledger, together with three authorities or a third replica of each.
+We first asked for three of each. The same review then showed slow-host-hides-stalled-cuts: with one replica down and one slow, which is within the budget, no outage was told.
 
-**Cost.** If three replicas of both ledgers have fast clocks, which is beyond the fault budget, a trade can be refused as too late before its time.
+**Cost.** If both ledgers are beyond the fault budget with fast clocks, a trade can be refused as too late before its time.
 
-**Tests.** `TestThreeSlowAuthoritiesTellOfTheirOutage`, `TestFastClocksAloneCallNoCutLate` and `TestCutsThatWaitForAWitnessCountAsAnOutage`.
+**Tests.** `TestThreeSlowAuthoritiesTellOfTheirOutage`, `TestASlowHostHidesNoLateCut`, `TestFastClocksAloneCallNoCutLate` and `TestCutsThatWaitForAWitnessCountAsAnOutage`.

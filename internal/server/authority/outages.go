@@ -109,21 +109,17 @@ func (v *outageVotes) heldUp(net *protocol.Network, now time.Time, round, closed
 	return []protocol.Claim{vote}
 }
 
-// leftBehind does the same if the cut waits for slow clocks. The shards then refuse what must be accepted by an earlier cut-off, so it takes
-// the word of both ledgers. If each has too few right clocks for that, an authority's own time counts for no more than the next cycle.
+// leftBehind does the same if the cut waits for slow clocks. The shards then refuse what must be accepted by an earlier cut-off, so it takes the word of both ledgers.
 func (v *outageVotes) leftBehind(net *protocol.Network, round, closed uint64, ahead time.Duration) []protocol.Claim {
 	now := v.now()
 	if cuts, known := v.uptime.cutTime(now, ahead); !known || !net.MeasuresOutages() || net.Due(cuts) > closed {
 		return nil
 	}
-	named := func(lead time.Duration) uint64 {
-		if lead == unheard || now.node.Add(-lead).Sub(net.Cutoff(closed+1)) < fundingSlack {
-			return 0
-		}
-		return min(net.Due(now.node.Add(-lead)), closed+maxCutsAhead) + 1
+	reached, known := v.uptime.reached(now)
+	if !known || reached.Sub(net.Cutoff(closed+1)) < fundingSlack {
+		return nil
 	}
-	sure, likely := v.uptime.leadOverLedgers(now, protocol.TitleNet.Quorum()), max(0, v.uptime.leadOverLedgers(now, protocol.TitleNet.Faults()+1))
-	if cycle := max(named(sure), min(named(likely), closed+2)); cycle > v.told {
+	if cycle := min(net.Due(reached), closed+maxCutsAhead) + 1; cycle > v.told {
 		return []protocol.Claim{net.ClockVote(protocol.Away, cycle, round)}
 	}
 	return nil

@@ -116,9 +116,21 @@ func TestThreeSlowAuthoritiesTellOfTheirOutage(t *testing.T) {
 	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64{8})
 }
 
-// So many authorities, and replicas of one ledger, are an hour ahead. No cut is late for it.
+// Two authorities and a replica are down. One host is slow, and has this authority and another replica of that ledger.
+func TestASlowHostHidesNoLateCut(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	p.wrongBy, p.now = -5*time.Minute, net.Cutoff(8).Add(time.Second)
+	p.pass(time.Second, 0, 5, 6, protocol.TitleNet.Node(0), protocol.TitleNet.Node(1))
+	for _, id := range []protocol.NodeID{0, protocol.TitleNet.Node(0)} {
+		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node, Working: true})
+	}
+	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64{9})
+}
+
+// So many authorities, and replicas of each ledger, are an hour ahead. No cut is late for it.
 func TestFastClocksAloneCallNoCutLate(t *testing.T) {
-	for _, fast := range [][2]int{{0, 0}, {2, 4}, {4, 1}, {3, 2}, {4, 4}} {
+	for _, fast := range [][3]int{{0, 0, 0}, {2, 4, 0}, {4, 1, 1}, {3, 2, 0}, {4, 4, 1}, {2, 2, 4}} {
 		p := newPulsing()
 		net, v := p.inMinutes(), p.votes()
 		p.pass(30 * time.Second)
@@ -132,7 +144,6 @@ func TestFastClocksAloneCallNoCutLate(t *testing.T) {
 }
 
 // Each ledger has one replica down and one slow. The council cannot tell that from its own clocks being fast, with two of each ledger's.
-// So it names no cycle but the next.
 func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
 	p := newPulsing()
 	net, v := p.inMinutes(), p.votes()
@@ -146,7 +157,7 @@ func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
 	}
 	ahead := p.unwitnessed(p.moment().node, net.Opened(1))
 	story.Want(t, "what is taken off its time", ahead, 270*time.Second)
-	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, ahead)), []uint64{2})
+	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, ahead)), []uint64{6})
 }
 
 // The right clocks have voted for the day's last cut before the outage, which by the slow ones is in that cycle.

@@ -114,11 +114,18 @@ func (u *uptime) unwitnessed(now, passed time.Time) time.Duration {
 	return u.ahead
 }
 
-// leadOverLedgers returns how far this node's clock is ahead of the latest time that so many replicas of each ledger have reached.
-func (u *uptime) leadOverLedgers(now moment, many int) time.Duration {
+// reached returns the latest time that two replicas of each ledger have reached, and also three authorities or a third replica of each.
+func (u *uptime) reached(now moment) (_ time.Time, known bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return max(u.leadOver(now, protocol.TitleNet, many, replica.ShortestOutage), u.leadOver(now, protocol.ReserveLedger, many, replica.ShortestOutage))
+	over := func(g protocol.Group, many int) time.Duration {
+		return u.leadOver(now, g, many, replica.ShortestOutage)
+	}
+	overLedgers := func(many int) time.Duration {
+		return max(over(protocol.TitleNet, many), over(protocol.ReserveLedger, many))
+	}
+	lead := max(overLedgers(protocol.TitleNet.Faults()+1), min(over(protocol.Council, protocol.Council.Faults()+1), overLedgers(protocol.TitleNet.Quorum())))
+	return now.node.Add(-lead), lead != unheard
 }
 
 // cutTime returns the time that the cuts go by, if five authorities work. This node's clock must be set back by so much.
