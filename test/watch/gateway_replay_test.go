@@ -68,7 +68,7 @@ func TestReplays(t *testing.T) {
 func aWordSparesWhatFollowedIt(m market) {
 	t := m.t
 	seller := m.gatewayWith(bob, hung)
-	for _, id := range []string{"N", "R", "Q", "V", "O"} {
+	for _, id := range []string{"N", "R", "Q", "H", "V", "O"} {
 		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
 	}
 	whole := func(id string) string {
@@ -84,6 +84,10 @@ func aWordSparesWhatFollowedIt(m market) {
 		{"Q-stop", "hold", m.byID("Q"), "provisional NOT_SAVED", "refused OVERTAKEN"},
 		{"Q-go", "release", m.byID("Q"), "provisional NOT_SAVED", "saved"},
 		{"Q", "side", m.deal("Q", "1.00"), "saved", "saved"},
+
+		{"H-kept", "trade", onHold(m.deal("H", "9.00")), "withheld HELD", "withheld HELD"},
+		{"H-stop", "hold", m.byID("H"), "noted", "refused OVERTAKEN"},
+		{"H", "side", m.deal("H", "1.00"), "saved", "saved"},
 
 		{"W1", "trade", m.deal("W", "9.00"), "signed", "cancelled"},
 		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
