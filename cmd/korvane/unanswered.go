@@ -215,7 +215,11 @@ func firstRunIsOver(note string) bool {
 		return false // The order has just had its result.
 	}
 	defer dir.Close()
-	return unix.Flock(int(dir.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
+	if unix.Flock(int(dir.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil {
+		return false
+	}
+	_, err = os.Stat(filepath.Join(note, noteFile)) // A run that has its result removes the note before it lets go.
+	return err == nil
 }
 
 // lockAsFirstRun returns the lock that only the writer of a note has.

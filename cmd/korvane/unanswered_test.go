@@ -252,3 +252,14 @@ func TestARepeatFindsItsNoteWhereverItsGenesisIs(t *testing.T) {
 		t.Errorf("the order is over, and leaves %q", left)
 	}
 }
+
+// A command has opened the first run's folder, and that run has its result before the command has locked it.
+func TestAFirstRunThatHasJustHadItsResultIsNoRepeat(t *testing.T) {
+	note := t.TempDir()
+	if err := os.Mkdir(filepath.Join(note, firstRun), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if firstRunIsOver(note) {
+		t.Error("an order that is over is taken for one that is being repeated")
+	}
+}

@@ -3,6 +3,6 @@
 Found by the attempt to break [replay-of-what-left-no-trace](replay-of-what-left-no-trace.md)'s fix, which brought it in. A hold and a release by trade id had both come before the side.
 
 - **Cause.** The side outdid the release, and nothing had outdone the hold.
-- **Fix.** A release outdoes the earlier holds that were not saved. A side outdoes a release only if it is on hold itself, and otherwise a hold that was `noted` for something else.
+- **Fix.** A release outdoes the earlier holds that were not saved. A side that is not on hold also outdoes a hold that was `noted` for something else.
 - **Cost.** One read for a call with holds, which go ahead if that fails.
 - **Test.** `TestReplays/AWordSparesWhatFollowedIt`.

@@ -68,7 +68,7 @@ func TestReplays(t *testing.T) {
 func aWordSparesWhatFollowedIt(m market) {
 	t := m.t
 	seller := m.gatewayWith(bob, hung)
-	for _, id := range []string{"N", "R", "Q", "H", "V", "O"} {
+	for _, id := range []string{"N", "R", "Q", "H", "P", "V", "O"} {
 		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
 	}
 	whole := func(id string) string {
@@ -88,6 +88,9 @@ func aWordSparesWhatFollowedIt(m market) {
 		{"H-kept", "trade", onHold(m.deal("H", "9.00")), "withheld HELD", "withheld HELD"},
 		{"H-stop", "hold", m.byID("H"), "noted", "refused OVERTAKEN"},
 		{"H", "side", m.deal("H", "1.00"), "saved", "saved"},
+
+		{"P-go", "release", m.byID("P"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"P", "side", m.deal("P", "1.00"), "saved", "saved"},
 
 		{"W1", "trade", m.deal("W", "9.00"), "signed", "cancelled"},
 		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
@@ -120,6 +123,7 @@ func aWordSparesWhatFollowedIt(m market) {
 	buyer.instruct("Y-side-end", "cancel", named("Y-side"), "saved SIDE_WITHDRAWN")
 	buyer.instruct("Z-side", "side", m.deal("Z", "1.00"), "saved UNMATCHED")
 	buyer = buyer.forgetting(func(g gateway) { g.play(append(day, other)) })
+	buyer = buyer.forgetting(func(desk gateway) { desk.instruct("P-stop", "hold", m.byID("P"), "saved") })
 	buyer.replay(day)
 	for _, id := range []string{"T", "U", "X", "Y", "Z"} {
 		if owner := call[gw.FindResponse](buyer, `{"target": %s}`, m.byID(id)).Status.Reference; owner != id {

@@ -364,6 +364,9 @@ func (n *names) resume(o *order) {
 		e.Point = ""
 		n.Save(e)
 	case lost:
+		if o.GetTrade() != nil && n.twinsOf(o) != nil {
+			n.claim(o) // It may have had none, and is about to lose the standing of what is saved.
+		}
 		// The versions that it knew may be lost too, and others have their numbers.
 		if stopsNothing(o.Instruction) {
 			e.Basis = store.NoBasis

@@ -811,3 +811,23 @@ func TestTheSweepPassesNoPaymentThatItCouldNotRead(t *testing.T) {
 		})
 	}
 }
+
+func TestATradeThatIsInDoubtKeepsItsReference(t *testing.T) {
+	f := start(t)
+	f.keep("SIGNED", "trade")
+	both := &gw.Instruction{Reference: "BOTH", Kind: &gw.Instruction_Trade{Trade: &gw.Trade{
+		TradeDate: "20270104", Buyer: "Ada", Seller: "Bob", TradeId: "T", Isin: oneForOne.ISIN, Quantity: 1, Cash: "1.00", CounterpartySignature: make([]byte, 64),
+	}}}
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	owner, err := store.Update(t.Context(), f.store, func(tx *store.Tx) string {
+		e := &store.Entry{Reference: "BOTH", Body: encode(both)} // An earlier release has saved it, and noted no claim.
+		setResult(e, &gw.Result{Outcome: saved})
+		tx.Add(e)
+		o := f.orderOf(e)
+		f.names(tx).resume(o)
+		return f.names(tx).claimants(o.row.Identity)[0].entry.Reference
+	})
+	if f.must(err); owner != "BOTH" {
+		t.Errorf("the best claim is that of %s", owner)
+	}
+}

@@ -144,7 +144,7 @@ func (o *order) outdoes(c *order) bool {
 	case c.target == nil || byNumber(c, o) >= 0:
 		return false
 	case o.row != nil:
-		return c.target.reference() == "" && (c.cancels || o.hold && c.GetRelease() != nil || !o.hold && c.GetHold() != nil && c.entry.Outcome == noted)
+		return c.target.reference() == "" && (c.cancels || c.GetRelease() != nil || !o.hold && c.GetHold() != nil && c.entry.Outcome == noted)
 	}
 	return c.mark == holdMark && c.on != o.on && (!c.on || c.entry.Outcome != saved)
 }
