@@ -34,3 +34,7 @@ below which a reader has stalled. All 600 together can cause 39 MB a second, aft
 Every response of over 256 KiB is now copied once more as it is sent, 64 KiB at a time. Nothing is written unless 512 MiB are unread. It has not been driven on real processes.
 
 `TestAPausedReaderKeepsOneLongResponseBesideALargeLeague` was expected to fail. It now goes through the filter, and checks the bytes. `TestANearlyFullDiskKeepsNoResponse` and `TestAMemberCanNeitherFillTheShelfNorKeepItBusy` are for the bounds.
+
+## What is still open
+
+A league can itself keep those 64 MiB in use, by reading of the code, and a nearly full disk takes nothing. `TestAPausedReaderKeepsItsResponseWhileOthersAreWrittenToTheShelf` is expected to fail.

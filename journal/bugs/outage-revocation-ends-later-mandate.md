@@ -8,5 +8,6 @@ A mandate that a restored folder has forgotten fares the same.
 - **Cost.** One read in such a repeat, and a synced write before the answer to a mandate.
 - **Still open.** Without that evidence the revocation still goes ahead: if both came in one cycle, and fewer than five of the authorities that saw the mandate come can answer.
   One that was down cannot vouch for that time, since on an old disk it would say the same. With fewer than five, two liars and a laggard could have a revocation refused, which is worse.
+  By reading, an authority also cannot date a mandate that is in its first reading after a start, or one whose write took over a second and was cut off by a restart.
   `TestARevocationFromAnOutageSparesALaterMandateThatOnlyFourCanDate` is expected to fail.
 - **Tests.** `TestARevocationFromAnOutageSparesOnlyAnotherDesksLaterMandate`, `TestARevocationFromAnOutageSparesALaterMandateAfterARestart` and `TestTheAgeOfAMandateOutlastsARestart`.

@@ -22,6 +22,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // A slowReader takes nothing of its response until a channel is closed.
@@ -235,6 +236,20 @@ func TestAPausedReaderKeepsOneLongResponseBesideALargeLeague(t *testing.T) {
 		if files, err := os.ReadDir(u.shelf.dir); err != nil || len(files)+len(u.shelf.holds)+u.shelf.writing > 0 {
 			t.Errorf("the shelf has %v and %v, or %v", files, u.shelf.holds, err)
 		}
+	})
+}
+
+func TestAPausedReaderKeepsItsResponseWhileOthersAreWrittenToTheShelf(t *testing.T) {
+	knownbug.Expect(t, "league-drops-responses", `Ada has lost`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlowReaders(t, 4<<20)
+			s.filter.unsent.shelf.writing = shelvingBytes
+			ada := s.call("ada", 2*headSize)
+			s.overfill()
+			if s.readAll(); ada.lost {
+				t.Error("Ada has lost her only response")
+			}
+		})
 	})
 }
 
