@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // behindALock has Ada's 100 locked but for 40, and three reservations of 100 wait.
@@ -72,4 +73,16 @@ func TestAReminderReleasesNothing(t *testing.T) {
 		remind(w, own)
 		story.Want(t, "still reserved", w.Holding("ada", cash).Reserved, int64(own.Amount))
 	}
+}
+
+func TestADepositAloneEndsTheWaitOfAReservation(t *testing.T) {
+	knownbug.Expect(t, "unattended-reservation-ignores-deposit", "reserved after the deposit", func(t *testing.T) {
+		w, _ := behindALock(t)
+		w.Deposit("ada", cash, 60)
+		for range 3 {
+			w.Report(reserve)
+			w.Instruct(reserve)
+		}
+		story.Want(t, "reserved after the deposit", w.Holding("ada", cash).Reserved, 100)
+	})
 }

@@ -1,0 +1,8 @@
+# unattended-reservation-ignores-deposit: without a reminder, a deposit ends no reservation's wait
+
+It is what is left of [blocked-reservation-ignores-deposit](blocked-reservation-ignores-deposit.md), and is open.
+
+- **Cause.** Only a call that waits sends a reminder. The council itself hears of no deposit.
+- **Fix.** None. A timer in the council would add to both logs for as long as an outage lasts.
+- **Cost.** The wait lasts until a repeat, or until the attempt's deadline, which grows to ten minutes. Nothing is lost.
+- **Test.** `TestADepositAloneEndsTheWaitOfAReservation`, expected to fail.
