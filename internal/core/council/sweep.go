@@ -88,11 +88,17 @@ func (s *sweep) before(d *due, rules *protocol.Network, funds link.Funds) (tried
 	request.WithoutSearch = true
 	request.Thrifty = true
 	trial := d.book.Fit(request)
-	wanting := func(account protocol.Account) bool {
-		_, found := slices.BinarySearch(trial.Wanting, account)
-		return found
+	// An exclusion blames one account, but the other that it debits may lack something too.
+	wanting := map[protocol.Account]bool{}
+	for _, account := range trial.Wanting {
+		wanting[account] = true
 	}
-	s.run(d, left, debitsOf(trial.Legs), func(cash, bonds protocol.Account) bool { return wanting(cash) || wanting(bonds) })
+	for _, short := range trial.Excluded {
+		o := d.rows.Terms(short.Index)
+		wanting[protocol.AccountOf(o.Buyer, protocol.Cash)] = true
+		wanting[protocol.AccountOf(o.Seller, o.Security)] = true
+	}
+	s.run(d, left, debitsOf(trial.Legs), func(cash, bonds protocol.Account) bool { return wanting[cash] || wanting[bonds] })
 	return true
 }
 

@@ -147,6 +147,36 @@ func TestASweepSettlesAPurchaseThatCoversAShortfall(t *testing.T) {
 	}
 }
 
+// Cyd's two purchases give her the bond, and Ada the cash, for a third trade between them. Her other purchases fail for their seller.
+func TestASweepCuresBothLacksOfOneTrade(t *testing.T) {
+	for place := 1; place < 30; place += 7 {
+		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 1 })
+		ending, later := protocol.Timing{LastDay: cast.Today.AddDays(1)}, protocol.Timing{LastDay: cast.Today.AddDays(3)}
+		var trades []protocol.Obligation
+		for i := range 30 {
+			w.DatedTrade(later, "cyd", "dee", "BUND", 1, 100)
+			w.DatedTrade(later, "cyd", "ada", "GILT", 5, 100)
+			if i == place {
+				trades = append(trades, w.DatedTrade(ending, "cyd", "dee", "GILT", 1, 100), w.DatedTrade(ending, "cyd", "ada", "BUND", 1, 100))
+			}
+		}
+		for w.Net.Day(w.Council.Closed()+2) <= ending.LastDay {
+			w.Settle()
+		}
+		w.Deposit("cyd", protocol.CashName, 200)
+		w.Deposit("dee", "GILT", 1)
+		w.Deposit("ada", "BUND", 1)
+		trades = append(trades, w.Trade("ada", "cyd", "GILT", 1, 1))
+		w.Settle()
+		for _, trade := range trades {
+			story.Want(t, "the sale by "+trade.Seller, w.Status(trade).State, outcome.Settled)
+		}
+		if report := exportOf(t, w).audit(); !report.Passed {
+			t.Fatalf("FAILED: %v", report.Finding)
+		}
+	}
+}
+
 // Cyd's cash pays for one purchase. The one that has a turn keeps it, though the other would cover a sale.
 func TestASweepTakesNoFundsThatTheBookCanUse(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = (6 * time.Hour).Milliseconds(), 1 })
