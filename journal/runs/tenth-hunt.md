@@ -15,7 +15,7 @@ The reviewers were models that had written none of the code under review. Each f
 | the last mends of the rules | c00b4890 | 1 |
 
 No record had a trade that was lost or settled twice. The core's checker caught four planted errors of four. It does not judge liars, floods, retention or recovery.
-Nine of the later finds were caused by earlier fixes of this hunt, and were mended. Nobody has tried to break the gateway's mends in c00b4890.
+Ten of the 14 later finds were caused by earlier fixes of this hunt, and were mended. Nobody has tried to break the gateway's mends in c00b4890.
 
 ## Tests that failed now and then
 
