@@ -13,9 +13,13 @@ The reviewers were models that had written none of the code under review. Each f
 | the fixes to rules and guards, with 9 records of about 14,400 obligations | up to c00b4890 | 4 |
 | the fixes to ledgers and recovery | up to ea7b7a6b | 3 |
 | the last mends of the rules | c00b4890 | 1 |
+| the round's last code, with 5 records of about 9,000 obligations, and an upgrade from each release | 5442f35a | none |
 
 No record had a trade that was lost or settled twice. The core's checker caught four planted errors of four. It does not judge liars, floods, retention or recovery.
 Ten of the 14 later finds were caused by earlier fixes of this hunt, and were mended. Nobody has tried to break the gateway's mends in c00b4890.
+
+The checker failed one of the last five records, in which 32 trades lost tries in late cycles. That run had an `obligation_total` of 16, and the checker does not know promise 11's exception for a party past its portion.
+An approximate count puts all 32 under that exception, and the same seed passed with a total of 100,000. No exact count was made. Neither upgrade of the last code crossed midnight.
 
 ## Tests that failed now and then
 
