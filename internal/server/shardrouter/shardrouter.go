@@ -151,7 +151,11 @@ func (s *Router) Alive(peer int) bool {
 }
 
 // Quorate returns those of some shards whose holders this process hears at a quorum of authorities, with its own. No other process vouches for a batch.
+// A worker must also hear its council process, which gives it the log.
 func (s *Router) Quorate(shards replica.ShardSet) (quorate replica.ShardSet) {
+	if s.config.Worker != 0 && !s.Network.Alive(int(s.config.ID)) {
+		return quorate
+	}
 	for shard := range s.config.Network.Shards {
 		heard := 1
 		for peer := 0; peer < protocol.Authorities && shards.Has(shard); peer++ {

@@ -114,3 +114,24 @@ func TestAShardIsServedOnlyWhileFiveHoldersHearEachOther(t *testing.T) {
 		}
 	}
 }
+
+// deaf links hear every process but the council process of the first authority.
+type deaf struct{ obliging }
+
+func (deaf) Alive(at int) bool { return at != 0 }
+
+// Its own reports still arrive, so it keeps its shards. But it is given no block, and so can answer no row.
+func TestAWorkerServesNoShardWhileItCannotHearItsCouncilProcess(t *testing.T) {
+	var routes placement.Map
+	for i := range routes {
+		routes[i].Posts = []placement.Post{{Holder: 1, Successor: 1}}
+	}
+	net := cast.New(func(g *protocol.Genesis) { g.Shards = 1 }).Net
+	for id, want := range map[protocol.NodeID]replica.ShardSet{0: {}, 1: {1}} {
+		s := &Router{Network: deaf{}, config: &config.Node{Network: net, ID: id, Worker: 1}}
+		s.routes.Store(&routes)
+		if got := s.Quorate(replica.ShardSet{1}); got != want {
+			t.Errorf("the worker of %s serves the shards %b", id, got[0])
+		}
+	}
+}
