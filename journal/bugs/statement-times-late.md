@@ -1,5 +1,7 @@
 # statement-times-late: a power cut could make a statement's times late by the whole outage
 
+**This bug is open in part.**
+
 **Found by.** The review of 0856bba, by reading.
 
 **How it showed.** It took two replicas that lost power within 0.1 s of applying a block.
@@ -10,4 +12,9 @@
 
 **Cost.** One sync at each replica for each block that moves something. That is on the way to finality, and to the confirmation of a ledger transaction.
 
-**Tests.** `TestAPowerCutDoesNotMoveTheTimeOfFinality`.
+**Still open.** A time is the median of the first three readings. Two are late if their replicas first apply the block after an outage, or lose their disks before the readings are ordered.
+So it is enough that one replica is down, and a second dies between its vote and the block. The promises had this under "Not promised", and named only the lost disks.
+
+No rule can do better. One early reading and two late ones are also what a liar gives, and to wait for the fourth would stop statements whenever a replica is down.
+
+**Tests.** `TestAPowerCutDoesNotMoveTheTimeOfFinality` passes. `TestAnOutageJustAfterACommitDoesNotMoveTheTimeOfFinality` is expected to fail.

@@ -48,3 +48,19 @@ func TestTheSettledShareDoesNotTellWhatAnotherTradeIsWorth(t *testing.T) {
 		story.Want(t, "the published share", published(300), published(400))
 	})
 }
+
+// Ada can pay for one of two equal trades.
+func TestAMembersBoundShowsADryMarket(t *testing.T) {
+	t.Parallel()
+	w := story.New(t)
+	w.Deposit("ada", protocol.CashName, 100)
+	w.Deposit("bob", "GILT", 2)
+	w.Trade("ada", "bob", "GILT", 1, 100)
+	w.Trade("ada", "bob", "GILT", 1, 100)
+	w.Settle()
+	cycle := w.Council.Cycle(1)
+	story.Want(t, "the operators' bound", cycle.Netting.Value.Bound, 100)
+	knownbug.Expect(t, "members-bound-says-nothing", `the members' bound: got 200`, func(t *testing.T) {
+		story.Want(t, "the members' bound", cycle.PublicValue().Bound, 100)
+	})
+}

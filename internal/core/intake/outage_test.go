@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // queuedAtVenue returns trades of which Ada's mandate has room for ten.
@@ -146,4 +147,21 @@ func TestMissedCyclesKeepTheirRoomThoughTheyAreCutOneByOne(t *testing.T) {
 		w.Cut()
 	}
 	story.Want(t, "saved for the seven cycles", countOf(w.Submit(between(w, "ada", "bob", 20)...), protocol.OK), 12)
+}
+
+// The first cycle's cut is held until the time of the seventh. It then makes the second last for longer than that.
+func TestAHeldCutThatLengthensTheCycleMakesNoRowTooLate(t *testing.T) {
+	answer := func(t *testing.T, away uint64) protocol.Reason {
+		w := story.New(t)
+		w.Approve(w.Motion(protocol.SetCycle{MS: 10 * w.Net.CycleMS}), 0, 1, 2, 3, 4)
+		w.Away(away)
+		w.Cut()
+		o := w.NewTrade("ada", "bob", "GILT", 1, 1)
+		o.AcceptByMS = uint64(w.Council.Network().Cutoff(2).UnixMilli())
+		return w.Submit(w.Obligation(o))[0].Reason
+	}
+	story.Want(t, "a row that is in time, after a short outage", answer(t, 2), protocol.OK)
+	knownbug.Expect(t, "longer-cycle-refuses-early", `after a long one.*TOO_LATE`, func(t *testing.T) {
+		story.Want(t, "after a long one", answer(t, 7), protocol.OK)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 func readingsEntry(w *story.World, signer, replica int, first uint64, unixMS ...int64) []byte {
@@ -76,4 +77,18 @@ func TestTimesGoBackOnlyWhenClocksAreSetRight(t *testing.T) {
 	for i, want := range []int64{90_000, 90_000, 20_000} {
 		story.Want(t, "the time", ledger.Finality(w.Records[cash], uint64(i+1)).UnixMS, want)
 	}
+}
+
+// Two replicas apply the commit at once. Of the others, one was down and one dies just then. Both come back an hour later, and their readings are among the first three.
+func TestAnOutageJustAfterACommitDoesNotMoveTheTimeOfFinality(t *testing.T) {
+	const applied, hour = 60_000, 3_600_000
+	w := story.New(t)
+	w.Settle()
+	readClock(w, 0, 0, applied)
+	readClock(w, 2, 0, applied+hour)
+	readClock(w, 3, 0, applied+hour)
+	readClock(w, 1, 0, applied)
+	knownbug.Expect(t, "statement-times-late", `the time of finality: got 3660000`, func(t *testing.T) {
+		story.Want(t, "the time of finality", ledger.Finality(w.Records[w.Ledgers[protocol.ReserveLedger]], 1).UnixMS, applied)
+	})
 }

@@ -63,7 +63,8 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 	if !v.node.Ready() && state.Governance().Round() > 0 {
 		v.founding = false // Only its disk was new.
 	}
-	v.uptime.halt(v.now(), state.Network().Halted)
+	// The replicas of a ledger that is given up may well run, and say that they work.
+	v.uptime.halt(v.now(), state.Network().Halted || slices.ContainsFunc(protocol.Ledgers[:], state.GivesUp))
 	v.told = max(state.AwayUpTo(), state.Settled())
 	waited, counted := v.madeUp, v.queueCount
 	v.owed, v.madeUp = state.Owed()

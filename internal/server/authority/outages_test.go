@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // inMinutes returns a network whose cycles last a minute, and whose first opens now.
@@ -276,4 +277,31 @@ func TestDamagedWaitsCountForNothing(t *testing.T) {
 	if read, err := readWaits(path, slog.New(slog.DiscardHandler)); read != (waits{}) || err != nil {
 		t.Errorf("it reads %+v: %v", read, err)
 	}
+}
+
+// The replicas are back, and their pulses say that they work. They take no deposit until they are let in.
+func TestTheTimeForWhichALedgerIsShutOutIsAnOutage(t *testing.T) {
+	for _, ledger := range protocol.Ledgers {
+		w, p := story.New(t), newPulsing()
+		v := p.votes()
+		p.pass(5 * time.Second)
+		began := p.now
+		for _, lift := range []bool{false, true} {
+			w.Enact(protocol.ShutOut{Ledger: ledger, Lift: lift})
+			v.observe(w.Council)
+			p.pass(time.Minute)
+			story.Want(t, "the time that is lost", p.lost(wholeService, p.moment(), began, p.now), time.Minute)
+		}
+		story.Want(t, "that lost to intake", p.lost(intakeOnly, p.moment(), began, p.now), 0)
+	}
+}
+
+func TestCutsAreOnTimeThoughTheyNeedASlowClock(t *testing.T) {
+	p := newPulsing()
+	p.passWithTwoSlow(time.Minute)
+	cuts, known := p.cutTime(p.moment(), 0)
+	story.Want(t, "that five authorities work", known, true)
+	knownbug.Expect(t, "slow-clock-delays-cuts", `how late the cuts are`, func(t *testing.T) {
+		story.Want(t, "how late the cuts are", p.now.Sub(cuts), 0)
+	})
 }
