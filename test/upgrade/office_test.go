@@ -44,6 +44,9 @@ func openOfficeOn(t *testing.T, program string, nodes localnet.Options) (*office
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{bond}
 	g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 1000}, {Name: "XPAR", Limit: 1000}}
 	local := harness.Cluster(t, g, nodes)
+	if left := time.Until(protocol.DateOf(time.Now()).AddDays(1).Midnight()); left < hung {
+		time.Sleep(left) // A new day would renew the gateway's sums.
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*hung)
 	t.Cleanup(cancel)
 	must(t, local.Start(ctx, time.Now()))
