@@ -106,8 +106,7 @@ type checkpoints struct {
 	recentRounds, archivedRounds rounds
 	// daysGivenUp counts the archived days that were still missing when the scrub last had tried for all.
 	daysGivenUp atomic.Uint32
-	// cannotStore says that its last round ended at something that a peer gave, and that this node has not had and could not keep.
-	cannotStore atomic.Bool
+	unfetched   *unfetched
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList
 	saving                     sync.WaitGroup
@@ -139,6 +138,7 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		return nil, err
 	}
 	c.inventory.recallLoss(c.lossPath())
+	c.unfetched = recallUnfetched(filepath.Join(filepath.Dir(c.dir), unfetchedFile))
 	discarded, err := c.findOffers()
 	if err != nil {
 		return nil, err
@@ -361,6 +361,9 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil || !c.stillAgreed(roster, holders) {
 		return next, errNoCheckpoint // What has been fetched counts towards the later one.
 	} else if err != nil {
+		return next, err
+	}
+	if err := c.unfetched.note(c.loaded(), next.contents); err != nil {
 		return next, err
 	}
 	return next, c.write(next)

@@ -241,7 +241,7 @@ func (c *checkpoints) loadInventory() {
 		return
 	}
 	parse := func(path string, data []byte) []uint32 {
-		dates, err := parseSealed(path, data, readDates)
+		dates, err := parseSealed(path, data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
 		if err != nil {
 			c.self.Fatal(err)
 		}
@@ -258,17 +258,6 @@ func (c *checkpoints) loadInventory() {
 		}
 	}
 }
-
-// hadArchivedDays reports whether the data folder's list names them all. Their folder may then be only away.
-func (c *checkpoints) hadArchivedDays() bool {
-	c.inventory.copying.Lock()
-	defer c.inventory.copying.Unlock()
-	list, _ := readSealed(c.inventoryPath(), c.self.Log) // A list that is missing or damaged names no day.
-	dates, _ := parseSealed(c.inventoryPath(), list, readDates)
-	return !slices.ContainsFunc(archivedDays(c.loaded()), func(day archive.Shelf) bool { return !slices.Contains(dates, day.Date) })
-}
-
-func readDates(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) }
 
 // keepInventory saves each change of the list. It has a goroutine of its own, since the archive folder may be slow.
 func (c *checkpoints) keepInventory(ctx context.Context) {

@@ -45,9 +45,7 @@ func (c *checkpoints) scrubRecentRound(ctx context.Context) (err error) {
 
 func (c *checkpoints) scrubArchivedRound(ctx context.Context) (err error) {
 	c.archivedRounds.run(func() bool {
-		err = c.scrubArchivedDays(ctx)
-		c.cannotStore.Store(err != nil && !c.hadArchivedDays())
-		if err != nil {
+		if err = c.scrubArchivedDays(ctx); err != nil {
 			c.daysGivenUp.Store(c.MissingDays())
 		}
 		return err == nil && len(c.archivedWants.hashes) == 0 && len(c.scrubSoon) == 0
@@ -81,20 +79,4 @@ func (all *Followers) ReadWholeSince(t time.Time) bool {
 		}
 	}
 	return whole
-}
-
-// daysToFetch returns the most archived days that a state machine of this process lacks, and has yet to try for, or cannot store.
-// A day that no peer gives, as when all their folders are away, would otherwise make a whole group seem down.
-func (all *Followers) daysToFetch() (days uint32) {
-	for _, c := range all.byName {
-		cold := c.fetcher.coldStorage
-		switch missing := c.MissingDays(); {
-		case !c.awaited():
-		case c.cannotStore.Load():
-			days = max(days, missing)
-		case (!cold.chosen || cold.folder.Load() != nil) && c.listHolds():
-			days = max(days, missing-min(missing, c.daysGivenUp.Load()))
-		}
-	}
-	return days
 }

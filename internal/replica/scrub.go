@@ -114,6 +114,9 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 		}
 		if i >= len(missing)-1 {
 			c.daysGivenUp.Store(c.MissingDays())
+			if err := c.unfetched.tried(contents); err != nil {
+				return err
+			}
 		} else if here {
 			c.daysGivenUp.Store(0)
 		}

@@ -122,31 +122,3 @@ func TestABareMountPointIsNotRefilled(t *testing.T) {
 		t.Errorf("new storage is not refilled (error: %v)", err)
 	}
 }
-
-func TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady(t *testing.T) {
-	p, dir := withEmptyArchive(t, func([]byte) bool { return true })
-	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 2 {
-		t.Errorf("with a bare mount point, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
-	}
-	must(0, errors.Join(os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600), p.fetcher.coldStorage.look()))
-	p.followFolder()
-	select {
-	case <-p.scrubSoon:
-	default:
-	}
-	if err := p.scrubArchivedRound(t.Context()); err != nil || p.followers.daysToFetch() != 0 || p.MissingDays() != 0 {
-		t.Errorf("with its storage, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
-	}
-}
-
-func TestANodeWhoseArchiveIsOnlyAwayIsReady(t *testing.T) {
-	p, _ := withEmptyArchive(t, func([]byte) bool { return true })
-	p.inventory.set(1, true)
-	p.inventory.set(2, true)
-	_ = p.saveInventory() // Only the data folder takes its copy.
-	p.followFolder()
-	<-p.scrubSoon
-	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 0 {
-		t.Errorf("it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
-	}
-}

@@ -13,7 +13,7 @@ Readiness did not count missing days.
 ## Fix
 
 A node is not ready while it lacks archived days that it has yet to try for, or that a peer gives and its own folder will not take.
-A first form of that also held back a node that had only started before its archive was mounted, and so failed the script of [unmounted-archive-refilled](unmounted-archive-refilled.md). Days that the data folder lists as had now do not count.
+A first form of that also held back a node that had only started before its archive was mounted, and so failed the script of [unmounted-archive-refilled](unmounted-archive-refilled.md). A second form went by the data folder's list, and [was wrong after a midnight](away-archive-unreadies-at-midnight.md).
 It signs meanwhile, and gives `NOT_READY` to a read of a day that it cannot reach, as before.
 
 Days that no peer gives do not keep it unready. A peer that is down cannot be told from one that has lost its disk, so that would take a whole group out of service for a loss that nobody can mend. `status`, an alert and `may-destroy` tell of those.
