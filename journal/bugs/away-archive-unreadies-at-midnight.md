@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`TestArchiveDirIsAbsentThenLateThenAwayAndBack` failed once in CI, with six of seven authorities not ready. It passed 16 times of 16 when repeated.
+`TestArchiveDirIsAbsentThenLateThenAwayAndBack` failed once in CI, with six of seven authorities not ready. It passed 18 times of 18 when repeated.
 All seven lose their storage there, so as a rule no peer has anything to give. It fails if one has not yet moved a day that the others have. With one authority's storage left in place, it failed at once, with the same report.
 
 ## Cause
