@@ -12,6 +12,10 @@
 
 A network from `korvane genesis` does not have the bug. Whoever has a folder from `init` has every member's key in any case.
 
+## Cost
+
+None, since nothing has changed. The cure that was undone cost the trials above.
+
 ## Test
 
 `TestATrialsTradeIsVoidOnACopyOfItsFolder` is expected to fail.

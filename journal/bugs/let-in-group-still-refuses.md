@@ -14,6 +14,10 @@ A keeper says whether it has given a group up each time that it saves a head. A 
 
 While the keepers' last words would refuse it, a confirmation waits for all that are in reach, for at most the usual 3 s. A group that nobody has given up waits for nothing more.
 
+## Cost
+
+A group that a keeper has given up may take up to 3 s longer to refuse a confirmation. That was not timed.
+
 ## Test
 
 `TestAGroupThatIsLetInAgainWaitsForItsSlowerKeepers` failed first. The test that found it is unchanged, and passed 300 times of 300.

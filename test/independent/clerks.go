@@ -126,6 +126,8 @@ type clerk struct {
 	name string
 	dice *rand.Rand
 	door *door
+	// hasRevoked says that an earlier round has ended a mandate.
+	hasRevoked bool
 }
 
 // A mishap is what goes wrong on the clerk's own computer, or on the way back to it.

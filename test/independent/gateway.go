@@ -15,10 +15,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // teller has no other business in a run of clerks.
 var teller = vaults[0]
+
+// gatewayTimeout is how long a gateway's call waits for the network.
+const gatewayTimeout = 3 * time.Second
 
 // A gateway is one running process.
 type gateway struct {
@@ -32,7 +36,7 @@ var gatewayURL = regexp.MustCompile(`http://127\.0\.0\.1:\d+`)
 func (c *clerk) startGateway(dir string) gateway {
 	for sleep(c.ctx, cycle/10) {
 		ctx, cancel := context.WithCancel(c.ctx)
-		cmd := exec.CommandContext(ctx, c.binary, "gateway", "--member", c.name, "--dir", dir, "--listen", "127.0.0.1:0", "--genesis", c.door.genesis, "--timeout", "3s")
+		cmd := exec.CommandContext(ctx, c.binary, "gateway", "--member", c.name, "--dir", dir, "--listen", "127.0.0.1:0", "--genesis", c.door.genesis, "--timeout", gatewayTimeout.String())
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 		g := gateway{kill: func() {
 			cancel()

@@ -144,7 +144,14 @@ func (k *desk) revoke() {
 	}
 	before, after := k.fundedPurchase(), k.fundedPurchase()
 	before.Venue, after.Venue = oldVenue, oldVenue
-	first := mandate()
+	// One that was taken without an answer from the council yields to whatever an earlier round's folder has done.
+	var first instruction
+	for inTime := false; !inTime && k.ctx.Err() == nil; {
+		began := time.Now()
+		first = mandate()
+		inTime = !k.hasRevoked || time.Since(began) < gatewayTimeout/2
+	}
+	k.hasRevoked = true
 	k.mustSave(k.approve, first)
 	k.believe(gatewaySaves, "a mandate that a gateway calls saved is in force", before, settles)
 	k.sendBundle(oldVenue, before.unsigned())

@@ -218,7 +218,10 @@ func TestARequestToCancelTheRestOfATradeIsListed(t *testing.T) {
 	buyer, seller, terms := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung), m.terms(ada, 4, "4.00", `"shape": 2`)
 	buyer.instruct("REST", "side", terms, "saved UNMATCHED")
 	seller.instruct("REST", "side", terms, "saved")
-	await(m.t, "the first part", func() bool { return buyer.find("REST").Status.Parts[0].State == "settled" })
+	await(m.t, "the first part", func() bool {
+		parts := buyer.find("REST").Status.GetParts()
+		return len(parts) > 0 && parts[0].State == "settled"
+	})
 	seller.instruct("REST-end", "cancel", named("REST"), "saved CANCELLATION_REQUESTED")
 	await(m.t, "the request", func() bool { return len(call[gw.ListCancellationRequestsResponse](buyer, "{}").Trades) == 1 })
 	buyer.instruct("REST-end", "cancel", named("REST"), "saved ALREADY_ENDED")
@@ -383,6 +386,7 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 		g.CycleMS = time.Hour.Milliseconds()
 	})
 	c.start(0)
+	c.awaitFirstReadings()
 	g := plainMarket(c).gatewayWith(ada, hung)
 	revokeUnheard := func(reference string, at time.Time) {
 		body, err := proto.Marshal(&gw.Instruction{Reference: reference, Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})
@@ -398,6 +402,7 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 	if givenBefore {
 		give()
 		revokeUnheard("BEFORE", time.Now())
+		time.Sleep(10 * time.Second) // An authority's age of a mandate is counted from before it was asked, so the gap must be longer than any read.
 	} else {
 		revokeUnheard("BEFORE", time.Now().Add(-time.Minute))
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,9 +19,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-func inAWeek() string {
+// inAWeek stays the same after midnight, so that two sides still match.
+var inAWeek = sync.OnceValue(func() string {
 	return fmt.Sprintf(`"settlementDate": %q`, time.Now().UTC().AddDate(0, 0, 7).Format(time.DateOnly))
-}
+})
 
 func payment(to, amount string) string {
 	return fmt.Sprintf(`{"to": %q, "asset": "CASH", "amount": %q}`, to, amount)

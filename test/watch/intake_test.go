@@ -24,6 +24,19 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// directly lets a member call one authority without the SDK.
+func (c *cluster) directly(member string, authority protocol.NodeID) (*connect.Client, *pb.Pass) {
+	key, err := config.ReadKey(c.MemberKeyPath(member))
+	check(c.t, err)
+	authToken := protocol.AuthToken{Member: member, Group: protocol.Council, Only: uint8(authority.Index() + 1), Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
+	authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
+	check(c.t, err)
+	node := c.Network().Node(authority)
+	transport := &http.Transport{TLSClientConfig: tlspin.Client(node.LinkKey), ForceAttemptHTTP2: true}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+node.APIAddress, connecthttp.WithCompressors())), api.FromAuthToken(authToken)
+}
+
 // jamIntake stops three authorities' workers, so that no batch gets five signatures, while cycles go on settling.
 // Two members then send full calls to the other four until those have no room. Mend undoes both.
 func (c *cluster) jamIntake() (mend func()) {
@@ -42,21 +55,13 @@ func (c *cluster) jamIntake() (mend func()) {
 	ctx, stop := context.WithCancel(c.t.Context())
 	var senders sync.WaitGroup
 	for _, member := range []string{ada, bob} {
-		key, err := config.ReadKey(c.MemberKeyPath(member))
-		check(c.t, err)
 		for i := range 4 {
-			authToken := protocol.AuthToken{Member: member, Group: protocol.Council, Only: uint8(i + 1), Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
-			authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
-			check(c.t, err)
-			node := c.Network().Node(protocol.Council.Node(i))
-			transport := &http.Transport{TLSClientConfig: tlspin.Client(node.LinkKey), ForceAttemptHTTP2: true}
-			authority := rpc.NewClearingServiceClient(connect.NewClient(
-				connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+node.APIAddress, connecthttp.WithCompressors())))
+			connection, authToken := c.directly(member, protocol.Council.Node(i))
+			authority := rpc.NewClearingServiceClient(connection)
 			senders.Go(func() {
-				defer transport.CloseIdleConnections()
 				for idle.For(ctx, 300*time.Millisecond) == nil {
 					call, cancel := context.WithTimeout(ctx, time.Second)
-					_, _ = authority.Submit(call, &pb.SubmitRequest{Pass: api.FromAuthToken(authToken), Obligations: rows}) // None can succeed.
+					_, _ = authority.Submit(call, &pb.SubmitRequest{Pass: authToken, Obligations: rows}) // None can succeed.
 					cancel()
 				}
 			})
