@@ -11,3 +11,7 @@ No promise was broken, since a fit may name a spender. A trial fitted random mar
 ## Fix
 
 That test, `TestALargeBookKeepsEveryPromiseOverAllItsObligations` and `TestARepairedDraftKeepsEveryPromise` still hold every market to every promise. In each forced way, one market of a run may now name a spender, and a second fails the test. That is less strict than before, though it follows the promises. The real way may name nobody, and nor may any way name a member for its marks. With a quarter of the pairs planted, one of the three failed.
+
+## Cost
+
+None to the product, since only tests changed.

@@ -12,6 +12,10 @@ The search dropped the last payment of an account that was short, and each repea
 
 It first drops payments that fund no other, and a replica tries a new order each time.
 
+## Cost
+
+It was not timed. Each step of a search makes one more pass over the payments, and only a replica that has lost payments waiting searches.
+
 ## Tests
 
 `TestARingIsFoundBesideAPaymentThatMustStillWait`.
