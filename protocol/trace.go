@@ -31,6 +31,11 @@ func (t PaymentTag) OfID() []byte { return t[:8] }
 // PaymentTag returns the same for all ledger transactions with one signer, id and terms that are carried out.
 func (n *Network) PaymentTag(o *Transaction) PaymentTag { return o.Tag(n.TransactionDigest(o), OK) }
 
+// PlainBurnTag stands for the [Network.PaymentTag] of a burn whose id begins with [AdvancePrefix], if its ledger kept no account of advances.
+func (n *Network) PlainBurnTag(o *Transaction) PaymentTag {
+	return o.Tag(n.TransactionDigest(o), "PLAIN_BURN")
+}
+
 // Tag returns that of a ledger transaction with its digest and its answer.
 func (o *Transaction) Tag(digest Hash, answer Reason) PaymentTag {
 	if answer != OK {

@@ -31,4 +31,4 @@ The plan still fails if no lost payment is known, as before version 3.
 ## Tests
 
 `TestALedgerIsRecoveredThoughALostBurnHadMadeRoomInTheSupply`, `TestRoomIsMadeThoughNoReceiptShowsWhoseMoneyWasBurnt`, `TestWhatIsWithheldComesBackAsSoonAsThereIsRoom` and `TestRoomIsTakenFromSeveralAccounts` pass.
-`TestALostTransferOfWhatIsWithheldIsMadeAgain` is expected to fail.
+`TestALostTransferOfWhatIsWithheldIsMadeAgain` and `TestALostBurnAndALostMintThatNeedEachOtherAreMadeAgain` are expected to fail.

@@ -12,6 +12,10 @@ It asked only that same council whether there had been a handover.
 
 It asks ReserveLedger about the council, and the council about a ledger.
 
+## Cost
+
+A read that finds a point missing asks one other group before it says so, and so waits while that is away. It was not timed.
+
 ## Tests
 
 `TestAPointOfARecoveredCouncilIsNotLostAtTheOldOne`.

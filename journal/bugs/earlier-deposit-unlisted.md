@@ -12,6 +12,10 @@ Deposits were kept as advances only if the replay named a payment.
 
 A replay that has the switch names one tag that stands for nothing. A ledger that was lost before version 3 must be recovered by the earlier rules, which keep no advances. That is [what is left](recovery-deposit-counts-twice.md) of an earlier bug.
 
+## Cost
+
+Twelve bytes in such a replay, and the ledger then looks for rings as after any loss of payments. It was not timed.
+
 ## Tests
 
 `TestADepositIsOwedThoughNoPaymentWasLostAfterTheSwitch`.

@@ -14,6 +14,10 @@ It checks the signers against its own roster, as it does for every other entry. 
 
 `reinstate` and `let-in` send no notice, and need none: a notice allows nothing new, so the ledger waits for the instruction.
 
+## Cost
+
+None is expected, since a notice is still verified once. It was not timed.
+
 ## Tests
 
 `TestDrillARevocationIsBroughtToALedgerThatHearsNoCouncil`.

@@ -12,6 +12,10 @@ Whether such burns are [held against what is owed](advance-taken-back-twice.md) 
 
 Once any replay has named lost payments, they always are, in the ledger and in the audit.
 
+## Cost
+
+After a recovery that lost no payment, a ledger goes on looking for rings if an earlier one had. It was not timed.
+
 ## Tests
 
 `TestASecondRecoveryLetsTheIssuerTakeBackNoMore`.

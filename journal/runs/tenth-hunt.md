@@ -56,7 +56,7 @@ Of older ones, `TestATimelineOutlastsARestart` is still weaker than it was, and 
 - If a held cut enacts a longer cycle, a row with `accept_by_ms` may be `TOO_LATE` early.
 - A ledger's shut-out takes away time to fund, but counts as no outage.
 - A revocation that a ledger has lost may be called `OVERTAKEN` by a gateway whose counterfoils were moved aside.
-- A lost `recovery-` burn that is sent again after the payment that repays it may get `QUOTA_SPENT` for good.
+- A lost `recovery-` burn that is sent again after the payment that repays it may get `QUOTA_SPENT` for good. It [did](../bugs/lost-take-back-waits-for-good.md).
 - A rejected sese.023 may be taken if only its white space differs.
 
 These were seen, and not followed up:

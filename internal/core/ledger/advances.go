@@ -53,11 +53,12 @@ func (l *Ledger) everRecovered() bool { return l.replay.enacted > 0 || l.replayi
 
 // lost reports whether the lost replicas had carried out a payment.
 func (l *Ledger) lost(o *protocol.Transaction) bool {
-	if !l.everRecovered() {
-		return false
-	}
-	_, lost := l.records.Get(lostKey(l.net.PaymentTag(o)))
-	return lost
+	return l.everRecovered() && (l.recalls(l.net.PaymentTag(o)) || o.TakesBackAdvance() && l.recalls(l.net.PlainBurnTag(o)))
+}
+
+func (l *Ledger) recalls(tag protocol.PaymentTag) bool {
+	_, recalled := l.records.Get(lostKey(tag))
+	return recalled
 }
 
 // Supplants reports whether a new row has an id that the lost replicas had used up, and is not such a payment. It is not recorded, and
@@ -72,7 +73,7 @@ func (l *Ledger) Supplants(o *protocol.Transaction) (Answer, bool) {
 	}
 	digest := l.net.TransactionDigest(o)
 	for _, reason := range refusals {
-		if _, refused := l.records.Get(lostKey(o.Tag(digest, reason))); refused {
+		if l.recalls(o.Tag(digest, reason)) {
 			return Answer{Reason: reason, Version: version}, true
 		}
 	}
@@ -97,19 +98,29 @@ func (l *Ledger) Outstanding(o *protocol.Transaction) bool {
 	return reason != protocol.OK && reason != protocol.WaitingForLock
 }
 
-// takesBackTooMuch reports whether the issuer would burn more of an advance than is still owed, and so a member's own money.
-func (l *Ledger) takesBackTooMuch(o *protocol.Transaction, postings []protocol.Leg) bool {
-	if !l.replay.repayable || !o.TakesBackAdvance() {
-		return false
+// takesBackAdvance reports whether a burn is held against what is owed. A lost one is so only if it was the first time.
+func (l *Ledger) takesBackAdvance(o *protocol.Transaction) bool {
+	return l.replay.repayable && o.TakesBackAdvance() && !l.recalls(l.net.PlainBurnTag(o))
+}
+
+// splitByOwed returns what a ledger transaction may move, and what it would burn of an advance beyond what is still owed, and so
+// of a member's own money.
+func (l *Ledger) splitByOwed(o *protocol.Transaction, postings []protocol.Leg) (moved, excess []protocol.Leg) {
+	if !l.takesBackAdvance(o) {
+		return postings, nil
 	}
 	taken := advances{}
 	for _, p := range postings {
-		if p.Amount > l.advances[p.Account]-taken[p.Account] {
-			return true
+		owed := min(p.Amount, max(0, l.advances[p.Account])-taken[p.Account])
+		taken[p.Account] += owed
+		if owed > 0 {
+			moved = append(moved, protocol.Leg{Account: p.Account, Amount: owed})
 		}
-		taken[p.Account] += p.Amount
+		if owed < p.Amount {
+			excess = append(excess, protocol.Leg{Account: p.Account, Amount: p.Amount - owed})
+		}
 	}
-	return false
+	return moved, excess
 }
 
 // lessRepayments returns what a lost mint adds to the supply. Each account must still have room for the whole, until it has repaid.
@@ -128,7 +139,7 @@ func (l *Ledger) lessRepayments(postings []protocol.Leg) []protocol.Leg {
 // repay follows each ledger transaction that is carried out.
 func (l *Ledger) repay(o *protocol.Transaction, postings []protocol.Leg) {
 	switch {
-	case o.TakesBackAdvance():
+	case l.takesBackAdvance(o):
 		for _, p := range postings {
 			l.advances.take(p.Account, p.Amount)
 		}

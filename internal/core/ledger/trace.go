@@ -33,9 +33,14 @@ func (l *Ledger) traceIsFull(o *protocol.Transaction) bool {
 }
 
 func (l *Ledger) traceAnswer(o *protocol.Transaction, d decided) {
-	if l.net.LeavesTraces() {
-		l.trace.Payments = append(l.trace.Payments, o.Tag(d.digest, d.Reason))
+	if !l.net.LeavesTraces() {
+		return
 	}
+	tag := o.Tag(d.digest, d.Reason)
+	if d.Reason == protocol.OK && o.TakesBackAdvance() && !l.takesBackAdvance(o) {
+		tag = l.net.PlainBurnTag(o)
+	}
+	l.trace.Payments = append(l.trace.Payments, tag)
 }
 
 // timed is told of each block's time, in order.

@@ -148,7 +148,8 @@ func (l *Ledger) judge(o *protocol.Transaction, postings []protocol.Leg) protoco
 	if reason := l.bars(o); reason != protocol.OK {
 		return reason
 	}
-	if l.takesBackTooMuch(o, postings) {
+	postings, excess := l.splitByOwed(o, postings)
+	if len(excess) > 0 && !l.lost(o) { // A lost one was within bounds, so another has repaid that in its place.
 		return protocol.Shortfall
 	}
 	if o.Kind == protocol.Mint && len(l.advances) > 0 && l.lost(o) {
@@ -164,8 +165,12 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 	if reason := l.judge(o, postings); reason != protocol.OK {
 		return reason
 	}
+	postings, excess := l.splitByOwed(o, postings)
 	if !l.takeRoom(o, postings) {
 		return protocol.TooManyAccounts
+	}
+	for _, p := range excess {
+		l.noteAdvance(p.Account, p.Amount, "returned") // The statement has the whole burn.
 	}
 	payer, _ := l.net.Member(o.From)
 	full := l.fullAssets(postings)

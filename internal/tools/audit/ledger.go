@@ -170,8 +170,11 @@ func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64
 	switch version, placed := machine.Lookup(l.records, key, (*wire.Reader).Uint); {
 	case !placed:
 		l.records.Put(key, wire.AppendUint(nil, l.Version()))
-		l.place(o)
-		l.repay(o)
+		made := l.lessRepaid(o)
+		l.place(made)
+		if l.repays(o) {
+			l.repay(made)
+		}
 		l.giveBack()
 	case version != l.Version() && l.repeated == nil:
 		l.repeated = fmt.Errorf("the ledger transaction %q is applied a second time", o.ID)

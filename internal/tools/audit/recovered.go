@@ -137,11 +137,32 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	}
 }
 
-// repay books what a ledger transaction pays back of the recoveries' deposits.
-func (l *ledgerAudit) repay(o *protocol.Transaction) {
-	if !o.TakesBackAdvance() && (len(l.owed) == 0 || o.Kind == protocol.Burn || !l.lost[l.Network().PaymentTag(o)]) {
-		return
+// lessRepaid returns a ledger transaction as it is made. A lost one takes back only as much of an advance as is still owed.
+func (l *ledgerAudit) lessRepaid(o *protocol.Transaction) *protocol.Transaction {
+	if !o.TakesBackAdvance() || !l.lost[l.Network().PaymentTag(o)] {
+		return o
 	}
+	made, taken := *o, map[protocol.Account]uint64{}
+	made.Postings = nil
+	for _, p := range o.Postings {
+		account := l.account(p.Member, p.Asset)
+		p.Amount = min(p.Amount, uint64(max(0, l.owed[account]))-taken[account])
+		taken[account] += p.Amount
+		made.Postings = append(made.Postings, p)
+	}
+	return &made
+}
+
+// repays reports whether a ledger transaction goes towards the recoveries' deposits.
+func (l *ledgerAudit) repays(o *protocol.Transaction) bool {
+	if o.TakesBackAdvance() {
+		return !l.lost[l.Network().PlainBurnTag(o)]
+	}
+	return len(l.owed) > 0 && o.Kind != protocol.Burn && l.lost[l.Network().PaymentTag(o)]
+}
+
+// repay books what such a one pays back.
+func (l *ledgerAudit) repay(o *protocol.Transaction) {
 	for _, p := range o.Postings {
 		account := l.account(p.Member, p.Asset)
 		amount := min(int64(p.Amount), max(0, l.owed[account]))

@@ -50,6 +50,14 @@ func loseADeposit(t *testing.T) (scene, successor, protocol.Transaction) {
 	return s, s.recoverCash(), lost
 }
 
+// takeBack returns a burn from cyd, with an id like that of an advance.
+func (s scene) takeBack(amount uint64) protocol.Transaction {
+	back := s.NewTransaction(protocol.Burn, "", "cyd", "CASH", amount)
+	back.ID = "recovery-1"
+	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+	return back
+}
+
 func TestANewPaymentRepaysNoAdvance(t *testing.T) {
 	s, l, lost := loseADeposit(t)
 	for _, o := range []protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 90), s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 5)} {
@@ -64,9 +72,7 @@ func TestANewPaymentRepaysNoAdvance(t *testing.T) {
 
 func TestAnAdvanceThatTheIssuerTakesBackIsNotRepaidAgain(t *testing.T) {
 	s, l, lost := loseADeposit(t)
-	income, withdrawal, back := s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 60), s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 10), s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 50)
-	back.ID = "recovery-1"
-	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+	income, withdrawal, back := s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 60), s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 10), s.takeBack(50)
 	for _, o := range []protocol.Transaction{income, withdrawal, back, lost} {
 		l.order(cast.FromMembers(&o))
 	}
@@ -163,10 +169,69 @@ func TestASecondRecoveryLetsTheIssuerTakeBackNoMore(t *testing.T) {
 	l.order(cast.FromMembers(&lost))
 	s.export(cash)
 	l = s.recoverCash()
-	back := s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 10)
-	back.ID = "recovery-1"
-	back.Signature = s.SignAs("reserve issuer", s.Net.TransactionDigest(&back))
+	back := s.takeBack(10)
 	l.order(cast.FromMembers(&back))
 	answer, _ := l.Answer(&back)
 	story.Want(t, "the answer to a burn of what was repaid", answer.Reason, protocol.Shortfall)
+}
+
+// sendInEitherOrder loses two ledger transactions, and wants both made again, with the books and the statement adding up to cyd's cash.
+func sendInEitherOrder(t *testing.T, lose func() (scene, [2]protocol.Transaction), want int64) {
+	for first := range 2 {
+		s, lost := lose()
+		l := s.recoverCash()
+		for _, i := range []int{first, 1 - first, first} {
+			l.order(cast.FromMembers(&lost[i]))
+		}
+		for _, o := range lost {
+			story.Want(t, "the answer to "+o.ID, l.send(o), protocol.OK)
+		}
+		story.Want(t, "cyd's cash", position(s.World, l.Ledger, "cyd").Available, want)
+		s.wantSoundStatement(l, "cyd")
+		story.Want(t, "what is owed", s.audited().Unrepaid, nil)
+	}
+}
+
+func TestALostBurnTakesBackOnlyWhatALostPaymentHasNotRepaid(t *testing.T) {
+	for _, deposit := range []uint64{45, 90} {
+		sendInEitherOrder(t, func() (scene, [2]protocol.Transaction) {
+			s := newScene(t)
+			s.export(cash)
+			lost := s.NewTransaction(protocol.Mint, "", "cyd", "CASH", deposit)
+			s.Place(lost)
+			s.Deposit("cyd", "CASH", 35) // This one is never sent again.
+			s.Trade("cyd", "bob", "GILT", 1, 80)
+			s.Settle()
+			l := s.recoverCash()
+			l.send(s.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 60))
+			l.answer()
+			s.export(cash)
+
+			both := [2]protocol.Transaction{s.takeBack(50), lost}
+			for _, o := range both {
+				story.Want(t, "the first answer to "+o.ID, l.send(o), protocol.OK)
+			}
+			s.CheckBalances()
+			l.answer()
+			return s, both
+		}, 60+int64(deposit)-80)
+	}
+}
+
+func TestALostBurnFromBeforeAnyAdvanceIsAPlainOneWhateverItsID(t *testing.T) {
+	for _, spent := range []uint64{0, 80} {
+		sendInEitherOrder(t, func() (scene, [2]protocol.Transaction) {
+			s := newScene(t)
+			s.export(cash)
+			both := [2]protocol.Transaction{s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 90), s.takeBack(10)}
+			for _, o := range both {
+				s.Place(o)
+			}
+			if spent > 0 {
+				s.Trade("cyd", "bob", "GILT", 1, spent)
+			}
+			s.Settle()
+			return s, both
+		}, 90-10-int64(spent))
+	}
 }

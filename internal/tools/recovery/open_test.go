@@ -43,3 +43,27 @@ func TestALostTransferOfWhatIsWithheldIsMadeAgain(t *testing.T) {
 		s.sendAgain(s.recoverCash(), lost)
 	})
 }
+
+// The burn lacks the mint's money, and the mint the burn's room.
+func TestALostBurnAndALostMintThatNeedEachOtherAreMadeAgain(t *testing.T) {
+	knownbug.Expect(t, "advance-overflows-supply", `cyd's cash: got`, func(t *testing.T) {
+		s := newScene(t)
+		s.Deposit("cyd", "CASH", 150)
+		s.Deposit("dee", "CASH", hoard-150)
+		s.export(cash)
+		lost := []protocol.Transaction{s.NewTransaction(protocol.Burn, "", "cyd", "CASH", 150), s.NewTransaction(protocol.Mint, "", "cyd", "CASH", 100)}
+		for _, o := range lost {
+			s.Place(o)
+		}
+		s.Trade("cyd", "bob", "GILT", 1, 100)
+		s.Settle()
+		l := s.recoverCash()
+		for range lost {
+			l.orderTogether(lost...)
+			if ring := l.RingAmong(lost); len(ring) > 0 {
+				l.orderTogether(ring...)
+			}
+		}
+		s.wantLostBooks(l)
+	})
+}

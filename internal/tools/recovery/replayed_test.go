@@ -18,6 +18,8 @@ type successor struct {
 	*ledger.Ledger
 	records machine.Memory
 	order   func(entries ...[]byte)
+	// answer has it take the council's new instructions, and the council all its receipts.
+	answer func()
 }
 
 // recoverCash recovers ReserveLedger from the export. As at a node, each block is offered all the instructions that it lacks.
@@ -31,10 +33,11 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 	records, name, epoch := machine.Memory{}, auditlog.Ledger(cash), s.Net.Epoch()
 	l := ledger.New(s.Net, cash, records)
 	s.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
+	var receipts []machine.Bulletin
 	apply := func(height uint64, epoch uint32, entries ...[]byte) {
 		loaded, err := machine.Load(s.Net, cash, epoch, entries, l, s.Blob)
 		must(s.t, err)
-		l.Apply(height, loaded.Entries)
+		receipts = append(receipts, l.Apply(height, loaded.Entries)...)
 		l.File()
 		effective, blobs := loaded.Effective()
 		s.AuditLogs[name].Record(height, epoch, effective, blobs)
@@ -65,7 +68,17 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 		must(s.t, l.Restore(l.Snapshot()))
 		apply(l.Version()+1, epoch, entries...)
 	}
-	return successor{Ledger: l, records: records, order: order}
+	answer := func() {
+		for s.Council.Received(cash) < uint64(len(s.Instructions[cash])) {
+			for _, instruction := range s.Instructions[cash][l.Taken():] {
+				order(s.Entry(instruction))
+			}
+			for _, receipt := range receipts[s.Council.Received(cash):] {
+				s.Block(protocol.Council, s.Entry(receipt))
+			}
+		}
+	}
+	return successor{Ledger: l, records: records, order: order, answer: answer}
 }
 
 // drawAndTrade has three cycles settle after ReserveLedger's export, each with a draw before it.

@@ -40,20 +40,24 @@ func (l successor) orderTogether(rows ...protocol.Transaction) {
 	l.order(cast.FromMembers(pointers...))
 }
 
-// wantLostBooks also wants statements that add up, and are never overdrawn.
 func (s scene) wantLostBooks(l successor) {
 	for _, name := range []string{"ada", "bob", "cyd", "dee"} {
-		p := position(s.World, l.Ledger, name)
-		story.Want(s.t, name+"'s cash", p, position(s.World, s.Ledgers[cash], name))
-		entries, _ := ledger.Entries(l.records, s.Account(name, "CASH").Member(), ledger.Place{Cycle: 1}, l.Settled()+1)
-		var sum int64
-		for _, e := range entries {
-			sum += e.Changes[0].Amount
-			story.Want(s.t, name+"'s statement is overdrawn", sum < 0, false)
-		}
-		story.Want(s.t, "the sum of "+name+"'s movements", sum, p.Available+p.Locked)
+		story.Want(s.t, name+"'s cash", position(s.World, l.Ledger, name), position(s.World, s.Ledgers[cash], name))
+		s.wantSoundStatement(l, name)
 	}
 	story.Want(s.t, "what is owed either way", s.audited().Unrepaid, nil)
+}
+
+// wantSoundStatement wants one that adds up, and is never overdrawn.
+func (s scene) wantSoundStatement(l successor, name string) {
+	p := position(s.World, l.Ledger, name)
+	entries, _ := ledger.Entries(l.records, s.Account(name, "CASH").Member(), ledger.Place{Cycle: 1}, l.Settled()+1)
+	var sum int64
+	for _, e := range entries {
+		sum += e.Changes[0].Amount
+		story.Want(s.t, name+"'s statement is overdrawn", sum < 0, false)
+	}
+	story.Want(s.t, "the sum of "+name+"'s movements", sum, p.Available+p.Locked)
 }
 
 func TestLostPaymentsThatFundEachOtherAreMadeAgain(t *testing.T) {
