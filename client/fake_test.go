@@ -84,6 +84,8 @@ type fake struct {
 	reached atomic.Uint64
 	// An authority says that it has the receipts of so many instructions.
 	receipts atomic.Uint64
+	// keptHeads are the signed heads that it keeps of any other group.
+	keptHeads atomic.Pointer[[][]byte]
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
 	governance  fakeGovernance

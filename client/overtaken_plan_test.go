@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,14 +14,30 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A fakeKeeper has no signed heads.
 type fakeKeeper struct {
 	rpc.UnimplementedRecoveryServiceHandler
 	node *fake
 }
 
 func (k fakeKeeper) GetKeptHeads(context.Context, *pb.GetKeptHeadsRequest) (*pb.GetKeptHeadsResponse, error) {
-	return &pb.GetKeptHeadsResponse{Taken: k.node.receipts.Load()}, nil
+	response := &pb.GetKeptHeadsResponse{Taken: k.node.receipts.Load()}
+	if heads := k.node.keptHeads.Load(); heads != nil {
+		response.Heads = *heads
+	}
+	return response, nil
+}
+
+// The council was lost while it was leaving that head. A plan without it would be refused by whoever asked that keeper later.
+func TestAHeadIsFoundThoughOnlyOneKeeperHasIt(t *testing.T) {
+	w := newWorld(t)
+	keeper, head := w.fakes[cash.Node(2)], protocol.KeptHead{Mark: protocol.Mark{Height: 9}}
+	head.Shares = keeper.attest(head.Claim(council)).Shares
+	keeper.keptHeads.Store(&[][]byte{head.Append(nil)})
+	w.eachTurn(cash, func() {
+		if marks, err := w.KeptHeads(w.ctx, council); err != nil || !slices.Contains(marks, head.Mark) {
+			t.Errorf("the heads are %v (error: %v)", marks, err)
+		}
+	})
 }
 
 // A withheldKey notes that it was asked, and signs nothing.

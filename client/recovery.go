@@ -36,8 +36,31 @@ func (c *Client) askQuorum(ctx context.Context, g protocol.Group, ask func(conte
 	return got[0], nil
 }
 
+// lastKeepersPatience is how long the keepers beyond a quorum are given.
+const lastKeepersPatience = 3 * time.Second
+
 // KeptHeads returns the places in its history for which a group has signed, and that the other groups keep for it. It needs no node of that group.
+// The last head may have reached only a few keepers, so it hears all that answer in good time.
 func (c *Client) KeptHeads(ctx context.Context, of protocol.Group) ([]protocol.Mark, error) {
+	marks, err := c.headsAtQuorums(ctx, of)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastKeepersPatience)
+	defer cancel()
+	var more [protocol.Nodes][]protocol.Mark
+	var calls sync.WaitGroup
+	for id := range protocol.NodeID(protocol.Nodes) {
+		if id.Group().IsLedger() != of.IsLedger() {
+			calls.Go(func() { more[id], _ = c.headsAt(ctx, c.seat(id), of) }) // It may be down.
+		}
+	}
+	calls.Wait()
+	return append(marks, slices.Concat(more[:]...)...), nil
+}
+
+// headsAtQuorums asks only a quorum of each group of keepers.
+func (c *Client) headsAtQuorums(ctx context.Context, of protocol.Group) ([]protocol.Mark, error) {
 	var mu sync.Mutex
 	var marks []protocol.Mark
 	for _, keepers := range protocol.Groups {
@@ -45,16 +68,10 @@ func (c *Client) KeptHeads(ctx context.Context, of protocol.Group) ([]protocol.M
 			continue
 		}
 		if _, err := c.askQuorum(ctx, keepers, func(ctx context.Context, n *node) (string, error) {
-			response, err := n.recovery.GetKeptHeads(ctx, &pb.GetKeptHeadsRequest{Group: uint32(of)})
-			heads := response.GetHeads()
+			kept, err := c.headsAt(ctx, n, of)
 			mu.Lock()
 			defer mu.Unlock()
-			for _, encoded := range heads[:min(len(heads), 2*of.Size())] {
-				// A keeper passes on whatever a Byzantine seat has left, so a false head is not held against it.
-				if h, err := wire.Parse(encoded, protocol.ReadKeptHead); err == nil && c.Network().VerifyCurrent(h.Attestation(of)) == nil {
-					marks = append(marks, h.Mark)
-				}
-			}
+			marks = append(marks, kept...)
 			return "", err
 		}); err != nil {
 			return nil, err
@@ -63,6 +80,18 @@ func (c *Client) KeptHeads(ctx context.Context, of protocol.Group) ([]protocol.M
 	mu.Lock()
 	defer mu.Unlock()
 	return slices.Clone(marks), nil
+}
+
+func (c *Client) headsAt(ctx context.Context, keeper *node, of protocol.Group) (marks []protocol.Mark, _ error) {
+	response, err := keeper.recovery.GetKeptHeads(ctx, &pb.GetKeptHeadsRequest{Group: uint32(of)})
+	heads := response.GetHeads()
+	for _, encoded := range heads[:min(len(heads), 2*of.Size())] {
+		// A keeper passes on whatever a Byzantine seat has left, so a false head is not held against it.
+		if h, err := wire.Parse(encoded, protocol.ReadKeptHead); err == nil && c.Network().VerifyCurrent(h.Attestation(of)) == nil {
+			marks = append(marks, h.Mark)
+		}
+	}
+	return marks, err
 }
 
 // InstructionsTaken returns how many of the council's a ledger has taken at least. Earlier releases do not say.
@@ -93,7 +122,7 @@ func (c *Client) CheckAuditLog(ctx context.Context, end protocol.Claim, shard *u
 func (c *Client) checkGaps(ctx context.Context, m protocol.Motion) error {
 	for _, change := range m.Changes {
 		if r, ok := change.(protocol.Recovery); ok && !c.Network().Enacted(c.Network().MotionDigest(m)) {
-			marks, err := c.KeptHeads(ctx, r.Group)
+			marks, err := c.headsAtQuorums(ctx, r.Group)
 			if err := cmp.Or(err, r.OwnsUpTo(marks)); err != nil {
 				return err
 			}
@@ -140,7 +169,7 @@ func (c *Client) checkDecree(ctx context.Context, d protocol.Decree) error {
 	if err != nil || witnessed > uint64(d.Epoch) {
 		return err
 	}
-	marks, err := c.KeptHeads(ctx, protocol.Council)
+	marks, err := c.headsAtQuorums(ctx, protocol.Council)
 	return cmp.Or(err, d.Transition.Recovery.OwnsUpTo(marks))
 }
 

@@ -21,6 +21,8 @@ A receipt can still be ordered between the fifth operator's check and its ballot
 | --- | --- |
 | Let a new plan use the same keys | 0856bba's SDK checks each amendment, and would stop at one that uses a key twice. |
 | Take no receipt from the third approval on | A motion that is given up half way, because the ledger has come back, would stop settlement until it lapsed. Three approvals at once would still race. |
+| Have today's commands refuse without `shut-out` | A script that follows 0856bba's runbook would stop on the worst day, to be spared a race that loses nothing. |
+| Have `motion approve` vote for `shut-out` too | It would sign what the operator has not asked for, and the fifth would wait for a cut. An overtaken plan would leave a running ledger shut out. |
 
 `shut-out` costs one more cut.
 

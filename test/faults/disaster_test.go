@@ -138,6 +138,14 @@ func (d *drill) audit(dir, flags string) (report audit.Report) {
 	return report
 }
 
+// awaitLevel waits until all the nodes have applied what any has in its log now.
+func (d *drill) awaitLevel(ids nodes) {
+	end := d.height(ids...)
+	d.await(fmt.Sprint(ids, " to apply block ", end), func() bool {
+		return !slices.ContainsFunc(d.infos(ids), func(i client.Info) bool { return i.Applied < end })
+	})
+}
+
 // awaitHeadSaved waits until a node's disk has a signed head of its group's audit log.
 func (d *drill) awaitHeadSaved(id protocol.NodeID) {
 	d.await("a signed head to be saved", func() bool {
@@ -266,10 +274,7 @@ func TestDrillAStolenIssuersKeyIsReplaced(t *testing.T) {
 
 		mint := fmt.Sprintf("mint --genesis %s --timeout %v --to %s --asset CASH --amount 5", genesis, hung, strings.ReplaceAll(outsider(0), " ", "~"))
 		d.korvane("%s --id new --key new/issuer.key", mint)
-		end := d.height(reserve...)
-		d.await("every replica to know the new key", func() bool {
-			return !slices.ContainsFunc(d.infos(reserve), func(i client.Info) bool { return i.Applied < end })
-		})
+		d.awaitLevel(reserve)
 		d.refused("BAD_PASS", "%s --id stolen --key %s", mint, stolen)
 		d.must(os.Rename(filepath.Join(d.dir, "new", "issuer.key"), stolen))
 		d.dropMessages("", titleNet...)
@@ -306,6 +311,7 @@ func TestDrillARevocationIsBroughtToALedgerThatHearsNoCouncil(t *testing.T) {
 		notice, err := wire.Parse(slices.Concat(sealed.Amendments[0].Amendment, sealed.Amendments[0].Seal), protocol.ReadNotice)
 		d.must(err)
 		notice.Seal.Epoch++
+		d.awaitLevel(reserve) // Only a quorum need have taken the notice before.
 		var answer *pb.PutNoticeResponse
 		d.await("a replica to answer the notice", func() bool {
 			answer, err = rpc.NewRecoveryServiceClient(d.listed(reserve[0])).PutNotice(d.ctx, &pb.PutNoticeRequest{Notice: notice.Append(nil)})
@@ -384,7 +390,9 @@ func (d *drill) loseReserve() {
 	d.kill(reserve...)
 	d.dropMessages("", titleNet...)
 	open := d.next()
-	d.await("the council to miss ReserveLedger", func() bool { return d.closed() > open })
+	d.await("the council to miss ReserveLedger", func() bool { // An export need not have what only a few have applied.
+		return !slices.ContainsFunc(d.infos(authorities), func(i client.Info) bool { return i.ClosedCycle <= open })
+	})
 }
 
 func (d *drill) auditAll() *audit.Figures {
