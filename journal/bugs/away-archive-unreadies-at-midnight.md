@@ -2,8 +2,8 @@
 
 ## How it showed
 
-`TestArchiveDirIsAbsentThenLateThenAwayAndBack` failed once in CI, with six of seven authorities not ready. It passed 18 times of 18 when repeated.
-All seven lose their storage there, so as a rule no peer has anything to give. It fails if one has not yet moved a day that the others have. With one authority's storage left in place, it failed at once, with the same report.
+`TestArchiveDirIsAbsentThenLateThenAwayAndBack` failed once in CI, with six of seven authorities not ready. Repeated on busy cores, it failed once in 18, with one not ready.
+All seven lose their storage there, so as a rule no peer has anything to give. It fails if one has not yet moved a day that another has. With one authority's storage left in place, it failed at once, with the same report.
 
 ## Cause
 
