@@ -49,6 +49,8 @@ func TestHoldsOutliveRestartsRebuildsAndRetention(t *testing.T) {
 		s.wantModified(3, 1)(s.as(buyer).SetUrgent(s.ctx, true, urgent.Identity))
 		s.skipTo(7)
 		s.wantModified(8, 1)(s.as(buyer).Hold(s.ctx, abandoned.Identity))
+		// Only a checkpoint after the retention cut-off has an archived day.
+		s.awaitState(s.trade("never sent", s.Network.Day(1), 1), client.Forgotten)
 		s.prune()
 		for _, id := range authorities[:3] { // No quorum is without one of them.
 			s.rebuildWithArchive(nodes{id})

@@ -232,8 +232,9 @@ func TestChangesOfRules(t *testing.T) {
 		}
 		if enacted {
 			c.until(aborted)
+		} else {
+			c.want(aborted(), false)
 		}
-		c.want(aborted(), enacted)
 		c.restart(c.Kill, away...)
 	})
 

@@ -55,7 +55,7 @@ func (b *business) answers() (answers []string) {
 	again, err := b.as(buyer).Submit(b.ctx, trades...)
 	must(b.t, err)
 	for i, state := range []client.State{client.Carried, client.Waiting, client.Carried} {
-		status := b.status(trades[i])
+		status := b.status(buyer, trades[i])
 		same(b.t, "the state of "+trades[i].TradeID, status.State, state)
 		answers = append(answers, fmt.Sprint(again[i].Answer, status.FirstCycle, status.TriedUntil, status.Holds))
 	}
@@ -135,16 +135,24 @@ func (r *roll) save(o protocol.Obligation) protocol.Obligation {
 	return o
 }
 
-func (r *roll) status(o protocol.Obligation) client.Status {
-	statuses, err := r.as(buyer).Status(r.ctx, o.Identity)
+func (r *roll) status(reader string, o protocol.Obligation) client.Status {
+	statuses, err := r.as(reader).Status(r.ctx, o.Identity)
 	must(r.t, err)
 	return statuses[0]
 }
 
+// awaitStatus returns the first that is far enough. A second read might lag behind it.
+func (r *roll) awaitStatus(reader string, o protocol.Obligation, enough func(client.Status) bool) (s client.Status) {
+	await(r.ctx, r.t, "the status of "+o.TradeID+" to change", func() (bool, error) {
+		s = r.status(reader, o)
+		return enough(s), nil
+	})
+	return s
+}
+
 // awaitEnd waits for an outcome, and verifies its proof by the genesis alone.
 func (r *roll) awaitEnd(o protocol.Obligation, want client.State) {
-	await(r.ctx, r.t, o.TradeID+" to end", func() (bool, error) { return r.status(o).Final(), nil })
-	same(r.t, "the end of "+o.TradeID, r.status(o).State, want)
+	same(r.t, "the end of "+o.TradeID, r.awaitStatus(buyer, o, client.Status.Final).State, want)
 	proof, err := r.as(buyer).Prove(r.ctx, o.Identity)
 	must(r.t, err)
 	_, err = r.Network().VerifyOutcome(proof)

@@ -35,11 +35,6 @@ func TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion(t *testing.T) {
 		same(t, "that "+id+" is saved", answers[0].Saved(), true)
 		return trade
 	}
-	status := func(trade protocol.Obligation) client.Status {
-		statuses, err := r.as("Ada").Status(r.ctx, trade.Identity)
-		must(t, err)
-		return statuses[0]
-	}
 	// Version 2 queues only after an outage of a minute or more. So all nodes come back with clocks that have gone on by two.
 	restart := func(program string, ids ...protocol.NodeID) {
 		for _, id := range ids {
@@ -59,11 +54,7 @@ func TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion(t *testing.T) {
 	queued := []protocol.Obligation{send("first", 1), send("second", 1)}
 	wantQueued := func(when string, by uint64) {
 		for _, trade := range queued {
-			await(r.ctx, t, trade.TradeID+" to be judged", func() (bool, error) {
-				s := status(trade)
-				return s.Final() || s.State == client.Carried && s.Cycle >= by, nil
-			})
-			s := status(trade)
+			s := r.awaitStatus("Ada", trade, func(s client.Status) bool { return s.Final() || s.State == client.Carried && s.Cycle >= by })
 			same(t, trade.TradeID+" "+when, fmt.Sprint(s.State, s.Reason), fmt.Sprint(client.Carried, protocol.OverMandate))
 		}
 	}
@@ -79,11 +70,13 @@ func TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion(t *testing.T) {
 	must(t, errors.Join(r.as("Ada").SignObligation(&cancellation), r.as("Bob").SignObligation(&cancellation)))
 	_, err = r.as("Ada").Cancel(r.ctx, cancellation)
 	must(t, err)
+	var cycles []uint64
 	for _, trade := range queued {
-		await(r.ctx, t, trade.TradeID+" to end", func() (bool, error) { return status(trade).Final(), nil })
-		same(t, "the end of "+trade.TradeID, status(trade).State, client.Settled)
+		end := r.awaitStatus("Ada", trade, client.Status.Final)
+		same(t, "the end of "+trade.TradeID, end.State, client.Settled)
+		cycles = append(cycles, end.Cycle)
 	}
-	if first, second := status(queued[0]).Cycle, status(queued[1]).Cycle; first >= second {
+	if first, second := cycles[0], cycles[1]; first >= second {
 		t.Errorf("the mandate has room for one, and they settled in cycles %d and %d", first, second)
 	}
 	history := t.TempDir()
