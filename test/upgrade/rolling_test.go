@@ -45,7 +45,8 @@ func TestANetworkOfEachReleaseRollsToTheLatestVersion(t *testing.T) {
 func rollFrom(t *testing.T, version int) {
 	t.Parallel()
 	r := &roll{t: t, old: buildRelease(t, releases[version]), new: harness.Korvane(t), from: version}
-	w := harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations = 20, 4000, 1000 })
+	// The load must outlast the roll, for the switch to find a lock. On a busy host the roll has taken 26 cycles.
+	w := harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations = 32, 4000, 1000 })
 	harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
 		Timeout: hung, Venues: 0.3, OneSided: 0.1,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
