@@ -15,7 +15,7 @@ The manual has a firm send its day again. Each instruction then looks new.
 | Send old rows again, to see whether they are acknowledged | Rejected for new references. 10,000 releases would spend 20,000 retries. A probe with a future version could be kept, and lift a later veto. |
 | **Name each row after its instruction, and read by that name** | Chosen, for vetoes and modifications. |
 
-A revocation has no name, and a refusal at the door has no row. Both are rare, so they get the mark on a ledger.
+A revocation has no name, and a refusal at the door has no row. Both are rare, so they got the mark on a ledger. A revocation has [since had a note](bugs/replayed-mandate-undoes-revocation.md).
 
 ## Notes
 
@@ -31,7 +31,7 @@ That left [all that has no row and no ledger](bugs/replay-of-what-left-no-trace.
 | **The veto of a made-up trade, whose id is the hash of the fact** | Chosen. It is kept as long as its trade date, is read in bulk, and has its own limit. |
 
 The later instruction notes that it has outdone an earlier word, so no note is left unless there is something to protect. A note is in the folder from the commit that causes it.
-Its call leaves it, or else the gateway does so later, and again after a recovery of the council. A refusal waits for its note. Nothing else does, since a hold must be called saved once it is.
+Its call leaves it, or else the gateway does so later, and again after a recovery of the council. At first only a refusal waited for its note, so that a hold was called saved once it was. That [lost notes with the folder](bugs/note-lost-with-its-folder.md), and now all wait.
 
 ## Barring a mandate
 

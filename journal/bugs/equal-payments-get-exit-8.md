@@ -4,4 +4,5 @@ Found by the attempt to break [overlapping-repeats-pay-twice](overlapping-repeat
 
 - **Cause.** A command opened the first run's lock just before that run had its result, and then found it free.
 - **Fix.** It looks again, after that, whether the note is still there.
+- **Cost.** One more look at a file, when an equal payment is under way. It was not timed.
 - **Test.** `TestAFirstRunThatHasJustHadItsResultIsNoRepeat`.

@@ -4,4 +4,5 @@ Found by the attempt to break [blocked-reservation-ignores-deposit](blocked-rese
 
 - **Cause.** A reminder is a release of 1 in the member's own name. For such a reservation, whose wait had just ended, that was a true release.
 - **Fix.** Its amount always differs from the reservation's.
+- **Cost.** None. A reminder has the same size and path as before.
 - **Test.** `TestAReminderReleasesNothing`.

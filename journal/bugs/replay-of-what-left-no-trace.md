@@ -25,7 +25,7 @@ The gateway [leaves a note](../95-marks-that-outlast.md#notes) on the network fo
 
 - One more read in a call that has a hold, a release, a sese.023, a name that the genesis lacks, a second whole trade with one id, or any whole trade once the firm's key has been replaced. So does a look at a trade that the firm has signed and its counterparty has sent. Other sides and trades cost up to two more lookups in the folder.
 - Each note counts among the firm's 65,536 provisos in a cycle. There is one for each such refusal, each release that a hold follows, each unsaved hold that a release follows, and two for a trade that takes over from another.
-- Such a refusal is `unknown` until the council has noted it. Other notes [can be lost with the folder](note-lost-with-its-folder.md).
+- Such a refusal is `unknown` until the council has noted it. So is [whatever else has a note](note-lost-with-its-folder.md).
 
 ## Tests
 

@@ -4,4 +4,5 @@ Found by the attempt to break [replayed-hold-outlives-release](replayed-hold-out
 
 - **Cause.** That fix had a side outdo an earlier release by trade id only if it was on hold itself.
 - **Fix.** Every side does again. The holds before that release have their own notes.
+- **Cost.** A note for each release by trade id that a side follows. It was not timed.
 - **Test.** `TestReplays/AWordSparesWhatFollowedIt`.

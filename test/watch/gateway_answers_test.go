@@ -485,7 +485,7 @@ func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 		return fmt.Sprintf(`{"beneficiary": %q, "asset": "CASH", "amount": "2.00"}`, to)
 	}
 	day := []struct{ reference, kind, fields, first, again string }{
-		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED", "refused SIDE_WITHDRAWN"},
+		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED", "saved SIDE_WITHDRAWN"},
 		{"C1-end", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
 		{"C1-end-again", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
 		{"C1-go", "release", byID("C"), "provisional NOT_SAVED", "refused OVERTAKEN"},
@@ -575,13 +575,16 @@ func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
 	g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
 	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
 
-	// But it ends an earlier one that the replay has given again.
-	day := func(g gateway) {
+	// Nor does a replay leave an earlier one in force.
+	day := func(g gateway, approved string) {
 		g.instruct("FIRST", "mandate", `{"venue": "XAMS", "cash": "6.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
-		g.approve("FIRST", "saved")
+		g.approve("FIRST", approved)
 		g.instruct("LAST", "revokeMandate", `"XAMS"`, "saved")
+		if all := call[gw.ListMandatesResponse](g, "{}").Mandates; all[0].Live {
+			t.Errorf("the mandates are %v", all)
+		}
 	}
-	day(g.forgetting(day))
+	day(g.forgetting(func(g gateway) { day(g, "saved") }), "refused OVERTAKEN")
 }
 
 func TestARefusedSideIsNotSentInAReplay(t *testing.T) {

@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -42,6 +44,12 @@ func (m market) deal(id, cash string) string {
 	return m.terms(ada, 1, cash, fmt.Sprintf(`"tradeId": %q`, id), inAWeek())
 }
 
+func (m market) date() protocol.Date {
+	day, err := time.Parse(time.DateOnly, m.today)
+	check(m.t, err)
+	return protocol.DateOf(day)
+}
+
 func (m market) byID(id string) string {
 	return fmt.Sprintf(`{"tradeDate": %q, "buyer": "Ada", "seller": "Bob", "tradeId": %q}`, m.today, id)
 }
@@ -55,7 +63,9 @@ func TestReplays(t *testing.T) {
 		name string
 		run  func(market)
 	}{
-		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
+		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
+		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
+		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
 		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
 	} {
 		t.Run(part.name, func(t *testing.T) {
@@ -111,6 +121,12 @@ func aWordSparesWhatFollowedIt(m market) {
 		{"Y", "trade", whole("Y"), "saved", "saved"},
 		{"Z", "trade", whole("Z"), "saved", "saved"},
 
+		{"G", "side", m.deal("G", "1.00"), "saved UNMATCHED", "saved SIDE_WITHDRAWN"},
+		{"G-end", "cancel", named("G"), "saved SIDE_WITHDRAWN", "saved SIDE_WITHDRAWN"},
+
+		{"J", "side", m.deal("J", "2.00"), "saved UNMATCHED", "saved CONFLICT"},
+		{"J-whole", "trade", whole("J"), "saved", "saved"},
+
 		{"V", "side", onHold(m.deal("V", "1.00")), "saved", "saved"},
 		{"V-go", "release", named("V"), "saved", "refused OVERTAKEN"},
 	}
@@ -133,6 +149,98 @@ func aWordSparesWhatFollowedIt(m market) {
 
 	// A word that found nothing still reaches what another desk has made since.
 	buyer.forgetting(func(g gateway) { g.instruct("O", "side", m.deal("O", "1.00"), "saved") }).replay([]step{other})
+}
+
+func aWordThatWasOverStaysSo(m market) {
+	const waits, over = "provisional NOT_SAVED", "refused OVERTAKEN"
+	exactly := strings.Replace(m.byID("c5"), "{", `{"reference": "c5", `, 1)
+	day := []step{
+		{"c1", "side", onHold(m.deal("c1", "1.00")), "saved UNMATCHED", "saved"},
+		{"c1-go", "release", named("c1"), waits, over},
+		{"c2", "side", m.deal("c2", "1.00"), "saved UNMATCHED", "saved"},
+		{"c2-stop", "hold", named("c2"), waits, over},
+		{"c2-first", "urgent", named("c2"), waits, over},
+		{"c4-end", "cancel", m.byID("c4"), waits, over},
+		{"c5-end", "cancel", exactly, waits, over},
+		{"c3", "side", onHold(m.deal("c3", "1.00")), "saved UNMATCHED", "saved"},
+		{"c3-go", "release", named("c3"), waits, over},
+	}
+	seller := m.gatewayWith(bob, hung)
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.play(day)
+		for _, word := range []string{"c1-go", "c2-stop", "c2-first", "c4-end", "c5-end"} {
+			g.instruct(word+"-off", "cancel", named(word), "noted CANCELLED")
+		}
+		for _, id := range []string{"c1", "c2", "c3"} {
+			seller.instruct(id, "side", m.deal(id, "1.00"), "saved")
+		}
+		_, err := m.as(ada).Hold(m.t.Context(), protocol.Identity{TradeDate: m.date(), Buyer: ada, Seller: bob, TradeID: "c3"})
+		check(m.t, err)
+		g.instruct("c3-go", "release", named("c3"), over)
+	})
+	seller.instruct("c4", "side", m.deal("c4", "1.00"), "saved UNMATCHED")
+	buyer.forgetting(func(desk gateway) {
+		desk.instruct("c4", "side", m.deal("c4", "1.00"), "saved")
+		desk.instruct("c5", "side", m.deal("c5", "1.00"), "saved UNMATCHED")
+	}).replay(day)
+}
+
+func mandatesThatWereOverStaySo(m market) {
+	const limits, over = `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "refused OVERTAKEN"
+	g := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.instruct("GO", "mandate", limits, "awaiting_approval SECOND_PERSON")
+		g.approve("GO", "saved")
+		_, err := m.as(ada).RevokeMandate(m.t.Context(), exchange)
+		check(m.t, err)
+	})
+	g.instruct("GO", "mandate", limits, "awaiting_approval SECOND_PERSON")
+	g.approve("GO", over)
+
+	later, err := m.as(ada).SetMandate(m.t.Context(), exchange, protocol.Limits{Cash: 2, Face: 2})
+	check(m.t, err)
+	g.forgetting(func(g gateway) {
+		g.plant(&gw.Instruction{Reference: "UNHEARD", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}}, later.Number)
+		g.instruct("UNHEARD", "revokeMandate", `"XAMS"`, over)
+	}).instruct("UNHEARD", "revokeMandate", `"XAMS"`, over)
+}
+
+func twoDesksMayUseOneReference(m market) {
+	m.gatewayWith(bob, hung).instruct("d", "side", m.deal("d", "1.00"), "saved UNMATCHED")
+	g := m.gatewayWith(ada, hung).forgetting(func(desk gateway) {
+		desk.instruct("d", "side", onHold(m.deal("d", "1.00")), "saved")
+		desk.instruct("1002", "release", m.byID("d"), "saved")
+	})
+	if r := g.instruct("1002", "hold", m.byID("d"), "saved"); call[gw.FindResponse](g, `{"target": %s}`, m.byID("d")).Status.OnHoldBy != "buyer" {
+		m.t.Errorf("the trade is not on hold after %v", r)
+	}
+}
+
+func aDrawIsHeldThoughItsReservationHasEnded(m market) {
+	m.mintAs("for a margin", protocol.ReserveLedger, bob, protocol.CashName, 5_00)
+	m.gatewayWith(bob, hung).instruct("margin", "margin", `{"beneficiary": "Ada", "asset": "CASH", "amount": "5.00"}`, "saved")
+	const margin = `{"member": "Bob", "asset": "CASH", "amount": "5.00", "id": "margin"}`
+	g := m.gatewayWith(ada, hung)
+	g.instruct("end", "releaseReservation", margin, "saved")
+	m.admin(ada, "sums", "--cash", "0.00", "--face", "0.00")
+	g.instruct("draw", "draw", margin, "awaiting_approval OVER_DAILY_SUM")
+	g.instruct("wait", "hold", named("draw"), "noted")
+}
+
+// The folder has what a loss leaves: a revocation that was saved under a number to which the council has not come.
+func aLostRevocationIsGivenAgain(m market) {
+	g := m.gatewayWith(ada, hung)
+	g.instruct("STOP", "revokeMandate", `"XAMS"`, "saved")
+	live, err := m.as(ada).SetMandate(m.t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
+	check(m.t, err)
+	g.edit(func(tx *store.Tx) {
+		e := tx.Entry("STOP")
+		e.Outcome, e.Basis = store.Unknown, live.Number+1
+		tx.Save(e)
+	})
+	g.instruct("STOP", "revokeMandate", `"XAMS"`, "saved")
+	if all := call[gw.ListMandatesResponse](g, "{}").Mandates; len(all) != 1 || all[0].Live {
+		m.t.Errorf("the mandates are %v", all)
+	}
 }
 
 func aRefusalStands(m market) {
@@ -169,6 +277,7 @@ func aRefusalStands(m market) {
 	venue.replay(ofVenue)
 	buyer.replay(refusals)
 	buyer.answers("POST", "iso20022", m.sese023("I"), 422, "REFUSED_BEFORE")
+	buyer.answers("POST", "iso20022", m.sese023("I", "\n", "\r\n\t"), 422, "REFUSED_BEFORE")
 	buyer.replay(corrections)
 	buyer.answers("POST", "iso20022", m.sese023("I-anew"), 200)
 }

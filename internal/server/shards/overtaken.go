@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -12,11 +13,10 @@ import (
 // authority can do that to every row that it is asked to store, so such a row must not count as its sender's retry.
 //
 // Each obligation excuses one row at an authority. That is what its saving gave back to the authority's own budget of no-op rows.
-// So does each side that was kept unmatched, and each cancellation and modification.
+// So does each cancellation, and each row of one party that has had an effect, such as a side.
 type races struct {
-	// The positions of sides have the number of their batch in place of a cycle, and their row as the index.
-	obligations, sides losses
-	// Cancellations and modifications have no positions. So rivals has, for each batch of ours that is on its way, the batches that have saved any row since it was sent.
+	obligations losses
+	// Those other rows have no positions. So rivals has, for each batch of ours that is on its way, the batches that have saved any row since it was sent.
 	rivals map[protocol.Hash][]*rival
 }
 
@@ -24,24 +24,31 @@ type races struct {
 type rival struct {
 	batch protocol.Hash
 	saved []bool
-	// changes has the digests of the cancellations and modifications that it saved, and that have excused no row yet. It is nil until a row asks.
-	changes map[protocol.Hash]bool
+	// changes has the keys of those rows that it saved, and that have excused no row yet. It is nil until a row asks.
+	changes map[uint64]bool
 }
 
-func isChange(o *protocol.Obligation) bool { return o.Cancel || o.Side.Modify }
+func isChange(o *protocol.Obligation) bool { return o.Cancel || o.Side.From != 0 }
+
+var changeSeed = maphash.MakeSeed()
+
+// keyOfChange costs far less than a digest, and nobody can choose a row that has another's.
+func keyOfChange(o *protocol.Obligation) uint64 {
+	return maphash.Comparable(changeSeed, protocol.Obligation{Identity: o.Identity, Terms: o.Terms, Cancel: o.Cancel, Side: o.Side})
+}
 
 // excuse reports whether the batch saved a change, which has excused no row yet.
-func (r *rival) excuse(net *protocol.Network, digest protocol.Hash, load func(protocol.Hash) ([]byte, error)) bool {
+func (r *rival) excuse(net *protocol.Network, key uint64, load func(protocol.Hash) ([]byte, error)) bool {
 	if r.changes == nil {
-		r.changes = map[protocol.Hash]bool{}
+		r.changes = map[uint64]bool{}
 		eachRow(net, r.batch, load, func(i int, o *protocol.Obligation) {
 			if r.saved[i] && isChange(o) {
-				r.changes[net.ObligationDigest(o)] = true
+				r.changes[keyOfChange(o)] = true
 			}
 		})
 	}
-	defer delete(r.changes, digest)
-	return r.changes[digest]
+	defer delete(r.changes, key)
+	return r.changes[key]
 }
 
 // eachRow visits none if the batch cannot be read. Its rows then excuse nothing and count as retries, which is safe.
@@ -59,7 +66,7 @@ func eachRow(net *protocol.Network, hash protocol.Hash, load func(protocol.Hash)
 	}
 }
 
-// losses is what other authorities' batches have saved of one kind, while ours were on their way.
+// losses is the obligations that other authorities' batches have saved, while ours were on their way.
 type losses struct {
 	// savedElsewhere has, for each batch of ours that is on its way, what other authorities' batches have saved since it was sent.
 	savedElsewhere map[protocol.Hash][]positions
@@ -76,7 +83,6 @@ func (p positions) contains(ref intake.Ref) bool {
 // begin notes that a batch of ours has been sent.
 func (r *races) begin(batch protocol.Hash) {
 	r.obligations.begin(batch)
-	r.sides.begin(batch)
 	if r.rivals == nil {
 		r.rivals = map[protocol.Hash][]*rival{}
 	}
@@ -94,7 +100,6 @@ func (r *losses) begin(batch protocol.Hash) {
 // end forgets a batch of ours, and the excuses that no other could use again.
 func (r *races) end(batch protocol.Hash) {
 	r.obligations.end(batch)
-	r.sides.end(batch)
 	delete(r.rivals, batch)
 }
 
@@ -121,9 +126,6 @@ func (r *losses) end(batch protocol.Hash) {
 func (r *races) lose(a intake.Answered) {
 	if a.First != a.End {
 		r.obligations.add(positions{first: a.First, end: a.End})
-	}
-	if slices.ContainsFunc(a.Answers, func(answer protocol.Answer) bool { return answer.Reason == protocol.Unmatched }) {
-		r.sides.add(positions{first: intake.Ref{Cycle: a.Claim.Number}, end: intake.Ref{Cycle: a.Claim.Number + 1}})
 	}
 	if slices.Contains(a.Saved, true) {
 		winner := &rival{batch: a.Batch, saved: a.Saved}
@@ -154,25 +156,21 @@ func (r *losses) excuse(batch protocol.Hash, ref intake.Ref) bool {
 
 // overtaken says which rows of an answered batch of ours were overtaken. It loads the batch only if some may have been.
 func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(protocol.Hash) ([]byte, error)) (rows []int) {
-	saved, kept := r.obligations.savedElsewhere[a.Batch], r.sides.savedElsewhere[a.Batch]
+	saved := r.obligations.savedElsewhere[a.Batch]
 	net, rivals := shard.Network(), r.rivals[a.Batch]
-	if len(saved)+len(kept)+len(rivals) == 0 || !slices.Contains(a.Saved, false) {
+	if len(saved)+len(rivals) == 0 || !slices.Contains(a.Saved, false) {
 		return nil
 	}
 	eachRow(net, a.Batch, load, func(i int, o *protocol.Obligation) {
 		excused := false
 		switch answer := a.Answers[i]; {
 		case a.Saved[i]:
+		case isChange(o):
+			key := keyOfChange(o)
+			excused = slices.ContainsFunc(rivals, func(r *rival) bool { return r.excuse(net, key, load) })
 		case answer.Reason == protocol.OK && len(saved) > 0 && answer.Cycle >= saved[0].first.Cycle:
-			ref, found := shard.Find(new(o.Trade(answer.Match).Identity))
+			ref, found := shard.Find(&o.Identity)
 			excused = found && r.obligations.excuse(a.Batch, ref)
-		case answer.Reason == protocol.Unmatched && len(kept) > 0:
-			number := shard.FindSide(new(o.SideID())).Number
-			excused = r.sides.excuse(a.Batch, intake.Ref{Cycle: number / intake.MaxBatch, Index: uint32(number % intake.MaxBatch)})
-		}
-		if !excused && !a.Saved[i] && isChange(o) {
-			digest := net.ObligationDigest(o)
-			excused = slices.ContainsFunc(rivals, func(r *rival) bool { return r.excuse(net, digest, load) })
 		}
 		if excused {
 			rows = append(rows, i)

@@ -42,7 +42,7 @@ func TestACopyOfABatchThatIsOrderedFirstMakesNoRetries(t *testing.T) {
 		t.Errorf("in the batch that was copied, rows %v are excused", overtaken)
 	}
 	story.Want(t, "rows that this authority had sent already", len(order(second, copied, doubled)), 0)
-	story.Want(t, "what is remembered afterwards", len(r.obligations.excused)+len(r.obligations.savedElsewhere)+len(r.sides.savedElsewhere), 0)
+	story.Want(t, "what is remembered afterwards", len(r.obligations.excused)+len(r.obligations.savedElsewhere)+len(r.rivals), 0)
 
 	b := &batch{ordered: make(chan struct{}), overtaken: overtaken}
 	close(b.ordered)
@@ -59,18 +59,19 @@ func TestACopyOfASideThatIsOrderedFirstMakesNoRetry(t *testing.T) {
 	old, copied := side(), side()
 	w.Submit(old)
 
-	var r races
-	ours, rows := protocol.Hash{1}, []protocol.Obligation{old, copied, copied, side()}
-	r.begin(ours)
-	w.Submit(copied, old)
-	r.lose(w.Answered[len(w.Answered)-1])
-	w.Submit(rows...)
-	a := w.Answered[len(w.Answered)-1]
-	a.Batch = ours
-	overtaken := r.overtaken(w.Shards[0], a, func(protocol.Hash) ([]byte, error) {
-		return (&intake.Batch{Rows: intake.SignedRows(w.Net, rows...)}).Encode(), nil
-	})
-	story.Want(t, "the rows that are excused", overtaken, []int{1})
+	story.Want(t, "the rows that are excused", excusedBehind(w, []protocol.Obligation{copied, old}, []protocol.Obligation{old, copied, copied, side()}), []int{1})
+}
+
+func TestNoCopyOfAOneSidedRowMakesARetry(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	trade := func() protocol.Obligation { return w.NewTrade("ada", "bob", "GILT", 1, 1) }
+	paired, saved, withdrawn := trade(), trade(), w.Side(trade(), protocol.BuyerParty, "W", 0)
+	w.Submit(saved)
+	rows := []protocol.Obligation{
+		w.Side(paired, protocol.BuyerParty, "A", 0), w.Side(paired, protocol.SellerParty, "B", 0), w.Side(saved, protocol.BuyerParty, "L", 0),
+		withdrawn, w.Withdrawal(withdrawn), w.Proviso(trade(), protocol.Veto, protocol.BuyerParty, 0),
+	}
+	story.Want(t, "the rows that are excused", excusedBehind(w, rows, slices.Concat(rows, rows)), []int{0, 1, 2, 3, 4, 5})
 }
 
 func TestACopyOfACancellationThatIsOrderedFirstMakesNoRetry(t *testing.T) {

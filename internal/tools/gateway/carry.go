@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -46,6 +47,7 @@ func (g *Gateway) carryOut(ctx context.Context, orders []*order) {
 	running.Wait()
 	moved := movedBy(orders)
 	g.finish(ctx, those(stopped, func(o *order) bool { return o.amended && moved[o.entry.Number] == nil }))
+	g.confirmWords(ctx, sent)
 	g.conclude(ctx, those(sent, isAnswered), epochs)
 }
 
@@ -85,7 +87,7 @@ func (g *Gateway) change(ctx context.Context, orders []*order) {
 		for _, o := range local {
 			o.meantUnsent = !o.entry.Local
 		}
-		untilAnswered(ctx, orders, (&marking{Gateway: g, answers: map[modification]client.Answer{}}).once)
+		untilAnswered(ctx, orders, (&marking{Gateway: g, answers: map[modification]client.Answer{}, overtaken: map[store.Note]*gw.Result{}}).once)
 	})
 	running.Wait()
 }

@@ -45,6 +45,8 @@ func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
 			return f.shows()
 		case f.saved() && f.trade.Final():
 			return tooLate(f.trade.Status)
+		case f.id.TradeDate.Valid() && g.note(ctx, wasOutdone(&order{entry: *e}, f.id.TradeDate)) != nil:
+			return ofError(errUnnoted)
 		case mayHaveActed(f):
 			return result(refused, overtaken, "It is not sent, but what it asks for is in force already.")
 		}

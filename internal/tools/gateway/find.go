@@ -160,6 +160,13 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 	if err != nil {
 		return err
 	}
+	owners := make([]*order, len(wholes))
+	for i, id := range wholes {
+		owners[i] = ownerOf(trades[id], claimants[id], sides)
+	}
+	if err := g.confirmOwners(ctx, owners, claimants); err != nil {
+		return err
+	}
 	for _, f := range findings {
 		if f.namesTrade() {
 			f.trade = trades[f.id]

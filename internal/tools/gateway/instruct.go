@@ -299,7 +299,7 @@ const turnedAway = "turned-away"
 // letThrough moves on an entry that needs no approval, or has had it.
 func letThrough(e *store.Entry) {
 	if e.Hold && !e.Markable {
-		setResult(e, result(store.Withheld, protocol.Held, "It will be sent when it is released."))
+		setResult(e, result(store.Withheld, protocol.Held, "It will be sent when it is released. The network takes no trade whose trade date is too old by then."))
 	} else {
 		setResult(e, &gw.Result{Outcome: store.Unknown})
 	}

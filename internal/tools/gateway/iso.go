@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -130,7 +128,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	if read.MessageID != "" {
 		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
 	}
-	key := keyOfMessage(message)
+	key := append([]byte("message "), reader.Fingerprint(message)...) // This names it among the refusals.
 	if err == nil {
 		err = g.refusedBefore(ctx, key, read.Side.Side.Reference)
 	}
@@ -251,18 +249,6 @@ func (g *Gateway) forgotSide(ctx context.Context, id protocol.SideID) (bool, err
 	}
 	statuses, err := g.network.SideStatus(ctx, slices.Compact(ids)...)
 	return slices.ContainsFunc(statuses, func(s client.SideStatus) bool { return s.Terms != protocol.Terms{} }), err
-}
-
-var documentElement = regexp.MustCompile(`(?s)<([\w.-]+:)?Document[\s>].*</([\w.-]+:)?Document\s*>`)
-
-// keyOfMessage names a message among the refusals. It leaves out the header, which may differ in each delivery.
-func keyOfMessage(message []byte) []byte {
-	text := textfile.Decode(message)
-	if document := documentElement.Find(text); document != nil {
-		text = document
-	}
-	hash := sha256.Sum256(text)
-	return append([]byte("message "), hash[:]...)
 }
 
 // messageRefused is the note of a message's refusal.

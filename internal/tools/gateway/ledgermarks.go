@@ -3,9 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -16,7 +14,6 @@ import (
 // A payment that is refused for an unknown name would go through once that is admitted, and by then the firm may have booked it anew.
 // The folder remembers the refusal. So does the payment's ledger, in case the folder is restored: a void transfer uses up an id
 // that is made from the whole instruction. The reference itself stays free for a correction.
-// A revocation has no name in the council's log, and so leaves the same mark.
 
 func markID(e *store.Entry) string { return "over-" + pseudonym(string(e.Body)) }
 
@@ -50,48 +47,6 @@ func (g *Gateway) leaveMark(ctx context.Context, ledger protocol.Group, e *store
 		Ledger: ledger, Kind: protocol.Transfer, ID: markID(e), From: g.firm.Name(), Postings: []protocol.Posting{{Member: net.Members[other].Name, Asset: asset}},
 	}
 	return g.transfer(mark.Void())(ctx, e).Outcome == refused
-}
-
-// markPatience is the longest that a revocation waits for a ledger, which it must never need.
-const markPatience = 2 * time.Second
-
-// revocation returns a sender that leaves a mark too, and that then ends only mandates which the folder has given.
-func (g *Gateway) revocation(venue string, send sender) sender {
-	return func(ctx context.Context, e *store.Entry) *gw.Result {
-		if possible, _ := g.switchedTo(ctx, readsByID); !possible {
-			return send(ctx, e)
-		}
-		g.learnOfRecoveries(ctx)
-		// A recovery of the council may lose the revocation, so its mark counts only until then.
-		named := &store.Entry{Body: fmt.Append(slices.Clip(e.Body), g.recovered(protocol.Council))}
-		asking, cancel := context.WithTimeout(ctx, min(markPatience, g.timeout/4))
-		defer cancel()
-		if marks, err := g.network.Transactions(asking, protocol.ReserveLedger, markID(named)); err == nil && marks[0].State != client.Unknown {
-			if err := g.checkNoForeignMandate(ctx, venue, e); err != nil {
-				return ofMandate(err)
-			}
-		}
-		r := send(ctx, e)
-		if r.Outcome == saved {
-			marking, cancel := context.WithTimeout(ctx, min(markPatience, g.timeout/4))
-			defer cancel()
-			g.leaveMark(marking, protocol.ReserveLedger, named)
-		}
-		return r
-	}
-}
-
-// checkNoForeignMandate fails if a mandate is live that no instruction in the folder has given.
-func (g *Gateway) checkNoForeignMandate(ctx context.Context, venue string, e *store.Entry) error {
-	last, err := g.lastMandate(ctx, venue)
-	if err != nil || !last.Live {
-		return err
-	}
-	s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, venue, last) })
-	if err == nil && s.author == nil {
-		return client.ErrOvertaken
-	}
-	return err
 }
 
 // payment returns a plan that is not sent if its ledger has noted its refusal.

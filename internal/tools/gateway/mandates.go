@@ -22,7 +22,7 @@ func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1}
 	m.Limits = protocol.Limits{Cash: f.limit("cash", given.Cash), Face: f.limit("face", given.Face)}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{approval: true, mandate: &m, send: g.giveMandate(m, false), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
+	return plan{approval: true, mandate: &m, send: g.mandate(g.giveMandate(m, false)), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
 }
 
 // planRevocation needs no approval, since it is the member's stop button.
@@ -52,11 +52,15 @@ func awaitsNumber(o *order) bool {
 }
 
 // numberMandates notes where the network stands when mandates are instructed, so that a late approval undoes nothing that
-// another desk has done since. One for which that fails yields to whatever another desk has done at any time.
+// another desk has done since. One for which that fails, or which was given before a restore, yields to whatever another desk has done at any time.
 func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
 	defer cancel()
 	all, err := g.firm.MandateTerms(ctx, "")
+	if err != nil {
+		return
+	}
+	given, err := g.givenBefore(ctx, orders, false)
 	if err != nil {
 		return
 	}
@@ -67,6 +71,9 @@ func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 	bases := map[uint64]uint64{}
 	for _, o := range orders {
 		bases[o.entry.Number] = last[o.mandate.Venue] + 1
+	}
+	for _, o := range given {
+		delete(bases, o.entry.Number)
 	}
 	_, _ = store.Update(ctx, g.store, func(tx *store.Tx) bool {
 		for number, basis := range bases {
@@ -140,17 +147,24 @@ func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		// A revocation that has never been tried ends whatever it meets, unless that is known to be later.
 		firstTry := e.Basis == store.NoBasis && !lastIsLater
-		for {
+		for mayRefuse := !terms.Revoke; ; {
 			last, err := g.lastMandate(ctx, terms.Venue)
 			if err != nil {
 				return ofError(err)
 			}
-			next, err := store.Update(ctx, g.store, func(tx *store.Tx) mandateStep { return g.names(tx).nextStep(e.Number, terms, last, firstTry) })
+			next, err := store.Update(ctx, g.store, func(tx *store.Tx) mandateStep {
+				return g.names(tx).nextStep(e.Number, terms, last, firstTry, mayRefuse)
+			})
 			switch {
 			case err != nil:
 				return ofError(err)
 			case next.result != nil:
 				return next.result
+			case next.unnoted != nil:
+				if len(g.secureNotes(ctx, next.unnoted)) > 0 {
+					return ofError(errUnnoted)
+				}
+				mayRefuse = true
 			case next.successor != nil:
 				g.sendEarlier(ctx, []*order{next.successor})
 				if r := next.successor.result; r.Outcome == store.Unknown || r.Outcome == provisional {
@@ -167,14 +181,15 @@ func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 	}
 }
 
-// A mandateStep is a result, or a later instruction that must go first, or else the number under which to send.
+// A mandateStep is a result, or a later instruction that must go first, or a note that must precede a refusal, or else the number under which to send.
 type mandateStep struct {
 	result    *gw.Result
 	successor *order
+	unnoted   []store.Note
 	number    uint64
 }
 
-func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateStatus, firstTry bool) mandateStep {
+func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateStatus, firstTry, mayRefuse bool) mandateStep {
 	e := n.Numbered(entry)
 	if e == nil {
 		return mandateStep{} // The transaction has failed.
@@ -195,6 +210,11 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 	case yields && s.pending && s.successor != nil && (s.successor.entry.Outcome == store.Unknown || s.successor.entry.Outcome == provisional):
 		return mandateStep{successor: s.successor} // Only that can use up the number of its try.
 	case yields, own && !inForce: // The second has ended with the key that signed it.
+		note := n.g.wasGiven(e, m.Revoke)
+		if !mayRefuse {
+			return mandateStep{unnoted: []store.Note{note}}
+		}
+		n.Owe(note)
 		setResult(e, ofMandate(client.ErrOvertaken))
 		n.Save(e)
 		return mandateStep{result: resultOf(e)}

@@ -30,6 +30,8 @@ type marking struct {
 	*Gateway
 	answers map[modification]client.Answer
 	replays map[uint64]protocol.FoundModification
+	// overtaken has the refusals whose notes come first. The folder gets each note together with its refusal, since it heeds only those that it lacks.
+	overtaken map[store.Note]*gw.Result
 }
 
 // A tradeChanges is what a round of a marking has for one saved trade. All its changes go in one row.
@@ -42,6 +44,8 @@ type tradeChanges struct {
 	// places has those of its orders in the round, and riding those of them that wait for the row.
 	places, riding []int
 	row            modification
+	// unnoted has the notes that must be left before some of them are refused.
+	unnoted []store.Note
 }
 
 func (t *tradeChanges) subject() string { return string(t.id.Append([]byte("conditions "))) }
@@ -95,6 +99,10 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	var unnoted []store.Note
+	for _, t := range trades {
+		unnoted = append(unnoted, t.unnoted...)
+	}
 	trades = slices.DeleteFunc(trades, func(t *tradeChanges) bool { return t.riding == nil })
 	var rows []modification
 	for _, t := range trades {
@@ -113,6 +121,9 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 				o.result.Advice = fmt.Sprintf("Cycle %d was cut before the hold, and can still settle the trade if it is due.", first)
 			}
 		}
+	}
+	if err == nil && len(m.secureNotes(ctx, unnoted)) > 0 {
+		return errUnnoted
 	}
 	return err
 }
@@ -197,7 +208,7 @@ func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []stor
 			for _, other := range []bool{false, true} {
 				c := protocol.Conditions{Version: version, Hold: other, Urgent: other}
 				*o.mark.in(&c) = o.on
-				tries = append(tries, store.Try{Entry: e.Number, Version: version, Row: m.rowOf(t, e.Reference, c).side.AppendSide(nil)})
+				tries = append(tries, store.Try{Entry: e.Number, Version: version, Row: m.rowOf(t, o.rowName(), c).side.AppendSide(nil)})
 			}
 		}
 	}
@@ -218,6 +229,9 @@ func pseudonym(reference string) string {
 	hash := sha256.Sum256([]byte(reference))
 	return hex.EncodeToString(hash[:16])
 }
+
+// rowName tells a change from another that a desk with its own folder has given under the same reference.
+func (o *order) rowName() string { return fmt.Sprintf("%d %t %s", o.mark, o.on, o.entry.Reference) }
 
 func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) modification {
 	return modification{id: t.id, side: t.id.Modification(t.id.PartyOf(m.firm.Name()), pseudonym(name), c).Side}
@@ -281,7 +295,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 	for ours[unbroken-1] {
 		unbroken--
 	}
-	wanted, name := now, "" // No reference is empty, so that names a row which only uses up the version.
+	wanted, name := now, "" // No other name is empty, so that names a row which only uses up the version.
 	for _, i := range t.places {
 		o := orders[i]
 		switch a, done := effective[o.entry.Number]; {
@@ -295,7 +309,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case t.stands(m.replays[o.entry.Number], tries):
 			o.result = &gw.Result{Outcome: saved, Cycle: m.replays[o.entry.Number].Cycle}
 			if *o.mark.in(&now) != o.on {
-				o.result.Advice = "That was before the gateway's folder was restored, and a later change has undone it."
+				o.result.Advice = "That was at another desk, or before the gateway's folder was restored, and a later change has undone it."
 			}
 			continue
 		case t.status.Final():
@@ -311,12 +325,12 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		default:
 			*o.mark.in(&wanted) = o.on
 			if name == "" || o.mark == holdMark { // A replay of that would do the most harm.
-				name = o.entry.Reference
+				name = o.rowName()
 			}
 		}
 		if o.result == nil {
 			t.riding = append(t.riding, i)
-		} else {
+		} else if !m.awaitsNote(n, t, o) {
 			setResult(&o.entry, o.result)
 			n.Save(&o.entry)
 		}
@@ -330,6 +344,22 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		}
 		n.AddTry(t.subject(), try)
 	}
+}
+
+// awaitsNote puts off the refusal of an overtaken change until the next round, which comes only if the network has noted it.
+func (m *marking) awaitsNote(n *names, t *tradeChanges, o *order) bool {
+	if o.result.Reason != string(overtaken) {
+		return false
+	}
+	note := wasOutdone(o, t.id.TradeDate)
+	if first := m.overtaken[note]; first != nil {
+		o.result = first
+		n.Owe(note)
+		return false
+	}
+	m.overtaken[note], o.result = o.result, nil
+	t.unnoted = append(t.unnoted, note)
+	return true
 }
 
 // outrunByOwnRelease reports whether a hold may have lost a version to an earlier release that has no try, as none of 0856bba has.

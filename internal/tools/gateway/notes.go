@@ -3,15 +3,18 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 )
 
 // A restored folder takes all that it has forgotten for new. Most instructions have left a row by which the network can tell. For
 // the others the gateway leaves a note there: its veto of a made-up trade, whose id is the note's name. A note is recorded together
-// with its cause, and is left by that call, or else later. It counts only for a folder that lacks it.
+// with its cause. It is left before a side or a trade is signed, and before anything else is answered. It counts only for a folder that lacks it.
 
 const notePrefix = "note-"
 
@@ -29,7 +32,7 @@ func noteOn(fact string, o *order) (n store.Note) {
 // wasRefused says that an instruction was refused for a cause that can pass.
 func wasRefused(o *order) store.Note { return noteOn("refused ", o) }
 
-// wasOutdone says that a change must not act on a saved trade any more, or that a side's or a signed trade belongs to another reference.
+// wasOutdone says that a change must not act any more, or that a side's or a signed trade belongs to another reference.
 // A target may be a bare reference, so the date is the trade's.
 func wasOutdone(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}
@@ -40,9 +43,117 @@ func hasClaimed(o *order) store.Note { return noteOn("claimed ", o) }
 
 // owe records a note that an order is the cause of.
 func (n *names) owe(cause *order, note store.Note) {
-	if note.Date.Valid() && n.Owe(note) {
+	if !note.Date.Valid() {
+		return
+	}
+	if n.Owe(note) {
 		cause.owes = append(slices.Clip(cause.owes), note)
 	}
+	if cause.entry.Number != 0 {
+		n.AddTry(notesOf(cause), store.Try{Version: uint64(note.Date), Row: []byte(note.Name)})
+	}
+}
+
+// notesOf is the subject of the tries that list a recorded instruction's notes. Equal holds share theirs, and so do equal releases.
+func notesOf(o *order) string {
+	if o.mark == holdMark {
+		t := o.target
+		return string(t.id.Identity.Append(fmt.Appendf(nil, "notes %t %q ", o.on, t.reference())))
+	}
+	return fmt.Sprint("notes ", o.entry.Number)
+}
+
+// withoutNotes leaves the notes that some orders are the cause of, in this call or an earlier one. It returns the orders for which that has failed.
+func (g *Gateway) withoutNotes(ctx context.Context, orders []*order) []*order {
+	orders = those(orders, func(o *order) bool { return !o.fresh || o.owes != nil || o.mark == holdMark })
+	if orders == nil {
+		return nil
+	}
+	bySubject, err := store.View(ctx, g.store, func(tx *store.Tx) map[string][]store.Note {
+		bySubject := map[string][]store.Note{}
+		for _, o := range orders {
+			subject := notesOf(o)
+			if _, known := bySubject[subject]; known {
+				continue
+			}
+			bySubject[subject] = nil
+			for _, t := range tx.Tries(subject) {
+				bySubject[subject] = append(bySubject[subject], store.Note{Name: string(t.Row), Date: protocol.Date(t.Version)})
+			}
+		}
+		return bySubject
+	})
+	if err != nil {
+		return orders
+	}
+	unleft := g.secureNotes(ctx, slices.Concat(slices.Collect(maps.Values(bySubject))...))
+	for subject, notes := range bySubject {
+		bySubject[subject] = slices.DeleteFunc(notes, func(note store.Note) bool { return !unleft[note] })
+	}
+	for _, o := range orders {
+		o.owes = nil
+	}
+	return those(orders, func(o *order) bool { return len(bySubject[notesOf(o)]) > 0 })
+}
+
+// secureNotes leaves those of some notes that the network is not known to have. It returns those that it may still lack, if it takes any.
+func (g *Gateway) secureNotes(ctx context.Context, notes []store.Note) (unleft map[store.Note]bool) {
+	if len(notes) == 0 {
+		return nil
+	}
+	unleft = map[store.Note]bool{}
+	for _, note := range notes {
+		unleft[note] = true
+	}
+	owed, err := store.View(ctx, g.store, func(tx *store.Tx) []store.Note {
+		epoch := g.lastRecovery(&plan{})
+		return slices.DeleteFunc(slices.Collect(maps.Keys(unleft)), func(note store.Note) bool { return tx.IsLeft(note, epoch) })
+	})
+	if err != nil {
+		return unleft
+	}
+	if len(owed) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
+	defer cancel()
+	if possible, err := g.switchedTo(ctx, (*protocol.Network).TakesProvisos); err != nil {
+		return unleft
+	} else if !possible {
+		return nil
+	}
+	return g.leaveNotes(ctx, owed)
+}
+
+// note records facts that the folder has already, and fails unless the network has them too.
+func (g *Gateway) note(ctx context.Context, notes ...store.Note) error {
+	if len(notes) == 0 {
+		return nil
+	}
+	g.store.Later(ctx, func(tx *store.Tx) {
+		for _, note := range notes {
+			tx.Owe(note)
+		}
+	})
+	if len(g.secureNotes(ctx, notes)) > 0 {
+		return errUnnoted
+	}
+	return nil
+}
+
+var errUnnoted = errors.New("the network has yet to take the note by which a restored folder would know of this")
+
+// confirmWords takes back the answer of each hold and release whose notes the network lacks. They do not wait for those, since a hold may be urgent.
+func (g *Gateway) confirmWords(ctx context.Context, orders []*order) {
+	words := those(orders, func(o *order) bool { return o.mark == holdMark && isAnswered(o) && o.result.Outcome != refused })
+	for _, o := range g.withoutNotes(ctx, words) {
+		o.result = unnoted(o.result)
+	}
+}
+
+// unnoted takes the place of a result whose note the network lacks.
+func unnoted(r *gw.Result) *gw.Result {
+	return result(store.Unknown, protocol.OK, fmt.Sprintf("It would be %s, but %v. Send the same again.", r.Outcome, errUnnoted))
 }
 
 // noteRows returns nil if the firm has no trade that it could veto, and so none that it could send.

@@ -21,7 +21,6 @@ import (
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
-	"korvane.example/korvane/test/knownbug"
 )
 
 const (
@@ -831,19 +830,4 @@ func TestATradeThatIsInDoubtKeepsItsReference(t *testing.T) {
 	if f.must(err); owner != "BOTH" {
 		t.Errorf("the best claim is that of %s", owner)
 	}
-}
-
-func TestNoWordIsAnsweredWhileOnlyTheFolderHasItsNote(t *testing.T) {
-	knownbug.Expect(t, "note-lost-with-its-folder", "only the folder has 1", func(t *testing.T) {
-		f := start(t)
-		network := &notingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
-		network.away.Store(true)
-		f.network = network
-		f.give("end", `"cancel": {"tradeId": "T", `+parties+`}`, "provisional")
-		f.give("S", row("side", "500.00"), "awaiting_approval")
-		owed, err := store.View(t.Context(), f.store, func(tx *store.Tx) []store.Note { return tx.Owed(0, 2) })
-		if f.must(err); owed != nil {
-			t.Errorf("the side is answered, and only the folder has %d note", len(owed))
-		}
-	})
 }

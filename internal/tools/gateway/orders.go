@@ -31,6 +31,8 @@ type order struct {
 	repeatsInCall bool
 	// unchecked says that the network has yet to be asked whether it was refused before.
 	unchecked bool
+	// claimed says that it is a claimant which has taken over from the others.
+	claimed bool
 	// neverMatched says that it is a claimant's side which has ended without a trade.
 	neverMatched bool
 	// vetoed says that the network has just refused its whole trade for a veto, which may be the firm's own.

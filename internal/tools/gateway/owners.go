@@ -86,6 +86,19 @@ func (n *names) outdoTwins(owner *order) {
 	}
 }
 
+// confirmOwners comes before saved trades are said to belong to some claimants, which may be nil. It fails unless a restored folder would say the same.
+func (g *Gateway) confirmOwners(ctx context.Context, owners []*order, claimants map[protocol.Identity][]*order) error {
+	var notes []store.Note
+	for _, owner := range those(owners, func(m *order) bool { return m != nil && m.claimed }) {
+		for _, m := range those(claimants[owner.row.Identity], g.leavesTradeToOthers) {
+			if !m.is(owner) {
+				notes = append(notes, wasOutdone(m, m.row.TradeDate))
+			}
+		}
+	}
+	return g.note(ctx, notes...)
+}
+
 // leavesTradeToOthers reports whether something else must follow a row before there is a trade.
 func (g *Gateway) leavesTradeToOthers(m *order) bool { return m.row.IsSide() || g.onlySigned(m) }
 
@@ -104,6 +117,9 @@ func (n *names) claimants(id protocol.Identity) []*order {
 	claims := map[uint64]uint64{}
 	for _, t := range n.Tries(claimsOn(id)) {
 		claims[t.Entry] = t.Version
+	}
+	for _, m := range makers {
+		m.claimed = claims[m.entry.Number] != 0
 	}
 	standing := func(m *order) int {
 		switch e := &m.entry; {
@@ -147,8 +163,7 @@ func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Ident
 // neverMatched reports whether the folder knows that a side which was saved has ended without a trade.
 func (n *names) neverMatched(m *order) bool {
 	ends := func(o *order) bool {
-		why := protocol.Reason(resultOf(&o.entry).Reason)
-		return o.entry.Outcome == saved && (why == protocol.SideWithdrawn || why == protocol.SideExpired || why == protocol.Conflict)
+		return o.entry.Outcome == saved && endsUnmatched(protocol.Reason(resultOf(&o.entry).Reason))
 	}
 	return ends(m) || waitsForOther(&m.entry) && slices.ContainsFunc(n.changesOf(m, m.entry.Number), ends)
 }

@@ -23,7 +23,7 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 				e := &orders[i].entry
 				if !t.triedAllFrom(t.first, tries) && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Entry == e.Number }) {
 					entries = append(entries, e.Number)
-					questions = append(questions, protocol.Obligation{Identity: t.id, Side: m.rowOf(t, e.Reference, t.status.Own).side})
+					questions = append(questions, protocol.Obligation{Identity: t.id, Side: m.rowOf(t, orders[i].rowName(), t.status.Own).side})
 				}
 			}
 		}
@@ -70,6 +70,9 @@ func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*f
 	uncancelled, err := store.View(ctx, g.store, func(tx *store.Tx) map[*order][]*order {
 		n, uncancelled := g.names(tx), map[*order][]*order{}
 		for i, o := range orders {
+			if f := found[i]; o.cancels && f.target.id.Reference != "" && f.arrived() && f.side.State != client.Withdrawn && !g.hasAskedToCancel(f) {
+				dates[o] = f.name.TradeDate // It may have been cancelled before the side came.
+			}
 			if f := found[i]; f.saved() && f.target.reference() == "" && f.maker == nil && (o.cancels || o.GetRelease() != nil) && !n.hasActed(o, f) {
 				dates[o] = f.id.TradeDate
 				earlier := func(c *order) bool { return (c.cancels || !o.cancels && c.GetRelease() != nil) && byNumber(c, o) < 0 }
@@ -96,7 +99,7 @@ func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*f
 		return err
 	}
 	for _, o := range outdone {
-		o.result = result(refused, overtaken, "It was given before the gateway's folder was restored, and a later instruction has taken this id. If that trade is meant, give a new instruction.")
+		o.result = result(refused, overtaken, "It was given before the gateway's folder was restored, and was cancelled, or a later instruction has taken this id. If that trade is meant, give a new instruction.")
 	}
 	for o, makers := range uncancelled {
 		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
@@ -112,18 +115,18 @@ func (n *names) hasActed(o *order, f *finding) bool {
 	return o.cancels && n.g.hasAskedToCancel(f) || slices.ContainsFunc(n.Tries((&tradeChanges{id: f.id}).subject()), own)
 }
 
-// heedOutdone overrules the holds and releases that a later word has outdone, which the folder has forgotten. A hold goes ahead if that cannot be read.
+// heedOutdone overrules the holds, releases and marks that are over, though the folder has forgotten it. A hold goes ahead if that cannot be read.
 func (g *Gateway) heedOutdone(ctx context.Context, orders []*order, found []*finding, overruled []bool) error {
 	places := map[*order]int{}
 	var words []*order
 	for i, o := range orders {
-		if o.mark == holdMark && !overruled[i] && found[i].saved() && found[i].trade.Own.Hold != o.on {
+		if !overruled[i] && found[i].saved() && *o.mark.in(&found[i].trade.Own) != o.on {
 			places[o] = i
 			words = append(words, o)
 		}
 	}
-	heed := func(ctx context.Context, on bool) error {
-		outdone, err := g.forgottenNotes(ctx, those(words, func(o *order) bool { return o.on == on }), func(o *order) []store.Note {
+	heed := func(ctx context.Context, holds bool) error {
+		outdone, err := g.forgottenNotes(ctx, those(words, func(o *order) bool { return (o.GetHold() != nil) == holds }), func(o *order) []store.Note {
 			return []store.Note{wasRefused(o), wasOutdone(o, found[places[o]].id.TradeDate)}
 		})
 		for _, o := range outdone {

@@ -63,6 +63,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	fail(doubtful, g.heedRefusals(ctx, doubtful))
 	rivalled := those(unanswered(orders), func(o *order) bool { return o.rivalled || o.heldBack })
 	fail(rivalled, g.claimTrades(ctx, rivalled))
+	fail(g.withoutNotes(ctx, unanswered(orders)), errUnnoted)
 	suspects := those(unanswered(orders), suspect)
 	fail(suspects, g.heedVetoes(ctx, suspects))
 	unchecked := g.glanceAtVetoes(ctx, those(unanswered(orders), glance))
@@ -108,7 +109,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		}
 		// An acknowledgement with no counterpart may be that of a retry, of a trade that something else has made. And a side
 		// may have arrived before, when it was not yet held or released, or a trade under keys that have since been replaced.
-		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged || a.Reason == protocol.BadSignature {
+		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged || a.Reason == protocol.BadSignature || mayHaveEnded(o) {
 			doubted = append(doubted, o)
 		}
 	}
@@ -124,6 +125,8 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			o.result = cmp.Or(found[i].shows(), o.result)
 		case found[i].taken != nil:
 			o.result = ofError(found[i].taken)
+		case mayHaveEnded(o) && found[i].arrived():
+			o.result = found[i].shows()
 		case o.result.Outcome == refused && found[i].arrived():
 			o.result = found[i].shows()
 			held := !o.entry.Hold
@@ -148,6 +151,15 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			n.Save(&o.entry)
 		}
 	})
+}
+
+// mayHaveEnded reports whether a side has been answered as one is that was saved earlier, and can no longer match.
+func mayHaveEnded(o *order) bool {
+	return o.row.IsSide() && endsUnmatched(protocol.Reason(o.result.Reason))
+}
+
+func endsUnmatched(why protocol.Reason) bool {
+	return why == protocol.SideWithdrawn || why == protocol.SideExpired || why == protocol.Conflict
 }
 
 // claimTrades comes before whole trades are signed whose identities other instructions have too. It gives a result to each whose trade is saved already,

@@ -99,8 +99,13 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	return nil
 }
 
+// lacksReservation reports whether a read has just found that a draw or a release has nothing left to end. No later read can say more.
+func lacksReservation(m *order) bool {
+	return m.result.GetReason() == string(undecided) && (m.GetDraw() != nil || m.GetReleaseReservation() != nil)
+}
+
 func (n *names) confirmHold(o *order, f *finding, overruled bool) {
-	if i := slices.IndexFunc(f.meant, func(m *order) bool { return m.result.GetOutcome() == store.Unknown }); i >= 0 {
+	if i := slices.IndexFunc(f.meant, func(m *order) bool { return m.result.GetOutcome() == store.Unknown && !lacksReservation(m) }); i >= 0 {
 		o.result = copyOf(f.meant[i].result)
 		return
 	}
@@ -114,6 +119,9 @@ func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 		return
 	}
 	advice := "It cannot settle until it is released."
+	if slices.ContainsFunc(f.meant, lacksReservation) {
+		advice = "It is not sent until it is released. But its reservation has ended, perhaps by this very instruction: cancel it to learn that."
+	}
 	for _, m := range n.meant(*o.target, o.entry.Number) {
 		e := n.reload(m)
 		if o.on {

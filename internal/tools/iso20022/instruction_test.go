@@ -271,3 +271,22 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 }
+
+func TestAFingerprintIsOfWhatADocumentSays(t *testing.T) {
+	same := func(message string) bool {
+		return slices.Equal(reader.Fingerprint([]byte(message)), reader.Fingerprint([]byte(sample)))
+	}
+	prefixed := regexp.MustCompile(`<(/?)(\w)`).ReplaceAllString(strings.Replace(part("Document"), "xmlns=", "xmlns:s=", 1), "<${1}s:$2")
+	for _, message := range []string{
+		edited("\n", "\r\n\t"), edited("OUR-1", " OUR-1 <!-- again -->"), edited("MSG-1", "MSG-2"), part("Document"), prefixed, encoded("ISO-8859-1", charmap.ISO8859_1),
+	} {
+		if !same(message) {
+			t.Errorf("this is taken for another document:\n%s", message)
+		}
+	}
+	for _, message := range []string{edited("OUR-1", "OUR-2"), edited(`"EUR"`, `"USD"`), edited("sese.023", "sese.024"), edited("FaceAmt", "Unit"), "<"} {
+		if same(message) {
+			t.Errorf("this is taken for the same document:\n%s", message)
+		}
+	}
+}

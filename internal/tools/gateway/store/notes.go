@@ -19,6 +19,11 @@ func (tx *Tx) HasNote(n Note) bool {
 	return tx.get("SELECT 1 FROM notes WHERE name = ?", []any{n.Name})
 }
 
+// IsLeft reports whether the network has taken a note since the recovery with an epoch.
+func (tx *Tx) IsLeft(n Note, epoch uint32) bool {
+	return tx.get("SELECT 1 FROM notes WHERE name = ? AND left_in > ?", []any{n.Name, uint64(epoch)})
+}
+
 // Owed returns notes that have not been left since the recovery with an epoch.
 func (tx *Tx) Owed(epoch uint32, most uint64) (all []Note) {
 	var name string
