@@ -216,7 +216,7 @@ func TestTheDraftOfANoteThatAKilledCommandLeftIsRemoved(t *testing.T) {
 
 // A command may need the council before it knows which order it is, as when a motion has admitted its member.
 func TestARepeatThatFailsBeforeItFindsItsNoteMayStillBeSaved(t *testing.T) {
-	first, _, err := sendUnanswered(t.TempDir())
+	first, _, err := sendUnanswered(ownComputer(t))
 	_ = first.conclude(err)
 	for command, want := range map[string]int{"transfer": exitMaybeSaved, "reserve": exitNoAnswer} {
 		again := &caller{cmd: &cobra.Command{Use: command}, genesis: first.genesis, network: first.network}

@@ -141,6 +141,7 @@ func TestAVenuesTradeIsAnOrdinaryObligation(t *testing.T) {
 
 func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
 	m := open(t, 0)
+	m.ctx = client.WithReader(m.ctx, new(client.Reader)) // Otherwise all of one handle's tries could lag behind what another has seen.
 	venue := m.admitVenue(100_000)
 	m.mandate(m.ada, 1000, 0)
 	m.mandate(m.bob, protocol.NoLimit, 500) // A unit's face value is 100.
