@@ -357,7 +357,8 @@ func (m *marking) awaitsNote(n *names, t *tradeChanges, o *order) bool {
 		n.Owe(note)
 		return false
 	}
-	m.overtaken[note], o.result = o.result, nil
+	m.overtaken[note] = o.result
+	o.result = nil
 	t.unnoted = append(t.unnoted, note)
 	return true
 }
