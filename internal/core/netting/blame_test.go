@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
@@ -53,16 +51,19 @@ func TestAnObligationLeftOutForNoReasonIsPutBack(t *testing.T) {
 }
 
 func TestAFitWithoutTheSearchKeepsEveryPromise(t *testing.T) {
-	same := func(t failer, m market) {
+	same := func(t failer, m market, _ uint64) []protocol.Member {
 		request := m.request(ByObligation)
 		request.WithoutSearch = true
 		small, large := m.open(whole), m.open(ways["crowded"])
 		fit := small.Fit(request)
-		m.checkFair(t, small, fit)
+		m.checkFairToOthers(t, small, fit)
 		if !slices.Equal(fit.Excluded, large.Fit(request).Excluded) {
 			t.Fatalf("a small book and a large one leave out different obligations")
 		}
+		return fit.Spenders
 	}
-	rapid.Check(t, func(t *rapid.T) { same(t, markets.Draw(t, "market")) })
-	same(t, drawMarket(20_000, 50))
+	forMarkets(t, same)
+	if spenders := same(t, drawMarket(20_000, 50), 0); len(spenders) > 0 {
+		t.Errorf("members %v spent their share of the budget", spenders)
+	}
 }

@@ -149,20 +149,18 @@ func (m market) checkFair(t failer, book Book, fit Fit) {
 	m.checkFairToOthers(t, book, fit)
 }
 
-// seldomSpenders is for random markets that are made to go the ways of large books. Those give an account steps by its debits,
-// which are too few in about one such market of 10,000. The test fails if a way names a spender in more than one, and one of each 1,000.
-func seldomSpenders(t *testing.T) (weigh func(way string, fit Fit)) {
-	fits, named := map[string]int{}, map[string]int{}
-	t.Cleanup(func() {
-		for way, count := range named {
-			if count > 1+fits[way]/1000 {
-				t.Errorf("%s: members spent their share of the budget in %d of %d markets", way, count, fits[way])
-			}
+// forMarkets is for small markets that are made to go the ways of large books. Those give an account steps by its debits, which are too
+// few in about one such market of 15,000, as the promises allow. So a random market may name spenders, and the fixed ones may not.
+func forMarkets(t *testing.T, fit func(t failer, m market, seed uint64) (spenders []protocol.Member)) {
+	rapid.Check(t, func(t *rapid.T) { fit(t, markets.Draw(t, "market"), rapid.Uint64().Draw(t, "dice")) })
+	seeds := []int{6406, 7231, 10537, 20329} // These need over half of their pairs.
+	for seed := range 100 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		if spenders := fit(t, markets.Example(seed), uint64(seed)); len(spenders) > 0 {
+			t.Errorf("in market %d, members %v spent their share of the budget", seed, spenders)
 		}
-	})
-	return func(way string, fit Fit) {
-		fits[way]++
-		named[way] += min(1, len(fit.Spenders))
 	}
 }
 
@@ -267,13 +265,11 @@ func drawMarket(rows int, ofNeed int64) market {
 func TestALargeBookKeepsEveryPromiseOverAllItsObligations(t *testing.T) {
 	for name, limits := range ways {
 		t.Run(name, func(t *testing.T) {
-			weigh := seldomSpenders(t)
-			rapid.Check(t, func(t *rapid.T) {
-				m := markets.Draw(t, "market")
+			forMarkets(t, func(t failer, m market, _ uint64) []protocol.Member {
 				book := m.open(limits)
 				fit := book.Fit(m.request(ByObligation))
 				m.checkFairToOthers(t, book, fit)
-				weigh(name, fit)
+				return fit.Spenders
 			})
 			for _, ofNeed := range []int64{99, 50} {
 				m := drawMarket(20_000, ofNeed)

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"korvane.example/korvane/protocol"
 )
 
@@ -61,9 +59,7 @@ func (m market) drawUrgent(seed uint64, oneIn int) (urgent []Urgency) {
 }
 
 func TestUrgentObligationsTakeEveryPlaceThatIsDueToThem(t *testing.T) {
-	weigh := seldomSpenders(t)
-	rapid.Check(t, func(t *rapid.T) {
-		m := markets.Draw(t, "market")
+	forMarkets(t, func(t failer, m market, seed uint64) (spenders []protocol.Member) {
 		// A leg is capped if an asset's funds add up to more than its supply can be, and no ledger has such funds.
 		supply := map[protocol.Asset]Sum{}
 		for _, account := range slices.Sorted(maps.Keys(m.held)) {
@@ -73,13 +69,13 @@ func TestUrgentObligationsTakeEveryPlaceThatIsDueToThem(t *testing.T) {
 				delete(m.held, account)
 			}
 		}
-		urgent := m.drawUrgent(rapid.Uint64().Draw(t, "marks"), rapid.IntRange(1, 8).Draw(t, "one in"))
+		urgent := m.drawUrgent(seed, 1+int(seed%8))
 		for name, limits := range everyWay() {
 			plain, request := m.open(limits), m.request(ByObligation)
 			book := plain.WithUrgent(urgent)
 			fit := book.Fit(request)
 			m.checkUrgent(t, book, fit)
-			weigh(name, fit)
+			spenders = append(spenders, fit.Spenders...)
 			if len(fit.Spenders) > 0 && (name == "whole" || !slices.Equal(fit.Spenders, plain.Fit(request).Spenders)) {
 				t.Fatalf("%s: members %v spent their share", name, fit.Spenders)
 			}
@@ -87,6 +83,7 @@ func TestUrgentObligationsTakeEveryPlaceThatIsDueToThem(t *testing.T) {
 				t.Fatalf("%s: a second fit differs", name)
 			}
 		}
+		return spenders
 	})
 }
 
