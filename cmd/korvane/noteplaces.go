@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,13 @@ import (
 )
 
 // A note lies beside the genesis, where a desk's other logins find it. The user's own state has a link to it, for a repeat with a copy of the genesis.
+// It also has a spare, which counts only once the note's whole folder has moved or gone.
+
+const (
+	sparesFolder = "unanswered-spares"
+	// placeFile, in a spare, tells the note's folder from a later one with the same path.
+	placeFile = "place"
+)
 
 // placesOfNotes names a folder beside the genesis, which may be a link or read-only, and those in the user's own state.
 func placesOfNotes(genesis string) (places []string) {
@@ -47,7 +55,7 @@ func (o *order) allNotes() (notes []string, unseen, err error) {
 		for _, entry := range entries {
 			note := filepath.Join(place, entry.Name())
 			if target, notALink := os.Readlink(note); notALink == nil {
-				note = target
+				note = follow(place, target)
 			}
 			if !listed[entry.Name()] {
 				listed[entry.Name()] = true
@@ -58,24 +66,68 @@ func (o *order) allNotes() (notes []string, unseen, err error) {
 	return notes, unseen, err
 }
 
+func spareOf(usersPlace, note string) string {
+	return filepath.Join(filepath.Dir(usersPlace), sparesFolder, filepath.Base(note))
+}
+
+// identityOfPlace is empty if a note's folder is not there.
+func identityOfPlace(note string) string {
+	info, err := os.Stat(filepath.Dir(note))
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)
+}
+
+// follow returns the note that a link names, or its spare. One that is missing from its own folder has had its result, or was given up.
+func follow(usersPlace, note string) string {
+	spare := spareOf(usersPlace, note)
+	identity, err := os.ReadFile(filepath.Join(spare, placeFile))
+	if _, missing := os.Stat(note); err != nil || !errors.Is(missing, fs.ErrNotExist) {
+		return note
+	}
+	if string(identity) != identityOfPlace(note) {
+		return spare
+	}
+	_ = os.RemoveAll(spare) // A later move must not bring it back.
+	return note
+}
+
+func (o *order) saveSpare(spare string) error {
+	if err := disk.MkdirAll(filepath.Join(spare, firstRun)); err != nil {
+		return err
+	}
+	return errors.Join(o.write(spare), disk.WriteFile(filepath.Join(spare, placeFile), []byte(identityOfPlace(o.note))))
+}
+
+// updateSpares follows a change of the note.
+func (o *order) updateSpares() {
+	for _, place := range usersPlaces() {
+		_ = o.write(spareOf(place, o.note)) // It fails where there is none.
+	}
+}
+
 // link gives the user's state a link to the order's note. Without one, the note is still found beside its genesis.
 func (o *order) link() {
 	note, err := filepath.Abs(o.note)
+	resolved, unresolved := filepath.EvalSymlinks(note)
 	home, _ := os.UserHomeDir()
 	_, homeless := os.Stat(home) // A service's user may have a home that does not exist, and is not to be made for this.
 	for _, place := range usersPlaces() {
-		if err != nil || place == filepath.Dir(note) || homeless != nil && home != "" && strings.HasPrefix(place, home) {
+		if err != nil || unresolved != nil || place == filepath.Dir(note) || homeless != nil && home != "" && strings.HasPrefix(place, home) {
 			return
 		}
-		if disk.MkdirAll(place) == nil && os.Symlink(note, filepath.Join(place, filepath.Base(note))) == nil && disk.SyncDir(place) == nil {
+		if disk.MkdirAll(place) == nil && os.Symlink(resolved, filepath.Join(place, filepath.Base(note))) == nil && disk.SyncDir(place) == nil {
+			_ = o.saveSpare(spareOf(place, note)) // The link does without one.
 			return
 		}
 	}
 }
 
-// unlink follows the note's removal. A link that stays leads nowhere, and is passed over.
+// unlink precedes the note's removal. A link that stays leads nowhere, and is passed over.
 func (o *order) unlink() {
 	for _, place := range usersPlaces() {
 		_ = os.Remove(filepath.Join(place, filepath.Base(o.note)))
+		_ = os.RemoveAll(spareOf(place, o.note))
 	}
 }

@@ -104,6 +104,7 @@ func (o *order) changedRows(flag string) (rows map[int]bool, files []string, _ e
 // renew gives a note another value for a flag, in place of the files that asked for that.
 func (o *order) renew(flag, value string, files []string) error {
 	o.MadeUp[flag] = value
+	o.updateSpares()
 	err := o.write(o.note)
 	for _, file := range files {
 		if err == nil {

@@ -342,8 +342,8 @@ func (o *order) end(over bool) (err error) {
 	case over && o.foreign:
 		err = disk.WriteOutput(o.Where.markIn(o.note), nil)
 	case over:
-		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
 		o.unlink()
+		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
 	case !o.stale:
 		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}

@@ -263,3 +263,43 @@ func TestAFirstRunThatHasJustHadItsResultIsNoRepeat(t *testing.T) {
 		t.Error("an order that is over is taken for one that is being repeated")
 	}
 }
+
+func TestARepeatFindsItsNoteAfterItsFolderHasMoved(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(current, first, second string) error
+		repeat bool
+	}{
+		"a link to the folder is pointed at another": {func(current, _, second string) error {
+			return errors.Join(os.Remove(current), os.Symlink(second, current))
+		}, true},
+		"the folder is renamed": {func(_, first, _ string) error {
+			return errors.Join(os.Rename(first, first+".old"), os.MkdirAll(filepath.Join(first, notesFolder), 0o700))
+		}, true},
+		"the order is given up": {func(_, first, _ string) error {
+			notes, err := filepath.Glob(filepath.Join(first, notesFolder, "*"))
+			return errors.Join(err, os.RemoveAll(notes[0]))
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := ownComputer(t)
+			current, first, second := filepath.Join(dir, "current"), filepath.Join(dir, "first"), t.TempDir()
+			if err := errors.Join(os.Mkdir(first, 0o700), os.Symlink(first, current)); err != nil {
+				t.Fatal(err)
+			}
+			run, id, unanswered := sendUnanswered(current)
+			_ = run.conclude(unanswered)
+			if err := c.change(current, first, second); err != nil {
+				t.Fatal(err)
+			}
+			run, again, _ := sendUnanswered(current)
+			if _, beside, _ := sendUnanswered(current); (again == id) != c.repeat || c.repeat && beside != "" {
+				t.Errorf("after %s it sends %q, and beside that %q", id, again, beside)
+			}
+			_ = run.conclude(run.send(t.Context(), protocol.ReserveLedger, func(context.Context) error { return nil }))
+			run, next, _ := sendUnanswered(current)
+			if _ = run.conclude(unanswered); next == id || next == again || next == "" {
+				t.Errorf("after the result of %s it sends %q", again, next)
+			}
+		})
+	}
+}

@@ -5,8 +5,12 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -64,6 +68,7 @@ func TestReplays(t *testing.T) {
 		run  func(market)
 	}{
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
+		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
 		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
@@ -202,6 +207,62 @@ func mandatesThatWereOverStaySo(m market) {
 		g.plant(&gw.Instruction{Reference: "UNHEARD", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}}, later.Number)
 		g.instruct("UNHEARD", "revokeMandate", `"XAMS"`, over)
 	}).instruct("UNHEARD", "revokeMandate", `"XAMS"`, over)
+}
+
+func aWordOnWhatWasUnsentActsOnce(m market) {
+	const waits = "awaiting_approval OVER_DAILY_SUM"
+	m.admin(ada, "sums", "--cash", "0.00", "--face", "0.00")
+	seller := m.gatewayWith(bob, hung)
+	held, free := step{"e1", "side", onHold(m.deal("e1", "1.00")), waits, waits}, step{"e2", "side", m.deal("e2", "1.00"), waits, waits}
+	words := []step{{"e1-go", "release", named("e1"), "noted", "refused OVERTAKEN"}, {"e2-stop", "hold", named("e2"), "noted", "refused OVERTAKEN"}}
+	early, late := step{"e3", "side", m.deal("e3", "1.00"), waits, waits}, step{"e3-stop", "hold", named("e3"), "noted", "saved"}
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.play(append([]step{held, free, early, late}, words...))
+		for _, id := range []string{"e1", "e2", "e3"} {
+			seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
+		}
+		g.approve("e1", "saved")
+		g.approve("e2", "saved")
+	})
+	buyer = buyer.forgetting(func(desk gateway) {
+		desk.instruct("stop", "hold", m.byID("e1"), "saved")
+		desk.instruct("go", "release", m.byID("e2"), "saved")
+	})
+	buyer.replay([]step{held, free, early})
+	buyer.find("e1")
+	buyer.approve("e3", "saved") // This time its approval is ahead of its hold, which must then act.
+	buyer.replay(append(words, late))
+}
+
+// The page names a trade by its id, and its words are never replayed.
+func aPersonReachesACorrectionFromAnotherDesk(m market) {
+	m.gatewayWith(bob, hung).instruct("f", "side", m.deal("f", "1.00"), "saved UNMATCHED")
+	g := m.gatewayWith(ada, hung)
+	g.instruct("wrong", "side", m.deal("f", "2.00"), "saved UNMATCHED")
+	g.instruct("undo", "cancel", named("wrong"), "saved SIDE_WITHDRAWN")
+	g = g.forgetting(func(desk gateway) { desk.instruct("right", "side", onHold(m.deal("f", "1.00")), "saved") })
+	g.instruct("go", "release", m.byID("f"), "refused OVERTAKEN")
+
+	m.admin(ada, "caller", "olive", "--may", "read,instruct", "--person")
+	jar, err := cookiejar.New(nil)
+	check(m.t, err)
+	g.client, g.token = &http.Client{Jar: jar}, ""
+	response, err := g.client.PostForm(g.url+"/api/login", url.Values{"user": {"olive"}, "password": {staffPassword}})
+	check(m.t, err)
+	check(m.t, response.Body.Close())
+	_, session, err := g.request("GET", "api/session", "")
+	check(m.t, err)
+	g.client.Transport = withCSRFToken(regexp.MustCompile(`[A-Z2-7]{26}`).FindString(session))
+	g.instruct("page-go", "release", m.byID("f"), "saved")
+	g.instruct("page-end", "cancel", m.byID("f"), "saved CANCELLATION_REQUESTED")
+}
+
+type withCSRFToken string
+
+func (token withCSRFToken) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("X-Csrf-Token", string(token))
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 func twoDesksMayUseOneReference(m market) {

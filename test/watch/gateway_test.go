@@ -156,7 +156,9 @@ func (g gateway) by(caller string) gateway {
 func (g gateway) request(method, path, body string) (int, string, error) {
 	request, _ := http.NewRequestWithContext(g.t.Context(), method, g.url+"/"+path, strings.NewReader(body))
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Authorization", "Bearer "+g.token)
+	if g.token != "" {
+		request.Header.Set("Authorization", "Bearer "+g.token)
+	}
 	response, err := g.client.Do(request)
 	if err != nil {
 		return 0, "", err

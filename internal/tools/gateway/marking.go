@@ -240,6 +240,8 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 // since returns the first version whose replacement by another desk overtakes a change.
 func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
+	case o.amendedBefore:
+		return t.first
 	case o.fresh && !o.meantUnsent: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
 	case o.entry.Basis == 0 && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Version == 0 }):

@@ -38,6 +38,11 @@ func wasOutdone(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}
 }
 
+// hasAmended says that a hold or a release has acted on a side or a trade that was not yet sent, and so has no name on the network.
+func hasAmended(o *order, date protocol.Date) store.Note {
+	return store.Note{Name: noteOn("amended ", o).Name, Date: date}
+}
+
 // hasClaimed says that a whole trade has followed others with its identity, and so has lifted their vetoes.
 func hasClaimed(o *order) store.Note { return noteOn("claimed ", o) }
 

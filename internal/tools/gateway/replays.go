@@ -14,15 +14,18 @@ import (
 // its instruction, so the network can tell. It is asked only about trades with a version that the folder has not tried.
 
 // findReplays returns the modifications that some changes have made though the folder has no try of theirs, by entry.
+// It also marks those that had acted before their trades were sent.
 func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, orders []*order) (map[uint64]protocol.FoundModification, error) {
-	var entries []uint64
+	var asking []*order
+	dates := map[*order]protocol.Date{}
 	questions, err := store.View(ctx, m.store, func(tx *store.Tx) (questions []protocol.Obligation) {
 		for _, t := range trades {
 			tries := tx.Tries(t.subject())
 			for _, i := range t.places {
 				e := &orders[i].entry
 				if !t.triedAllFrom(t.first, tries) && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Entry == e.Number }) {
-					entries = append(entries, e.Number)
+					asking = append(asking, orders[i])
+					dates[orders[i]] = t.id.TradeDate
 					questions = append(questions, protocol.Obligation{Identity: t.id, Side: m.rowOf(t, orders[i].rowName(), t.status.Own).side})
 				}
 			}
@@ -35,11 +38,18 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 	if possible, err := m.switchedTo(ctx, (*protocol.Network).TellsOwnReferences); err != nil || !possible {
 		return nil, err
 	}
+	amended, err := m.forgottenNotes(ctx, asking, func(o *order) []store.Note { return []store.Note{hasAmended(o, dates[o])} })
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range amended {
+		o.amendedBefore = true
+	}
 	found, err := m.firm.FindModifications(ctx, questions...)
 	replays := map[uint64]protocol.FoundModification{}
 	for i, f := range found {
 		if f.Cycle != 0 {
-			replays[entries[i]] = f
+			replays[asking[i].entry.Number] = f
 		}
 	}
 	return replays, err
@@ -102,6 +112,9 @@ func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*f
 		o.result = result(refused, overtaken, "It was given before the gateway's folder was restored, and was cancelled, or a later instruction has taken this id. If that trade is meant, give a new instruction.")
 	}
 	for o, makers := range uncancelled {
+		if by := callerOf(ctx); len(by.Password) > 0 && by.Name == o.entry.Caller {
+			continue // A person's own word is about the trade that the page shows, and nobody replays it.
+		}
 		if slices.ContainsFunc(makers, func(m *order) bool { return vetoed[m.entry.Number] || sides[m.row.SideID()].State == client.Withdrawn }) {
 			o.result = result(refused, overtaken, "What was instructed with this id has been cancelled, and something else has made the trade. If that is meant, give a new instruction, with the reference of your side if it has one.")
 		}
