@@ -131,7 +131,12 @@ func (j *judge) findAwaiting() {
 	j.awaiting = map[turn]bool{}
 	exact := j.simulated()
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
-		c := j.cycles[number]
+		c, owed := j.cycles[number], map[account]bool{}
+		for _, t := range unsettled[number] {
+			for _, a := range creditsOf(t.saved) {
+				owed[a] = true
+			}
+		}
 		for _, certainly := range []bool{false, true} {
 			awaited, found := map[account]bool{}, map[*trade]bool{}
 			for more := !c.Late && (exact && c.credit.least > 0 || !certainly); more; {
@@ -139,8 +144,10 @@ func (j *judge) findAwaiting() {
 				for _, t := range unsettled[number] {
 					at := turn{trade: t, cycle: number}
 					lacking, known := short[at]
-					awaits := awaited[lacking] || !exact && len(awaited) > 0 || !known && !certainly && (len(awaited) > 0 && j.net.configVersionOf(number).exclusion == "member" ||
-						slices.ContainsFunc(debitsOf(t.saved), func(d debit) bool { return awaited[d.account] }))
+					// The other party's lack counts too, if the account that is named is owed something by a trade that is short.
+					awaits := awaited[lacking] || !exact && len(awaited) > 0 || !certainly && (!known && len(awaited) > 0 && j.net.configVersionOf(number).exclusion == "member" ||
+						(!known || owed[lacking]) &&
+							slices.ContainsFunc(debitsOf(t.saved), func(d debit) bool { return awaited[d.account] }))
 					_, queued := t.queued[number]
 					if found[t] || !queued && !awaits {
 						continue

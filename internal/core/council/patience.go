@@ -160,11 +160,27 @@ func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32
 	}
 	staysQueued := func(position int) bool { return d.borrows(position) && !d.endsAnyway(position) }
 	short, awaited := map[protocol.Account][]uint32{}, slices.Clone(d.queued)
+	owed := map[protocol.Account]bool{}
 	for _, s := range shortfalls {
 		if staysQueued(s.Index) {
 			awaited = append(awaited, uint32(s.Index))
 		} else if s.ShortfallAmount > 0 {
 			short[s.Account] = append(short[s.Account], uint32(s.Index))
+			for _, credited := range d.credits(s.Index) {
+				owed[credited] = true
+			}
+		}
+	}
+	// A shortfall names one account. If another would have paid or delivered to that, the first lack may be the other party's.
+	for _, s := range shortfalls {
+		if s.ShortfallAmount == 0 || !owed[s.Account] || staysQueued(s.Index) {
+			continue
+		}
+		o := d.rows.Terms(s.Index)
+		for _, debited := range [...]protocol.Account{protocol.AccountOf(o.Buyer, protocol.Cash), protocol.AccountOf(o.Seller, o.Security)} {
+			if debited != s.Account {
+				short[debited] = append(short[debited], uint32(s.Index))
+			}
 		}
 	}
 	for _, position := range d.held {
@@ -174,17 +190,22 @@ func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32
 	}
 	queued := len(awaited)
 	for next := 0; next < len(awaited) && len(short) > 0; next++ {
-		o := d.rows.Terms(int(awaited[next]))
-		for _, credited := range [...]protocol.Account{protocol.AccountOf(o.Seller, protocol.Cash), protocol.AccountOf(o.Buyer, o.Security)} {
+		for _, credited := range d.credits(int(awaited[next])) {
 			awaited = append(awaited, short[credited]...)
 			delete(short, credited)
 		}
 	}
-	positions = slices.Sorted(slices.Values(awaited[queued:]))
+	positions = slices.Compact(slices.Sorted(slices.Values(awaited[queued:])))
 	if !d.hasCredit && !d.settlesQueued(shortfalls) {
 		return slices.DeleteFunc(positions, func(position uint32) bool { return d.venueAt(int(position)) != 0 })
 	}
 	return positions
+}
+
+// credits returns the accounts that an obligation would pay and deliver to.
+func (d *due) credits(position int) [2]protocol.Account {
+	o := d.rows.Terms(position)
+	return [...]protocol.Account{protocol.AccountOf(o.Seller, protocol.Cash), protocol.AccountOf(o.Buyer, o.Security)}
 }
 
 // settlesQueued reports whether the cycle settles a trade that the last one left queued.

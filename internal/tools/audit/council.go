@@ -503,10 +503,10 @@ func (c *councilAudit) findAwaited(exceptions []outcome.Outcomes) {
 		return
 	}
 	c.tries.stalled = b.credit == 0 && !c.tries.unsure
-	exceptions = slices.Clone(exceptions)
-	c.tries.awaited = awaitedAccounts(func(visit func(*due, outcome.Status)) {
+	c.tries.awaiting = findAwaiting(func(visit func(*due, outcome.Status)) {
+		left := slices.Clone(exceptions)
 		take := func(d due) error {
-			status, _ := takeStatus(exceptions, &d)
+			status, _ := takeStatus(left, &d)
 			c.tries.stalled = c.tries.stalled && (!d.queued || status.State != outcome.Settled)
 			visit(&d, status)
 			return nil

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"slices"
 
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/machine"
@@ -233,24 +234,56 @@ func (b *outageBook) checkWait(d *due, status outcome.Status, c waitCase) error 
 	return nil
 }
 
-// awaitedAccounts finds the accounts in which a queue may have caused a shortfall. It visits every open obligation, with how the cycle leaves it.
-func awaitedAccounts(each func(visit func(*due, outcome.Status))) map[protocol.Account]bool {
+// awaiting has the accounts in which a queue may have caused a shortfall, and those that any short obligation would have paid or delivered to.
+type awaiting struct{ awaited, owed map[protocol.Account]bool }
+
+// lacks returns the accounts that may be the cause of a shortfall. If the one that it names is only left short by others, so may the other party's be.
+func (a awaiting) lacks(d *due, status outcome.Status) []protocol.Account {
+	switch short := status.ShortfallAmount; {
+	case short.Amount == 0:
+		return nil
+	case a.owed[short.Account]:
+		return []protocol.Account{short.Account, protocol.AccountOf(d.buyer, protocol.Cash), protocol.AccountOf(d.seller, d.security)}
+	default:
+		return []protocol.Account{short.Account}
+	}
+}
+
+// has reports whether a queue may have caused an obligation's shortfall.
+func (a awaiting) has(d *due, status outcome.Status) bool {
+	return len(a.awaited) > 0 && slices.ContainsFunc(a.lacks(d, status), func(account protocol.Account) bool { return a.awaited[account] })
+}
+
+// findAwaiting visits every open obligation twice, with how the cycle leaves it.
+func findAwaiting(each func(visit func(*due, outcome.Status))) awaiting {
+	a := awaiting{awaited: map[protocol.Account]bool{}, owed: map[protocol.Account]bool{}}
+	credits := func(d *due) []protocol.Account {
+		return []protocol.Account{protocol.AccountOf(d.seller, protocol.Cash), protocol.AccountOf(d.buyer, d.security)}
+	}
 	var reached []protocol.Account
-	onward := map[protocol.Account][]protocol.Account{}
 	each(func(d *due, status outcome.Status) {
-		cash, bonds := protocol.AccountOf(d.seller, protocol.Cash), protocol.AccountOf(d.buyer, d.security)
-		if short := status.ShortfallAmount; status.Queued() {
-			reached = append(reached, cash, bonds)
-		} else if short.Amount > 0 && !d.deferred {
-			onward[short.Account] = append(onward[short.Account], cash, bonds)
+		if status.Queued() {
+			reached = append(reached, credits(d)...)
+		} else if status.ShortfallAmount.Amount > 0 && !d.deferred {
+			for _, account := range credits(d) {
+				a.owed[account] = true
+			}
 		}
 	})
-	awaited := map[protocol.Account]bool{}
+	onward := map[protocol.Account][]protocol.Account{}
+	each(func(d *due, status outcome.Status) {
+		if status.Queued() || d.deferred {
+			return
+		}
+		for _, account := range a.lacks(d, status) {
+			onward[account] = append(onward[account], credits(d)...)
+		}
+	})
 	for ; len(reached) > 0; reached = reached[1:] {
-		if !awaited[reached[0]] {
-			awaited[reached[0]] = true
+		if !a.awaited[reached[0]] {
+			a.awaited[reached[0]] = true
 			reached = append(reached, onward[reached[0]]...)
 		}
 	}
-	return awaited
+	return a
 }

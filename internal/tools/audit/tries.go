@@ -19,9 +19,9 @@ type tryBook struct {
 	slow int
 
 	late bool
-	// awaited has the accounts whose shortfalls the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
-	awaited map[protocol.Account]bool
-	unsure  bool
+	// awaiting has the shortfalls that the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
+	awaiting awaiting
+	unsure   bool
 	// stalled says that there is no credit, and that no queued trade settles. No venue's trade is then spared for a queue.
 	stalled bool
 	carry   uint64
@@ -48,8 +48,8 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 	case b.block[1] > b.lastCommit[0]:
 		b.slow++
 	}
-	b.crowded = (b.late || len(b.awaited) > 0) && b.failed > b.room.Common
-	b.awaited = nil
+	b.crowded = (b.late || len(b.awaiting.awaited) > 0) && b.failed > b.room.Common
+	b.awaiting = awaiting{}
 	b.failed = 0
 	b.unspared = false
 	b.late = late
@@ -82,7 +82,7 @@ func (b *tryBook) take(d *due, status outcome.Status) error {
 	}
 	b.failed++
 	t.all++
-	spares := b.late || status.ShortfallAmount.Amount > 0 && b.awaited[status.ShortfallAmount.Account] && (d.venue == 0 || !b.stalled)
+	spares := b.late || b.awaiting.has(d, status) && (d.venue == 0 || !b.stalled)
 	if !spares {
 		t.timely++
 	} else if !b.late && b.unsure {
