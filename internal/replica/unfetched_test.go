@@ -26,7 +26,9 @@ func TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady(t *testing.T) {
 	p, dir := withEmptyArchive(t, func([]byte) bool { return true })
 	p.rebuilt()
 	restart := func() { p.unfetched = recallUnfetched(p.unfetched.path) }
-	restart()
+	if restart(); p.followers.daysToFetch() != 2 {
+		t.Errorf("before it has asked its peers, it waits for %d days", p.followers.daysToFetch())
+	}
 	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 2 {
 		t.Errorf("with a bare mount point, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
 	}
