@@ -68,6 +68,7 @@ func TestReplays(t *testing.T) {
 		run  func(market)
 	}{
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
+		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
@@ -301,6 +302,24 @@ func aLostRevocationIsGivenAgain(m market) {
 	g.instruct("STOP", "revokeMandate", `"XAMS"`, "saved")
 	if all := call[gw.ListMandatesResponse](g, "{}").Mandates; len(all) != 1 || all[0].Live {
 		m.t.Errorf("the mandates are %v", all)
+	}
+}
+
+// The firm books a trade id again by mistake, while its release has yet to be repeated.
+func aRefusedSideOutdoesNothing(m market) {
+	day := []step{
+		{"DUP", "side", onHold(m.deal("DUP", "1.00")), "saved UNMATCHED", "saved"},
+		{"DUP-go", "release", m.byID("DUP"), "provisional NOT_SAVED", "saved"},
+		{"DUP-twice", "side", m.deal("DUP", "1.00"), "refused TRADE_REPEATED", "refused TRADE_REPEATED"},
+	}
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.play(day[:2])
+		m.gatewayWith(bob, hung).instruct("DUP", "side", m.deal("DUP", "1.00"), "saved")
+		g.play(day[2:])
+	})
+	buyer.replay(day)
+	if s := buyer.find("DUP").Status; s.OnHoldBy != "" {
+		m.t.Errorf("the released trade is %v", s)
 	}
 }
 

@@ -38,6 +38,11 @@ func wasOutdone(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("outdone ", o).Name, Date: date}
 }
 
+// wasFollowed says that a side or a trade has come after a change that names its trade id. That may yet have been refused.
+func wasFollowed(o *order, date protocol.Date) store.Note {
+	return store.Note{Name: noteOn("followed ", o).Name, Date: date}
+}
+
 // hasAmended says that a hold or a release has acted on a side or a trade that was not yet sent, and so has no name on the network.
 func hasAmended(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("amended ", o).Name, Date: date}

@@ -104,7 +104,9 @@ func (g *Gateway) refuseReplays(ctx context.Context, orders []*order, found []*f
 		return err
 	}
 	cancellations := those(orders, func(o *order) bool { return o.cancels && dates[o] != 0 })
-	outdone, err := g.forgottenNotes(ctx, cancellations, func(o *order) []store.Note { return []store.Note{wasRefused(o), wasOutdone(o, dates[o])} })
+	outdone, err := g.forgottenNotes(ctx, cancellations, func(o *order) []store.Note {
+		return []store.Note{wasRefused(o), wasOutdone(o, dates[o]), wasFollowed(o, dates[o])}
+	})
 	if err != nil {
 		return err
 	}
@@ -140,7 +142,12 @@ func (g *Gateway) heedOutdone(ctx context.Context, orders []*order, found []*fin
 	}
 	heed := func(ctx context.Context, holds bool) error {
 		outdone, err := g.forgottenNotes(ctx, those(words, func(o *order) bool { return (o.GetHold() != nil) == holds }), func(o *order) []store.Note {
-			return []store.Note{wasRefused(o), wasOutdone(o, found[places[o]].id.TradeDate)}
+			f := found[places[o]]
+			notes := []store.Note{wasRefused(o), wasOutdone(o, f.id.TradeDate)}
+			if f.trade.Matched && f.maker != nil && byNumber(f.maker, o) < 0 {
+				return notes // An earlier side has made the trade, so whatever followed with its id has not.
+			}
+			return append(notes, wasFollowed(o, f.id.TradeDate))
 		})
 		for _, o := range outdone {
 			overruled[places[o]] = true
@@ -191,9 +198,13 @@ func (n *names) outdoByID(later *order, id protocol.Identity) {
 	if id.TradeID == "" {
 		return
 	}
+	note := wasOutdone
+	if later.row != nil {
+		note = wasFollowed
+	}
 	for _, e := range n.About(store.ChangesOf(id), 0) {
 		if c := n.order(e); later.outdoes(c) {
-			n.owe(later, wasOutdone(c, id.TradeDate))
+			n.owe(later, note(c, id.TradeDate))
 		}
 	}
 }
