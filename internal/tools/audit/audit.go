@@ -217,7 +217,7 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 	}
 	report.Figures = figures(c, ledgers)
 	if a.listing != nil && a.first() == nil {
-		a.listing.fill(report.Figures, ledgers)
+		a.listing.fill(report.Figures, c, ledgers)
 	}
 	if a.loss != nil && a.first() == nil {
 		return a.loss.conclude()

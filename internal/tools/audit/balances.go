@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,7 +31,7 @@ type listing struct {
 func (a *Audit) ListBalances(cycle uint64) { a.listing = &listing{cycle: cycle} }
 
 // ListLastBalances has it list what members hold where the ledgers' logs end, with all that moved after the last cycle.
-// A commit that only one ledger has taken is applied to the other's lock. Nothing is listed if the two are further apart.
+// A certificate that only the council or the other ledger has is applied to its lock. Nothing is listed if the ledgers are further apart.
 func (a *Audit) ListLastBalances() { a.listing = &listing{atEnd: true} }
 
 // noteBalances keeps the balances as they are now, if they are wanted for this cycle. Call it at the end of the block
@@ -52,7 +53,7 @@ func (l *ledgerAudit) list() (all []Balance) {
 }
 
 // fill puts the balances in the figures, or says why there are none. It may change the audit's books.
-func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
+func (wanted listing) fill(f *Figures, c *councilAudit, ledgers []*ledgerAudit) {
 	behind, ahead := ledgers[0], ledgers[1]
 	if behind.cycle > ahead.cycle {
 		behind, ahead = ahead, behind
@@ -72,8 +73,9 @@ func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
 			return
 		}
 	}
-	if digest := behind.Pending(); behind.cycle+1 == ahead.cycle && ahead.certified[digest] == protocol.Commit {
-		_ = behind.obey(protocol.Certificate{Digest: digest, Verdict: protocol.Commit}) // If it fails, the ledger stays behind.
+	if err := cmp.Or(behind.obeyAll(ahead.certified), behind.obeyAll(c.certified), ahead.obeyAll(c.certified)); err != nil {
+		f.NoBalances = fmt.Sprintf("a certificate that a ledger has yet to take does not fit its lock: %v", err)
+		return
 	}
 	if behind.cycle != ahead.cycle {
 		f.NoBalances = fmt.Sprintf("%s ends with cycle %d and %s with cycle %d, so their last balances do not belong together: export the first again",
@@ -84,6 +86,18 @@ func (wanted listing) fill(f *Figures, ledgers []*ledgerAudit) {
 		l.noted = l.list()
 	}
 	f.Balances = notedBalances(ledgers)
+}
+
+// obeyAll ends each lock whose certificate another group's history has.
+func (l *ledgerAudit) obeyAll(certified map[protocol.Hash]protocol.Verdict) error {
+	for digest := range l.locks {
+		if verdict, ok := certified[digest]; ok {
+			if err := l.obey(protocol.Certificate{Digest: digest, Verdict: verdict}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkEnd fails if any salvaged disk shows that the ledger had come further than its audit log.

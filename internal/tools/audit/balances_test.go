@@ -108,3 +108,25 @@ func TestTheLastBalancesHaveAllThatEitherLedgerHasMadeFinal(t *testing.T) {
 	w.Instruct(protocol.TitleNet)
 	story.Want(t, "with a commit at one ledger", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, slices.Insert(held(350, 5), 1, paid(50)))
 }
+
+// Members have been told of these certificates, and both ledgers are lost before any reaches them.
+func TestTheLastBalancesHaveAllThatTheCouncilHasMadeFinal(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 10)
+	drawn, released := w.Reserve("ada", "cyd", "CASH", 7), w.Reserve("ada", "cyd", "CASH", 20)
+	w.Reserve("ada", "cyd", "CASH", 1)
+	w.Run()
+	w.Trade("ada", "bob", "GILT", 10, 600)
+	w.Cut()
+	w.Exchange()
+	w.End(protocol.Draw, drawn)
+	w.End(protocol.Release, released)
+	story.Want(t, "the cycles that the council and a ledger have settled", []uint64{w.Council.Settled(), w.Ledgers[protocol.TitleNet].Settled()}, []uint64{1, 0})
+	story.Want(t, "the balances", lastBalances(t, w, exportOf(t, w).dir, (*audit.Audit).ListLastBalances).Balances, []audit.Balance{
+		{Member: "ada", Asset: "CASH", Amount: 393, Pledged: 1},
+		{Member: "bob", Asset: "CASH", Amount: 600},
+		{Member: "cyd", Asset: "CASH", Amount: 7},
+		{Member: "ada", Asset: "GILT", Amount: 10},
+	})
+}

@@ -44,7 +44,7 @@ type councilAudit struct {
 	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
 	staged    [len(protocol.Groups)]stagedParts
-	certified map[protocol.Hash]bool
+	certified map[protocol.Hash]protocol.Verdict
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
@@ -81,7 +81,7 @@ func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
 		replayedLog: r, limits: newLimitBook(), outages: newOutageBook(r.audit.genesis), own: vetter{governance: governance.New(r.audit.genesis)},
-		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
+		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]protocol.Verdict{},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft, Searches: c.maySearch}
 	if r.audit.draftsEveryBook {
@@ -270,7 +270,7 @@ func (c *councilAudit) play(b *loaded) error {
 			case protocol.Certificate:
 				if c.attempts[step.Digest] != nil {
 					verdicts[ledger] = append(verdicts[ledger], step)
-				} else if err := c.certify(step.Digest); err != nil {
+				} else if err := c.certify(step); err != nil {
 					return err
 				}
 			}
@@ -317,16 +317,16 @@ func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) error 
 	return nil
 }
 
-func (c *councilAudit) certify(digest protocol.Hash) error {
-	if c.certified[digest] {
-		return fmt.Errorf("digest %x has a second certificate", digest)
+func (c *councilAudit) certify(certificate protocol.Certificate) error {
+	if _, again := c.certified[certificate.Digest]; again {
+		return fmt.Errorf("digest %x has a second certificate", certificate.Digest)
 	}
-	c.certified[digest] = true
+	c.certified[certificate.Digest] = certificate.Verdict
 	return nil
 }
 
 func (c *councilAudit) decide(certificate protocol.Certificate) error {
-	if err := c.certify(certificate.Digest); err != nil {
+	if err := c.certify(certificate); err != nil {
 		return err
 	}
 	a := c.attempts[certificate.Digest]
