@@ -68,7 +68,7 @@ func TestReplays(t *testing.T) {
 		run  func(market)
 	}{
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
-		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing},
+		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
@@ -320,6 +320,26 @@ func aRefusedSideOutdoesNothing(m market) {
 	buyer.replay(day)
 	if s := buyer.find("DUP").Status; s.OnHoldBy != "" {
 		m.t.Errorf("the released trade is %v", s)
+	}
+}
+
+// A mark is taken in an outage, and never sent. The firm then says the opposite, and goes on to change the trade.
+func anUnsentMarkStaysOutdone(m market) {
+	m.gatewayWith(bob, hung).instruct("MARK", "side", m.deal("MARK", "1.00"), "saved UNMATCHED")
+	buyer := m.gatewayWith(ada, hung)
+	buyer.instruct("MARK", "side", m.deal("MARK", "1.00"), "saved")
+	day := []step{
+		{"MARK-on", "urgent", named("MARK"), "unknown", "refused OVERTAKEN"},
+		{"MARK-off", "notUrgent", named("MARK"), "saved", "saved"},
+		{"MARK-stop", "hold", named("MARK"), "saved", "saved"},
+	}
+	buyer = buyer.forgetting(func(g gateway) {
+		g.plant(&gw.Instruction{Reference: "MARK-on", Kind: &gw.Instruction_Urgent{Urgent: &gw.Target{Reference: "MARK"}}}, store.NoBasis)
+		g.play(day[1:])
+	})
+	buyer.replay(day)
+	if s := buyer.find("MARK").Status; s.Urgent {
+		m.t.Errorf("against the last word the trade is %v", s)
 	}
 }
 

@@ -169,14 +169,15 @@ func (o *order) outdoes(c *order) bool {
 	case o.row != nil:
 		return c.target.reference() == "" && (c.cancels || c.GetRelease() != nil || !o.hold && c.GetHold() != nil && c.entry.Outcome == noted)
 	}
-	return c.mark == holdMark && c.on != o.on && (!c.on || c.entry.Outcome != saved)
+	return c.mark == o.mark && c.on != o.on && (c.GetHold() == nil || c.entry.Outcome != saved)
 }
 
-// outdo notes the earlier words that a call's new sides, trades, holds and releases have outdone.
+// outdo notes the earlier words that a call's new sides, trades, holds, releases and marks have outdone.
 func (n *names) outdo(orders []*order) {
 	type word struct {
 		target
-		on bool
+		mark mark
+		on   bool
 	}
 	done := map[word]bool{}
 	for _, o := range slices.Backward(orders) {
@@ -184,8 +185,8 @@ func (n *names) outdo(orders []*order) {
 		case !o.fresh:
 		case o.row != nil:
 			n.outdoByID(o, o.row.Identity)
-		case o.mark == holdMark && !done[word{target: *o.target, on: o.on}]:
-			done[word{target: *o.target, on: o.on}] = true
+		case o.mark != 0 && !done[word{target: *o.target, mark: o.mark, on: o.on}]:
+			done[word{target: *o.target, mark: o.mark, on: o.on}] = true
 			n.outdoByID(o, o.target.id.Identity)
 			for _, m := range those(n.meant(*o.target, o.entry.Number), isRow) {
 				n.outdoChangesOf(o, m)
@@ -209,7 +210,7 @@ func (n *names) outdoByID(later *order, id protocol.Identity) {
 	}
 }
 
-// outdoChangesOf is for a hold or a release that means a side or a trade.
+// outdoChangesOf is for a hold, a release or a mark that means a side or a trade.
 func (n *names) outdoChangesOf(later, m *order) {
 	for _, c := range those(n.changesOf(m, 1), later.outdoes) {
 		n.owe(later, wasOutdone(c, m.row.TradeDate))
