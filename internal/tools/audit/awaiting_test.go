@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/council/outcome"
@@ -115,6 +116,45 @@ func TestRandomChainsBehindAQueuePassTheAudit(t *testing.T) {
 				settleCycles(w, 1)
 			}
 			passedAudit(t, w)
+		})
+	}
+}
+
+// Ada has nothing, and buys and sells on a gilt in each of four cycles. Her mandate has room for two trades, and after an outage her purchases come first.
+func TestNoQueueJamsThoughEveryTradeIsFunded(t *testing.T) {
+	const cycles = 4
+	rejected := func(t *testing.T, exclusion string, outage bool) uint64 {
+		w, venue := story.New(t, cast.WithVenues, func(g *protocol.Genesis) { g.CarryCycles, g.Exclusion = 1, exclusion }), cast.Venues[0]
+		w.Deposit("bob", "GILT", cycles)
+		w.Deposit("cyd", protocol.CashName, cycles)
+		w.Give(w.NextMandate("ada", venue, 2, protocol.NoLimit), w.NextMandate("bob", venue, cycles, protocol.NoLimit), w.NextMandate("cyd", venue, cycles, 0))
+		buy := func() { w.VenueTrade(venue, "ada", "bob", "GILT", 1, 1) }
+		sell := func() { w.VenueTrade(venue, "cyd", "ada", "GILT", 1, 1) }
+		if exclusion == protocol.ExcludeMember { // Under this rule it is enough that the sales are tried without all the purchases.
+			sell = func() { w.Trade("cyd", "ada", "GILT", 1, 1) }
+		}
+		if outage {
+			w.Away(cycles)
+			for _, send := range slices.Concat(slices.Repeat([]func(){buy}, cycles), slices.Repeat([]func(){sell}, cycles)) {
+				send()
+			}
+		}
+		for i := 0; i < cycles && !outage; i++ {
+			buy()
+			sell()
+			w.Settle()
+		}
+		settleCycles(w, 10*cycles)
+		settled, rejected := passedAudit(t, w)
+		story.Want(t, "the trades that have ended", settled+rejected, 2*cycles)
+		return rejected
+	}
+	for _, exclusion := range []string{protocol.ExcludeObligation, protocol.ExcludeMember} {
+		t.Run(exclusion, func(t *testing.T) {
+			story.Want(t, "those rejected without an outage", rejected(t, exclusion, false), 0)
+			knownbug.Expect(t, "queue-jams", `those rejected after one: got [1-9]`, func(t *testing.T) {
+				story.Want(t, "those rejected after one", rejected(t, exclusion, true), 0)
+			})
 		})
 	}
 }
