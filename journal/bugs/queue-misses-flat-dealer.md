@@ -13,6 +13,6 @@ The eleventh hunt found it on real processes, with the default rules.
 | Always count both | A seller with nothing, and nothing to come, would keep its trade open for as long as any queue would pay its buyer. |
 | Count both for a knock-on | That is known only at the commit, and the proposal must say what is rejected. |
 
-**Cost.** A trade that fails in a chain of defaults can be spared though its other party lacks nothing, and is then rejected only after the queue. A cycle with a queue goes through its shortfalls once more, which was not timed.
+**Cost.** A trade that fails in a chain of defaults [can be spared](queue-spares-a-defaulter.md) though its other party lacks nothing, and is then rejected only after the queue. A cycle with a queue goes through its shortfalls once more, which was not timed.
 
 **Tests.** `TestATradeThroughAFlatDealerKeepsItsTriesWhileItsBuyerAwaitsAQueue` and `TestAQueueSparesNoTradeWhoseSellerWouldBeShortAnyway`. In `TestRandomChainsBehindAQueuePassTheAudit` the council and the audit agreed on 1,200 seeds.

@@ -61,6 +61,23 @@ func TestAQueueSparesNoTradeWhoseSellerWouldBeShortAnyway(t *testing.T) {
 	passedAudit(t, w)
 }
 
+// Dee has nothing, and sells for less than she buys. The queue would pay Bob, but he has enough without it.
+func TestAQueueSparesNoTradeOfADefaulterWhoseBuyerHasEnough(t *testing.T) {
+	end := func(t *testing.T, buyer string) protocol.Reason {
+		w := withQueue(t, 1, 6)
+		w.Deposit(buyer, protocol.CashName, 100)
+		w.Deposit("cyd", "BUND", 1)
+		w.Trade("dee", "cyd", "BUND", 1, 50)
+		sale := w.Trade(buyer, "dee", "BUND", 1, 1)
+		settleCycles(w, 2)
+		return w.Status(sale).Reason
+	}
+	story.Want(t, "the end of a sale to one who has no queue", end(t, "eve"), protocol.Shortfall)
+	knownbug.Expect(t, "queue-spares-a-defaulter", `that of a sale to Bob: got ,`, func(t *testing.T) {
+		story.Want(t, "that of a sale to Bob", end(t, "bob"), protocol.Shortfall)
+	})
+}
+
 // Ada sells on each gilt. The room that the outage hands on takes more of those sales than there are places to spare.
 func TestAllThatAwaitsAQueueKeepsItsTries(t *testing.T) {
 	const sales = 18
