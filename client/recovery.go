@@ -36,8 +36,8 @@ func (c *Client) askQuorum(ctx context.Context, g protocol.Group, ask func(conte
 	return got[0], nil
 }
 
-// lastKeepersPatience is how long the keepers beyond a quorum are given.
-const lastKeepersPatience = 3 * time.Second
+// keepersPatience is how long a keeper is given that no quorum depends on.
+const keepersPatience = 3 * time.Second
 
 // KeptHeads returns the places in its history for which a group has signed, and that the other groups keep for it. It needs no node of that group.
 // The last head may have reached only a few keepers, so it hears all that answer in good time.
@@ -46,17 +46,31 @@ func (c *Client) KeptHeads(ctx context.Context, of protocol.Group) ([]protocol.M
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lastKeepersPatience)
+	more, _ := c.HeadsInReach(ctx, of)
+	return append(marks, more...), nil
+}
+
+// HeadsInReach is [Client.KeptHeads] for keepers that may be too few for a quorum. It asks each once, and says how many have answered.
+func (c *Client) HeadsInReach(ctx context.Context, of protocol.Group) (marks []protocol.Mark, answered int) {
+	ctx, cancel := context.WithTimeout(ctx, keepersPatience)
 	defer cancel()
-	var more [protocol.Nodes][]protocol.Mark
+	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for id := range protocol.NodeID(protocol.Nodes) {
-		if id.Group().IsLedger() != of.IsLedger() {
-			calls.Go(func() { more[id], _ = c.headsAt(ctx, c.seat(id), of) }) // It may be down.
+		if id.Group().IsLedger() == of.IsLedger() {
+			continue
 		}
+		calls.Go(func() {
+			if kept, err := c.headsAt(ctx, c.seat(id), of); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				marks = append(marks, kept...)
+				answered++
+			}
+		})
 	}
 	calls.Wait()
-	return append(marks, slices.Concat(more[:]...)...), nil
+	return marks, answered
 }
 
 // headsAtQuorums asks only a quorum of each group of keepers.

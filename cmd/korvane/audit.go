@@ -148,7 +148,8 @@ step needs the same --key, which signs them: any key file that only you hold.
 
 With --balances it prints, as CSV, what each member held just after that cycle settled, as
 its statement closes, and puts its report on standard error. With --balances end it prints what
-each holds where the ledgers' histories end. Only that list is fit for a new genesis.
+each holds where the ledgers' histories end. Only that list is fit for a new genesis. With
+--salvaged it first asks any running authorities whether a ledger had come further.
 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
@@ -244,6 +245,7 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	}
 	if salvaged, _ := cmd.Flags().GetBool("salvaged"); salvaged {
 		a.AllowSalvaged()
+		a.KeptHeads = headsOnline(cmd, network)
 	}
 	switch cycle, notANumber := strconv.ParseUint(balances, 10, 64); {
 	case balances == "end":
@@ -311,5 +313,17 @@ func showAudit(cmd *cobra.Command, a *audit.Audit) (end func(passed bool)) {
 			a.Done.Store(a.Size) // The files' headers are not counted on the way.
 		}
 		stop()
+	}
+}
+
+func headsOnline(cmd *cobra.Command, network *protocol.Network) func(context.Context, protocol.Group) []protocol.Mark {
+	return func(ctx context.Context, ledger protocol.Group) []protocol.Mark {
+		connections := client.New(network)
+		defer connections.Close()
+		marks, answered := connections.HeadsInReach(ctx, ledger)
+		if answered < protocol.Council.Quorum() {
+			cmd.PrintErrf("%s: only %d authorities say how far %s had come. Any other's disk may show that it had come further.\n", cmd.CommandPath(), answered, ledger)
+		}
+		return marks
 	}
 }

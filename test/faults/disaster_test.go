@@ -90,10 +90,12 @@ func (d *drill) save(id string, cash uint64) protocol.Obligation {
 	return o
 }
 
-// disks returns the flag, once for each of a node's processes.
-func (d *drill) disks(flag string, id protocol.NodeID) (flags string) {
-	for _, p := range d.processes(id) {
-		flags += fmt.Sprintf(" %s %s", flag, filepath.Join(p.DataDir(), "..", "node.toml"))
+// disks returns the flag, once for each of the nodes' processes.
+func (d *drill) disks(flag string, ids ...protocol.NodeID) (flags string) {
+	for _, id := range ids {
+		for _, p := range d.processes(id) {
+			flags += fmt.Sprintf(" %s %s", flag, filepath.Join(p.DataDir(), "..", "node.toml"))
+		}
 	}
 	return flags
 }
@@ -185,6 +187,32 @@ func TestDrillOneDiskOfEachGroupIsExportedAndAudited(t *testing.T) {
 				d.failf("%s", s)
 			}
 		}
+	})
+}
+
+// The one replica of ReserveLedger that is left was down during a burn, and only the running council can tell.
+func TestDrillNoLastBalancesAreListedFromBehindAHeadThatTheCouncilKeeps(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("both ledgers lost")
+	g.CycleMS = day.Milliseconds()
+	d := &drill{program: harness.Korvane(t), dir: harness.Dir(t)}
+	tellQuietlyWith(t, g, localnet.Options{Binary: d.program}, 0, func(s *story) {
+		d.story = s
+		d.mintCash("cash", 1000)
+		d.awaitLevel(reserve)
+		d.kill(reserve[0])
+		d.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Burn, ID: "withdrawn", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 900}}})
+		d.awaitHeadsKept(reserve[1:])
+		d.kill(replicas...)
+		for dir, survivors := range map[string]nodes{"behind": reserve[:1], "whole": reserve} {
+			d.export(dir, protocol.Council)
+			for _, ids := range []nodes{titleNet, survivors} {
+				d.korvane("export --history %s%s", dir, d.disks("--disk", ids...))
+			}
+		}
+		const list = "audit --genesis %s --history %s --salvaged --balances end"
+		d.refused("reserve.tape ends before", list, d.Local.GenesisPath(), "behind")
+		d.wantText(d.korvane(list, d.Local.GenesisPath(), "whole"), "member,", ",CASH,100,")
 	})
 }
 
@@ -550,11 +578,7 @@ func TestDrillAHalfDismissalAndAnOvertakenPlanAreTold(t *testing.T) {
 			}
 		}
 		d.kill(authorities...)
-		var disks string
-		for _, id := range authorities {
-			disks += d.disks("--disk", id)
-		}
-		d.korvane("export --history history%s", disks)
+		d.korvane("export --history history%s", d.disks("--disk", authorities...))
 		d.korvane("recover dismiss --genesis %s dismissal.json", genesis)
 		sign("dismissal.json")
 		d.kill(reserve...)
@@ -669,11 +693,7 @@ func TestDrillTheCouncilIsRecoveredWithTheDiskOfARestartedLedger(t *testing.T) {
 			d.export("history", protocol.TitleNet)
 		}
 
-		var disks string
-		for _, id := range authorities {
-			disks += d.disks("--disk", id)
-		}
-		d.korvane("export --history history%s", disks)
+		d.korvane("export --history history%s", d.disks("--disk", authorities...))
 		exportLedgers()
 		d.korvane("recover dismiss --genesis %s dismissal.json", genesis)
 		d.decree("dismissal.json")

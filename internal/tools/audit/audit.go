@@ -54,6 +54,8 @@ type Audit struct {
 	// Confirm, unless it is nil, is asked about each audit log whose signers have been replaced. It is as [client.Client.CheckAuditLog].
 	Confirm     func(ctx context.Context, end protocol.Claim, shard *uint32) error
 	unconfirmed atomic.Bool
+	// KeptHeads, unless it is nil, gives a ledger's signed heads from outside the export. No last balances are listed from behind one.
+	KeptHeads func(ctx context.Context, ledger protocol.Group) []protocol.Mark
 	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
@@ -217,7 +219,7 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 	}
 	report.Figures = figures(c, ledgers)
 	if a.listing != nil && a.first() == nil {
-		a.listing.fill(report.Figures, c, ledgers)
+		a.listing.fill(ctx, report.Figures, c, ledgers)
 	}
 	if a.loss != nil && a.first() == nil {
 		return a.loss.conclude()

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,7 +54,7 @@ func (l *ledgerAudit) list() (all []Balance) {
 }
 
 // fill puts the balances in the figures, or says why there are none. It may change the audit's books.
-func (wanted listing) fill(f *Figures, c *councilAudit, ledgers []*ledgerAudit) {
+func (wanted listing) fill(ctx context.Context, f *Figures, c *councilAudit, ledgers []*ledgerAudit) {
 	behind, ahead := ledgers[0], ledgers[1]
 	if behind.cycle > ahead.cycle {
 		behind, ahead = ahead, behind
@@ -68,7 +69,7 @@ func (wanted listing) fill(f *Figures, c *councilAudit, ledgers []*ledgerAudit) 
 		return
 	}
 	for _, l := range ledgers {
-		if err := l.checkEnd(); err != nil {
+		if err := l.checkEnd(ctx); err != nil {
 			f.NoBalances = fmt.Sprintf("%v: export a later disk, or list the balances of a cycle and make good what came after it", err)
 			return
 		}
@@ -100,9 +101,12 @@ func (l *ledgerAudit) obeyAll(certified map[protocol.Hash]protocol.Verdict) erro
 	return nil
 }
 
-// checkEnd fails if any salvaged disk shows that the ledger had come further than its audit log.
-func (l *ledgerAudit) checkEnd() error {
+// checkEnd fails if any salvaged disk or running keeper shows that the ledger had come further than its audit log.
+func (l *ledgerAudit) checkEnd(ctx context.Context) error {
 	signed, err := auditlog.Signed(l.audit.dir, l.audit.genesis, l.name.Group)
+	if l.audit.KeptHeads != nil {
+		signed = signed.Including(l.audit.KeptHeads(ctx, l.name.Group)...)
+	}
 	if err == nil && (signed.AuditRecords > l.signedHead.Claim.Number || l.salvage != nil && signed.Height > l.salvage.Height) {
 		err = fmt.Errorf("%s ends before %s, for which a quorum has signed", l.name.File(), signed)
 	}
