@@ -33,7 +33,12 @@ func (n *network) dayOf(cycle uint64) uint32 { return dateOf(time.UnixMicro(n.cu
 // waits reports whether a cycle comes before an obligation's settlement date, and does not queue it.
 func (j *judge) waits(t *trade, cycle uint64) bool {
 	_, queued := t.queued[cycle]
-	return !queued && t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
+	return !queued && j.beforeItsDate(t, cycle)
+}
+
+// beforeItsDate reports whether a cycle is too early to try an obligation, whether that waits or is queued.
+func (j *judge) beforeItsDate(t *trade, cycle uint64) bool {
+	return t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
 }
 
 // lastDay returns that of a dated obligation. No motion of the load changes fail_days.
@@ -72,7 +77,7 @@ func (j *judge) datedEnding(t *trade) {
 		return
 	}
 	reason, last := s.Refusal.GetReason(), j.lastDay(t)
-	j.hold(notEarly, "no cycle before its settlement date settles it, or rejects it for a shortfall", struck(s) || !j.waits(t, s.Cycle), o, s)
+	j.hold(notEarly, "no cycle before its settlement date settles it, or rejects it for a shortfall", struck(s) || !j.beforeItsDate(t, s.Cycle), o, s)
 	j.saw(notEarly, "it waited, and ended before its date as "+reason, s.Cycle > t.first && j.waits(t, s.Cycle))
 	j.saw(notEarly, "it waited, fell due, and ended as "+cmp.Or(reason, "settled"), j.waits(t, t.first) && !j.waits(t, s.Cycle))
 	j.hold(triedToTheEnd, "it ends by its last day, and only that day's last cycle rejects it for a shortfall",

@@ -150,7 +150,7 @@ func (j *judge) previews(trades map[feed][]*trade) {
 			// The batches are those of the first answers that came back, so the true ones may be earlier.
 			doomed := t.cancelled.cycle != 0
 			for cycle := max(t.first, after+1); doomed && cycle < t.cancelled.cycle; cycle++ {
-				doomed = j.waits(t, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
+				doomed = j.beforeItsDate(t, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
 			}
 			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
 			o, good := listed[id], false
