@@ -283,8 +283,8 @@ func (j *judge) statuses() bool {
 			j.hold(savedOnce, "an outcome is the same at every node and time",
 				sameOutcome(s, t.final), e, id, s, "after", t.final)
 		case s.State == pb.Status_STATE_CARRIED || s.State == pb.Status_STATE_WAITING:
-			j.datedStatus(e, t, s)
 			afterwards = append(afterwards, func() {
+				j.datedStatus(e, t, s)
 				j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), e, id, s, "then", t.final)
 			})
 		}
@@ -322,11 +322,11 @@ func (j *judge) statuses() bool {
 			}
 		}
 	}
+	j.findQueues()
 	for _, check := range afterwards {
 		check()
 	}
 
-	j.findQueues()
 	j.reckonCredit()
 	j.findAwaiting()
 	complete := true
