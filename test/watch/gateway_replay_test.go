@@ -70,6 +70,7 @@ func TestReplays(t *testing.T) {
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
 		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
+		{"AnEarlyWordYieldsAsInAnyRepeat", anEarlyWordYieldsAsInAnyRepeat}, {"AReplayMayBeOneCall", aReplayMayBeOneCall},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
 		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
@@ -233,6 +234,63 @@ func aWordOnWhatWasUnsentActsOnce(m market) {
 	buyer.find("e1")
 	buyer.approve("e3", "saved") // This time its approval is ahead of its hold, which must then act.
 	buyer.replay(append(words, late))
+}
+
+func anEarlyWordYieldsAsInAnyRepeat(m market) {
+	const waits, over = "provisional NOT_SAVED", "refused OVERTAKEN"
+	const mandate, unapproved = `{"venue": "XAMS", "cash": "7.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON"
+	early := []step{
+		{"g1", "side", onHold(m.deal("g1", "1.00")), "saved UNMATCHED", "saved"},
+		{"g1-go", "release", named("g1"), waits, over},
+		{"g2", "side", m.deal("g2", "1.00"), "saved UNMATCHED", "saved"},
+		{"g2-last", "notUrgent", named("g2"), waits, over},
+		{"g3", "side", onHold(m.deal("g3", "1.00")), "saved UNMATCHED", "saved"},
+		{"g3-go", "release", named("g3"), waits, "saved"},
+		{"g4", "mandate", mandate, unapproved, unapproved},
+	}
+	later := []step{{"g2-first", "urgent", named("g2"), "saved", "saved"}, {"g2-stop", "hold", named("g2"), "saved", "saved"}}
+	seller := m.gatewayWith(bob, hung)
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
+		g.play(early)
+		for _, id := range []string{"g1", "g2", "g3"} {
+			seller.instruct(id, "side", m.deal(id, "1.00"), "saved")
+		}
+		g.play(later)
+	})
+	buyer = buyer.forgetting(func(desk gateway) {
+		desk.instruct("g-stop", "hold", m.byID("g1"), "saved")
+		desk.instruct("g-end", "revokeMandate", `"XAMS"`, "saved")
+	})
+	buyer.replay(append(early, later...))
+	buyer.approve("g4", over)
+}
+
+func aReplayMayBeOneCall(m market) {
+	seller := m.gatewayWith(bob, hung)
+	for _, id := range []string{"h1", "h2"} {
+		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
+	}
+	day := []step{
+		{"h1-go", "release", m.byID("h1"), "provisional NOT_SAVED", "refused OVERTAKEN"},
+		{"h1", "side", m.deal("h1", "1.00"), "saved", "saved"},
+		{"h2-last", "notUrgent", named("h2"), "provisional UNKNOWN_REFERENCE", "refused OVERTAKEN"},
+		{"h2", "side", m.deal("h2", "1.00"), "saved", "saved"},
+		{"h3-signed", "trade", m.deal("h3", "1.00"), "signed", "signed"},
+		{"h3", "trade", countersigned(m.deal("h3", "1.00"), seller.instruct("h3", "trade", m.deal("h3", "1.00"), "signed")), "saved", "saved"},
+	}
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) }).forgetting(func(desk gateway) {
+		desk.instruct("h1-stop", "hold", m.byID("h1"), "saved")
+		desk.instruct("h2-first", "urgent", m.byID("h2"), "saved")
+	})
+	var all []string
+	for _, s := range day {
+		all = append(all, fmt.Sprintf(`{"reference": %q, %q: %s}`, s.reference, s.kind, s.fields))
+	}
+	for i, r := range call[gw.InstructResponse](buyer, `{"instructions": [%s]}`, strings.Join(all, ",")).Results {
+		if got := strings.TrimSpace(r.Outcome + " " + r.Reason); got != day[i].again {
+			m.t.Errorf("%s is now %s, and not %s: %s", r.Reference, got, day[i].again, r.Advice)
+		}
+	}
 }
 
 // The page names a trade by its id, and its words are never replayed.

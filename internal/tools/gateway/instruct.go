@@ -252,6 +252,10 @@ func (n *names) admit(o *order, day *allowance) {
 		r := resultOf(&store.Entry{Result: earlier})
 		o.fault = refuse(protocol.Reason(r.Reason), "%s The same was refused before, so it needs a new reference.", r.Advice)
 	}
+	if r, _ := errors.AsType[*refusal](o.fault); r != nil && r.reason == tradeRepeated && o.repeatsInCall && o.unchecked && n.Refusal(e.Body) == nil && n.g.client.Network().TakesProvisos() {
+		o.turnAway(n.Tx, errors.New("it repeats a trade, unless the network shows that it was taken before a restore"))
+		return
+	}
 	// One that is in doubt keeps its place in the order, unless it cannot be counted against the daily sums.
 	if r, certain := errors.AsType[*refusal](o.fault); certain || o.fault != nil && o.worth.Face == protocol.NoLimit {
 		o.turnAway(n.Tx, o.fault)

@@ -181,6 +181,7 @@ func (n *names) changeNothing(o *order, f *finding, overruled bool) {
 		o.result = laterWord()
 	}
 	n.RaiseBasis(&o.entry, 0)
+	n.owe(o, cameEarly(o, f.id.TradeDate))
 }
 
 // firstVersion returns 1 if the trade begins with the hold of its side, or may, and otherwise 0.
@@ -240,7 +241,7 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 // since returns the first version whose replacement by another desk overtakes a change.
 func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
-	case o.amendedBefore:
+	case o.early:
 		return t.first
 	case o.fresh && !o.meantUnsent: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis

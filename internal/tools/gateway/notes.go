@@ -43,9 +43,13 @@ func wasFollowed(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("followed ", o).Name, Date: date}
 }
 
-// hasAmended says that a hold or a release has acted on a side or a trade that was not yet sent, and so has no name on the network.
-func hasAmended(o *order, date protocol.Date) store.Note {
-	return store.Note{Name: noteOn("amended ", o).Name, Date: date}
+// cameEarly says that a hold, a release or a mark was given before its trade was saved, and so has no name on the network.
+// The date is the trade's, or 0 if the word has named a reference that was not yet known.
+func cameEarly(o *order, date protocol.Date) store.Note {
+	if date == 0 {
+		return store.Note{Name: noteOn("undated ", o).Name, Date: forGood}
+	}
+	return store.Note{Name: noteOn("early ", o).Name, Date: date}
 }
 
 // hasClaimed says that a whole trade has followed others with its identity, and so has lifted their vetoes.
@@ -153,9 +157,9 @@ func (g *Gateway) note(ctx context.Context, notes ...store.Note) error {
 
 var errUnnoted = errors.New("the network has yet to take the note by which a restored folder would know of this")
 
-// confirmWords takes back the answer of each hold and release whose notes the network lacks. They do not wait for those, since a hold may be urgent.
+// confirmWords takes back the answer of each hold, release and mark whose notes the network lacks. They do not wait for those, since a hold may be urgent.
 func (g *Gateway) confirmWords(ctx context.Context, orders []*order) {
-	words := those(orders, func(o *order) bool { return o.mark == holdMark && isAnswered(o) && o.result.Outcome != refused })
+	words := those(orders, func(o *order) bool { return o.mark != 0 && isAnswered(o) && o.result.Outcome != refused })
 	for _, o := range g.withoutNotes(ctx, words) {
 		o.result = unnoted(o.result)
 	}

@@ -29,6 +29,8 @@ type order struct {
 	rivalled bool
 	// repeatsInCall says that an earlier instruction of its call has the identity of its row.
 	repeatsInCall bool
+	// admitted says that it is a whole trade which was taken beside its twins before the folder was restored.
+	admitted bool
 	// unchecked says that the network has yet to be asked whether it was refused before.
 	unchecked bool
 	// claimed says that it is a claimant which has taken over from the others.
@@ -43,8 +45,8 @@ type order struct {
 	waits bool
 	// meantUnsent says that it is a change whose target the folder wrongly took for unsent.
 	meantUnsent bool
-	// amendedBefore says that it is a change which had acted on its unsent target before the folder was restored.
-	amendedBefore bool
+	// early says that it is a change which was given before its trade was saved, as the folder has forgotten.
+	early bool
 	// amended says that another instruction of its call has changed it.
 	amended bool
 	// moved has the instructions that it has sent or ended, with their results.

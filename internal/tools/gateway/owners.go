@@ -22,6 +22,9 @@ func (n *names) checkRepeated(o *order) error {
 	if len(makers) >= maxMakers {
 		return refuse(tradeRepeated, "%d instructions have the same date, parties and trade id.", len(makers))
 	}
+	if o.admitted {
+		return nil
+	}
 	if o.hold {
 		if err := signedAway(o, those(makers, mayBeAbout)); err != nil {
 			return err

@@ -49,6 +49,9 @@ func (g *Gateway) recallRefusals(ctx context.Context, orders []*order) {
 	var running stages
 	running.split(ctx, doubted, func(o *order) bool { return o.paysAt.IsLedger() }, g.recallPayments, func(ctx context.Context, orders []*order) {
 		over, err := g.foundOver(ctx, orders)
+		if err == nil {
+			err = g.recallClaims(ctx, orders)
+		}
 		for _, o := range orders {
 			o.unchecked = err != nil
 		}
@@ -57,6 +60,23 @@ func (g *Gateway) recallRefusals(ctx context.Context, orders []*order) {
 		}
 	})
 	running.Wait()
+}
+
+// recallClaims marks the whole trades that have taken over from others before a restore. Those may not have come so far again.
+func (g *Gateway) recallClaims(ctx context.Context, orders []*order) error {
+	twins, err := store.View(ctx, g.store, func(tx *store.Tx) []*order {
+		return those(orders, func(o *order) bool {
+			return o.GetTrade() != nil && (o.repeatsInCall || tx.HasAny(store.MakersOf(o.row.Identity)))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	claimed, err := g.forgottenNotes(ctx, twins, func(o *order) []store.Note { return []store.Note{hasClaimed(o)} })
+	for _, o := range claimed {
+		o.admitted = true
+	}
+	return err
 }
 
 func isNew(tx *store.Tx, o *order) bool {

@@ -14,7 +14,7 @@ import (
 // its instruction, so the network can tell. It is asked only about trades with a version that the folder has not tried.
 
 // findReplays returns the modifications that some changes have made though the folder has no try of theirs, by entry.
-// It also marks those that had acted before their trades were sent.
+// It also marks those that were first given before their trades were saved.
 func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, orders []*order) (map[uint64]protocol.FoundModification, error) {
 	var asking []*order
 	dates := map[*order]protocol.Date{}
@@ -38,12 +38,12 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 	if possible, err := m.switchedTo(ctx, (*protocol.Network).TellsOwnReferences); err != nil || !possible {
 		return nil, err
 	}
-	amended, err := m.forgottenNotes(ctx, asking, func(o *order) []store.Note { return []store.Note{hasAmended(o, dates[o])} })
+	early, err := m.forgottenNotes(ctx, asking, func(o *order) []store.Note { return []store.Note{cameEarly(o, dates[o]), cameEarly(o, 0)} })
 	if err != nil {
 		return nil, err
 	}
-	for _, o := range amended {
-		o.amendedBefore = true
+	for _, o := range early {
+		o.early = true
 	}
 	found, err := m.firm.FindModifications(ctx, questions...)
 	replays := map[uint64]protocol.FoundModification{}
