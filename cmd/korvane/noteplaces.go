@@ -1,8 +1,8 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,8 +18,9 @@ import (
 
 const (
 	sparesFolder = "unanswered-spares"
-	// placeFile, in a spare, tells the note's folder from a later one with the same path.
-	placeFile = "place"
+	// A folder of notes has an empty file with a random name, which tells it from a later one with the same path. A spare's placeFile has that name.
+	tokenPrefix = ".folder-"
+	placeFile   = "place"
 )
 
 // placesOfNotes names a folder beside the genesis, which may be a link or read-only, and those in the user's own state.
@@ -57,7 +58,7 @@ func (o *order) allNotes() (notes []string, unseen, err error) {
 			if target, notALink := os.Readlink(note); notALink == nil {
 				note = follow(place, target)
 			}
-			if !listed[entry.Name()] {
+			if !listed[entry.Name()] && !strings.HasPrefix(entry.Name(), tokenPrefix) {
 				listed[entry.Name()] = true
 				notes = append(notes, note)
 			}
@@ -70,23 +71,27 @@ func spareOf(usersPlace, note string) string {
 	return filepath.Join(filepath.Dir(usersPlace), sparesFolder, filepath.Base(note))
 }
 
-// identityOfPlace is empty if a note's folder is not there.
-func identityOfPlace(note string) string {
-	info, err := os.Stat(filepath.Dir(note))
+// tokenOf returns the name of a folder's token, which it makes if there is none.
+func tokenOf(place string) (string, error) {
+	entries, err := os.ReadDir(place)
 	if err != nil {
-		return ""
+		return "", err
 	}
-	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)
+	if i := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return strings.HasPrefix(e.Name(), tokenPrefix) }); i >= 0 {
+		return entries[i].Name(), nil
+	}
+	token := tokenPrefix + rand.Text()
+	return token, errors.Join(os.WriteFile(filepath.Join(place, token), nil, 0o600), disk.SyncDir(place))
 }
 
 // follow returns the note that a link names, or its spare. One that is missing from its own folder has had its result, or was given up.
 func follow(usersPlace, note string) string {
 	spare := spareOf(usersPlace, note)
-	identity, err := os.ReadFile(filepath.Join(spare, placeFile))
+	token, err := os.ReadFile(filepath.Join(spare, placeFile))
 	if _, missing := os.Stat(note); err != nil || !errors.Is(missing, fs.ErrNotExist) {
 		return note
 	}
-	if string(identity) != identityOfPlace(note) {
+	if _, err := os.Stat(filepath.Join(filepath.Dir(note), string(token))); err != nil {
 		return spare
 	}
 	_ = os.RemoveAll(spare) // A later move must not bring it back.
@@ -94,10 +99,14 @@ func follow(usersPlace, note string) string {
 }
 
 func (o *order) saveSpare(spare string) error {
+	token, err := tokenOf(filepath.Dir(o.note))
+	if err != nil {
+		return err
+	}
 	if err := disk.MkdirAll(filepath.Join(spare, firstRun)); err != nil {
 		return err
 	}
-	return errors.Join(o.write(spare), disk.WriteFile(filepath.Join(spare, placeFile), []byte(identityOfPlace(o.note))))
+	return errors.Join(o.write(spare), disk.WriteFile(filepath.Join(spare, placeFile), []byte(token)))
 }
 
 // updateSpares follows a change of the note.

@@ -275,8 +275,15 @@ func TestARepeatFindsItsNoteAfterItsFolderHasMoved(t *testing.T) {
 		"the folder is renamed": {func(_, first, _ string) error {
 			return errors.Join(os.Rename(first, first+".old"), os.MkdirAll(filepath.Join(first, notesFolder), 0o700))
 		}, true},
+		"the folder is made anew, perhaps with the same inode": {func(_, first, _ string) error {
+			all, err := filepath.Glob(filepath.Join(first, notesFolder, "*"))
+			for _, path := range all {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
+			return err
+		}, true},
 		"the order is given up": {func(_, first, _ string) error {
-			notes, err := filepath.Glob(filepath.Join(first, notesFolder, "*"))
+			notes, err := filepath.Glob(filepath.Join(first, notesFolder, "[^.]*"))
 			return errors.Join(err, os.RemoveAll(notes[0]))
 		}, false},
 	} {

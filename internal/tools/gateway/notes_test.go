@@ -46,7 +46,13 @@ func (n *notebook) SideStatus(ctx context.Context, ids ...protocol.SideID) ([]cl
 	if n.sides == nil {
 		return n.emptyNetwork.SideStatus(ctx, ids...)
 	}
-	return n.forgetfulNetwork.SideStatus(ctx, ids...)
+	all, err := n.forgetfulNetwork.SideStatus(ctx, ids...)
+	for i := range all {
+		if !n.trade.Matched {
+			all[i].Match.Reference = ""
+		}
+	}
+	return all, err
 }
 
 func (n *notebook) SendProvisos(_ context.Context, rows ...protocol.Obligation) ([]client.Answer, error) {
@@ -168,6 +174,47 @@ func TestASideThatWasSavedHidesNoNoteAndNoVeto(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASideKeepsItsTradeFromOneThatWasOnlySigned(t *testing.T) {
+	f := start(t)
+	network := f.withNotebook()
+	f.keep("SIGNED", "trade")
+	f.keep("SIDE", "side")
+	network.sides = map[string]client.State{"SIDE": client.Matched}
+	network.saveWholeTrade()
+	before, err := f.owner()
+	f.must(err)
+	signed, err := f.entry(t.Context(), "SIGNED")
+	f.must(err)
+	if note := notePrefix + wasOutdone(f.orderOf(signed), 20270104).Name + " note"; !slices.Contains(network.names, note) {
+		t.Error("a restored folder could not tell whose the trade is")
+	}
+
+	f.recovered = func(protocol.Group) uint32 { return 1 }
+	_, err = store.Update(t.Context(), f.store, func(tx *store.Tx) bool {
+		f.names(tx).resume(f.orderOf(tx.Entry("SIDE")))
+		return true
+	})
+	f.must(err)
+	if after, err := f.owner(); before != "SIDE" || after != before {
+		t.Errorf("the trade was that of %q, and in doubt is that of %q: %v", before, after, err)
+	}
+}
+
+func TestAReplayedSideHidesNoNoteFromACancellation(t *testing.T) {
+	knownbug.Expect(t, "replay-hides-own-note", `without "OVERTAKEN"`, func(t *testing.T) {
+		f := start(t)
+		network := f.withNotebook()
+		f.give("end", `"cancel": `+byID, "provisional")
+		end, err := f.entry(t.Context(), "end")
+		f.must(err)
+		// Since this copy was made, a side has outdone that, and a whole trade has ended the side.
+		network.names = []string{notePrefix + wasOutdone(f.orderOf(end), 20270104).Name + " note"}
+		network.saveWholeTrade()
+		f.give("S", row("side", "1.00"))
+		f.give("end", `"cancel": `+byID, "OVERTAKEN")
+	})
 }
 
 func TestAHoldThatWasOverStaysSoWhileItsNoteCannotBeRead(t *testing.T) {

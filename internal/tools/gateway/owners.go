@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -92,9 +93,9 @@ func (n *names) outdoTwins(owner *order) {
 // confirmOwners comes before saved trades are said to belong to some claimants, which may be nil. It fails unless a restored folder would say the same.
 func (g *Gateway) confirmOwners(ctx context.Context, owners []*order, claimants map[protocol.Identity][]*order) error {
 	var notes []store.Note
-	for _, owner := range those(owners, func(m *order) bool { return m != nil && m.claimed }) {
+	for _, owner := range those(owners, func(m *order) bool { return m != nil && (m.claimed || m.row.IsSide() && m.entry.Outcome == saved) }) {
 		for _, m := range those(claimants[owner.row.Identity], g.leavesTradeToOthers) {
-			if !m.is(owner) {
+			if !m.is(owner) && (owner.claimed || !m.row.IsSide()) {
 				notes = append(notes, wasOutdone(m, m.row.TradeDate))
 			}
 		}
@@ -130,7 +131,7 @@ func (n *names) claimants(id protocol.Identity) []*order {
 			return 4
 		case claims[e.Number] != 0:
 			return 3
-		case e.Outcome == saved:
+		case e.Outcome == saved, m.row.IsSide() && bytes.Equal(e.Result, encode(mayBeLost())):
 			return 2
 		case e.Unsent() || ended(e):
 			return 0 // It can have been sent only before the folder was restored.
