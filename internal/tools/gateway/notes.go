@@ -68,18 +68,18 @@ func (n *names) owe(cause *order, note store.Note) {
 	}
 }
 
-// notesOf is the subject of the tries that list a recorded instruction's notes. Equal holds share theirs, and so do equal releases.
+// notesOf is the subject of the tries that list a recorded instruction's notes. Equal holds, releases and marks share theirs.
 func notesOf(o *order) string {
-	if o.mark == holdMark {
+	if o.mark != 0 {
 		t := o.target
-		return string(t.id.Identity.Append(fmt.Appendf(nil, "notes %t %q ", o.on, t.reference())))
+		return string(t.id.Identity.Append(fmt.Appendf(nil, "notes %d %t %q ", o.mark, o.on, t.reference())))
 	}
 	return fmt.Sprint("notes ", o.entry.Number)
 }
 
 // withoutNotes leaves the notes that some orders are the cause of, in this call or an earlier one. It returns the orders for which that has failed.
 func (g *Gateway) withoutNotes(ctx context.Context, orders []*order) []*order {
-	orders = those(orders, func(o *order) bool { return !o.fresh || o.owes != nil || o.mark == holdMark })
+	orders = those(orders, func(o *order) bool { return !o.fresh || o.owes != nil || o.mark != 0 })
 	if orders == nil {
 		return nil
 	}

@@ -210,7 +210,7 @@ func TestAReplayedSideHidesNoNoteFromACancellation(t *testing.T) {
 		end, err := f.entry(t.Context(), "end")
 		f.must(err)
 		// Since this copy was made, a side has outdone that, and a whole trade has ended the side.
-		network.names = []string{notePrefix + wasOutdone(f.orderOf(end), 20270104).Name + " note"}
+		network.names = []string{notePrefix + wasFollowed(f.orderOf(end), 20270104).Name + " note"}
 		network.saveWholeTrade()
 		f.give("S", row("side", "1.00"))
 		f.give("end", `"cancel": `+byID, "OVERTAKEN")
