@@ -1,8 +1,10 @@
-# replayed-early-word-beats-later-one: after a restore, a word that had still been open undid a later one
+# replayed-early-word-beats-later-one: after a restore, a word that had still been open can undo another desk's
 
-Found by the eleventh hunt, with a `provisional` release, a mark of urgency, and a mandate that awaited approval. It covers batched-replay-ignores-notes, in which a replay in one call had a release end another desk's hold.
+Found by the eleventh hunt, with a `provisional` release, a mark of urgency, and a mandate that awaited approval. It is fixed in part.
 
 - **Cause.** Nothing on the network said that the word had been given, so its replay was the newest.
-- **Fix.** Each hold, release or mark that finds no trade leaves [the note of a word on an unsent trade](replayed-local-word-acts-again.md), and so yields as a repeat would. A mandate's note is left when it is instructed.
-- **Cost.** A note for each such word, which is `unknown` until that is taken. One that names an unknown reference has no date, so its note is kept for good. The replay of an unapproved mandate also yields to older ones of other desks. It was not timed.
-- **Tests.** `TestReplays/AnEarlyWordYieldsAsInAnyRepeat` and `TestReplays/AReplayMayBeOneCall`.
+- **Fixed.** A release that finds no trade leaves a note, and its replay yields to all that the folder has not tried, as a repeat would. That also holds for a replay in one call (batched-replay-ignores-notes). A mark [yields to the desk's own later one](replayed-mark-beats-last-word.md).
+- **What failed.** The commit "gateway: note each word that comes before its trade, and let a replay be one call" did that for every word, and for mandates. But a restored folder takes its own forgotten changes for another desk's, so a mark of urgency then had the firm's last hold or release refused. `TestAGatewayKeepsToTheFirmsIntent` showed that with two seeds.
+- **Open.** So a gateway notes that it marks a trade, and a release of such a trade still acts in a replay. So do a `provisional` hold or mark, and a mandate that was never approved, once somebody approves it.
+- **Cost.** A note for each such release, which is `unknown` until that is taken, and one before a trade's first mark of urgency. Up to three more reads for a change of a trade that another desk has changed. It was not timed.
+- **Tests.** `TestReplays/AnEarlyWordYieldsAsInAnyRepeat` and `TestReplays/AReplayMayBeOneCall`. `TestAReplayedMandateThatWasNeverApprovedYieldsToARevocation` is expected to fail.

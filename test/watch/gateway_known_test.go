@@ -45,6 +45,22 @@ func (c *cluster) awaitFirstReadings() {
 	}
 }
 
+func TestAReplayedMandateThatWasNeverApprovedYieldsToARevocation(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "replayed-early-word-beats-later-one", `GO.*saved`, func(t *testing.T) {
+		c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+		c.start(0)
+		give := func(g gateway) {
+			g.instruct("GO", "mandate", `{"venue": "XAMS", "cash": "7.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
+		}
+		g := plainMarket(c).gatewayWith(ada, hung).forgetting(give)
+		_, err := c.as(ada).RevokeMandate(t.Context(), exchange)
+		check(t, err)
+		give(g)
+		g.approve("GO", "refused OVERTAKEN")
+	})
+}
+
 // revokeBeforeMandate repeats a revocation that is older than a mandate. Some authorities miss that mandate, some are restarted after it, and some miss the repeat.
 func revokeBeforeMandate(t *testing.T, missing, restarted, gone []protocol.NodeID) {
 	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {

@@ -238,7 +238,6 @@ func aWordOnWhatWasUnsentActsOnce(m market) {
 
 func anEarlyWordYieldsAsInAnyRepeat(m market) {
 	const waits, over = "provisional NOT_SAVED", "refused OVERTAKEN"
-	const mandate, unapproved = `{"venue": "XAMS", "cash": "7.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON"
 	early := []step{
 		{"g1", "side", onHold(m.deal("g1", "1.00")), "saved UNMATCHED", "saved"},
 		{"g1-go", "release", named("g1"), waits, over},
@@ -246,9 +245,8 @@ func anEarlyWordYieldsAsInAnyRepeat(m market) {
 		{"g2-last", "notUrgent", named("g2"), waits, over},
 		{"g3", "side", onHold(m.deal("g3", "1.00")), "saved UNMATCHED", "saved"},
 		{"g3-go", "release", named("g3"), waits, "saved"},
-		{"g4", "mandate", mandate, unapproved, unapproved},
 	}
-	later := []step{{"g2-first", "urgent", named("g2"), "saved", "saved"}, {"g2-stop", "hold", named("g2"), "saved", "saved"}}
+	later := []step{{"g2-first", "urgent", named("g2"), "saved", "saved"}, {"g2-stop", "hold", named("g2"), "saved", "saved"}, {"g3-first", "urgent", named("g3"), "saved", "saved"}}
 	seller := m.gatewayWith(bob, hung)
 	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
 		g.play(early)
@@ -257,30 +255,20 @@ func anEarlyWordYieldsAsInAnyRepeat(m market) {
 		}
 		g.play(later)
 	})
-	buyer = buyer.forgetting(func(desk gateway) {
-		desk.instruct("g-stop", "hold", m.byID("g1"), "saved")
-		desk.instruct("g-end", "revokeMandate", `"XAMS"`, "saved")
-	})
-	buyer.replay(append(early, later...))
-	buyer.approve("g4", over)
+	buyer.forgetting(func(desk gateway) { desk.instruct("g-stop", "hold", m.byID("g1"), "saved") }).replay(append(early, later...))
 }
 
 func aReplayMayBeOneCall(m market) {
 	seller := m.gatewayWith(bob, hung)
-	for _, id := range []string{"h1", "h2"} {
-		seller.instruct(id, "side", m.deal(id, "1.00"), "saved UNMATCHED")
-	}
+	seller.instruct("h1", "side", m.deal("h1", "1.00"), "saved UNMATCHED")
 	day := []step{
 		{"h1-go", "release", m.byID("h1"), "provisional NOT_SAVED", "refused OVERTAKEN"},
 		{"h1", "side", m.deal("h1", "1.00"), "saved", "saved"},
-		{"h2-last", "notUrgent", named("h2"), "provisional UNKNOWN_REFERENCE", "refused OVERTAKEN"},
-		{"h2", "side", m.deal("h2", "1.00"), "saved", "saved"},
 		{"h3-signed", "trade", m.deal("h3", "1.00"), "signed", "signed"},
 		{"h3", "trade", countersigned(m.deal("h3", "1.00"), seller.instruct("h3", "trade", m.deal("h3", "1.00"), "signed")), "saved", "saved"},
 	}
 	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) }).forgetting(func(desk gateway) {
 		desk.instruct("h1-stop", "hold", m.byID("h1"), "saved")
-		desk.instruct("h2-first", "urgent", m.byID("h2"), "saved")
 	})
 	var all []string
 	for _, s := range day {

@@ -10,7 +10,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A mandate or a revocation has no name in the council's log, and so has a note. A mandate's is left when it is instructed, or at least before it is signed, and a
+// A mandate or a revocation has no name in the council's log, and so has a note. A mandate's is left before it is signed, and a
 // revocation's before it is answered. One whose note the folder has forgotten yields to all that the folder does not know of.
 
 // forGood is the date of a note that is about no trade. The network never forgets it.

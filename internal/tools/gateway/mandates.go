@@ -69,9 +69,7 @@ func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 		last[m.Venue] = m.Number
 	}
 	bases := map[uint64]uint64{}
-	var notes []store.Note
 	for _, o := range orders {
-		notes = append(notes, g.wasGiven(&o.entry, false))
 		bases[o.entry.Number] = last[o.mandate.Venue] + 1
 	}
 	for _, o := range given {
@@ -83,7 +81,6 @@ func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 		}
 		return true
 	})
-	_ = g.note(ctx, notes...) // None is signed without its note.
 }
 
 func (g *Gateway) lastMandate(ctx context.Context, venue string) (client.MandateStatus, error) {

@@ -72,6 +72,7 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
+	m.noteMarks(ctx, orders, found)
 	earlier, err := store.View(ctx, m.store, func(tx *store.Tx) (rows []modification) {
 		for _, t := range trades {
 			rows = append(rows, m.unasked(t, m.triesOn(tx, t, orders), orders)...)
@@ -181,7 +182,9 @@ func (n *names) changeNothing(o *order, f *finding, overruled bool) {
 		o.result = laterWord()
 	}
 	n.RaiseBasis(&o.entry, 0)
-	n.owe(o, cameEarly(o, f.id.TradeDate))
+	if o.GetRelease() != nil {
+		n.owe(o, foundNoTrade(o, f.id.TradeDate))
+	}
 }
 
 // firstVersion returns 1 if the trade begins with the hold of its side, or may, and otherwise 0.

@@ -43,13 +43,19 @@ func wasFollowed(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("followed ", o).Name, Date: date}
 }
 
-// cameEarly says that a hold, a release or a mark was given before its trade was saved, and so has no name on the network.
-// The date is the trade's, or 0 if the word has named a reference that was not yet known.
-func cameEarly(o *order, date protocol.Date) store.Note {
-	if date == 0 {
-		return store.Note{Name: noteOn("undated ", o).Name, Date: forGood}
-	}
+// hasAmended says that a hold or a release has acted on a side or a trade that was not yet sent, and so has no name on the network.
+func hasAmended(o *order, date protocol.Date) store.Note {
+	return store.Note{Name: noteOn("amended ", o).Name, Date: date}
+}
+
+// foundNoTrade says that a release was given before its trade was saved.
+func foundNoTrade(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("early ", o).Name, Date: date}
+}
+
+// wasMarked says that a gateway was about to set or clear a trade's mark of urgency.
+func wasMarked(id protocol.Identity) store.Note {
+	return store.Note{Name: pseudonym(string(id.Append([]byte("marked ")))), Date: id.TradeDate}
 }
 
 // hasClaimed says that a whole trade has followed others with its identity, and so has lifted their vetoes.

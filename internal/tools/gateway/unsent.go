@@ -140,7 +140,7 @@ func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 	if f.target.reference() != "" || !f.saved() && f.trade.UnmatchedSides&f.name.From == 0 || f.side.State == client.Unmatched && f.maker.entry.Hold == o.on {
 		o.result = result(noted, protocol.OK, advice)
 		for _, m := range those(f.meant, isRow) {
-			n.owe(o, cameEarly(o, m.row.TradeDate))
+			n.owe(o, hasAmended(o, m.row.TradeDate))
 		}
 	}
 }
