@@ -25,7 +25,7 @@ That left [all that has no row and no ledger](bugs/replay-of-what-left-no-trace.
 | --- | --- |
 | Withdraw or veto the refused row itself (30114e9c) | Failed. A side's name has no terms, and a trade's has no reference, so each [kept out](bugs/barred-side-blocks-its-correction.md) [a correction](bugs/rebooked-trade-called-cancelled.md). |
 | A mark on a ledger | Rejected. A venue has no account, and intake would wait for a ledger. |
-| Note each word that finds nothing | Rejected at first, since its repeat must still reach a trade that another desk has made since. [Such a note](bugs/replayed-early-word-beats-later-one.md) now only dates a release. |
+| Note each word that finds nothing | Rejected. Its repeat must still reach a trade that another desk has made since. |
 | Note each trade that is signed | Rejected. It would double the rows, and use up the room for vetoes. So a veto that the folder does not know of [takes a second instruction](bugs/replay-lifts-another-desks-veto.md). |
 | A new kind of row | Not needed. |
 | **The veto of a made-up trade, whose id is the hash of the fact** | Chosen. It is kept as long as its trade date, is read in bulk, and has its own limit. |

@@ -1,10 +1,9 @@
 # replayed-early-word-beats-later-one: after a restore, a word that had still been open can undo another desk's
 
-Found by the eleventh hunt, with a `provisional` release, a mark of urgency, and a mandate that awaited approval. It is fixed in part.
+Found by the eleventh hunt, and open. A `provisional` release ended another desk's later hold, and a mandate that had awaited approval outlived another desk's revocation. A mark now [yields to the desk's own later one](replayed-mark-beats-last-word.md).
 
-- **Cause.** Nothing on the network said that the word had been given, so its replay was the newest.
-- **Fixed.** A release that finds no trade leaves a note, and its replay yields to all that the folder has not tried, as a repeat would. That also holds for a replay in one call (batched-replay-ignores-notes). A mark [yields to the desk's own later one](replayed-mark-beats-last-word.md).
-- **What failed.** The commit "gateway: note each word that comes before its trade, and let a replay be one call" did that for every word, and for mandates. But a restored folder takes its own forgotten changes for another desk's, so a mark of urgency then had the firm's last hold or release refused. `TestAGatewayKeepsToTheFirmsIntent` showed that with two seeds.
-- **Open.** So a gateway notes that it marks a trade, and a release of such a trade still acts in a replay. So do a `provisional` hold or mark, and a mandate that was never approved, once somebody approves it.
-- **Cost.** A note for each such release, which is `unknown` until that is taken, and one before a trade's first mark of urgency. Up to three more reads for a change of a trade that another desk has changed. It was not timed.
-- **Tests.** `TestReplays/AnEarlyWordYieldsAsInAnyRepeat` and `TestReplays/AReplayMayBeOneCall`. `TestAReplayedMandateThatWasNeverApprovedYieldsToARevocation` is expected to fail.
+- **Cause.** Nothing on the network says that the word has been given, so its replay is the newest.
+- **First attempt.** HASH1 left a note for every such word, so that its replay yielded as a repeat would. But a restored folder takes its own forgotten changes for another desk's. So its own mark of urgency had the firm's last hold or release refused, and `TestAGatewayKeepsToTheFirmsIntent` failed in 4 of 28 runs. Two of those were read.
+- **Second attempt.** HASH2 noted only releases, and each trade that a gateway marks, whose release then acts as before. It passed its own tests, and the two seeds that were read. It was taken out, because it puts a note before every mark and came too late for a review. It is the one to go on from.
+- **Cost.** A held trade can settle. That takes a restore, a word that was never repeated to its end, and a second desk.
+- **Test.** `TestAReplayedReleaseThatHadFoundNoTradeSparesAnotherDesksHold`, expected to fail.

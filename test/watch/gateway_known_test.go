@@ -45,19 +45,18 @@ func (c *cluster) awaitFirstReadings() {
 	}
 }
 
-func TestAReplayedMandateThatWasNeverApprovedYieldsToARevocation(t *testing.T) {
+func TestAReplayedReleaseThatHadFoundNoTradeSparesAnotherDesksHold(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "replayed-early-word-beats-later-one", `GO.*saved`, func(t *testing.T) {
-		c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
+	knownbug.Expect(t, "replayed-early-word-beats-later-one", `EARLY.*saved`, func(t *testing.T) {
+		c := create(t, localnet.Options{})
 		c.start(0)
-		give := func(g gateway) {
-			g.instruct("GO", "mandate", `{"venue": "XAMS", "cash": "7.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
-		}
-		g := plainMarket(c).gatewayWith(ada, hung).forgetting(give)
-		_, err := c.as(ada).RevokeMandate(t.Context(), exchange)
-		check(t, err)
-		give(g)
-		g.approve("GO", "refused OVERTAKEN")
+		m := plainMarket(c)
+		g := m.gatewayWith(ada, hung)
+		g.instruct("S", "side", onHold(m.deal("T", "1.00")), "saved UNMATCHED")
+		g = g.forgetting(func(g gateway) { g.instruct("EARLY", "release", named("S"), "provisional NOT_SAVED") })
+		m.gatewayWith(bob, hung).instruct("S", "side", m.deal("T", "1.00"), "saved")
+		g = g.forgetting(func(desk gateway) { desk.instruct("STOP", "hold", m.byID("T"), "saved") })
+		g.instruct("EARLY", "release", named("S"), "refused OVERTAKEN")
 	})
 }
 

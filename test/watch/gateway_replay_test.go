@@ -70,7 +70,7 @@ func TestReplays(t *testing.T) {
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
 		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
-		{"AnEarlyWordYieldsAsInAnyRepeat", anEarlyWordYieldsAsInAnyRepeat}, {"AReplayMayBeOneCall", aReplayMayBeOneCall},
+		{"AReplayMayBeOneCall", aReplayMayBeOneCall},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
 		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
@@ -236,48 +236,19 @@ func aWordOnWhatWasUnsentActsOnce(m market) {
 	buyer.replay(append(words, late))
 }
 
-func anEarlyWordYieldsAsInAnyRepeat(m market) {
-	const waits, over = "provisional NOT_SAVED", "refused OVERTAKEN"
-	early := []step{
-		{"g1", "side", onHold(m.deal("g1", "1.00")), "saved UNMATCHED", "saved"},
-		{"g1-go", "release", named("g1"), waits, over},
-		{"g2", "side", m.deal("g2", "1.00"), "saved UNMATCHED", "saved"},
-		{"g2-last", "notUrgent", named("g2"), waits, over},
-		{"g3", "side", onHold(m.deal("g3", "1.00")), "saved UNMATCHED", "saved"},
-		{"g3-go", "release", named("g3"), waits, "saved"},
-	}
-	later := []step{{"g2-first", "urgent", named("g2"), "saved", "saved"}, {"g2-stop", "hold", named("g2"), "saved", "saved"}, {"g3-first", "urgent", named("g3"), "saved", "saved"}}
-	seller := m.gatewayWith(bob, hung)
-	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
-		g.play(early)
-		for _, id := range []string{"g1", "g2", "g3"} {
-			seller.instruct(id, "side", m.deal(id, "1.00"), "saved")
-		}
-		g.play(later)
-	})
-	buyer.forgetting(func(desk gateway) { desk.instruct("g-stop", "hold", m.byID("g1"), "saved") }).replay(append(early, later...))
-}
-
 func aReplayMayBeOneCall(m market) {
-	seller := m.gatewayWith(bob, hung)
-	seller.instruct("h1", "side", m.deal("h1", "1.00"), "saved UNMATCHED")
+	signature := m.gatewayWith(bob, hung).instruct("h", "trade", m.deal("h", "1.00"), "signed")
 	day := []step{
-		{"h1-go", "release", m.byID("h1"), "provisional NOT_SAVED", "refused OVERTAKEN"},
-		{"h1", "side", m.deal("h1", "1.00"), "saved", "saved"},
-		{"h3-signed", "trade", m.deal("h3", "1.00"), "signed", "signed"},
-		{"h3", "trade", countersigned(m.deal("h3", "1.00"), seller.instruct("h3", "trade", m.deal("h3", "1.00"), "signed")), "saved", "saved"},
+		{"h-signed", "trade", m.deal("h", "1.00"), "signed", "signed"},
+		{"h", "trade", countersigned(m.deal("h", "1.00"), signature), "saved", "saved"},
 	}
-	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) }).forgetting(func(desk gateway) {
-		desk.instruct("h1-stop", "hold", m.byID("h1"), "saved")
-	})
+	buyer := m.gatewayWith(ada, hung).forgetting(func(g gateway) { g.play(day) })
 	var all []string
 	for _, s := range day {
 		all = append(all, fmt.Sprintf(`{"reference": %q, %q: %s}`, s.reference, s.kind, s.fields))
 	}
 	for i, r := range call[gw.InstructResponse](buyer, `{"instructions": [%s]}`, strings.Join(all, ",")).Results {
-		if got := strings.TrimSpace(r.Outcome + " " + r.Reason); got != day[i].again {
-			m.t.Errorf("%s is now %s, and not %s: %s", r.Reference, got, day[i].again, r.Advice)
-		}
+		buyer.is(r, day[i].again)
 	}
 }
 

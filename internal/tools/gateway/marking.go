@@ -72,7 +72,6 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	m.noteMarks(ctx, orders, found)
 	earlier, err := store.View(ctx, m.store, func(tx *store.Tx) (rows []modification) {
 		for _, t := range trades {
 			rows = append(rows, m.unasked(t, m.triesOn(tx, t, orders), orders)...)
@@ -182,9 +181,6 @@ func (n *names) changeNothing(o *order, f *finding, overruled bool) {
 		o.result = laterWord()
 	}
 	n.RaiseBasis(&o.entry, 0)
-	if o.GetRelease() != nil {
-		n.owe(o, foundNoTrade(o, f.id.TradeDate))
-	}
 }
 
 // firstVersion returns 1 if the trade begins with the hold of its side, or may, and otherwise 0.
@@ -244,7 +240,7 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 // since returns the first version whose replacement by another desk overtakes a change.
 func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
-	case o.early:
+	case o.amendedBefore:
 		return t.first
 	case o.fresh && !o.meantUnsent: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis

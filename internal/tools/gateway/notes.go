@@ -48,16 +48,6 @@ func hasAmended(o *order, date protocol.Date) store.Note {
 	return store.Note{Name: noteOn("amended ", o).Name, Date: date}
 }
 
-// foundNoTrade says that a release was given before its trade was saved.
-func foundNoTrade(o *order, date protocol.Date) store.Note {
-	return store.Note{Name: noteOn("early ", o).Name, Date: date}
-}
-
-// wasMarked says that a gateway was about to set or clear a trade's mark of urgency.
-func wasMarked(id protocol.Identity) store.Note {
-	return store.Note{Name: pseudonym(string(id.Append([]byte("marked ")))), Date: id.TradeDate}
-}
-
 // hasClaimed says that a whole trade has followed others with its identity, and so has lifted their vetoes.
 func hasClaimed(o *order) store.Note { return noteOn("claimed ", o) }
 

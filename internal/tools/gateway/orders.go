@@ -45,8 +45,8 @@ type order struct {
 	waits bool
 	// meantUnsent says that it is a change whose target the folder wrongly took for unsent.
 	meantUnsent bool
-	// early says that it is a change which was given before its trade was saved, as the folder has forgotten.
-	early bool
+	// amendedBefore says that it is a change which had acted on its unsent target before the folder was restored.
+	amendedBefore bool
 	// amended says that another instruction of its call has changed it.
 	amended bool
 	// moved has the instructions that it has sent or ended, with their results.

@@ -14,10 +14,10 @@ import (
 // its instruction, so the network can tell. It is asked only about trades with a version that the folder has not tried.
 
 // findReplays returns the modifications that some changes have made though the folder has no try of theirs, by entry.
-// It also marks those that were first given before their trades were saved.
+// It also marks those that had acted before their trades were sent.
 func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, orders []*order) (map[uint64]protocol.FoundModification, error) {
 	var asking []*order
-	ids := map[*order]protocol.Identity{}
+	dates := map[*order]protocol.Date{}
 	questions, err := store.View(ctx, m.store, func(tx *store.Tx) (questions []protocol.Obligation) {
 		for _, t := range trades {
 			tries := tx.Tries(t.subject())
@@ -25,7 +25,7 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 				e := &orders[i].entry
 				if !t.triedAllFrom(t.first, tries) && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Entry == e.Number }) {
 					asking = append(asking, orders[i])
-					ids[orders[i]] = t.id
+					dates[orders[i]] = t.id.TradeDate
 					questions = append(questions, protocol.Obligation{Identity: t.id, Side: m.rowOf(t, orders[i].rowName(), t.status.Own).side})
 				}
 			}
@@ -38,8 +38,12 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 	if possible, err := m.switchedTo(ctx, (*protocol.Network).TellsOwnReferences); err != nil || !possible {
 		return nil, err
 	}
-	if err := m.findEarly(ctx, asking, ids); err != nil {
+	amended, err := m.forgottenNotes(ctx, asking, func(o *order) []store.Note { return []store.Note{hasAmended(o, dates[o])} })
+	if err != nil {
 		return nil, err
+	}
+	for _, o := range amended {
+		o.amendedBefore = true
 	}
 	found, err := m.firm.FindModifications(ctx, questions...)
 	replays := map[uint64]protocol.FoundModification{}
@@ -49,44 +53,6 @@ func (m *marking) findReplays(ctx context.Context, trades []*tradeChanges, order
 		}
 	}
 	return replays, err
-}
-
-// findEarly marks the changes that must yield to every version which the folder has not tried. Such a version may be its own forgotten
-// mark of urgency, which must not keep a release from acting.
-func (m *marking) findEarly(ctx context.Context, orders []*order, ids map[*order]protocol.Identity) error {
-	amended, err := m.forgottenNotes(ctx, orders, func(o *order) []store.Note { return []store.Note{hasAmended(o, ids[o].TradeDate)} })
-	if err != nil {
-		return err
-	}
-	releases := those(orders, func(o *order) bool { return o.GetRelease() != nil })
-	releases, err = m.forgottenNotes(ctx, releases, func(o *order) []store.Note { return []store.Note{foundNoTrade(o, ids[o].TradeDate)} })
-	if err != nil {
-		return err
-	}
-	marked, err := m.forgottenNotes(ctx, releases, func(o *order) []store.Note { return []store.Note{wasMarked(ids[o])} })
-	if err != nil {
-		return err
-	}
-	releases, err = store.View(ctx, m.store, func(tx *store.Tx) []*order {
-		return those(releases, func(o *order) bool { return !tx.HasNote(wasMarked(ids[o])) && !slices.Contains(marked, o) })
-	})
-	for _, o := range slices.Concat(amended, releases) {
-		o.early = true
-	}
-	return err
-}
-
-// noteMarks comes before marks of urgency are signed, and gives a result to each if it fails.
-func (m *marking) noteMarks(ctx context.Context, orders []*order, found []*finding) {
-	var marks []*order
-	var notes []store.Note
-	for i, o := range orders {
-		if o.mark == urgentMark && o.result == nil && found[i].saved() && !found[i].trade.Final() {
-			marks = append(marks, o)
-			notes = append(notes, wasMarked(found[i].id))
-		}
-	}
-	fail(marks, m.note(ctx, notes...))
 }
 
 // triedAllFrom reports whether there is a try for each version that has been replaced, from one on.
