@@ -6,8 +6,8 @@
 
 **Cause.** Only a hold or a release [left a note](../95-marks-that-outlast.md) on an earlier word that said the opposite.
 
-**Fix.** Marks leave that note too.
+**Fix.** Marks leave that note too, and are answered only once it is left. Seed 20 then showed that one which names a pair by its id did not.
 
 **Cost.** A mark that contradicts an earlier one takes one proviso more. It was not timed.
 
-**Test.** `TestReplays/AnUnsentMarkStaysOutdone` failed first.
+**Test.** `TestReplays/AnUnsentMarkStaysOutdone` and `TestReplays/AMarkOfAPairStaysOutdone` failed first.

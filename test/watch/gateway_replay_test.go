@@ -68,7 +68,7 @@ func TestReplays(t *testing.T) {
 		run  func(market)
 	}{
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
-		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone},
+		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone}, {"AMarkOfAPairStaysOutdone", aMarkOfAPairStaysOutdone},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
 		{"AReplayMayBeOneCall", aReplayMayBeOneCall},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
@@ -358,6 +358,20 @@ func anUnsentMarkStaysOutdone(m market) {
 	if s := buyer.find("MARK").Status; s.Urgent {
 		m.t.Errorf("against the last word the trade is %v", s)
 	}
+}
+
+// It is the same if the later word names a pair by its id.
+func aMarkOfAPairStaysOutdone(m market) {
+	terms := m.terms(ada, 7, "7.00", inAWeek())
+	m.gatewayWith(bob, hung).instruct("PAIR", "side", terms, "saved UNMATCHED")
+	buyer := m.gatewayWith(ada, hung)
+	pair := m.byID(buyer.instruct("PAIR", "side", terms, "saved").TradeId)
+	day := []step{{"PAIR-on", "urgent", named("PAIR"), "unknown", "refused OVERTAKEN"}, {"PAIR-off", "notUrgent", pair, "saved", "saved"}}
+	buyer = buyer.forgetting(func(g gateway) {
+		g.plant(&gw.Instruction{Reference: "PAIR-on", Kind: &gw.Instruction_Urgent{Urgent: &gw.Target{Reference: "PAIR"}}}, store.NoBasis)
+		g.play(day[1:])
+	})
+	buyer.replay(day)
 }
 
 func aRefusalStands(m market) {
