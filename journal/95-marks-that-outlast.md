@@ -67,3 +67,7 @@ No. Promises 2, 6 and 7, and those about cancelling, all begin with the acknowle
 | A repeat says `signed` where `Find` says `refused` | Both are true: it is signed, and other terms have been saved. |
 
 Only the second was run. A gateway now also refuses a folder on CephFS, GFS2, OCFS2 or Lustre. FUSE and 9p do not tell whether another host shares them, and containers use them for local disks.
+
+## Names that have changed
+
+8dc292b6 changed the names of modifications and of refused messages, and moved a revocation's mark to the council. A gateway does not look for those that an earlier commit of version 3 has left, so what they guarded can act again after such an upgrade. The eleventh hunt showed that. 0856bba leaves none of them, and version 3 was not yet frozen.
