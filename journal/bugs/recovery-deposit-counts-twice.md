@@ -21,6 +21,7 @@ A replay at first had room for only 2^21 payments, since it was one audit record
 
 What versions 1 and 2 have lost was never named, so no fix is possible for those payments. A transaction has no date. The same signed bytes are a lost payment after one history and a new payment after another, and both histories leave the same export and receipts if an equal amount came under another id.
 The plan says so, and the audit lists what the issuer must burn.
+By reading, one more case follows from it. A `recovery-` burn of such a deposit is [a plain one](lost-take-back-waits-for-good.md). If it is lost too, and the second recovery is from before the first, the new advance stays listed after that burn is made again. No test shows this.
 
 ## Cost
 
