@@ -75,6 +75,7 @@ func (s *stages) split(ctx context.Context, orders []*order, wanted func(*order)
 
 // change carries out cancellations, holds, releases and marks.
 func (g *Gateway) change(ctx context.Context, orders []*order) {
+	ctx = context.WithValue(ctx, changingKey{}, true)
 	ofPairs := those(orders, func(o *order) bool { return protocol.IsPairID(o.target.id.TradeID) })
 	fail(ofPairs, g.noteSidesOfPairs(ctx, ofPairs))
 	var running stages

@@ -153,6 +153,20 @@ func TestNoReadNamesAnOwnerThatOnlyTheFolderKnowsOf(t *testing.T) {
 	}
 }
 
+func TestNoHoldOrCancellationWaitsForTheNoteOfAnOwner(t *testing.T) {
+	for _, kind := range []string{"hold", "cancel"} {
+		t.Run(kind, func(t *testing.T) {
+			f := start(t)
+			network := f.withNotebook()
+			f.keep("OLD", "side")
+			f.keep("NEW", "trade")
+			network.saveWholeTrade()
+			network.setFull(true)
+			f.give("stop", `"`+kind+`": {"reference": "NEW"}`, "jammed")
+		})
+	}
+}
+
 func TestASideThatWasSavedHidesNoNoteAndNoVeto(t *testing.T) {
 	for name, mark := range map[string]func(*order) string{
 		"note": func(o *order) string { return notePrefix + wasOutdone(o, o.row.TradeDate).Name + " note" },

@@ -90,8 +90,14 @@ func (n *names) outdoTwins(owner *order) {
 	}
 }
 
+// changingKey is true in the context of a change's own steps. Those name no owner, and must not wait for a note.
+type changingKey struct{}
+
 // confirmOwners comes before saved trades are said to belong to some claimants, which may be nil. It fails unless a restored folder would say the same.
 func (g *Gateway) confirmOwners(ctx context.Context, owners []*order, claimants map[protocol.Identity][]*order) error {
+	if ctx.Value(changingKey{}) == true {
+		return nil
+	}
 	var notes []store.Note
 	for _, owner := range those(owners, func(m *order) bool { return m != nil && (m.claimed || m.row.IsSide() && m.entry.Outcome == saved) }) {
 		for _, m := range those(claimants[owner.row.Identity], g.leavesTradeToOthers) {

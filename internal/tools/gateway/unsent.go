@@ -89,7 +89,7 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	for _, o := range orders {
 		released = append(released, o.moved...)
 	}
-	g.sendEarlier(ctx, distinct(released))
+	g.sendEarlier(context.WithValue(ctx, changingKey{}, false), distinct(released))
 	for i, o := range orders {
 		if o.moved != nil && o.result != nil {
 			o.result = copyOf(o.moved[0].result)
