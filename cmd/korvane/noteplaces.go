@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,7 +19,8 @@ import (
 
 const (
 	sparesFolder = "unanswered-spares"
-	// A folder of notes has an empty file with a random name, which tells it from a later one with the same path. A spare's placeFile has that name.
+	// A folder of notes has an empty file with a random name, which tells it from a later one with the same path. A spare's placeFile has that name,
+	// and the folder's inode, which tells it from a copy.
 	tokenPrefix = ".folder-"
 	placeFile   = "place"
 )
@@ -84,14 +86,25 @@ func tokenOf(place string) (string, error) {
 	return token, errors.Join(os.WriteFile(filepath.Join(place, token), nil, 0o600), disk.SyncDir(place))
 }
 
+// identityWith is empty unless a folder has that token.
+func identityWith(place, token string) string {
+	info, err := os.Stat(place)
+	if _, missing := os.Stat(filepath.Join(place, token)); err != nil || missing != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %d", token, info.Sys().(*syscall.Stat_t).Ino)
+}
+
+func isSpare(note string) bool { return filepath.Base(filepath.Dir(note)) == sparesFolder }
+
 // follow returns the note that a link names, or its spare. One that is missing from its own folder has had its result, or was given up.
 func follow(usersPlace, note string) string {
 	spare := spareOf(usersPlace, note)
-	token, err := os.ReadFile(filepath.Join(spare, placeFile))
+	identity, err := os.ReadFile(filepath.Join(spare, placeFile))
 	if _, missing := os.Stat(note); err != nil || !errors.Is(missing, fs.ErrNotExist) {
 		return note
 	}
-	if _, err := os.Stat(filepath.Join(filepath.Dir(note), string(token))); err != nil {
+	if token, _, _ := strings.Cut(string(identity), " "); identityWith(filepath.Dir(note), token) != string(identity) {
 		return spare
 	}
 	_ = os.RemoveAll(spare) // A later move must not bring it back.
@@ -106,7 +119,7 @@ func (o *order) saveSpare(spare string) error {
 	if err := disk.MkdirAll(filepath.Join(spare, firstRun)); err != nil {
 		return err
 	}
-	return errors.Join(o.write(spare), disk.WriteFile(filepath.Join(spare, placeFile), []byte(token)))
+	return errors.Join(o.write(spare), disk.WriteFile(filepath.Join(spare, placeFile), []byte(identityWith(filepath.Dir(o.note), token))))
 }
 
 // updateSpares follows a change of the note.

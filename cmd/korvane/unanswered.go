@@ -198,7 +198,7 @@ func (o *order) claim(note string) error {
 	if err != nil { // It has just had its result.
 		return errors.Join(err, lock.Close())
 	}
-	o.stale = time.Since(tried.ModTime()).Abs() > freshFor || answeredElsewhere
+	o.stale = time.Since(tried.ModTime()).Abs() > freshFor || answeredElsewhere || isSpare(note)
 	o.foreign = earlier.MadeUp["id"] != "" && o.Where.mayDifferFrom(earlier.Where)
 	o.Since = earlier.Since
 	maps.Copy(o.MadeUp, earlier.MadeUp)

@@ -282,6 +282,10 @@ func TestARepeatFindsItsNoteAfterItsFolderHasMoved(t *testing.T) {
 			}
 			return err
 		}, true},
+		"an earlier copy takes its place": {func(_, first, _ string) error {
+			tokens, err := filepath.Glob(filepath.Join(first, notesFolder, tokenPrefix+"*"))
+			return errors.Join(err, os.Rename(first, first+".old"), os.MkdirAll(filepath.Join(first, notesFolder), 0o700), os.WriteFile(tokens[0], nil, 0o600))
+		}, true},
 		"the order is given up": {func(_, first, _ string) error {
 			notes, err := filepath.Glob(filepath.Join(first, notesFolder, "[^.]*"))
 			return errors.Join(err, os.RemoveAll(notes[0]))
@@ -299,6 +303,9 @@ func TestARepeatFindsItsNoteAfterItsFolderHasMoved(t *testing.T) {
 				t.Fatal(err)
 			}
 			run, again, _ := sendUnanswered(current)
+			if strings.Contains(run.order.note, sparesFolder) && !run.order.stale {
+				t.Error("a spare is taken for a sure repeat, though another login may have ended its order")
+			}
 			if _, beside, _ := sendUnanswered(current); (again == id) != c.repeat || c.repeat && beside != "" {
 				t.Errorf("after %s it sends %q, and beside that %q", id, again, beside)
 			}
