@@ -183,16 +183,37 @@ func (c *checker) notePatience(number uint64) {
 	}
 	awaited, counted := map[protocol.Account]bool{}, map[*saved]bool{}
 	moves := slices.ContainsFunc(c.saved, func(o *saved) bool { return o.revocable && o.first < number && c.statusOf(o).State == outcome.Settled })
+	credit := func(accounts map[protocol.Account]bool, o *saved) {
+		terms := intake.TermsOf(c.council.Network(), &o.Obligation)
+		accounts[protocol.AccountOf(terms.Seller, protocol.Cash)] = true
+		accounts[protocol.AccountOf(terms.Buyer, terms.Security)] = true
+	}
+	owed := map[protocol.Account]bool{}
+	for _, o := range c.saved {
+		if o.final.State != 0 {
+			continue
+		}
+		if status := c.statusOf(o); !status.Queued() && status.ShortfallAmount.Amount > 0 {
+			credit(owed, o)
+		}
+	}
+	// If another shortfall may be the cause of its own, a trade counts as short in both accounts that it debits.
+	awaits := func(o *saved, status outcome.Status) bool {
+		short := status.ShortfallAmount
+		if short.Amount == 0 {
+			return false
+		}
+		terms := intake.TermsOf(c.council.Network(), &o.Obligation)
+		return awaited[short.Account] || owed[short.Account] && (awaited[protocol.AccountOf(terms.Buyer, protocol.Cash)] || awaited[protocol.AccountOf(terms.Seller, terms.Security)])
+	}
 	for more := !told.Late; more; {
 		more = false
 		for _, o := range c.saved {
 			status := c.statusOf(o)
-			if short := status.ShortfallAmount; counted[o] || o.final.State != 0 || !status.Queued() && (short.Amount == 0 || !awaited[short.Account]) {
+			if counted[o] || o.final.State != 0 || !status.Queued() && !awaits(o, status) {
 				continue
 			}
-			terms := intake.TermsOf(c.council.Network(), &o.Obligation)
-			awaited[protocol.AccountOf(terms.Seller, protocol.Cash)] = true
-			awaited[protocol.AccountOf(terms.Buyer, terms.Security)] = true
+			credit(awaited, o)
 			counted[o] = true
 			more = true
 			if !status.Queued() && (p.credit > 0 || moves || !o.FromVenue()) {
