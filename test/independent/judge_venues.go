@@ -391,12 +391,17 @@ func (j *judge) venueLimits() {
 	}
 	limitOf := func(p part) uint64 { return j.net.configVersionOf(p.cycle).venueLimits[p.venue] / uint64(j.net.Shards) }
 	cuts := j.knownCuts()
+	// overdue reports whether an outage can have had a cycle's cut-off pass before that cycle opened.
+	overdue := func(cycle uint64) bool {
+		return cycle < uint64(len(j.cycles)) && j.cycles[cycle].Disturbed && j.net.protocolVersion(cycle) >= 3 && reachedBy(j.closed, j.earliestCut(cycle))+1 < cycle
+	}
 	for p, count := range saved {
 		var handedOn uint64
 		for before := (part{venue: p.venue, shard: p.shard, cycle: 2}); before.cycle < p.cycle && j.net.protocolVersion(p.cycle) > 1; before.cycle++ {
 			switch {
-			case !cuts[before.cycle-1]: // Nobody saw it open.
+			case !cuts[before.cycle-1], overdue(before.cycle): // In the first case nobody saw it open.
 				handedOn++
+			case overdue(before.cycle + 1): // No room lapses.
 			case j.net.protocolVersion(before.cycle) == 1:
 				handedOn = 0
 			default:
@@ -406,6 +411,12 @@ func (j *judge) venueLimits() {
 		// Overdue cycles hand on their room before they are cut.
 		for next := p.cycle + 1; next < uint64(len(j.cycles)) && j.cycles[next].Disturbed && reachedBy(j.closed, j.earliestCut(next)) < p.cycle; next++ {
 			handedOn++
+		}
+		if overdue(p.cycle) {
+			handedOn++
+		}
+		if overdue(p.cycle) || overdue(p.cycle+1) {
+			handedOn++ // The last of their cuts takes this one back.
 		}
 		limit := limitOf(p) * (1 + min(handedOn, 288))
 		j.hold(venuesGoverned, "a shard saves at most its part of a venue's limit in a cycle", count <= limit, p, count, "of", limit)
