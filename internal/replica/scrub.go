@@ -114,11 +114,13 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 		}
 		if i >= len(missing)-1 {
 			c.daysGivenUp.Store(c.MissingDays())
-			if err := c.unfetched.tried(contents); err != nil {
-				return err
-			}
 		} else if here {
 			c.daysGivenUp.Store(0)
+		}
+		if c.unfetched.any() && c.MissingDays() == 0 {
+			if err := c.unfetched.stored(contents); err != nil {
+				return err
+			}
 		}
 	}
 	if len(days) > 0 && len(wants.hashes) == 0 {

@@ -12,7 +12,7 @@ import (
 	"korvane.example/korvane/internal/storage/vfs"
 )
 
-// unfetchedFile is there from a state sync past archived days until the scrub has stored all that the peers give of them. It is empty.
+// unfetchedFile is there from a state sync past archived days until the scrub has stored them all. It is empty.
 const unfetchedFile = "unfetched-days"
 
 // unfetched tells a node that has never had some archived days from one whose archive folder is only away.
@@ -46,8 +46,8 @@ func (u *unfetched) note(own, theirs archive.Contents) error {
 	return disk.WriteFile(u.path, nil)
 }
 
-// tried is for a round that has stored all that the peers give of some contents' archived days.
-func (u *unfetched) tried(contents archive.Contents) error {
+// stored is for a round that has left none of some contents' archived days missing.
+func (u *unfetched) stored(contents archive.Contents) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.any() || contents.From < u.before {
@@ -60,15 +60,12 @@ func (u *unfetched) tried(contents archive.Contents) error {
 	return nil
 }
 
-// daysToFetch returns the most archived days that a state machine of this process lacks, and has never had or has yet to try for.
+// daysToFetch returns the most archived days that a state machine of this process lacks and has yet to try for, or has never had and cannot store.
 // A day that no peer gives, or storage that is away, would otherwise make a whole group seem down.
 func (all *Followers) daysToFetch() (days uint32) {
 	for _, c := range all.byName {
-		switch missing := c.MissingDays(); {
-		case !c.awaited():
-		case c.unfetched.any():
-			days = max(days, missing)
-		case c.fetcher.coldStorage.mounted() && c.listHolds():
+		if c.awaited() && (c.unfetched.any() || c.fetcher.coldStorage.mounted() && c.listHolds()) {
+			missing := c.MissingDays()
 			days = max(days, missing-min(missing, c.daysGivenUp.Load()))
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // rebuilt puts a past where a state sync leaves a node that had no history.
@@ -38,6 +40,42 @@ func TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady(t *testing.T) {
 	}
 	if restart(); p.unfetched.any() {
 		t.Error("a restart brings back the wait for what it has stored")
+	}
+}
+
+func TestARebuiltNodeWaitsAgainOnceItsPeersGiveWhatItCannotStore(t *testing.T) {
+	var back atomic.Bool
+	p, _ := withEmptyArchive(t, func([]byte) bool { return back.Load() })
+	p.rebuilt()
+	if err := p.scrubArchivedRound(t.Context()); err != nil || p.followers.daysToFetch() != 0 {
+		t.Errorf("while no peer gives any, it waits for %d days (error: %v)", p.followers.daysToFetch(), err)
+	}
+	back.Store(true)
+	if err := p.scrubArchivedRound(t.Context()); err == nil || p.followers.daysToFetch() != 2 {
+		t.Errorf("it has stored nothing, and waits for %d days (error: %v)", p.followers.daysToFetch(), err)
+	}
+}
+
+func TestANodeStaysReadyWhenItsStorageReturnsWhole(t *testing.T) { bringStorageBack(t, false) }
+
+func TestANodeStaysReadyWhenItsStorageReturnsWholeAfterAMidnight(t *testing.T) {
+	knownbug.Expect(t, "returned-archive-unreadies-group", `it waits for \d+ days that it has`, func(t *testing.T) { bringStorageBack(t, true) })
+}
+
+// bringStorageBack takes a full archive folder away for a while.
+func bringStorageBack(t *testing.T, midnight bool) {
+	p, dir := withEmptyArchive(t, func([]byte) bool { return true })
+	p.mount(dir)
+	must(0, errors.Join(p.scrubArchivedRound(t.Context()), p.saveInventory()))
+	away := filepath.Join(t.TempDir(), "away")
+	must(0, errors.Join(os.Rename(dir, away), os.Mkdir(dir, 0o700), p.fetcher.coldStorage.look()))
+	p.followFolder()
+	if midnight {
+		p.inventory.set(2, true)
+	}
+	must(0, errors.Join(p.saveInventory(), os.RemoveAll(dir), os.Rename(away, dir)))
+	if p.mount(dir); p.followers.daysToFetch() != 0 {
+		t.Errorf("it waits for %d days that it has", p.followers.daysToFetch())
 	}
 }
 
@@ -85,10 +123,10 @@ func TestOnlyAStateSyncPastArchivedDaysLeavesAnyUnfetched(t *testing.T) {
 	if must(0, u.note(at(5, 3), at(8, 6))); !u.any() {
 		t.Error("a node does not wait for a day of which it has only a part")
 	}
-	if must(0, u.tried(at(5, 3))); !u.any() {
+	if must(0, u.stored(at(5, 3))); !u.any() {
 		t.Error("a round that began before the state sync has ended the wait")
 	}
-	if must(0, u.tried(at(8, 6))); u.any() {
+	if must(0, u.stored(at(8, 6))); u.any() {
 		t.Error("a round over those days has not ended the wait")
 	}
 }

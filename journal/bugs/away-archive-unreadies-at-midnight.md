@@ -14,7 +14,7 @@ Reading the code gave a second case. With a bare mount point, a node was not rea
 
 ## Fix
 
-Only a state sync can leave a node with archived days that it has never had. It now writes `unfetched-days` before it saves such a checkpoint, and the scrub removes that once it has stored all that the peers give.
+Only a state sync can leave a node with archived days that it has never had. It now writes `unfetched-days` before it saves such a checkpoint, and the scrub removes that once it has stored them all. A first form removed it [too soon](given-up-once-ready-for-good.md).
 Without that file, missing days count only while marked storage is there to take them. The guess from the list is gone.
 
 A kill between the file and the checkpoint leaves a file that the next round removes. A node that an earlier release had half rebuilt has no file, and is ready if its storage is away, as it was under that release.
