@@ -161,7 +161,8 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A seventh hunt](runs/seventh-hunt.md) | 0856bba, the attempts to break the first fixes of version 3, the changed tests, and what the fixes cost |
 | [An eighth hunt](runs/eighth-hunt.md) | 761de822, the attempts to break the harder fixes, narrower promises, weaker tests, and costs |
 | [A ninth hunt](runs/ninth-hunt.md) | b7b4bbce, restored gateways, recoveries, slow clocks, and costs under faults |
-| [A tenth hunt](runs/tenth-hunt.md) | d3ae5a66, tests that fail now and then, and the round's last costs |
+| [A tenth hunt](runs/tenth-hunt.md) | d3ae5a66, and tests that fail now and then |
+| [An eleventh hunt](runs/eleventh-hunt.md) | 2bfc28eb, the long tests' orders of events, and the round's last costs |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
