@@ -31,7 +31,7 @@ Most long tests were read for orders of events that could fail them. Most ran on
 | `TestANetworkOfEachReleaseRollsToTheLatestVersion` | The roll outlasted its load. |
 | `TestALockIsResolvedThoughTheNextCyclesBatchIsOnStoppedWorkers` | On a starved disk, its own deadline ended the lock. |
 
-Eight other runs failed on a host so overloaded that an empty cycle took seconds. Those tests are unchanged.
+Seven other runs failed on a host so overloaded that an empty cycle took seconds. Those tests are unchanged.
 
 ## Changed tests
 
