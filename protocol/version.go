@@ -11,7 +11,7 @@ const (
 	// FirstVersion is the oldest. Set Genesis.Version to it for a network that nodes of the first release can join.
 	FirstVersion = 1
 	// Version is the latest that this program knows. A new genesis starts there.
-	Version = 3
+	Version = 4
 
 	maxVersion = 1 << 16
 )
