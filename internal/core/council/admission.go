@@ -34,7 +34,7 @@ type admission struct {
 	inForce, pending bool
 	// commit is the last one's place in the log.
 	commit release
-	rules  *protocol.Network
+	rules  *cycleRules
 	day    protocol.Date
 	// patience is what that commit left.
 	patience patience
@@ -171,14 +171,14 @@ func (x *Exposures) admitWaiters(over []uint32) []uint32 {
 
 // endedMandates knows which mandates had been revoked, or had lost their keys, by some place in the log.
 type endedMandates struct {
-	net           *protocol.Network
+	net           *latestConfig
 	configVersion uint32
 	// revoked has how many mandates the log had taken with each one's last revocation.
 	revoked map[mandateID]uint64
 }
 
 // ended returns the mandates that had ended when the log had taken so many, and had come to a configuration version.
-func (l MandateLog) ended(taken uint64, net *protocol.Network, configVersion uint32) endedMandates {
+func (l MandateLog) ended(taken uint64, net *latestConfig, configVersion uint32) endedMandates {
 	e := endedMandates{net: net, configVersion: configVersion, revoked: map[mandateID]uint64{}}
 	for earlier := l.taken - uint64(len(l.changes)); earlier < taken; earlier++ {
 		if change := l.change(earlier); change.revokes() {
@@ -198,7 +198,7 @@ func (c *Council) endedMandates(taken uint64, configVersion uint32) endedMandate
 func (e endedMandates) stops(w *waiter) bool {
 	savedIn := e.net.ConfigVersionOf(w.cycle)
 	ended := func(member protocol.Member) bool {
-		return e.revoked[mandateID{venue: w.venue, member: member}] > w.mandates || e.net.KeyReplacedBetween(member, savedIn, e.configVersion)
+		return e.revoked[mandateID{venue: w.venue, member: member}] > w.mandates || e.net.network().KeyReplacedBetween(member, savedIn, e.configVersion)
 	}
 	return ended(w.terms.Buyer) || ended(w.terms.Seller)
 }

@@ -31,7 +31,7 @@ type Netting struct {
 func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
-func (n *Netting) charge(rules *protocol.Network, r round, book netting.Book, fit netting.Fit, swept netting.Sum) {
+func (n *Netting) charge(rules *cycleRules, r round, book netting.Book, fit netting.Fit, swept netting.Sum) {
 	if r == optimistic && rules.NetsMoreFairly() {
 		n.Budget += uint64(rounds * netting.FairerBudgets * book.Budget())
 	} else if r == optimistic {

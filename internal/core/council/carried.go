@@ -211,7 +211,7 @@ func packCarried(count int, at func(position int) entry) carried {
 }
 
 // encode returns the list's part of a snapshot. From version 3 it shares that with the list.
-func (c *carried) encode(net *protocol.Network) [][]byte {
+func (c *carried) encode(net *latestConfig) [][]byte {
 	count := [][]byte{wire.AppendUint(nil, c.len())}
 	if net.PacksSnapshots() {
 		return slices.Concat(count, c.facts.Blocks(), c.deals.Blocks())
@@ -223,7 +223,7 @@ func (c *carried) encode(net *protocol.Network) [][]byte {
 }
 
 // readCarried undoes encode.
-func readCarried(r *wire.Reader, net *protocol.Network) carried {
+func readCarried(r *wire.Reader, net *latestConfig) carried {
 	if !net.PacksSnapshots() {
 		return packCarried(r.Count(8), func(int) entry {
 			return entry{

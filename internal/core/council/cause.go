@@ -61,7 +61,7 @@ func (d *due) shortMembers(funds link.Funds) (short []protocol.Member) {
 }
 
 // rootCauses says of each of the fit's failures whether it is a root cause, given what is missing from the balances that excuses lists.
-func (s *settlement) rootCauses(rules *protocol.Network, failed failures, missing []protocol.Leg) []bool {
+func (s *settlement) rootCauses(rules *cycleRules, failed failures, missing []protocol.Leg) []bool {
 	if rules.Exclusion != protocol.ExcludeMember {
 		return failed.without(missing).rootCauses()
 	}
@@ -79,7 +79,7 @@ func (s *settlement) rootCauses(rules *protocol.Network, failed failures, missin
 }
 
 // excuses lists, sorted, the balances on which the knock-ons rest. A lock may find less, and still succeed.
-func (s *settlement) excuses(rules *protocol.Network, failed failures, roots []bool) (balances []protocol.Leg) {
+func (s *settlement) excuses(rules *cycleRules, failed failures, roots []bool) (balances []protocol.Leg) {
 	if !slices.Contains(roots[:len(failed.shortfalls)], false) {
 		return nil
 	}

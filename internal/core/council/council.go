@@ -46,8 +46,8 @@ type Council struct {
 
 type state struct {
 	governance *governance.StateMachine
-	net        *protocol.Network      // the governance state machine's configuration version
-	rules      *protocol.Network      // the configuration version of cycle settled+1
+	net        *latestConfig          // the governance state machine's configuration version
+	rules      *cycleRules            // the configuration version of cycle settled+1
 	seals      []protocol.Attestation // of the amendments, in order
 
 	balanceChecked  uint64        // the last cycle at whose balance check the ledgers were asked for their changes
@@ -88,7 +88,7 @@ func New(net *protocol.Network, records machine.Records) *Council {
 
 func newState(ch *governance.StateMachine, pageSize int) state {
 	return state{
-		governance: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
+		governance: ch, net: (*latestConfig)(ch.Network()), rules: (*cycleRules)(ch.Network().Original()), closed: ch.Closed(),
 		ledgers: link.Ledgers{PageSize: pageSize}, reservations: reservation.NewBook(),
 	}
 }
@@ -178,7 +178,7 @@ func (c *Council) finishBlock() []machine.Bulletin {
 func (c *Council) issue() (instructions []machine.Bulletin) {
 	for _, ledger := range protocol.Ledgers {
 		c.Reservations().EndBlock(ledger)
-		instruction, issued := c.ledgers.Issue(c.net, c.records, ledger)
+		instruction, issued := c.ledgers.Issue(c.net.network(), c.records, ledger)
 		if issued {
 			instructions = append(instructions, instruction)
 		}

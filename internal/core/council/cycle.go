@@ -148,14 +148,14 @@ func (c *Council) propose(chooser Chooser) {
 		Intake: d.intake.Head().Root, Outcomes: outcomes, Legs: uint64(len(s.fit.Legs)),
 		Bonds: roots[protocol.TitleNet], Cash: roots[protocol.ReserveLedger],
 	}
-	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
+	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.network().ProposalDigest(&p)})
 	wanting := sorted.Without(s.fit.Wanting, c.staged.asked)
 	for _, ledger := range protocol.Ledgers {
 		stream := &c.ledgers.Streams[ledger]
 		stream.AddForCycle(parts[ledger].Lock(&p))
 		s.replies[ledger] = reply{to: stream.Next()}
 		// It asks for the accounts that held the fit back, so no obligation is excluded on a figure that is too low.
-		c.ledgers.InquireWithLock(c.net, ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)), c.salt(ledger), wanting)
+		c.ledgers.InquireWithLock(c.net.network(), ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)), c.salt(ledger), wanting)
 	}
 	c.staged = staging{}
 	s.fit.Wanting = nil
@@ -163,7 +163,7 @@ func (c *Council) propose(chooser Chooser) {
 
 // salt returns that of a ledger's part of the next attempt.
 func (c *Council) salt(ledger protocol.Group) protocol.Salt {
-	return c.net.PartSalt(c.secret, c.settled+1, ledger)
+	return c.net.network().PartSalt(c.secret, c.settled+1, ledger)
 }
 
 // fit chooses what the next attempt takes.

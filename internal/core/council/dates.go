@@ -85,7 +85,7 @@ type dateTally struct {
 // A dateCounts value holds the open dated obligations against their limits.
 type dateCounts struct {
 	// rules is the configuration version of the cycle.
-	rules *protocol.Network
+	rules *cycleRules
 	// open counts the dated obligations that earlier cycles left open, and those that have been admitted since.
 	open byVenue[int64]
 	// openInAll counts the same obligations by venue alone.
@@ -134,7 +134,7 @@ func (c *Council) Day() protocol.Date { return c.rules.Day(c.settled + 1) }
 // nextDay returns the day of the cycle after the one that is being settled. That follows from the
 // log at the cut, and leaves out a later repair of the schedule, so all attempts have the same.
 func (c *Council) nextDay() protocol.Date {
-	length := time.Duration(c.net.ForCycle(c.settled+2, c.rules).CycleMS) * time.Millisecond
+	length := time.Duration(c.net.rulesOf(c.settled+2, c.rules).CycleMS) * time.Millisecond
 	return protocol.DateOf(c.rules.Cutoff(c.settled + 1).Add(length))
 }
 
@@ -242,7 +242,7 @@ func (d *dateCounts) totalHasRoom(venue protocol.Venue, fewer int64) bool {
 		return protocol.Divide(d.rules.DatedTotal, len(d.rules.Members), 1).Room(d.openInAll[0], fewer) > 0
 	}
 	own := d.openInAll[venue]
-	return own < d.rules.VenueDatedLimit(venue) && protocol.Divide(d.rules.DatedTotal, len(d.rules.Venues), 1).Room(d.fromVenues, own) > 0
+	return own < d.rules.network().VenueDatedLimit(venue) && protocol.Divide(d.rules.DatedTotal, len(d.rules.Venues), 1).Room(d.fromVenues, own) > 0
 }
 
 // timingAt returns the stretch of an obligation that is not carried, without the stretch's position.

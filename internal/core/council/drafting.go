@@ -4,13 +4,12 @@ import (
 	"math"
 
 	"korvane.example/korvane/internal/core/netting"
-	"korvane.example/korvane/protocol"
 )
 
 // drafting is a tally's part in the drafts. The tally stops at each mark until its caller has had the draft fitted.
 type drafting struct {
 	marks Marks
-	rules *protocol.Network
+	rules *cycleRules
 	// passed is how many marks have their drafts, and draft is the last of those.
 	passed int
 	draft  Draft

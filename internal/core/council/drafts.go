@@ -88,7 +88,7 @@ func (c *Council) takeDraftVote(e machine.Entry) {
 		d.secret = protocol.SecretOf(e.Attestation)
 		return
 	}
-	c.ledgers.CheckBalances(c.net)
+	c.ledgers.CheckBalances(c.net.network())
 	for _, ledger := range protocol.Ledgers {
 		s := &c.ledgers.Streams[ledger]
 		d.asked[ledger] = s.Issued
@@ -163,7 +163,7 @@ func (c *Council) ReadDraft(r *wire.Reader) (draft Draft) {
 }
 
 // requestUnder returns how the rules ask for a book to be fitted to some funds.
-func requestUnder(rules *protocol.Network, funds link.Funds) netting.Request {
+func requestUnder(rules *cycleRules, funds link.Funds) netting.Request {
 	request := netting.Request{Rule: netting.ByObligation, Effort: effortOf(rules), Funds: netting.Funds(funds), Priced: rules.PricesContestedBooks(), Bounded: rules.BoundsNetting()}
 	request.Fairer = rules.NetsMoreFairly()
 	if rules.Exclusion == protocol.ExcludeMember {
@@ -174,7 +174,7 @@ func requestUnder(rules *protocol.Network, funds link.Funds) netting.Request {
 
 // appendDrafts gives each mark's funds as their difference from the council's own, which is seldom much.
 func (s *state) appendDrafts(b []byte) []byte {
-	if !s.net.DraftsBooks() {
+	if !s.net.KeepsDrafts() {
 		return b
 	}
 	b = wire.AppendUint(b, s.drafts.steps)
@@ -187,7 +187,7 @@ func (s *state) appendDrafts(b []byte) []byte {
 }
 
 func (s *state) readDrafts(r *wire.Reader) {
-	if !s.net.DraftsBooks() {
+	if !s.net.KeepsDrafts() {
 		return
 	}
 	d := &s.drafts
@@ -198,7 +198,7 @@ func (s *state) readDrafts(r *wire.Reader) {
 	for range r.UpTo(uint64(d.steps+1) / 2) {
 		height := r.Uint()
 		difference := protocol.ReadLegs(r)
-		r.Require(!slices.ContainsFunc(difference, func(l protocol.Leg) bool { return !s.net.Holds(l.Account.Asset().Ledger(), l.Account) }))
+		r.Require(!slices.ContainsFunc(difference, func(l protocol.Leg) bool { return !s.net.network().Holds(l.Account.Asset().Ledger(), l.Account) }))
 		if r.Failed() {
 			return
 		}

@@ -59,7 +59,7 @@ type mandateAccount struct {
 // Exposures counts the members' open obligations from each venue against their mandates, in order of age.
 // It keeps up to 192 bytes for each member and venue, and nothing for an obligation that is within its mandates.
 type Exposures struct {
-	net     *protocol.Network
+	net     *latestConfig
 	cycle   uint64              // the oldest without a commit
 	initial governance.Mandates // as they were when it was made
 	log     MandateLog
@@ -127,7 +127,7 @@ func (x *Exposures) face(o *netting.Obligation) total {
 		x.faceValues = append(x.faceValues, make([]uint64, len(x.net.Securities)+1-len(x.faceValues))...)
 	}
 	if x.faceValues[o.Security] == 0 {
-		x.faceValues[o.Security] = x.net.FaceValue(x.net.AssetName(o.Security))
+		x.faceValues[o.Security] = x.net.network().FaceValue(x.net.network().AssetName(o.Security))
 	}
 	high, low := bits.Mul64(uint64(o.Quantity), x.faceValues[o.Security])
 	return total{low: total{high: high, low: low}.saturated()}
@@ -206,7 +206,7 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 			if (buyerOver || sellerOver) && cycle == x.cycle && x.mayWait(&r, o, first+i, buyerOver, sellerOver) {
 				continue
 			}
-		case cycle > x.cycle && x.net.HoldsTheMarket():
+		case cycle > x.cycle && x.net.ShardsCountDated():
 			x.doubt(cycle, r.Venue, o, buyerOver || sellerOver)
 		case (buyerOver || sellerOver) && x.waitEnded() > 0:
 			buyerOver, sellerOver = x.overAfterWaiting(r.Venue, o, buyerOver, sellerOver)

@@ -178,7 +178,7 @@ func (c *fullCouncil) settle(timing protocol.Timing, count int, held link.Funds,
 	})
 	c.checkpoint = nil
 	last := intake.Chunk{Last: true}
-	for i := 0; c.urgent && i < count && (!weighed || i < int(c.net.ChangeTotal())); i++ {
+	for i := 0; c.urgent && i < count && (!weighed || i < int(c.Network().ChangeTotal())); i++ {
 		last.Modified = append(last.Modified, intake.Modification{Ref: intake.Ref{Cycle: cycle, Index: uint32(i)}, SettlementDate: timing.SettlementDate, UrgentBy: protocol.BothParties})
 	}
 	attempt := func() {
@@ -224,7 +224,7 @@ func (c *fullCouncil) settle(timing protocol.Timing, count int, held link.Funds,
 // fill has more dated obligations due than a book holds, every other total used up, and every reservation made. It weighs two cycles:
 // the first of the day, in which every dated obligation changes, and the next, in which they take turns.
 func (c *fullCouncil) fill() {
-	room, book := int(c.net.BookLimit()), int(fullestBook(c.net))
+	room, book := int(c.net.BookLimit()), int(fullestBook(c.Network()))
 	held := c.funds(book, len(c.net.Securities))
 	for range 20 {
 		c.settle(protocol.Timing{SettlementDate: cast.Today + 1}, room/10, nil, false)
@@ -372,7 +372,7 @@ func (c *fullCouncil) scatter(count, onPage int) {
 	})
 	c.reserveAll()
 	for range 3 {
-		c.settle(protocol.Timing{}, int(fullestBook(c.net)-c.net.BookLimit())/3, nil, true)
+		c.settle(protocol.Timing{}, int(fullestBook(c.Network())-c.net.BookLimit())/3, nil, true)
 	}
 	if end := c.Cycle(c.settled); int(end.Rejected) < count/32*31 {
 		c.t.Errorf("%d of %d have ended", end.Rejected, count)

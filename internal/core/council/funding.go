@@ -90,7 +90,7 @@ func groupAt[K comparable](groups map[K]*fundingGroup, key K) *fundingGroup {
 
 // NewFunding returns an empty count of what a member had open after a committed cycle, or has saved since.
 func NewFunding(net *protocol.Network, member protocol.Member, settled uint64) *Funding {
-	bars, _ := barsIn(net, net.Amendments(), 0)
+	bars, _ := barsIn((*latestConfig)(net), net.Amendments(), 0)
 	return &Funding{net: net, member: member, settled: settled, bars: bars, groups: map[fundingKey]*fundingGroup{}}
 }
 

@@ -10,7 +10,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The council goes by two configuration versions. Reservations, the schedule and a halt follow the latest.
 // A cycle is settled by the rules of the configuration version in which it was open, however late that is
 // done. But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
 
@@ -21,11 +20,11 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 		c.reservations.RenewQuotas()
 		c.away.cut(Span{First: c.closed + 1, Last: c.governance.Closed()}, c.unfinished())
 		c.secret = protocol.SecretOf(e.Attestation)
-		if c.net.QueuesForMandates() && !c.net.MeasuresOutages() && c.governance.Mandates().Changes() > 0 {
+		if c.net.KeepsQueues() && !c.net.KeepsOutages() && c.governance.Mandates().Changes() > 0 {
 			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)
 		}
 	}
-	c.net = c.governance.Network()
+	c.net = (*latestConfig)(c.governance.Network())
 	c.closed = c.governance.Closed()
 	for _, a := range amendments {
 		c.enact(a)
@@ -56,7 +55,7 @@ func (c *Council) enact(a protocol.Amendment) {
 }
 
 // updateRules finds the configuration version of the oldest cycle without a commit.
-func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
+func (s *state) updateRules() { s.rules = s.net.rulesOf(s.settled+1, s.rules) }
 
 // lastBars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero.
 type lastBars struct {
@@ -65,7 +64,7 @@ type lastBars struct {
 }
 
 // barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
-func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
+func barsIn(net *latestConfig, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
 	note := func(list *[]uint64, i int, from uint64) {
 		if !found {
 			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1), venues: make([]uint64, len(net.Venues)+1)}
@@ -80,14 +79,14 @@ func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64
 		for _, change := range a.Motion.Changes {
 			switch change := change.(type) {
 			case protocol.Suspend:
-				m, _ := net.Member(change.Member)
+				m, _ := net.network().Member(change.Member)
 				note(&last.members, int(m), a.Cycle)
 			case protocol.SuspendVenue:
-				venue, _ := net.Venue(change.Venue)
+				venue, _ := net.network().Venue(change.Venue)
 				note(&last.venues, int(venue), a.Cycle)
 				last.anyVenue = true
 			case protocol.Delist:
-				asset, _ := net.Asset(change.ISIN)
+				asset, _ := net.network().Asset(change.ISIN)
 				note(&last.assets, int(asset), a.Cycle)
 			}
 		}
@@ -141,7 +140,7 @@ func (c *Council) Unsealed() (protocol.Claim, bool) {
 func (c *Council) Seals() []protocol.Attestation { return c.seals }
 
 // Network returns the latest configuration version.
-func (c *Council) Network() *protocol.Network { return c.net }
+func (c *Council) Network() *protocol.Network { return c.net.network() }
 
 // Governance returns the council's copy of the governance state machine, to be read.
 func (c *Council) Governance() *governance.StateMachine { return c.governance }

@@ -33,7 +33,7 @@ func compareModifications(a, b intake.Modification) int { return a.Ref.Compare(b
 func (b *Backlog) endHolds(o Opening) Opening {
 	released := make([]bool, len(b.rules.Members))
 	for member := range released {
-		released[member] = b.rules.HoldsReleased(protocol.Member(member)) == b.cycle
+		released[member] = b.rules.network().HoldsReleased(protocol.Member(member)) == b.cycle
 	}
 	if !slices.Contains(released, true) {
 		return o
@@ -41,7 +41,7 @@ func (b *Backlog) endHolds(o Opening) Opening {
 	before := o.carried
 	o.carried = packCarried(before.len(), func(position int) entry {
 		e := before.at(position)
-		e.heldBy &^= b.rules.HoldsEndingIn(b.cycle, e.terms.Buyer, e.terms.Seller)
+		e.heldBy &^= b.rules.network().HoldsEndingIn(b.cycle, e.terms.Buyer, e.terms.Seller)
 		return e
 	})
 	o.waiting.lots = o.waiting.lots.EndHolds(released)

@@ -45,7 +45,7 @@ func (c *Council) late() bool {
 
 // keepPace is called as that cycle is committed.
 func (c *Council) keepPace() {
-	if !c.net.SparesLateCycles() {
+	if !c.net.KeepsPace() {
 		return
 	}
 	switch cuts := c.closed - c.pace.closedAtCommit; {
@@ -219,7 +219,7 @@ func (c *Council) heedLateness() (stands bool) {
 
 // appendLateness ends a snapshot, from the version that has this rule on.
 func (s *state) appendLateness(b []byte) []byte {
-	if !s.net.SparesLateCycles() {
+	if !s.net.KeepsPace() {
 		return b
 	}
 	b = wire.AppendUint(wire.AppendUint(b, s.pace.closedAtCommit), s.pace.slowness)
@@ -240,7 +240,7 @@ func (s *state) appendLateness(b []byte) []byte {
 }
 
 func (s *state) readLateness(r *wire.Reader) {
-	if !s.net.SparesLateCycles() {
+	if !s.net.KeepsPace() {
 		return
 	}
 	s.pace.closedAtCommit = r.UpTo(s.closed)

@@ -15,7 +15,7 @@ func (c *Council) balanceCheck(e machine.Entry) {
 		return
 	}
 	c.balanceChecked = cycle
-	c.ledgers.CheckBalances(c.net)
+	c.ledgers.CheckBalances(c.net.network())
 }
 
 // takeClosing keeps a ledger's closing balances, unless it is too late for a first attempt to use them.
@@ -24,7 +24,7 @@ func (c *Council) takeClosing(e machine.Entry) {
 		e.Ignore()
 		return
 	}
-	c.ledgers.TakeClosing(c.net, e)
+	c.ledgers.TakeClosing(c.net.network(), e)
 }
 
 // receive takes a ledger's next receipt, and hands its results to those who wait for them.
@@ -34,7 +34,7 @@ func (c *Council) receive(e machine.Entry) {
 		return
 	}
 	c.keepFigures(e.Claim.Speaker())
-	report, taken := c.ledgers.Receive(c.net, c.records, e)
+	report, taken := c.ledgers.Receive(c.net.network(), c.records, e)
 	if !taken {
 		return
 	}
@@ -57,7 +57,7 @@ func (c *Council) ReceiptLimits(ledger protocol.Group, count int) []protocol.Rec
 	if c.GivesUp(ledger) && c.net.ShutsOutLedgers() {
 		return nil
 	}
-	return c.ledgers.ReceiptLimits(c.net, ledger, count)
+	return c.ledgers.ReceiptLimits(c.net.network(), ledger, count)
 }
 
 // SetPageSize replaces [protocol.PageAccounts], so that a small network can be made to

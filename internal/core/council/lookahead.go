@@ -31,7 +31,7 @@ func (l *Lookahead) Apply(height uint64, entries []machine.Entry) {
 			c.seal(e)
 		} else {
 			c.governance.Apply(height, e)
-			c.net = c.governance.Network()
+			c.net = (*latestConfig)(c.governance.Network())
 		}
 	}
 }

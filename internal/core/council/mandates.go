@@ -56,13 +56,13 @@ func (c *Council) takeMandates(height uint64, e machine.Entry) {
 }
 
 // commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
-func (h *mandateHistory) commit(settled uint64, released, lent []mandateAmount, net *protocol.Network) {
+func (h *mandateHistory) commit(settled uint64, released, lent []mandateAmount, net *latestConfig) {
 	h.outages.commit(settled)
 	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
 		h.changes = h.changes[1:]
 	}
 	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
-	if len(released) > 0 || len(h.releases) > 0 && net.HoldsTheMarket() || len(net.Venues) > 0 && net.MeasuresOutages() { // An empty one marks the end of a wait.
+	if len(released) > 0 || len(h.releases) > 0 && net.ShardsCountDated() || len(net.Venues) > 0 && net.KeepsOutages() { // An empty one marks the end of a wait.
 		h.releases = append(h.releases, release{amounts: released, lent: lent})
 	}
 }

@@ -84,7 +84,7 @@ func (c *Council) Absence() Absence { return c.away }
 // takeAway takes five authorities' word that the service was away in a cycle. That goes for the earlier ones without a commit too.
 func (c *Council) takeAway(e machine.Entry) {
 	cycle := e.Claim.Number
-	if !c.net.MeasuresOutages() || cycle <= max(c.away.last, c.settled) || !c.governance.Current(e.Claim) {
+	if !c.net.KeepsOutages() || cycle <= max(c.away.last, c.settled) || !c.governance.Current(e.Claim) {
 		e.Ignore()
 		return
 	}
@@ -169,7 +169,7 @@ type service struct {
 
 // unserved returns a span, or zero if it is known to be made up.
 func (c *Council) unserved(s Span) Span {
-	if s != (Span{}) && s.First <= c.served.since && s.Length(c.net).Milliseconds() <= c.served.ms {
+	if s != (Span{}) && s.First <= c.served.since && s.Length(c.net.network()).Milliseconds() <= c.served.ms {
 		return Span{}
 	}
 	return s
@@ -196,7 +196,7 @@ func (c *Council) allTries() time.Duration {
 }
 
 func (c *Council) takeServed(e machine.Entry) {
-	if !c.net.MeasuresOutages() || e.Claim.Number <= c.served.since || e.Claim != ServedClaim(e.Claim.Number, c.allTries()) {
+	if !c.net.KeepsOutages() || e.Claim.Number <= c.served.since || e.Claim != ServedClaim(e.Claim.Number, c.allTries()) {
 		e.Ignore()
 		return
 	}
@@ -254,7 +254,7 @@ func (c *Council) waitsForFunding() bool {
 
 // appendOutages adds to a snapshot, from the version that has these rules on.
 func (s *state) appendOutages(b []byte) []byte {
-	if !s.net.MeasuresOutages() {
+	if !s.net.KeepsOutages() {
 		return b
 	}
 	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
@@ -270,7 +270,7 @@ func (s *state) appendOutages(b []byte) []byte {
 }
 
 func (s *state) readOutages(r *wire.Reader) {
-	if !s.net.MeasuresOutages() {
+	if !s.net.KeepsOutages() {
 		return
 	}
 	s.away.first = r.Uint()

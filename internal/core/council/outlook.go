@@ -54,7 +54,7 @@ func (o *Outlook) Add(shard int, cycle uint64, p PackedChunk) {
 // have committed the tally's cycle. Finish reports whether it counted everything, which it cannot if a shard is ahead of the council.
 func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (_ *Exposures, complete bool) {
 	x := o.exposures
-	x.net = net
+	x.net = (*latestConfig)(net)
 	if log.taken > x.log.taken {
 		x.log = log
 	}
@@ -75,7 +75,7 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 			x.passCut()
 		}
 		if cycle > ruled {
-			o.dates.rules = net.ForCycle(cycle, o.dates.rules)
+			o.dates.rules = x.net.rulesOf(cycle, o.dates.rules)
 			ruled = cycle
 		}
 		if cycle > o.cycle && r.height > height && o.overMandate == &x.lastOver {

@@ -28,10 +28,10 @@ type patience struct {
 }
 
 // leastPatience lets two short trades use up their tries, one after the other.
-func leastPatience(rules *protocol.Network) uint64 { return 2 * uint64(rules.CarryCycles+1) }
+func leastPatience(rules *cycleRules) uint64 { return 2 * uint64(rules.CarryCycles+1) }
 
 // spent reports whether a queued trade stands by in a cycle, if so many have counted towards its wait.
-func (p patience) spent(rules *protocol.Network, cycle, waited uint64) bool {
+func (p patience) spent(rules *cycleRules, cycle, waited uint64) bool {
 	return waited >= max(p.cycles, leastPatience(rules)) || !p.lingers(cycle)
 }
 
@@ -228,7 +228,7 @@ type queueCounts struct {
 func (c *Council) keepPatience() {
 	h, s := &c.mandates, c.settling
 	cycle := c.settled + 1
-	if !c.net.MeasuresOutages() || len(c.net.Venues) == 0 {
+	if !c.net.KeepsOutages() || len(c.net.Venues) == 0 {
 		return
 	}
 	h.patience = c.patience(c.disturbed())
@@ -241,7 +241,7 @@ func (c *Council) keepPatience() {
 			queued[venue-1]++
 		}
 	}
-	count := intake.CountQueues(c.net, cycle, queued)
+	count := intake.CountQueues(c.net.network(), cycle, queued)
 	if h.patience.credit == 0 && count.All == 0 {
 		h.patience = patience{}
 	}
@@ -260,7 +260,7 @@ func (c *Council) takeQueueCount(e machine.Entry) {
 
 // MayHaveQueue reports whether a commit that this council has yet to reach could end the wait of a queued trade, if so many cycles have been cut.
 func (c *Council) MayHaveQueue(closed uint64) bool {
-	return c.net.MeasuresOutages() && closed > c.settled && (c.mandates.counts.latest.All > 0 || closed > c.settled+1)
+	return c.net.KeepsOutages() && closed > c.settled && (c.mandates.counts.latest.All > 0 || closed > c.settled+1)
 }
 
 // QueueCount returns the latest count of the queues, and the cycle of the last that the log has. The authorities sign it if it is of a later one.

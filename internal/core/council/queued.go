@@ -100,7 +100,7 @@ func readOutages(r *wire.Reader) outages {
 }
 
 // queuePlaces is how many trades the venues can have queued. It is all that they can save in the cycle after the longest outage.
-func queuePlaces(rules *protocol.Network) protocol.Division {
+func queuePlaces(rules *cycleRules) protocol.Division {
 	return protocol.Divide(rules.ObligationTotal, len(rules.Venues), 1).Plus(rules.CatchUpTotal())
 }
 
@@ -208,10 +208,10 @@ func (j *queueJudge) hopeless(position int, venue protocol.Venue, terms *netting
 	rules := j.dates.rules
 	savedIn := rules.ConfigVersion
 	if position < j.carried.len() {
-		savedIn = rules.ConfigVersionOf(j.carried.ref(position).Cycle)
+		savedIn = rules.network().ConfigVersionOf(j.carried.ref(position).Cycle)
 	}
 	buyerOver, sellerOver := j.x.passes(terms, func(member protocol.Member) (standing exposure, limits protocol.Limits) {
-		if rules.KeyReplaced(member, savedIn) {
+		if rules.network().KeyReplaced(member, savedIn) {
 			return standing, limits
 		}
 		limits, changed := j.given[mandateID{venue: venue, member: member}]

@@ -12,7 +12,7 @@ import (
 // RetentionCutoff returns the oldest trade date that the log has not let the shards forget, and the date to
 // which that may now be moved. Shards cannot work it out, for they never see an outcome.
 func (c *Council) RetentionCutoff() (ordered, due protocol.Date) {
-	due = c.net.RetentionCutoff(c.unfinished())
+	due = c.net.network().RetentionCutoff(c.unfinished())
 	for _, n := range c.notices {
 		if n.untilMS > c.net.Elapsed(c.closed) {
 			due = min(due, n.oldest)
@@ -35,7 +35,7 @@ func (c *Council) giveNotice() {
 		return
 	}
 	nowMS := c.net.Elapsed(c.closed)
-	oldest, _ := c.net.Window(c.unfinished())
+	oldest, _ := c.net.network().Window(c.unfinished())
 	notices := slices.DeleteFunc(slices.Clone(c.notices), func(n notice) bool { return n.untilMS <= nowMS || n.oldest >= oldest })
 	c.notices = append(notices, notice{oldest: oldest, untilMS: nowMS + dayMS})
 }

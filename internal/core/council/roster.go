@@ -25,7 +25,7 @@ type succession struct {
 
 // replace queues a change whose amendment the present block issues to both ledgers.
 func (c *Council) replace(change protocol.ReplaceNode) {
-	if c.net.LapsedBy(change, c.roster.epoch) {
+	if c.net.network().LapsedBy(change, c.roster.epoch) {
 		return
 	}
 	c.roster.waiting = append(c.roster.waiting, change)
@@ -37,7 +37,7 @@ func (c *Council) replace(change protocol.ReplaceNode) {
 // recoverLedger puts a ledger's recovery ahead of all that would wait for that ledger. The council then takes no receipt from the lost nodes.
 // If it has taken one since the recovery was planned, that has no effect, for the new nodes would not be bound by that receipt.
 func (c *Council) recoverLedger(change protocol.Recovery) {
-	if c.Received(change.Group) != change.Taken[change.Group] || c.net.LapsedBy(change, c.roster.epoch) {
+	if c.Received(change.Group) != change.Taken[change.Group] || c.net.network().LapsedBy(change, c.roster.epoch) {
 		return
 	}
 	place := 0
@@ -65,7 +65,7 @@ func (c *Council) Recovering(g protocol.Group) bool {
 
 // GivesUp reports whether the council takes no receipt from a ledger's present replicas. From version 3 the fifth approval of their recovery is enough.
 func (c *Council) GivesUp(ledger protocol.Group) bool {
-	return c.Recovering(ledger) || c.net.ShutsOut(ledger) || c.net.ShutsOutLedgers() && c.governance.Approved(func(change protocol.Change) bool {
+	return c.Recovering(ledger) || c.net.network().ShutsOut(ledger) || c.net.ShutsOutLedgers() && c.governance.Approved(func(change protocol.Change) bool {
 		r, ok := change.(protocol.Recovery)
 		return ok && r.Group == ledger && r.Taken[ledger] == c.Received(ledger)
 	})
@@ -88,7 +88,7 @@ func (c *Council) succeed() {
 
 // Transition returns what would end the epoch now, with a change of seats.
 func (c *Council) Transition(change protocol.Change) protocol.Transition {
-	t := c.net.TransitionOf(change)
+	t := c.net.network().TransitionOf(change)
 	t.Previous = c.roster.previous
 	t.Commits = outcome.CommitsIn(c.records).Head(c.settled)
 	return t
@@ -104,7 +104,7 @@ func (c *Council) handOver(e machine.Entry) {
 	} else if t.Recovery == nil || t.Recovery.Group != protocol.Council {
 		panic("five authorities signed a handover that the council has not decided")
 	}
-	s.waiting = slices.DeleteFunc(slices.Clone(s.waiting), func(change protocol.Change) bool { return c.net.Overtaken(change, t) })
+	s.waiting = slices.DeleteFunc(slices.Clone(s.waiting), func(change protocol.Change) bool { return c.net.network().Overtaken(change, t) })
 	machine.Take(c.records, e.Attestation)
 	s.epoch++
 	s.previous = e.Claim.Root

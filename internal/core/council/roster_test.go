@@ -20,11 +20,11 @@ func TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers(t *testing.T) {
 		for authority := range protocol.Council.Quorum() {
 			a.Approvals = append(a.Approvals, signers.Ballot(m, authority).Approval)
 		}
-		next, err := c.net.Amend(a)
+		next, err := c.Network().Amend(a)
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.net = next
+		c.net = (*latestConfig)(next)
 	}
 
 	for seat := range 3 {
@@ -44,10 +44,10 @@ func TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers(t *testing.T) {
 
 	reader := signers.Net
 	for i, a := range c.net.Amendments() {
-		if _, err := reader.AmendSealed(a, protocol.Attestation{}, c.net.AmendmentPath(uint64(i)^1, amendments)); err == nil {
+		if _, err := reader.AmendSealed(a, protocol.Attestation{}, c.Network().AmendmentPath(uint64(i)^1, amendments)); err == nil {
 			t.Fatalf("amendment %d is taken with its neighbour's path", a.ConfigVersion)
 		}
-		next, err := reader.AmendSealed(a, protocol.Attestation{}, c.net.AmendmentPath(uint64(i), amendments))
+		next, err := reader.AmendSealed(a, protocol.Attestation{}, c.Network().AmendmentPath(uint64(i), amendments))
 		if err != nil {
 			t.Fatalf("amendment %d is refused: %v", a.ConfigVersion, err)
 		}

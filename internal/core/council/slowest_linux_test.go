@@ -29,7 +29,7 @@ func (trades trading) tallyOf(count int) (*netting.Tally, netting.Request) {
 		rows.AddCarried(trades.rows(cycle, count/4, securities))
 	}
 	rows.Add(trades.rows(3, count/4, securities))
-	return rows, requestUnder(defaultNetwork(), trades.funds(count, securities))
+	return rows, requestUnder((*cycleRules)(defaultNetwork()), trades.funds(count, securities))
 }
 
 func (trades trading) open(rows *netting.Tally) netting.Book {

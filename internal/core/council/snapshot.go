@@ -36,7 +36,7 @@ func (c *Council) SnapshotParts() [][]byte {
 		var most [][]byte
 		most, b = c.settlementToSave().encode(b)
 		parts = append(parts, most...)
-		if c.net.BoundsNetting() {
+		if c.net.KeepsThrift() {
 			b = wire.AppendBool(b, c.settling.thrifty)
 		}
 	}
@@ -60,7 +60,7 @@ func encodeInParts(count int, appendItem func(b []byte, index int) []byte) [][]b
 // Restore implements machine.StateMachine.
 func (c *Council) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	s := newState(governance.Read(c.net, r), c.ledgers.PageSize)
+	s := newState(governance.Read(c.net.network(), r), c.ledgers.PageSize)
 	s.seals = wire.List(r, 65, protocol.ReadAttestation)
 	r.Require(len(s.seals) <= int(s.net.ConfigVersion))
 	s.balanceChecked = r.Uint()
@@ -77,7 +77,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.reservations.At(s.governance, c.records, &s.ledgers).Read(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
-		s.settling.thrifty = s.net.BoundsNetting() && r.Bool()
+		s.settling.thrifty = s.net.KeepsThrift() && r.Bool()
 		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
 	s.readLateness(r)

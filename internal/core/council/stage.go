@@ -33,11 +33,11 @@ func (c *Council) stage(legs []protocol.Leg, wanting []protocol.Account, secret 
 	assert(c.rules.StagesLegs() && (c.settling == nil || len(c.settling.attempts) == 0), "legs are staged only ahead of a cycle's attempts")
 	news := sorted.Without(wanting, c.staged.asked)
 	for _, ledger := range protocol.Ledgers {
-		part := c.staged.part(ledger, legs, c.net.PartSalt(secret, c.settled+1, ledger))
+		part := c.staged.part(ledger, legs, c.net.network().PartSalt(secret, c.settled+1, ledger))
 		encoded := part.Encode()
 		c.staged.roots[ledger] = encoded.Root()
 		c.ledgers.Streams[ledger].AddForCycle(encoded.Stage())
-		c.ledgers.InquireWithStage(c.net, ledger, part.Salt, news)
+		c.ledgers.InquireWithStage(c.net.network(), ledger, part.Salt, news)
 	}
 	c.staged.legs = legs
 	c.staged.asked = sorted.Union(c.staged.asked, news)
@@ -46,8 +46,8 @@ func (c *Council) stage(legs []protocol.Leg, wanting []protocol.Account, secret 
 // stagedLegs returns the legs of the last draft that was staged, until the cycle has an attempt.
 func (c *Council) stagedLegs() []protocol.Leg { return c.staged.legs }
 
-func (s *staging) append(b []byte, net *protocol.Network) []byte {
-	if !net.StagesLegs() {
+func (s *staging) append(b []byte, net *latestConfig) []byte {
+	if !net.KeepsStagedLegs() {
 		return b
 	}
 	b = wire.AppendBool(b, !s.empty())
@@ -60,8 +60,8 @@ func (s *staging) append(b []byte, net *protocol.Network) []byte {
 	return protocol.AppendAccounts(protocol.AppendLegs(b, s.legs), s.asked)
 }
 
-func readStaging(r *wire.Reader, net *protocol.Network) (s staging) {
-	if !net.StagesLegs() || !r.Bool() {
+func readStaging(r *wire.Reader, net *latestConfig) (s staging) {
+	if !net.KeepsStagedLegs() || !r.Bool() {
 		return s
 	}
 	for _, ledger := range protocol.Ledgers {

@@ -73,7 +73,7 @@ func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 }
 
 // before sweeps ahead of the fit, and reports whether that took a trial fit. The tally then has no draft.
-func (s *sweep) before(d *due, rules *protocol.Network, funds link.Funds) (tried bool) {
+func (s *sweep) before(d *due, rules *cycleRules, funds link.Funds) (tried bool) {
 	*s = sweep{}
 	if !d.sweeps() {
 		return false

@@ -109,7 +109,7 @@ func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), later: c.mandates.later},
 		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
-		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.PacksSnapshots(), drafting: drafting{rules: c.rules},
+		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.CataloguesLots(), drafting: drafting{rules: c.rules},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}
 }

@@ -60,7 +60,7 @@ func readValue(r *wire.Reader) Value {
 }
 
 // effortOf returns the effort that the rules ask of netting.
-func effortOf(rules *protocol.Network) netting.Effort {
+func effortOf(rules *cycleRules) netting.Effort {
 	if rules.Effort == protocol.EffortQuick {
 		return search.Quick
 	}

@@ -97,8 +97,9 @@ type Opening struct {
 // A Backlog is all that the committed cycles have left open. It does not change, so it may be handed to another goroutine.
 type Backlog struct {
 	Opening
-	cycle      uint64
-	net, rules *protocol.Network
+	cycle uint64
+	net   *latestConfig
+	rules *cycleRules
 }
 
 // Open finds what the next cycle tries. On a day's first cycle it may read millions of obligations from the council's records.
@@ -131,7 +132,7 @@ func (c *carried) measureTrails(records machine.Records, known []outcome.TrailLe
 
 func (b *Backlog) draw(records machine.Records) Opening {
 	o, book := b.Opening, drawing{before: b.carried, day: b.rules.Day(b.cycle)}
-	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules), &book)
+	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules.network()), &book)
 	if book.after == nil {
 		return o
 	}
@@ -233,8 +234,8 @@ func (d *due) stillWaiting(records machine.Records, added []lots.Writer) waiting
 }
 
 // encode returns some parts that it shares with w, and then the rest.
-func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
-	if net.TakesTurns() {
+func (w *waiting) encode(net *latestConfig) (shared [][]byte, b []byte) {
+	if net.KeepsLots() {
 		shared = w.lots.Parts(net.PacksSnapshots())
 		b = wire.AppendUint(b, w.deferred)
 	} else {
@@ -245,7 +246,7 @@ func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 			if l.count > 0 {
 				b = l.face.append(l.cash.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(l.count)), venue), member)))
 			}
-			if l.count > 0 && net.MeasuresOutages() {
+			if l.count > 0 && net.KeepsOutages() {
 				b = l.dequeued.face.append(l.dequeued.cash.append(b))
 			}
 		}
@@ -254,8 +255,8 @@ func (w *waiting) encode(net *protocol.Network) (shared [][]byte, b []byte) {
 }
 
 // readWaiting undoes encode.
-func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network) (w waiting) {
-	if net.TakesTurns() {
+func readWaiting(r *wire.Reader, records machine.Records, net *latestConfig) (w waiting) {
+	if net.KeepsLots() {
 		w.lots = lots.Read(r, records, net.PacksSnapshots())
 		w.deferred = int(r.UpTo(math.MaxInt))
 	} else {
@@ -273,7 +274,7 @@ func readWaiting(r *wire.Reader, records machine.Records, net *protocol.Network)
 		l.count = int64(count)
 		l.cash = readTotal(r)
 		l.face = readTotal(r)
-		if net.MeasuresOutages() {
+		if net.KeepsOutages() {
 			l.dequeued.cash = readTotal(r)
 			l.dequeued.face = readTotal(r)
 		}
