@@ -26,7 +26,8 @@ archives:
       - README.md
       - CHANGELOG.md
       - SECURITY.md
-      - docs/*
+      - docs
+      - spec
       - deploy/*.{service,yml}
       - deploy/korvane-.service.d/*
       - src: bin/THIRD-PARTY-NOTICES
@@ -44,7 +45,8 @@ nfpms:
       - {src: "deploy/*.service", dst: /usr/lib/systemd/system/}
       - {src: deploy/korvane-.service.d/common.conf, dst: /usr/lib/systemd/system/korvane-.service.d/common.conf}
       - {src: "deploy/*.yml", dst: /usr/share/korvane/}
-      - {src: "docs/*", dst: /usr/share/doc/korvane/docs/}
+      - {src: docs, dst: /usr/share/doc/korvane/docs, type: tree}
+      - {src: spec, dst: /usr/share/doc/korvane/spec, type: tree}
       - {src: "{README,CHANGELOG,SECURITY}.md", dst: /usr/share/doc/korvane/}
       - {src: bin/THIRD-PARTY-NOTICES, dst: /usr/share/doc/korvane/THIRD-PARTY-NOTICES}
 

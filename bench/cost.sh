@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures what an obligation costs an authority in processor time and disk, for the table in docs/PERFORMANCE.md.
+# Measures what an obligation costs an authority in processor time and disk, for the table in journal/runs/performance-of-version-1.md.
 # Each case plays one workload on a fresh local cluster, and checks the record. Use a quiet machine with 32 cores.
 #
 #   bench/cost.sh                 the first two cases

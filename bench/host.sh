@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plays one host's part in a measurement on separate hosts. docs/SIZING.md says in which order.
+# Plays one host's part in a measurement on separate hosts. docs/operators/CAPACITY.md says in which order.
 #
 #   bench/host.sh serve HOST              start every process that the hosts file puts on HOST, and return
 #   bench/host.sh drive SHARE [FLAG...]   play one share of the workload with those flags of korvane replay, and summarize it

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reproduces the table in docs/PERFORMANCE.md. Use a quiet machine with 32 cores and 40 GB of free disk.
+# Reproduces the table in journal/runs/performance-of-version-1.md. Use a quiet machine with 32 cores and 40 GB of free disk.
 #
 #   bench/run.sh                  every case: about an hour
 #   bench/run.sh dealer margin    only these

@@ -1,4 +1,4 @@
-# Alert rules for Korvane's nodes. docs/OPERATING.md says what to do about each.
+# Alert rules for Korvane's nodes. docs/operators/MONITORING.md says what to do about each.
 # The times suit cycles of five minutes. test/watch raises all on a real cluster, but for the one about
 # archives: test/faults makes its metric move, and promtool checks its rule.
 groups:

@@ -1,6 +1,6 @@
 # Where the milliseconds went
 
-The number that matters most is p99 time to finality with members short. [docs/PERFORMANCE.md](../docs/PERFORMANCE.md)
+The number that matters most is p99 time to finality with members short. [docs/PERFORMANCE.md](runs/performance-of-version-1.md)
 has the results. This is how they came about.
 
 Unless it says otherwise, a figure is from a quiet 32-core AMD EPYC virtual machine with all 15 processes and real syncs,

@@ -3,11 +3,11 @@
 Intake costs every authority about 38 µs of processor time for each obligation, nearly all of it checking signatures.
 At 100,000 a second that is four cores for intake alone, in the process that must also order the log and net 30 million
 obligations. The shards already shared nothing, so the question was how to put them elsewhere without making the log,
-the cut-off or the operators' lives any harder. [WORKERS.md](../docs/WORKERS.md) says how it works now.
+the cut-off or the operators' lives any harder. [WORKERS.md](../docs/operators/WORKERS.md) says how it works now.
 
 Every figure here is from one machine of 32 cores that others were using, with a load of 70 to 140, and with all 22 or 29
 processes on it. Processor times are rough and waits are much rougher. The figures from separate machines are in
-[PERFORMANCE.md](../docs/PERFORMANCE.md). Options without figures were turned down on paper, and never built.
+[PERFORMANCE.md](runs/performance-of-version-1.md). Options without figures were turned down on paper, and never built.
 
 ## A worker is a node with a borrowed log
 

@@ -51,7 +51,7 @@ A ledger's readable past is a few cycles in memory, and it kept neither legs nor
   written after its receipt has been announced, without the ledger's lock. The next block or snapshot does it if nobody has, so it is deterministic.
 
 ISO 20022 holds 18 digits and we have 19. To refuse would leave a member with no statement, and to round would be wrong. So quantities use
-the token unit, and cash is split in two: [STATEMENTS.md](../docs/STATEMENTS.md). A reader that takes only the first of two balances is out by less
+the token unit, and cash is split in two: [STATEMENTS.md](../docs/members/ISO20022.md). A reader that takes only the first of two balances is out by less
 than one unit of currency, and only above 10^16 units.
 
 ## OpenAPI
@@ -62,7 +62,7 @@ The usual plugin for Connect could not be had, so `api/openapi` is our own, in 1
 
 All are from one 32-core machine that other work kept at a load of 60 to 260, with four cores allowed to each process. So they show
 that it works, and say nothing of what feeds cost finality. On a quiet machine they cost it nothing that we could see, and each authority
-8 to 10 µs more for an obligation: see [PERFORMANCE.md](../docs/PERFORMANCE.md).
+8 to 10 µs more for an obligation: see [PERFORMANCE.md](runs/performance-of-version-1.md).
 
 | | |
 | --- | --- |

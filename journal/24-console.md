@@ -31,7 +31,7 @@ The council kept no list of standing reservations, only a record for each, and o
 authority's operator has no business at a ledger's API, so the council now keeps the list, in its snapshot too.
 
 An idle authority used 1,480 and 1,400 ms of processor time in 16 s with no page open, and 1,420 and 1,490 ms with one.
-That is within the noise. On a quiet machine finality was no worse with a page open: see [PERFORMANCE.md](../docs/PERFORMANCE.md).
+That is within the noise. On a quiet machine finality was no worse with a page open: see [PERFORMANCE.md](runs/performance-of-version-1.md).
 
 ## Whose key
 

@@ -21,7 +21,7 @@ acknowledges is no longer marked as Byzantine, because both can be honest.
 Three authorities show only that the trade was not saved during the call. Whoever holds the signed row can have it saved once the bar is
 lifted, so the SDK and the command call those refusals provisional, and tell the member to keep the same identity.
 
-We then went through every other answer, by reading the code. [PROTOCOL.md](../docs/PROTOCOL.md#how-long-an-answer-stays-true) has the table.
+We then went through every other answer, by reading the code. [PROTOCOL.md](../spec/api.md#how-long-an-answer-stays-true) has the table.
 Orders and requests keep even their refusals for good, and everything without a proof already needs an honest node to say it during the call.
 
 ## A true version of the wrong moment

@@ -9,7 +9,7 @@ It also let a later sale at a higher price jump an older one, cycle after cycle.
 The books are a reviewer's: 40,000 obligations among 600 members, with dealers, chains and brokers. `cashP` has P% of the cash that it needs, and `fundP` has P% of everything.
 `brokerP` has P% of its accounts short, and five brokers who hold nothing. In `dealer` the largest dealer holds nothing. The *whole bound* prices cash and solves one integer program for each
 security, with HiGHS. We tuned on seeds 1 to 24, on the same shortages laid over trades from `korvane generate`, and on the markets in `shapes_test.go`. Seeds 9101 to 9105 were run only afterwards.
-[PERFORMANCE.md](../docs/PERFORMANCE.md#value-settled) has their results. Times are from a very busy Xeon, and moved by half between runs. Steps and values are exact.
+[PERFORMANCE.md](runs/performance-of-version-1.md#value-settled) has their results. Times are from a very busy Xeon, and moved by half between runs. Steps and values are exact.
 
 ## The deep search
 

@@ -4,7 +4,7 @@ Netting began at the cut-off, and took 3.5 s of the Market tier's 4.5 s. Most of
 three cycles' terms in memory, and the council process gathered two. And the book listed shard 0's obligations first, so a member could make a trade look old
 by choosing an id that landed there.
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#from-the-cut-to-the-signed-lock) has the final figures. Those below are single runs on four cores of a very busy host.
+[PERFORMANCE.md](runs/performance-of-version-1.md#from-the-cut-to-the-signed-lock) has the final figures. Those below are single runs on four cores of a very busy host.
 
 ## What was built
 

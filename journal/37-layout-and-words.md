@@ -18,7 +18,7 @@ No dependency had to change for that.
 
 ## The words
 
-The rule was to take the field's word, and to give each word one meaning. The glossary in [ARCHITECTURE.md](../docs/ARCHITECTURE.md) defines them.
+The rule was to take the field's word, and to give each word one meaning. The glossary in [ARCHITECTURE.md](../docs/OVERVIEW.md) defines them.
 Earlier entries of this journal keep the words in which they were written, so here is the key to them.
 
 | was | is | was | is |

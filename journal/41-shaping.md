@@ -45,7 +45,7 @@ Halving down to the threshold was at least as good for its number of obligations
 one line each in `replay/shape.go`, and were not committed.
 
 I expected the deep search to add as much to a shaped book as to a whole one. It adds 0.3 points where it added two, and takes about three times as long.
-[PERFORMANCE.md](../docs/PERFORMANCE.md#shaped-trades) has the times. Its cheap test does not see that, and could be taught to.
+[PERFORMANCE.md](runs/performance-of-version-1.md#shaped-trades) has the times. Its cheap test does not see that, and could be taught to.
 
 ## What else it touched
 

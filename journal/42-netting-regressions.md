@@ -1,7 +1,7 @@
 # 42. What the new netting cost in finality, and winning it back
 
 The rebuilt netting met its targets for value, and made some cycles slower. We knew of the short dealer. Playing every shape of `korvane generate` against d4ae1c5
-showed a worse case that nobody had timed: every cycle of `tight` was searched deeply. [PERFORMANCE.md](../docs/PERFORMANCE.md#every-shape-of-the-generator) has the final figures.
+showed a worse case that nobody had timed: every cycle of `tight` was searched deeply. [PERFORMANCE.md](runs/performance-of-version-1.md#every-shape-of-the-generator) has the final figures.
 Times below are from a very busy Xeon, and moved by half between runs. Steps and values are exact. The options that lost were experiments, and were not committed.
 
 ## A dealer's backlog

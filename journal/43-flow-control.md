@@ -2,7 +2,7 @@
 
 At 80% of capacity, a power cut of 10 s left acknowledgements 88 s slow for as long as the load lasted. Each refused call was sent again whole, by its own loop,
 so service was a lottery and old rows starved. A first-in-first-out window in the SDK cured that for one client, but 600 clients share no window.
-[PROTOCOL.md](../docs/PROTOCOL.md#flow-control) has the rules that came of this, and [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) the final runs and their hosts.
+[PROTOCOL.md](../spec/api.md#flow-control) has the rules that came of this, and [PERFORMANCE.md](runs/performance-of-version-1.md#overload-and-recovery) the final runs and their hosts.
 Every figure below is from those hosts, with 600 clients, and from a record that passed its check.
 
 ## Who decides whose rows go next
@@ -73,7 +73,7 @@ the local run gives about 1 µs for an obligation and 2 µs for a leg. The count
 Two rules keep the snapshot out of a cycle's finality. The council's waits for the block in which both ledgers have reported the commit. A ledger may get no block after the commit until the next cycle, so it cannot wait for one.
 It stays at that height, and waits 250 ms or until another block comes. We did not measure what either rule saves. While cycles overlap without a break, the state machines are always busy, and only the older limits apply.
 
-An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s. [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) has the rest. That is one run of each build on one busy host.
+An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s. [PERFORMANCE.md](runs/performance-of-version-1.md#overload-and-recovery) has the rest. That is one run of each build on one busy host.
 
 | what else we looked at | what we found |
 | --- | --- |
@@ -84,7 +84,7 @@ An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s.
 
 ## The power cuts, repeated
 
-We then made nine more runs on separate machines, with the power cut after three or four settled cycles. [PERFORMANCE.md](../docs/PERFORMANCE.md#power-cuts-with-shorter-restarts) has each of them.
+We then made nine more runs on separate machines, with the power cut after three or four settled cycles. [PERFORMANCE.md](runs/performance-of-version-1.md#power-cuts-with-shorter-restarts) has each of them.
 
 The restart is no longer what is left. Nothing was saved for 11.5 to 12.9 s, of which 10 s is the outage. Without workers, the median authority caught up in 1.1 s after a cut in the middle of a cycle,
 and in 1.9 s after one just before a cut-off. The slowest took 4.1 s. With workers, a council process took about 0.3 s and a worker 1.3 to 2.8 s. TitleNet took 0.2 to 0.3 s after a cut in the middle of a cycle.

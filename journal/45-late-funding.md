@@ -1,6 +1,6 @@
 # 45. Late funding, margin storms and a busy host
 
-[docs/PERFORMANCE.md](../docs/PERFORMANCE.md#late-deposits-margin-storms-and-a-busy-host) has the final figures. The trials here are single runs of 7 cycles
+[docs/PERFORMANCE.md](runs/performance-of-version-1.md#late-deposits-margin-storms-and-a-busy-host) has the final figures. The trials here are single runs of 7 cycles
 of 40,000 obligations, 3% short, on a quiet 32-core AMD EPYC virtual machine. Every record passed `korvane check`.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 At 60,000 a second, an obligation cost each authority 39 µs and 257 bytes, of which its two signatures were 22 µs and 128 bytes. The aims were 0.8 of
 that time and 175 bytes for rows that both parties sign, and a quarter of the time and 60 bytes for rows from venues. A venue's row has no signatures,
-so everything else had to come to under 10 µs. [PERFORMANCE.md](../docs/PERFORMANCE.md#what-an-obligation-costs) has the results.
+so everything else had to come to under 10 µs. [PERFORMANCE.md](runs/performance-of-version-1.md#what-an-obligation-costs) has the results.
 
 ## Where the bytes were
 

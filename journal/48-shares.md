@@ -42,7 +42,7 @@ We found that by reading, and have no record that shows it.
 
 ## The runs
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#a-million-a-second) has the figures of runs E, F and G. Each was made once, and none was discarded. Together they took 263 core-hours.
+[PERFORMANCE.md](runs/performance-of-version-1.md#a-million-a-second) has the figures of runs E, F and G. Each was made once, and none was discarded. Together they took 263 core-hours.
 
 A tenth of the rate on all the hosts would have shown nothing about intake, so the rehearsal had a tenth of the rows in a cycle, two fifths of the workers and two fifths of the rate. It
 predicted the workers' load well: a peak of 3.3 cores in the burst, against 3.6 at full size. It did not predict the acknowledgements, whose p99 nearly doubled with the same load on each

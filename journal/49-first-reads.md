@@ -1,7 +1,7 @@
 # 49. Outcomes and statements in very large cycles
 
 All figures are from four cores of a 32-core host whose load average was 40 to 120, so they are slower than a quiet host's, by up to two to one.
-[PERFORMANCE.md](../docs/PERFORMANCE.md#first-reads) has the tables.
+[PERFORMANCE.md](runs/performance-of-version-1.md#first-reads) has the tables.
 
 ## The problem
 

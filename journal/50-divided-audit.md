@@ -1,6 +1,6 @@
 # 50. An audit that divides by shard
 
-Figures are from four cores of a busy host. [PERFORMANCE.md](../docs/PERFORMANCE.md#the-audit) has the table.
+Figures are from four cores of a busy host. [PERFORMANCE.md](runs/performance-of-version-1.md#the-audit) has the table.
 
 ## The problem
 

@@ -43,4 +43,4 @@ Rows wait only while the whole shard takes under 640 a second, and never in the 
 nothing has changed, so a compressed day is acknowledged as fast as before. The price is the median acknowledgement at the real pace: 52 ms, where it was 17.
 
 What is left is CometBFT's signatures and the fsyncs of ten blocks a second. Fewer blocks would pass the 150 ms that an acknowledgement may take.
-[PERFORMANCE.md](../docs/PERFORMANCE.md#at-the-briefs-real-pace) has the figures from a quiet host.
+[PERFORMANCE.md](runs/performance-of-version-1.md#at-the-briefs-real-pace) has the figures from a quiet host.

@@ -38,7 +38,7 @@ commit has already rejected all that was barred up to its cut, so a cycle now lo
 
 ## What was measured
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#dated-obligations) has the figures. Those that wait cost a cycle nothing that could be measured. Saving them does cost: 40,000 new ones
+[PERFORMANCE.md](runs/performance-of-version-1.md#dated-obligations) has the figures. Those that wait cost a cycle nothing that could be measured. Saving them does cost: 40,000 new ones
 add 15 ms of the council's work, of which about 12 are done while the ledgers lock.
 
 One guess was wrong. Fewer failing obligations are not always cheaper: 211,000 cost 255 ms and 308,000 cost 169, because a book of up to 262,144 goes whole to the search.

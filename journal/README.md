@@ -2,7 +2,7 @@
 
 Each entry says what the problem was, which options were tried, and why one was chosen. An entry is a record of its day, so it keeps the words, paths and
 figures of that day. [Entry 37](37-layout-and-words.md#the-words) has the key to the older words, such as *liar* for Byzantine node and *tape* for audit log.
-[ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes the system as it is now.
+[ARCHITECTURE.md](../docs/OVERVIEW.md) describes the system as it is now.
 
 ## Decisions
 
@@ -114,7 +114,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 ## Bugs
 
 [bugs/](bugs) has one file for each bug that was taken up since commit bfd13bc. It says how the bug showed, its cause, its fix and its tests, what the fix cost, and what a second reader's attempt to break it found.
-Any bug that is still open is in the README's [known issues](../README.md#known-issues).
+Any bug that is still open is in the README's [known issues](../docs/KNOWN-ISSUES.md).
 
 ## Runs and reviews
 

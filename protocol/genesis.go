@@ -133,7 +133,7 @@ type MemberInfo struct {
 	Key  Key    `json:"key"`
 }
 
-// DefaultGenesis returns the rules of production, with nobody listed yet. Their totals fit the smallest host in docs/SIZING.md.
+// DefaultGenesis returns the rules of production, with nobody listed yet. Their totals fit the smallest host in docs/operators/CAPACITY.md.
 func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,

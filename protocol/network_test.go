@@ -18,7 +18,7 @@ const (
 	realISIN = "US0378331005" // a real ISIN that the test network lacks
 )
 
-// keyOf derives the test key with this name, as docs/PROTOCOL.md tells.
+// keyOf derives the test key with this name, as spec/README.md tells.
 func keyOf(name string) *edsig.PrivateKey { return edsig.NewKey(sha256.Sum256([]byte(name))) }
 
 func sign(name string, digest Hash) edsig.Signature {

@@ -1,5 +1,5 @@
 // Package protocol defines every byte that is signed in Korvane, and verifies
-// it offline. It needs nothing but a [Genesis]. docs/PROTOCOL.md says the same
+// it offline. It needs nothing but a [Genesis]. spec/ says the same
 // in prose, for clients in other languages.
 //
 // Members sign an [Obligation], a [Transaction] to a ledger, a [Request] about a reservation, and an

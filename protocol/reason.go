@@ -107,7 +107,7 @@ const (
 )
 
 var advice = map[Reason]string{
-	Malformed:         "It does not have the form that docs/PROTOCOL.md describes; correct it and send it again.",
+	Malformed:         "It does not have the form that the specification describes; correct it and send it again.",
 	BadID:             "Use an id of 1 to 64 bytes of UTF-8 without control characters.",
 	BadTradeDate:      "Give the trade date as a real day in the form YYYYMMDD.",
 	UnknownMember:     "A party is not a member of this network; check the names against the genesis file.",

@@ -250,7 +250,7 @@ func TestCheckAuthToken(t *testing.T) {
 }
 
 func TestEveryReasonIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../docs/PROTOCOL.md")
+	doc, err := os.ReadFile("../docs/reference/REASONS.md")
 	if err != nil {
 		t.Fatal(err)
 	}

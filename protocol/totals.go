@@ -8,7 +8,7 @@ import (
 )
 
 // A limit for each member does not bound what many members can make an authority hold. So the rules have totals as
-// well, and docs/SIZING.md says how much memory they need.
+// well, and docs/operators/CAPACITY.md says how much memory they need.
 
 // A Division says how a total is shared. Its first half goes to whoever comes. The other half is kept, in equal
 // portions, for those who have less than a portion. So a league can use up the first half, and nobody else's portion.

@@ -17,7 +17,7 @@ import (
 
 const overview = `Generated from api/korvane/v1/*.proto. Each node serves its own services over TLS 1.3: require its
 certificate's Ed25519 key to be the node's link_key in the genesis. One node's word proves nothing.
-docs/PROTOCOL.md says what is signed, and whom to believe. Put the pass first in a request.
+spec/ says what is signed, and whom to believe. Put the pass first in a request.
 A response leaves out fields that are zero or empty.`
 
 const gatewayOverview = `Generated from api/korvane/gateway/v1/gateway.proto. A firm's own gateway signs for it, and verifies all that

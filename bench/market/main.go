@@ -1,5 +1,5 @@
 // Command market makes the workloads of the Market tier's measurements, and lays out a record's acknowledgements
-// by time. docs/SIZING.md says how they are run.
+// by time. docs/operators/CAPACITY.md says how they are run.
 //
 //	market workload [flags] DIR
 //	market waits WORKLOAD RECORD FROM-TO...

@@ -105,7 +105,7 @@ those, so nothing can be signed before then, and nothing of a rehearsal counts l
 	flags.Int64Var(&g.ObligationLimit, "obligation-limit", g.ObligationLimit, "how many new obligations in one cycle a member can be a party to")
 	flags.IntVar(&g.FailDays, "fail-days", g.FailDays, "for how many days after its settlement date an obligation is tried")
 	flags.Int64Var(&g.DatedLimit, "dated-limit", g.DatedLimit, "how many obligations with dates a member can have open")
-	flags.Int64Var(&g.ObligationTotal, "obligation-total", g.ObligationTotal, "how many new obligations all members can save in one cycle; see docs/SIZING.md")
+	flags.Int64Var(&g.ObligationTotal, "obligation-total", g.ObligationTotal, "how many new obligations all members can save in one cycle; see docs/operators/CAPACITY.md")
 	flags.Int64Var(&g.DatedTotal, "dated-total", g.DatedTotal, "how many obligations with dates all members can have open")
 	flags.Int64Var(&g.SideTotal, "side-total", g.SideTotal, "how many unmatched sides all members can have")
 	flags.Int64Var(&g.BookTotal, "book-total", 0, "how many obligations a cycle tries before an excess takes turns (default 13000000)")

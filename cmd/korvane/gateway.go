@@ -95,7 +95,7 @@ func gatewayCommand() *cobra.Command {
 ISO 20022 and a page for operations staff on one port, until interrupted.
 
 Add its callers first. Off loopback it needs a TLS certificate. Several gateways on one
-host may share a folder, and then act as one. docs/GATEWAY.md has the rest.`,
+host may share a folder, and then act as one. docs/members/GATEWAY.md has the rest.`,
 		Example: `  korvane gateway caller desk --may read,instruct && korvane gateway --member M0001
   korvane gateway --member NORTHERN --key member.key --listen :8443 --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,

@@ -35,7 +35,7 @@ func rootCommand() *cobra.Command {
 		Use:   "korvane",
 		Short: "Clear trades, and settle them on two ledgers at once or not at all",
 		Long: `Korvane clears trades, and settles them on two ledgers at once or not at all.
-Start with 'korvane demo', and then 'korvane up' and docs/GUIDE.md.
+Start with 'korvane demo', and then 'korvane up' and docs/members/GUIDE.md.
 Every command has --json, and --help with an example.`,
 		Version:       version(),
 		SilenceUsage:  true,

@@ -40,7 +40,7 @@ func spareMemory() {
 }
 
 // keepWithinHost has garbage collected sooner as a node nears the memory that it may use. No answer depends on this.
-// It bounds only garbage: what the rules let members make an authority hold may be more than its host has (docs/SIZING.md).
+// It bounds only garbage: what the rules let members make an authority hold may be more than its host has (docs/operators/CAPACITY.md).
 func keepWithinHost() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryOfHost(os.DirFS("/")) / 100 * 85)

@@ -32,7 +32,7 @@ func recoverCommand() *cobra.Command {
 		Short: "Bring back a ledger or the council that is lost beyond its fault budget",
 		Long: `A recovery gives all the seats of one group to new keys, which go on from one surviving disk
 or from an export. It takes five operators, and a ledger's takes its issuer too. The network keeps
-its genesis, and what members have signed stays good. Follow docs/RECOVERY.md.
+its genesis, and what members have signed stays good. Follow docs/operators/RECOVERY.md.
 
 A ledger:     'korvane motion propose shut-out', plan, sign as the issuer, 'korvane motion propose recover', restore.
 The council:  dismiss, sign, order; and then plan, sign, order, restore.`,

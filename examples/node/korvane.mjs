@@ -1,4 +1,4 @@
-// The part of docs/PROTOCOL.md that a member needs to sign an obligation and to check what the council says of it.
+// The part of spec/ that a member needs to sign an obligation and to check what the council says of it.
 // The headings are that page's. It needs Node.js 20, and no package.
 import { createHash, createPrivateKey, createPublicKey, sign, verify } from 'node:crypto';
 

@@ -100,7 +100,7 @@ if (answer.reason === 'FORGOTTEN') {
   console.error('the trade date is forgotten, so the trade may have settled long ago');
   process.exit(6);
 }
-if (answer.reason) refuse(`not acknowledged: ${answer.reason}. Look that up in docs/PROTOCOL.md, for some refusals can end.`);
+if (answer.reason) refuse(`not acknowledged: ${answer.reason}. Look that up in docs/reference/REASONS.md, for some refusals can end.`);
 console.log(`acknowledged for cycle ${answer.cycle}, and the proof holds`);
 
 const { state, cycle } = await believe('GetStatus', { identities: [{ tradeDate, buyer, seller, tradeId }] },

@@ -1,5 +1,12 @@
 # advance-overflows-supply: a ledger whose supply is full cannot be recovered
 
+- **Severity:** delay
+- **Who is affected:** Members of a recovered ledger on which an asset's supply is near 2^63.
+- **What happens:** A lost payment, or money that the recovery withheld, waits until the issuer burns as much. If the lost history is from before protocol version 3, the recovery's plan fails.
+- **What to do:** Issuers should keep each supply well below 2^63, and burn to make room.
+
+## Record
+
 **This bug is open in part.**
 
 ## How it showed

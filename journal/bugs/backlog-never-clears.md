@@ -1,5 +1,10 @@
 # backlog-never-clears: once cycles took longer to settle than they lasted, the network fell ever further behind
 
+- **Severity:** delay
+- **Who is affected:** Networks whose cycles take longer to settle than they last, even with hardly any new trades.
+- **What happens:** The network falls ever further behind. Nothing is lost.
+- **What to do:** Lengthen the cycle by a motion.
+
 ## How it showed
 
 The review of 0856bba found it. Earlier runs on starved hosts had settled 97 of 232 cycles, and floods had left finality 67 s behind. **Part of this bug is open.**
@@ -10,7 +15,7 @@ Nothing tied intake to settlement. Its window follows only the log's speed.
 
 ## Fix
 
-Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../docs/LIMITS.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
+Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../spec/message-costs.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
 Nothing replicated changes. An outage makes only one cycle slow, and so never brakes intake. Light callers have a small rate of their own, and a shaped trade counts for each of its parts. Until it did, the brake failed on real processes.
 [The design](../88a-backlog.md) has the runs.
 

@@ -1,5 +1,12 @@
 # dated-pair-delays-finality: two members can have millions of trades due in one cycle
 
+- **Severity:** delay
+- **Who is affected:** All members, if two members have millions of dated trades due at once.
+- **What happens:** Each attempt to settle the cycle takes over a minute longer. Nothing is lost.
+- **What to do:** Operators can suspend the two members.
+
+## Record
+
 **This bug is open. Every member's finality can be late until the two are suspended, and nothing is lost.**
 
 ## How it showed

@@ -1,5 +1,12 @@
 # disks-fill-for-good: some records never leave the data folder
 
+- **Severity:** capacity
+- **Who is affected:** Operators of authorities.
+- **What happens:** Records of trades with distant last days are never archived, so the data directory keeps growing. A node whose disk is full stops.
+- **What to do:** Watch the disk, and enlarge it in time.
+
+## Record
+
 **This bug is open.** The review of 0856bba found it in the documents and the journal.
 
 The records of trades with distant last days are never archived (intake/lasting.go). A Byzantine authority can also add 20 replayed rows a second to history. A node that cannot write stops.

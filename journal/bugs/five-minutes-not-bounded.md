@@ -1,5 +1,12 @@
 # five-minutes-not-bounded: deadlines alone could take a cycle past five minutes
 
+- **Severity:** delay
+- **Who is affected:** Networks with a slow ledger, the fullest book that the rules allow, or hundreds of millions of trades due at once.
+- **What happens:** A cycle can take over five minutes to settle. Nothing is lost.
+- **What to do:** Mend the slow ledger, or lower the totals.
+
+## Record
+
 **Part of this bug is open.** The review of 0856bba found it.
 
 ## How it showed

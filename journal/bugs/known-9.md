@@ -9,4 +9,4 @@ We judged that this is no wrong answer, and changed nothing.
 - Promise 11 counts carries in cycles, and each of those cycles did try the obligation.
 - To carry an obligation for as long as the network is late would leave no bound on what is open, or on how long it is retained.
 
-Parties who want to be given until a certain day can sign a [last day](../../docs/PROTOCOL.md#dates). The test that showed the case is not kept.
+Parties who want to be given until a certain day can sign a [last day](../../spec/dates.md). The test that showed the case is not kept.

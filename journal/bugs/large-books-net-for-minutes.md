@@ -1,5 +1,12 @@
 # large-books-net-for-minutes: the largest books take minutes to net
 
+- **Severity:** delay
+- **Who is affected:** Networks with about 30 million trades in a cycle, many of them short.
+- **What happens:** Netting can take two minutes for one attempt on two cores, and over four minutes for three attempts. Nothing is lost.
+- **What to do:** Give the authorities more cores, or lower the totals.
+
+## Record
+
 **Part of this bug is open.** The review of 0856bba found it in the documents and the journal.
 
 ## How it showed

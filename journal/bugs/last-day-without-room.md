@@ -1,5 +1,12 @@
 # last-day-without-room: a queued trade's last day can end before it has room
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that trade through a venue, after an outage.
+- **What happens:** A queued trade is rejected when its last day ends, if the mandate's headroom on that day goes to other trades, or if its venue takes over 10 s to send it again.
+- **What to do:** Raise the mandate before the day ends, or book the rejected trade again.
+
+## Record
+
 It was foreseen in fixing [outage-at-last-cut](outage-at-last-cut.md). **It is fixed only in part.**
 
 ## How it showed

@@ -1,5 +1,10 @@
 # league-drops-responses: a league could have a slow reader's response cut off
 
+- **Severity:** delay
+- **Who is affected:** Members that pause while reading a long response, while colluding members leave 512 MiB unread at that node.
+- **What happens:** The response is dropped if the node's disk is nearly full, or busy with other responses.
+- **What to do:** Ask again.
+
 ## How it showed
 
 The review of 0856bba found it. Once a league left 512 MiB unread, the response that had stalled longest went, whoever's it was. A first fix spared only members with up to 256 KiB unread.

@@ -1,5 +1,12 @@
 # league-takes-the-room: four members of equal weight can take all the room that an outage hands on
 
+- **Severity:** delay
+- **Who is affected:** All members, after an outage of over an hour, on a network that has set no weights.
+- **What happens:** Four colluding members can use up the catch-up capacity. Other members' trades are then accepted `carry_cycles` + 1 cycles late, which is 20 minutes by default. No trade is lost.
+- **What to do:** Operators should set the members' weights.
+
+## Record
+
 The review of 0856bba found it. **After long outages it still costs others some cycles.**
 
 ## How it showed

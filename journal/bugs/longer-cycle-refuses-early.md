@@ -1,5 +1,12 @@
 # longer-cycle-refuses-early: after a held cut lengthens the cycle, a row is too late too soon
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that give `accept_by_ms`, if the cycle is lengthened just as an outage ends.
+- **What happens:** A trade can be refused as `TOO_LATE` before its time, for at most 32 cycles. Nothing is saved.
+- **What to do:** Sign the trade again with a later time.
+
+## Record
+
 **This bug is open.** The tenth hunt left it as a lead, and a test of a shard confirms it.
 
 **How it shows.** An outage holds the first cycle's cut until the time of the seventh, and that cut enacts cycles ten times as long. A row that may be accepted until the second cut-off gets `TOO_LATE`, though that is yet to come.

@@ -1,5 +1,12 @@
 # no-day-archived: a queued trade without dates holds back archiving
 
+- **Severity:** capacity
+- **Who is affected:** Operators of authorities.
+- **What happens:** A queued or retried trade without dates holds back archiving for as long as it waits, which in a queue can be 32 days. Nothing is lost.
+- **What to do:** Leave room on the data disk for 32 more days, or have the parties cancel the trade.
+
+## Record
+
 The review of 0856bba found it.
 
 ## How it showed

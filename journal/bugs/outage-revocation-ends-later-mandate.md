@@ -1,5 +1,12 @@
 # outage-revocation-ends-later-mandate: a revocation from an outage ends another desk's later mandate
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that revoke a mandate at a gateway during an outage, and then give a new one by other means.
+- **What happens:** The repeated revocation can end the later mandate, if both fall in one cycle and three authorities cannot say which came first.
+- **What to do:** Read the mandate after the outage, and give it again.
+
+## Record
+
 Found by the attempt to break [the gateway's new order](../85-gateway-truth.md). A revocation is recorded while no authority answers. The firm then gives a mandate on the command line, and the repeat ends that.
 A mandate that a restored folder has forgotten fares the same.
 

@@ -1,5 +1,12 @@
 # queue-spares-only-a-portion: what awaits a queue loses its tries once the places are taken
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that sell on what an outage has queued, when over 300,000 such trades (by default) fail at once.
+- **What happens:** Only that many trades, and then each member's quota, keep their retries. The rest can be rejected as short.
+- **What to do:** Fund the onward sales from other holdings, or book them again.
+
+## Record
+
 **This bug is open.** The eleventh hunt found it on real processes, with an `obligation_total` of 16.
 
 **How it shows.** After an outage of 18 cycles, a member's 18 purchases at a venue drain from the queue, two a cycle. Six of its 18 onward sales are rejected as short in a timely cycle, against promise 11.

@@ -1,5 +1,12 @@
 # queued-behind-a-flood: a good trade can run out of patience behind others
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that trade through a venue, after an outage.
+- **What happens:** A good trade that is queued behind a runaway venue's trades is rejected after 32 days, if new trades use up the mandate's headroom for so long.
+- **What to do:** Cancel the unwanted trades with their counterparties, or book the good trade again.
+
+## Record
+
 It was foreseen in designing [the rules for outages](../86-measuring-outages.md).
 
 ## How it showed

@@ -1,5 +1,10 @@
 # recovery-motion-does-nothing: a ledger's recovery could be enacted to no effect
 
+- **Severity:** delay
+- **Who is affected:** Operators that recover a ledger without first passing `shut-out`.
+- **What happens:** If the lost replicas answer just as the fifth operator approves, the recovery has no effect, and needs new keys. Nothing is lost.
+- **What to do:** Pass `shut-out` first.
+
 ## How it showed
 
 The review of 0856bba found it by reading. The lost replicas answered the council after its export.

@@ -1,5 +1,12 @@
 # refused-side-outdoes-release: a side that was refused has a replayed release refused too
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that restore a gateway's data directory from a backup.
+- **What happens:** A resent release can be refused as `OVERTAKEN` if another of the member's systems made the trade. The trade stays on hold.
+- **What to do:** Send a new release.
+
+## Record
+
 **Found by.** `TestAGatewayKeepsToTheFirmsIntent`, with `-intent-seed` 101 and 104, of 15 new seeds.
 
 **How it showed.** A firm sent a side on hold, and released it by its trade id before the match. After the match it booked that id again by mistake, and got `TRADE_REPEATED`. Its folder was then restored. The replayed release got `OVERTAKEN` for good, and the trade stayed on hold.
@@ -12,3 +19,5 @@ If another desk has made the trade, the folder cannot tell that from a forgotten
 **Cost.** One more row in a read that some repeats make. It was not timed.
 
 **Test.** `TestReplays/ARefusedSideOutdoesNothing` failed first.
+
+No test shows this yet.

@@ -1,5 +1,12 @@
 # replay-hides-own-note: after a restore, a provisional cancellation or release can reach the trade that followed it
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that restore a gateway's data directory from a backup.
+- **What happens:** An old cancellation or release can affect a later trade. It must have named a trade id that did not exist yet, and the later instruction with that id must be resent before it or in the same call. A released trade can then settle.
+- **What to do:** Resend instructions in their first order, one in each call.
+
+## Record
+
 Found by the eleventh hunt, as batched-replay-ignores-notes, and open.
 
 - **How it shows.** A cancellation by trade id finds nothing. A side follows it, and then something else makes the trade. After a restore the side is replayed before the cancellation is repeated, or in the same call, and before what made the trade. The cancellation then asks to cancel that trade. In one call with its side, a release likewise ends another desk's hold.

@@ -1,5 +1,12 @@
 # replayed-early-word-beats-later-one: after a restore, a word that had still been open can undo another desk's
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that restore a gateway's data directory from a backup.
+- **What happens:** A resent hold, release or priority that had been `provisional`, or a mandate that had awaited approval, can undo a later instruction from another of the member's systems. A held trade can then settle.
+- **What to do:** After resending, check the holds and mandates that your other systems gave since the backup, and give them again.
+
+## Record
+
 Found by the eleventh hunt, and open. A `provisional` release ended another desk's later hold, and a mandate that had awaited approval outlived another desk's revocation. A mark now [yields to the desk's own later one](replayed-mark-beats-last-word.md).
 
 - **Cause.** Nothing on the network says that the word has been given, so its replay is the newest.

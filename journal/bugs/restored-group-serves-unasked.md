@@ -1,5 +1,10 @@
 # restored-group-serves-unasked: a group that had gone back confirmed a second history while its keepers were out of reach
 
+- **Severity:** wrong answer
+- **Who is affected:** Members of a network whose operators start a whole group from backups while the other groups are out of reach. That is beyond the fault budget.
+- **What happens:** The group confirms a second history, until it hears from another group or from a member whose confirmation it has lost.
+- **What to do:** Never start a whole group from backups. Follow [the recovery](../../docs/operators/RECOVERY.md).
+
 ## How it showed
 
 The review of 0856bba found it by reading. All of a group's nodes start on backups, and no other group answers.

@@ -1,5 +1,12 @@
 # sdk-free-object: a process that held the SDK died of "found pointer to free object"
 
+- **Severity:** outage
+- **Who is affected:** Any Korvane process, and any program that uses the SDK.
+- **What happens:** A fault in Go can end the process with `found pointer to free object`, if the collector runs while a panic unwinds its stack. Both crashes so far were in a test that had already failed. Nothing is lost.
+- **What to do:** Start the process again, and repeat the calls that had no answer.
+
+## Record
+
 **This bug is open. One crash is traced to Go's runtime, and the other probably had the same cause.**
 
 ## How it showed

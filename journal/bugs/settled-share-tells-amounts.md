@@ -1,5 +1,12 @@
 # settled-share-tells-amounts: a quiet cycle's settled share tells what others' trades are worth
 
+- **Severity:** leak
+- **Who is affected:** Members that trade in a cycle with very few trades.
+- **What happens:** The published share of value that settled tells a member what the other trades are worth, though not whose they are.
+- **What to do:** There is no workaround.
+
+## Record
+
 **This bug is open.** The ninth hunt left it as a lead, and a test of the council confirms it. It is what [small-cycles-leak-amounts](small-cycles-leak-amounts.md) left.
 
 **How it shows.** A cycle settles a member's trade of 100, and carries one other. Its share is 25.00%, so that one is worth 300. The member learns neither its parties nor its security, nor anybody's balance.

@@ -1,5 +1,12 @@
 # slow-clock-delays-cuts: with two authorities down, cuts go by the slowest clock of the rest
 
+- **Severity:** delay
+- **Who is affected:** Everybody, while two authorities are down and a third has started with a slow clock. The same holds after the council restarts, while each ledger has one replica down and one slow.
+- **What happens:** Cycles close late by as much as the clock is slow. No trade is lost.
+- **What to do:** Correct the clock, or bring another node back.
+
+## Record
+
 **This bug is open.** It is what [slow-clock-hides-outage](slow-clock-hides-outage.md) left, which the ninth hunt showed on real processes.
 
 **How it shows.** Two authorities are down, and a third has started with a clock 10 s slow. Every cut is 10 s late, until that clock is set right or another authority is back.

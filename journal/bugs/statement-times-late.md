@@ -1,5 +1,12 @@
 # statement-times-late: a power cut could make a statement's times late by the whole outage
 
+- **Severity:** wrong answer
+- **Who is affected:** Members that read statements of a ledger which stopped just after a block.
+- **What happens:** If two replicas first apply that block after the outage, or have lost their disks, its time is late by the whole outage. Amounts and their order are right.
+- **What to do:** Check times near an outage against your own records.
+
+## Record
+
 **This bug is open in part.**
 
 **Found by.** The review of 0856bba, by reading.

@@ -1,5 +1,12 @@
 # sweep-leaves-funds-idle: a trade without a turn is rejected, though its funds are left over
 
+- **Severity:** wrong answer
+- **Who is affected:** Members with a trade on its last day, when more trades are due than one cycle can try.
+- **What happens:** A trade that is not tried in the day's last cycle can be rejected though its funds are left over, if it would credit an account that is short.
+- **What to do:** Book the trade again.
+
+## Record
+
 **This bug is open.** Random stories of a day's last cycle found it, in a check of [the sweep's last fix](sweep-cures-one-lack-only.md). It is what [the trial fit](sweep-rejects-covering-purchase.md) left. No earlier release swept at all.
 
 **How it shows.** A book takes turns. A purchase has none in the last cycle of its last day, and would give its buyer a bond that she is short of. It is rejected as `LAST_DAY_OVER`, and the cycle leaves her cash and the seller's bond untouched.

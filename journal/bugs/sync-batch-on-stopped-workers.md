@@ -63,7 +63,7 @@ In a build that gives every authority with workers a standby, `TestShortRun` kep
 ## As PROMISES.md listed it, under "Not promised"
 
 - **Progress while every process that has an ordered batch is stopped.** Five authorities store a batch before it is ordered, and at least three of them are honest and
-  keep their data. A worker gives its council process a copy of another authority's batch that is still not ordered after 5 s, and a [standby](../../docs/WORKERS.md#which-process-holds-a-shard) fetches each batch that is. So this needs three authorities to lose the very
+  keep their data. A worker gives its council process a copy of another authority's batch that is still not ordered after 5 s, and a [standby](../../docs/operators/WORKERS.md#which-process-holds-a-shard) fetches each batch that is. So this needs three authorities to lose the very
   workers that stored one batch, within about 6 s of storing it and before any other process has fetched it. The other two must be Byzantine, or must lose their workers too.
   Settlement then waits until one of those workers is started, and every authority says that it is behind. The batch cannot be skipped, because the stopped workers may have acknowledged it.
   If their disks are lost as well, that is beyond the fault budget.

@@ -1,5 +1,12 @@
 # unattended-reservation-ignores-deposit: without a reminder, a deposit ends no reservation's wait
 
+- **Severity:** delay
+- **Who is affected:** Members whose reservation waits for a cycle's lock after the call has ended.
+- **What happens:** A deposit does not end the wait. It lasts until the lock ends, for up to ten minutes. Nothing is lost.
+- **What to do:** Repeat the reservation after the deposit.
+
+## Record
+
 It is what is left of [blocked-reservation-ignores-deposit](blocked-reservation-ignores-deposit.md), and is open.
 
 - **Cause.** Only a call that waits sends a reminder. The council itself hears of no deposit.

@@ -1,6 +1,6 @@
 # Measuring the Market tier
 
-The results and the machines are in [PERFORMANCE.md](../../docs/PERFORMANCE.md#market-tier), and the runs have the same letters here.
+The results and the machines are in [PERFORMANCE.md](performance-of-version-1.md#market-tier), and the runs have the same letters here.
 All are single runs on shared hosts, which at times took a whole core from one of our machines.
 
 ## The tools

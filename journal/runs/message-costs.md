@@ -1,10 +1,10 @@
 # What one message can cost
 
-These are the estimates from before [the one scheduler](../66-one-scheduler.md), with the tests of each limit. [LIMITS.md](../../docs/LIMITS.md) has the limits of today.
+These are the estimates from before [the one scheduler](../66-one-scheduler.md), with the tests of each limit. [LIMITS.md](../../spec/message-costs.md) has the limits of today.
 
 This section gives the most processor time, memory and disk that each kind of message can cost an honest node. It has a row for every call of the API,
 every topic between nodes, and every kind of entry in a log. A message that is over a limit changes nothing, and a member is given a stable reason for it.
-Where a limit still lets one party affect another, the row says so, and [Not promised](../../docs/PROMISES.md#not-promised) repeats it.
+Where a limit still lets one party affect another, the row says so, and [Not promised](../../docs/RULEBOOK.md#not-promised) repeats it.
 
 **The limits are constants in the code**, whose names are in brackets. **The costs are reasoned from the code, unless they are marked "measured".** The measured ones
 come from a busy, shared host. Several times are worked out from one measurement, `BenchmarkVerifyAll`: one core takes 6.4 µs for each good signature in a large

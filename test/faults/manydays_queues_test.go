@@ -8,7 +8,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// This file has the books of the venue's trades that wait for room after an outage, as docs/PROTOCOL.md describes them.
+// This file has the books of the venue's trades that wait for room after an outage, as spec/mandates.md describes them.
 
 func (p *almanacPart) queued() bool { return p.open() && p.reason == protocol.OverMandate }
 

@@ -33,7 +33,7 @@ type fullBook struct {
 }
 
 // Members and venues use up every total of version 1's default rules, with obligations that all fail.
-// SIZING.md says that an authority then fits a host of 2 GB. A part of the totals must fit that part of the host,
+// docs/operators/CAPACITY.md says that an authority then fits a host of 2 GB. A part of the totals must fit that part of the host,
 // with an allowance for the program and its caches, which do not shrink with the totals.
 func TestAnAuthorityFitsItsHostWhenEveryTotalIsUsedUp(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 package main
 
-// This file is the part of docs/PROTOCOL.md that venues need: mandates, bundles, and paths from several leaves at once.
+// This file is the part of spec/ that venues need: mandates, bundles, and paths from several leaves at once.
 
 import (
 	"cmp"

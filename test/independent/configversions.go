@@ -1,6 +1,6 @@
 package main
 
-// This file is the part of docs/PROTOCOL.md by which a network changes: amendments and handovers.
+// This file is the part of spec/ by which a network changes: amendments and handovers.
 
 import (
 	"bytes"

@@ -1,6 +1,6 @@
 package main
 
-// This file loses a whole group at some moment of a simulated run, and recovers it as docs/RECOVERY.md says.
+// This file loses a whole group at some moment of a simulated run, and recovers it as docs/operators/RECOVERY.md says.
 
 import (
 	"context"

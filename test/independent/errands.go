@@ -1,6 +1,6 @@
 package main
 
-// This file is what the clerks do. Each follows docs/GUIDE.md, takes the short cuts that people take, and has bad luck.
+// This file is what the clerks do. Each follows docs/members/GUIDE.md, takes the short cuts that people take, and has bad luck.
 
 import (
 	"context"

@@ -1,6 +1,6 @@
 package main
 
-// This file is the clerk who pays through gateways, as docs/GATEWAY.md says. The judge holds its payments against its account.
+// This file is the clerk who pays through gateways, as docs/members/GATEWAY.md says. The judge holds its payments against its account.
 
 import (
 	"bufio"

@@ -1,6 +1,6 @@
 package main
 
-// This file is the clerk who speaks ISO 20022 to a gateway, as docs/STATEMENTS.md says.
+// This file is the clerk who speaks ISO 20022 to a gateway, as docs/members/ISO20022.md says.
 
 import (
 	"fmt"

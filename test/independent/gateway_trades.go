@@ -1,6 +1,6 @@
 package main
 
-// This file is the clerk who trades through gateways, as docs/GATEWAY.md says. The bank answers it through the checker's own client.
+// This file is the clerk who trades through gateways, as docs/members/GATEWAY.md says. The bank answers it through the checker's own client.
 
 import (
 	"fmt"

@@ -226,7 +226,7 @@ func (j *judge) notes() {
 	}
 }
 
-// errorCodes are those of docs/PROTOCOL.md for a call that is well formed.
+// errorCodes are those of spec/api.md for a call that is well formed.
 var errorCodes = map[string]string{
 	"BAD_PASS": "unauthenticated", "RETRY_LATER": "resource_exhausted", "NOT_READY": "unavailable",
 	"NOT_KEPT": "out_of_range", "NOT_A_PARTY": "invalid_argument",

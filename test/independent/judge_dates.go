@@ -1,6 +1,6 @@
 package main
 
-// This file judges obligations with dates, by the section "Dates" of docs/PROTOCOL.md.
+// This file judges obligations with dates, by the section "Dates" of spec/dates.md.
 
 import (
 	"cmp"

@@ -11,7 +11,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
-// These are the quota of transfers and the page of reservations in docs/PROTOCOL.md.
+// These are the quota of transfers and the page of reservations in spec/ledgers.md.
 const (
 	transferQuota    = 65_536
 	transferWeight   = 7

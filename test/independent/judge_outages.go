@@ -1,6 +1,6 @@
 package main
 
-// This file holds disturbed cycles and aborts against the faults that were dealt, by the section "Outages" of docs/PROTOCOL.md.
+// This file holds disturbed cycles and aborts against the faults that were dealt, by the section "Outages" of spec/outages.md.
 //
 // A busy host delays a signal, and stalls nodes that have no fault. So only a simulated run knows when the service was away.
 

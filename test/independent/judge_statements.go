@@ -1,6 +1,6 @@
 package main
 
-// This file holds the order, the pledged amounts and the times in statements against docs/STATEMENTS.md.
+// This file holds the order, the pledged amounts and the times in statements against docs/members/ISO20022.md.
 
 import (
 	"cmp"

@@ -1,6 +1,6 @@
 package main
 
-// This file works out who has a turn, by the section "Turns" of docs/PROTOCOL.md, and holds the outcomes at dusk against that.
+// This file works out who has a turn, by the section "Turns" of spec/dates.md, and holds the outcomes at dusk against that.
 
 import (
 	"math"

@@ -1,6 +1,6 @@
 package main
 
-// This file judges how a wait for room ends, and what a queue spares, by the section "Queues" of docs/PROTOCOL.md.
+// This file judges how a wait for room ends, and what a queue spares, by the section "Queues" of spec/mandates.md.
 
 import (
 	"cmp"

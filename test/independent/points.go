@@ -16,7 +16,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
-// A point has a count for each mark, as in docs/PROTOCOL.md.
+// A point has a count for each mark, as in spec/api.md.
 type point map[string]uint64
 
 func pointIn(header string) point {

@@ -1,6 +1,6 @@
 package main
 
-// This file is the load of signers who veto or hold a trade before it is saved, and the judging of it, by the section "Proviso" of docs/PROTOCOL.md.
+// This file is the load of signers who veto or hold a trade before it is saved, and the judging of it, by the section "Proviso" of spec/holds.md.
 
 import (
 	"cmp"

@@ -1,6 +1,6 @@
 package main
 
-// This file is the section "Recovery" of docs/PROTOCOL.md. No run replaces an issuer's key, so every lineage is empty.
+// This file is the section "Recovery" of spec/handovers.md. No run replaces an issuer's key, so every lineage is empty.
 
 import (
 	"errors"

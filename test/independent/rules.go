@@ -1,6 +1,6 @@
 package main
 
-// This file says which reason each row has earned, by the lists of checks in docs/PROTOCOL.md.
+// This file says which reason each row has earned, by the lists of checks in spec/.
 
 import (
 	"bytes"
@@ -160,7 +160,7 @@ func dated(reason string) bool {
 	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE"
 }
 
-// The rest is the table of suspension and delisting in docs/GOVERNANCE.md.
+// The rest is the table of suspension and delisting in docs/operators/GOVERNANCE.md.
 
 func isBar(reason string) bool {
 	return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" || reason == "VENUE_SUSPENDED"

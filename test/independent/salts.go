@@ -66,7 +66,7 @@ func (r *run) readAuditLog(ctx context.Context, node int) (auditLog []byte) {
 	return nil
 }
 
-// saltsIn returns the hash of each lock's part, followed by its salt. PROTOCOL.md leaves the form of an entry to
+// saltsIn returns the hash of each lock's part, followed by its salt. spec/ leaves the form of an entry to
 // the code, so it takes for a lock any bytes that read as one, and whose part has the hash that their proposal names.
 // For a part that builds on a stage, it also returns its hash followed by the one that it would have if it had brought all its legs.
 func saltsIn(auditLog []byte, ledger int, last uint64) (salts, unstaged []byte) {

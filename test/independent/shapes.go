@@ -1,6 +1,6 @@
 package main
 
-// This file is the load of shaped trades, and their division by the formula in docs/PROTOCOL.md.
+// This file is the load of shaped trades, and their division by the formula in spec/obligations.md.
 
 import (
 	"context"

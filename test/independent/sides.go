@@ -1,6 +1,6 @@
 package main
 
-// This file is the one-sided rows of docs/PROTOCOL.md, and the load of firms that each send their own side of a trade.
+// This file is the one-sided rows of spec/matching.md, and the load of firms that each send their own side of a trade.
 
 import (
 	"cmp"

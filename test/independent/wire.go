@@ -1,6 +1,6 @@
 package main
 
-// This file is docs/PROTOCOL.md in Go, written from that page and sharing nothing with the service.
+// This file is spec/ in Go, written from those pages and sharing nothing with the service.
 
 import (
 	"cmp"

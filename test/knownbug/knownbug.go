@@ -8,7 +8,7 @@
 //	}
 //
 // Such a test really runs. It runs in a second process of the same test program, so that its failure can be read.
-// The README lists each open bug by its id, under "Known issues".
+// Its id names a file in journal/bugs. docs/KNOWN-ISSUES.md lists it, or, if it is a limit of the design, the rulebook's "Not promised".
 package knownbug
 
 import (
@@ -60,7 +60,7 @@ func Sometimes(t *testing.T, id, reason string, test func(*testing.T)) {
 func judge(id, reason, output string, failed bool) (complaint string) {
 	switch {
 	case !failed:
-		return fmt.Sprintf("%s no longer shows. If it is fixed, unwrap its test and take it out of the README's known issues.", id)
+		return fmt.Sprintf("%s no longer shows. If it is fixed, unwrap its test and close it as CONTRIBUTING.md says.", id)
 	case !regexp.MustCompile(reason).MatchString(output):
 		return fmt.Sprintf("the test of %s should fail with %q, and has failed in another way.", id, reason)
 	}

@@ -9,5 +9,5 @@ func TestTheGatewaysGuide(t *testing.T) {
 	need(t, "openssl")
 	// A loaded host may need longer than a person would wait.
 	const patient = `korvane() { case "$1 $2" in up*) exec korvane "$@";; "gateway --"*) exec korvane "$@" --timeout 2m;; mint*) command korvane "$@" --timeout 2m;; *) command korvane "$@";; esac; }`
-	followPage(t, "../../docs/GATEWAY.md", patient, "")
+	followPage(t, "../../docs/members/GATEWAY.md", patient, "")
 }

@@ -110,7 +110,7 @@ func FuzzApplyReceipts(f *testing.F) {
 			w.Report(titleNet)
 		}
 		// A receipt that is too long, or that always has more pages, is no answer, and only the deadline ends that wait.
-		// By PROTOCOL.md, the balances of the two accounts that the lock debits may always take 62 bytes.
+		// By spec/, the balances of the two accounts that the lock debits may always take 62 bytes.
 		tooLong := len(changes) > 62 && w.Council.Received(reserve) == 0
 		if _, _, waiting := w.Council.Undecided(); waiting && (tooLong || bytes.HasSuffix(changes, []byte{1})) {
 			w.Expire()

@@ -2,7 +2,7 @@ package council
 
 import "korvane.example/korvane/protocol"
 
-// What one of each thing takes at the worst, in bytes of live memory. docs/SIZING.md explains them, and the tests measure them.
+// What one of each thing takes at the worst, in bytes of live memory. docs/operators/CAPACITY.md explains them, and the tests measure them.
 const (
 	bookRowBytes     = 180
 	reservationBytes = 180

@@ -19,7 +19,7 @@ func TestTheDefaultRulesKeepTheCouncilWithinEightGigabytes(t *testing.T) {
 	}
 }
 
-// docs/SIZING.md gives the tier of 10,000 a second the same host.
+// docs/operators/CAPACITY.md gives the tier of 10,000 a second the same host.
 func TestTheNextTiersTotalsFitItsHost(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "large-tiers-outgrow-hosts", `GB at the worst`, func(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 // Each worker's folder has a copy of its authority's node.key, as deploy.txtar shows. Whoever gives that key up must be told of them.
 func TestTheRunbookGivesUpAKeyAtTheWorkersToo(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/RUNBOOK.md")
+	text, err := os.ReadFile("../../../docs/operators/RUNBOOK.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 // Package statement writes a member's statements for a run of cycles, as CSV and as
 // ISO 20022 messages. It streams what the SDK has had confirmed, and holds no more in
-// memory than a sum for each asset and two times for each cycle. docs/STATEMENTS.md describes the files.
+// memory than a sum for each asset and two times for each cycle. docs/members/ISO20022.md describes the files.
 package statement
 
 import (

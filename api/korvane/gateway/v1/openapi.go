@@ -1,4 +1,4 @@
-// Package gatewayv1 has the messages of the API that korvane gateway serves. docs/GATEWAY.md describes it.
+// Package gatewayv1 has the messages of the API that korvane gateway serves. docs/members/GATEWAY.md describes it.
 package gatewayv1
 
 import _ "embed"

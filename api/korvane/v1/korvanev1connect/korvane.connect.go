@@ -1,6 +1,6 @@
 // Korvane's public API. Each node serves it over TLS on one port, as gRPC,
 // gRPC-Web and Connect (JSON or binary). These messages are only envelopes:
-// what is signed is the encoding in docs/PROTOCOL.md, never protobuf or JSON.
+// what is signed is the encoding in spec/, never protobuf or JSON.
 //
 // One node's word proves nothing. Believe an answer when it has a proof, or
 // when three authorities, or two replicas of a ledger, give the same.

@@ -1,12 +1,12 @@
 # Performance
 
-**These figures are protocol version 1's**, but for the gateway's, and the council's benchmark of [dated obligations](#dated-obligations). Version 2 has [its own timings](../journal/runs/timings-of-version-2.md).
+**These figures are protocol version 1's**, but for the gateway's, and the council's benchmark of [dated obligations](#dated-obligations). Version 2 has [its own timings](timings-of-version-2.md).
 
 The number that matters most is p99 time to finality with members short: from a cycle's cut-off until members have
 heard from both ledgers that it is committed. Over a whole day it was **56.3 ms** at commit 9a3fc9e. A cycle of 30 million takes
 [1.3 s](#on-15-hosts), and one of 300 million [8 to 10 s](#a-million-a-second). Several targets are missed, and each section says which.
 
-Under protocol version 3, acknowledgements and deposits take [longer](../journal/runs/eleventh-hunt.md#what-the-fixes-cost) than the figures here, since each waits for a kept head. Finality is a few milliseconds later, and under faults up to a cycle.
+Under protocol version 3, acknowledgements and deposits take [longer](eleventh-hunt.md#what-the-fixes-cost) than the figures here, since each waits for a kept head. Finality is a few milliseconds later, and under faults up to a cycle.
 
 ## The gateway
 
@@ -15,7 +15,7 @@ That is three runs of `go run ./bench/gateway` at commit 64522a6f.
 
 ## What the fixes cost
 
-Commit bfd13bc is from before the fixes in [journal/bugs/](../journal/bugs), and 15bff1a from after all but the last, which changes an exit code. They played the same workload in turn, three times each, on a 32-core EPYC host
+Commit bfd13bc is from before the fixes in [journal/bugs/](../bugs), and 15bff1a from after all but the last, which changes an exit code. They played the same workload in turn, three times each, on a 32-core EPYC host
 that ran nothing else of ours. It has 24 cycles of 2 s, each of 40,000 obligations with 3% short.
 
 ```sh
@@ -39,13 +39,13 @@ korvane replay --workload w --record r --rtt 30ms --json
 The median finality was 3 to 6 ms later in five pairs of runs, and 2 ms earlier in one. The worst finality was 9 and 17 ms later in two pairs, and within 4 ms in the others.
 The other figures lie within the spread of the runs, or at its edge. Both commits settled 97.19% of the value in its first cycle.
 
-These cycles do not overlap, so they do not show the one large cost: [a cycle that is cut before the last commit has been reported](../journal/bugs/known-1.md) starts a round trip to the ledgers later. A backlog of empty cycles took 57 ms for each, where it took 34.
+These cycles do not overlap, so they do not show the one large cost: [a cycle that is cut before the last commit has been reported](../bugs/known-1.md) starts a round trip to the ledgers later. A backlog of empty cycles took 57 ms for each, where it took 34.
 Each file in journal/bugs/ has its own fix's cost in availability and in formats. The figures in the rest of this page are from before the fixes.
 
 ## Beside PostgreSQL
 
 These are the figures to compare us by. They were taken in a review of commit d4ae1c5, and have not been repeated since. Their records are not in this repository.
-[The README](../README.md) quotes them.
+[The README](../../README.md) quotes them.
 
 | time from cut-off to finality | Korvane | PostgreSQL |
 | --- | --- | --- |
@@ -60,7 +60,7 @@ and at 1,047 ms on a shared one, where 48 of 111 cycles took two attempts. The l
 
     CYCLES=8 bench/run.sh late-rtt margin-rtt margin        # and with BUSY=16 for busy loops
 
-[The design journal](../journal/45-late-funding.md) has the designs. Each run has 8 cycles of 40,000 obligations, 3% short, at 1.5 s a cycle and with one cycle of carry, on 32 AMD EPYC cores.
+[The design journal](../45-late-funding.md) has the designs. Each run has 8 cycles of 40,000 obligations, 3% short, at 1.5 s a cycle and with one cycle of carry, on 32 AMD EPYC cores.
 Every record passed `korvane check`. Times are in ms, and three figures are three runs with fresh seeds. Late deposits fund 200 sales in the last 100 ms of each cycle.
 
 **In this table the host was quiet only for the first trial.** In the later runs other work on it kept our cores waiting, for 7 to 76 core-seconds in about a minute where the trial had under 1. The third
@@ -83,10 +83,10 @@ Late deposits were final within **214, 223 and 216** at worst, which meets the t
 one cycle of that run took three attempts, and we have not found why.
 Members' own requests wait longer around a cut-off, since ledger transactions give way to the lock and blocked rows are no longer refused at once.
 Deposits that miss the last block before the cut-off count for the next cycle, which took the share settled in the first cycle from 97.00% to 96.93%.
-All these runs were made before [a fix](../journal/bugs/core-late-deposit-misses-exchange.md) by which more late deposits cost a cycle a second attempt.
+All these runs were made before [a fix](../bugs/core-late-deposit-misses-exchange.md) by which more late deposits cost a cycle a second attempt.
 
 An ordinary cycle still locks only its net debits. That was at most 306 to 318 million in cash, for 2.9 to 3.8 million-seconds a cycle, in three runs. We did not measure d4ae1c5 on that seed;
-[an earlier trial](../journal/14-finality.md) had 303 million and 3.5 to 5.8.
+[an earlier trial](../14-finality.md) had 303 million and 3.5 to 5.8.
 
 **Beside 16 busy loops on 32 cores** the target is 0.6 of the peer's time, and it is met, though only just in the third run. The workload is the peer's own, with four members short, and is the same
 in each run. The first run has 47 cycles of 2 s and the others 17.
@@ -117,13 +117,13 @@ Every record passed `korvane check`.
 | | worst finality, ms | 100, 106, 119 | **174, 149, 139** | **slower** |
 | | value in the first cycle, % | 73.3, 71.3, 70.4 | **72.3, 70.3, 69.3** | **lower** |
 
-The whole host used 23% less processor time. Acknowledgements wait longer because [batches are now paced](../journal/46-leaner-rows.md). Where many obligations are carried, they now go
+The whole host used 23% less processor time. Acknowledgements wait longer because [batches are now paced](../46-leaner-rows.md). Where many obligations are carried, they now go
 first, which costs time and first-cycle value. A whole day's p99 has not been measured again.
 
 ### Every shape of the generator
 
 These are eight cycles of 40,000 obligations at 1.5 s a cycle (seed 4108), on a quiet 32-core host. Each figure is the worst finality of one run in milliseconds, from a record that passed `korvane check`.
-They are of earlier commits than the table above, which differ in much besides netting. [The design journal](../journal/42-netting-regressions.md) says what was changed, and why.
+They are of earlier commits than the table above, which differ in much besides netting. [The design journal](../42-netting-regressions.md) says what was changed, and why.
 
 | shape | d4ae1c5 | 97ece7c | 207b38d | 7ba4c4c | |
 | --- | --- | --- | --- | --- | --- |
@@ -157,7 +157,7 @@ to add the peer and the bound. Each case is `korvane generate`, `replay` and `ch
 
 The host was a quiet virtual machine with 32 AMD EPYC cores, on shared hardware. The rows marked † ran on a Xeon.
 *Baseline* is commit b46afb6, the first that settled a whole workload. *Present* is 9a3fc9e unless a row names another commit. The table has not been measured again since
-the limits on what each message may cost were added, from 397bfdb on. In [three shorter runs](../journal/34-worst-costs.md#what-all-the-bounds-cost-an-honest-network) they made an ordinary
+the limits on what each message may cost were added, from 397bfdb on. In [three shorter runs](../34-worst-costs.md#what-all-the-bounds-cost-an-honest-network) they made an ordinary
 cycle about 3 ms slower, and a margin storm about 20 ms. The *peer* is what a user would otherwise build: netting in SQL and two-phase commit over PostgreSQL 15, with one trusted
 coordinator, no quorum and no signatures in the timed path. It is not in this repository. Times are in ms. Where there are three figures they are
 three runs, with seeds 91 to 93, in which baseline and present took turns. The peer's cascades, and the baseline's day, ran earlier,
@@ -196,7 +196,7 @@ later, while every status was read and the history exported.
 **The miss.** With the largest dealer short, one run of three was 0.8 ms over its target, so we are at that target and not safely under it. An earlier three, of 7ac90cf
 on a host that kept our cores waiting, had worst cycles of 130, 150 and 75 ms against targets of 130, 123 and 105. The four rounds of ordering take
 about 26 ms whatever is in them, which leaves some 50 ms for everything else, a stall of the host included. Such a cycle excludes up to 41,000 obligations, and
-that choice is serial. [The design journal](../journal/15-netting-at-scale.md) has the designs that were tried. They took the median from 80-105 ms to 61-68 on that host,
+that choice is serial. [The design journal](../15-netting-at-scale.md) has the designs that were tried. They took the median from 80-105 ms to 61-68 on that host,
 and cost 0.3 to 0.4 points of value at 90% funding.
 
 **These workloads are hard on the peer.** It can only exclude whole members. With shortfalls spread over all
@@ -234,7 +234,7 @@ Six hundred feeds and the console add 8 to 10 µs to each obligation.
 **Value.** With every account funded to 90% of its need, the linear program's bound is out of reach, because it splits
 obligations. On two other seeds, a bound that keeps them whole was 69 to 70%, and an earlier version was 3.2 to 3.4 points below it. On
 harder markets of our own making, 3% short, we were 0.13 to 0.48 points below the linear program
-([journal](../journal/03-shortfalls.md)).
+([journal](../03-shortfalls.md)).
 
 ## Where the time goes
 
@@ -254,11 +254,11 @@ Medians of the Xeon's day, from before netting was shared among cores. Netting a
 | it applies the legs, and members hear | 50.7 | 3.3 |
 
 The next bottleneck is the four rounds of ordering, and after them netting, which begins only at the cut.
-[The design journal](../journal/14-finality.md) has the two trade-offs, and what failed.
+[The design journal](../14-finality.md) has the two trade-offs, and what failed.
 
 ## Value settled
 
-These are first cycles of 40,000 obligations in which members are very short. [The design journal](../journal/35-netting-value.md) describes the books, and the bound, which keeps obligations whole.
+These are first cycles of 40,000 obligations in which members are very short. [The design journal](../35-netting-value.md) describes the books, and the bound, which keeps obligations whole.
 Each row is five seeds (7401 to 7405) that played no part in tuning. The new values and the finality come from `korvane replay` on 15 processes at commit 7ba4c4c, and all the records passed `korvane check`.
 The old values are from calling the earlier netting directly, on five other seeds.
 
@@ -310,13 +310,13 @@ is no larger. Every figure is from a record of the running cluster that passed `
 | shaped | deep, the default | 5 | about as many | **89.7 to 90.1%** | 0.2 to 0.4 s |
 
 All 15 processes shared four cores of a busy host, so seven authorities searched on those at once, and the times are no measure of a real network.
-On the shaped book a deep search buys only 0.3 points, so the cheap test now declines it. The rows have different seeds. [The design journal](../journal/41-shaping.md) has other ways to shape it.
+On the shaped book a deep search buys only 0.3 points, so the cheap test now declines it. The rows have different seeds. [The design journal](../41-shaping.md) has other ways to shape it.
 
 ## What an obligation costs
 
 `go run ./bench/market capacity KORVANE signed|sides|venues` finds the most rows a second that hold for 30 s with a p99 wait under 2 s, once ten million are retained. `-rate` tries one rate, and `-cut` adds a power cut. Flags of `replay` may follow.
 
-[bench/cost.sh](../bench/cost.sh) plays 12 cycles of two seconds at 60,000 obligations a second, with uneven traffic and 3% short, and checks the record. It gives all of the busiest authority's processor time,
+[bench/cost.sh](../../bench/cost.sh) plays 12 cycles of two seconds at 60,000 obligations a second, with uneven traffic and 3% short, and checks the record. It gives all of the busiest authority's processor time,
 and all of one authority's data folder, for each obligation. These are three seeds, with old and new in turn on a quiet host of 32 cores. The first seed ran before signatures were verified in larger sums.
 
 | | d4ae1c5 | signed by both parties | from venues |
@@ -332,7 +332,7 @@ and all of one authority's data folder, for each obligation. These are three see
 The margins are thin, and one run from venues missed its target. The figures for disk include 8 bytes for the log and the checkpoints, which do not grow with history, and lack about 4 for the newest records, which
 were still in memory. Trade ids had five to eight characters, and each further one costs a byte.
 
-**Acknowledgements wait longer under load**, because [fewer blocks and batches](../journal/46-leaner-rows.md#blocks-cost-more-than-rows) are half of the saving for a venue's row. At 20,000 signed obligations a second their
+**Acknowledgements wait longer under load**, because [fewer blocks and batches](../46-leaner-rows.md#blocks-cost-more-than-rows) are half of the saving for a venue's row. At 20,000 signed obligations a second their
 p99 went from 62 ms to 131 ms, against a target of 150. An obligation then cost 43 µs where it had cost 64, and median finality was 44 ms where it had been 41. That is one run of each.
 
 With 6,000 members, 100,000 securities and four shards, a row from a venue cost 13.5 µs at 60,000 a second, in one run. The next bottleneck is the signatures for a signed row, and the log's blocks for a venue's.
@@ -340,7 +340,7 @@ With 6,000 members, 100,000 securities and four shards, a row from a venue cost 
 ## Dated obligations
 
 These are single runs on four cores of a busy host, with uneven trading among 600 members, and 3% of trades that cannot settle. They come from two benchmarks, and not from records that
-`korvane check` has passed. [Version 2's timings](../journal/runs/timings-of-version-2.md) have the full size on a cluster. An ordinary cycle has 40,000 plain obligations.
+`korvane check` has passed. [Version 2's timings](timings-of-version-2.md) have the full size on a cluster. An ordinary cycle has 40,000 plain obligations.
 
 | one council alone, with its records on disk (`BenchmarkDates` in internal/core/council) | work after the cut, median | records written |
 | --- | --- | --- |
@@ -363,11 +363,11 @@ With 35.2 million waiting, a snapshot has 3 MB, and restoring it takes 78 ms.
 There all seven authorities net on the same four cores. They all restarted in 6 s while the obligations waited.
 
 **A trade that comes as two sides costs more.** At 6,000 a second on four shared cores it took 82 and 90 µs, and about 890 bytes, where a countersigned one took 55 and 50 µs, and 180 bytes. Before matching was added that
-was 50 and 53 µs. Sides have not been measured on a quiet host, or at a higher rate. [The journal](../journal/53-matching.md#what-it-costs) has the waits.
+was 50 and 53 µs. Sides have not been measured on a quiet host, or at a higher rate. [The journal](../53-matching.md#what-it-costs) has the waits.
 
 ## At the brief's real pace
 
-[bench/idle.sh](../bench/idle.sh) adds up the processor time of all 15 nodes. These are three runs of each build on a quiet host of 32 cores, over 10 s when idle and 16 s
+[bench/idle.sh](../../bench/idle.sh) adds up the processor time of all 15 nodes. These are three runs of each build on a quiet host of 32 cores, over 10 s when idle and 16 s
 between cut-offs at 133 obligations a second from one client. The first two builds took turns, and the third ran later. The records were checked.
 
 | | d4ae1c5 | efb8a33 | 5f2d07f | target |
@@ -405,7 +405,7 @@ The second entry is quicker because the timeouts remember the first.
 | all that a node receives | 5.4 s, 1.1 s | 7.8 s, 1.7 s |
 | all that a node sends | 7.4 s, 3.1 s | 14.3 s, 6.3 s |
 
-[The design journal](../journal/28-streams.md) has what was tried, and what the streams cost on saturated cores.
+[The design journal](../28-streams.md) has what was tried, and what the streams cost on saturated cores.
 
 ## Overload and recovery
 
@@ -428,7 +428,7 @@ Capacity is what was saved in a minute in which somewhat more was offered. "Befo
 | status | shows the backlog | said all was well | `OVERLOADED`, with 1.4 million rows held back and the oldest 21 s old | met |
 
 All nodes then lost power for 10 s, at 80% of their own network's capacity, in a run of 115 s. Before, p99 was 88 s, and waits never became normal.
-Normal means a p99 under 2 s from then on, and is counted from the power's return. There were two rounds before restarts were made shorter, and [three after](#power-cuts-with-shorter-restarts). In all of them old rows earned a larger share, in the first with a smaller limit. They [no longer do](../journal/bugs/known-10.md).
+Normal means a p99 under 2 s from then on, and is counted from the power's return. There were two rounds before restarts were made shorter, and [three after](#power-cuts-with-shorter-restarts). In all of them old rows earned a larger share, in the first with a smaller limit. They [no longer do](../bugs/known-10.md).
 
 | | p99 wait (target 25 s) | normal again (target 80 s) | |
 | --- | --- | --- | --- |
@@ -439,7 +439,7 @@ Normal means a p99 under 2 s from then on, and is counted from the power's retur
 
 So the service recovered, but **the target of 25 s was met in only 4 runs of 12**. Nothing was saved for 13 to 18 s, since nodes took seconds to restart, and the rows of that time were most of the tail.
 The second round's hosts saved about a tenth less than the first's while they worked off the backlog. The later figures for one client were taken just after that round, and after calls that queue had been made smaller.
-We do not know which of the two lowered them. With workers the drivers were up to 3.6 s late at p99. [The journal](../journal/43-flow-control.md) has the earlier and worse rounds.
+We do not know which of the two lowered them. With workers the drivers were up to 3.6 s late at p99. [The journal](../43-flow-control.md) has the earlier and worse rounds.
 
 ```sh
 go run ./bench/market steps -seed 1 overload 32000:10 130000:30 10000:20     # rows a second, and seconds
@@ -493,7 +493,7 @@ A cut just before a cut-off was not repeated with workers.
 This is 750 times the brief: 6,000 members, 100,000 securities, and 100,000 obligations a second in five-minute cycles, 3% of them
 short. The largest dealer buys a fifth of them, and the rate doubles in the last 30 s of each cycle. Every authority verifies both
 signatures on each. Every time and rate is from a record that passed `korvane check`, and each is from a single run.
-[SIZING.md](SIZING.md) says how to repeat them, and [the journal](../journal/runs/19-market-tier.md) what went wrong first.
+[CAPACITY.md](../../docs/operators/CAPACITY.md) says how to repeat them, and [the journal](19-market-tier.md) what went wrong first.
 
 ### On 15 hosts
 
@@ -641,7 +641,7 @@ acknowledgements was 626 ms, against 257 ms afterwards. In the second, `korvane 
 
 ### The audit
 
-Two records that passed `korvane check` were exported and audited in the two steps of [AUDIT.md](AUDIT.md#dividing-it-among-hosts), on the same four busy cores. Each had 6,000 members, 100,000 securities and
+Two records that passed `korvane check` were exported and audited in the two steps of [AUDIT.md](../../docs/AUDIT.md#dividing-it-among-hosts), on the same four busy cores. Each had 6,000 members, 100,000 securities and
 four shards. The processor times include the genesis, the opening balances and 24,000 mandates, so larger histories should cost a little less.
 
 | for each obligation | signed by both (774,000; seed 4903) | from venues (2.9 million; seed 4902) |
@@ -655,7 +655,7 @@ four shards. The processor times include the genesis, the opening balances and 2
 With the deep effort, the last step took 8 µs for each of 3 million, most of it netting.
 
 One shard of each of runs E and G was exported and audited on a host of 8 cores. Each had ten minutes of trading. The last step has not been run at these sizes.
-[SIZING.md](SIZING.md#reads-and-the-audit) works out the cores.
+[CAPACITY.md](../../docs/operators/CAPACITY.md#reads-and-the-audit) works out the cores.
 
 | one shard | obligations | export | audit | for each obligation | peak memory | report |
 | --- | --- | --- | --- | --- | --- | --- |
