@@ -1,6 +1,7 @@
 package protocol
 
 // This file lists every branch on the protocol version, each as a predicate that says what differs. All are false in version 1, and they are in order of version.
+// The first version of each kind of motion is in changekinds.go.
 //
 // It matters which configuration version is asked. To settle a cycle, the council asks the one under which that cycle
 // was open, since it may be settled after a switch. To take in an entry, a state machine asks the one in force at
@@ -68,9 +69,6 @@ func (n *Network) BriefsOfCommits() bool { return n.ProtocolVersion() >= 3 }
 // TellsOwnReferences reports whether the status of a matched trade names its reader's own side. Nothing replicated depends on that.
 func (n *Network) TellsOwnReferences() bool { return n.ProtocolVersion() >= 3 }
 
-// RevokesIssuerKeys reports whether a motion can stop an issuer's key before it is replaced.
-func (n *Network) RevokesIssuerKeys() bool { return n.ProtocolVersion() >= 3 }
-
 // ShutsOutLedgers reports whether a motion can have the council stop hearing a ledger that is to be recovered.
 func (n *Network) ShutsOutLedgers() bool { return n.ProtocolVersion() >= 3 }
 
@@ -118,9 +116,6 @@ func (n *Network) FreesSettledPlaces() bool { return n.ProtocolVersion() >= 3 }
 
 // SweepsLastTurns reports whether a day's last cycle settles what is funded among the obligations that have no turn in it, and would end with it.
 func (n *Network) SweepsLastTurns() bool { return n.ProtocolVersion() >= 3 }
-
-// ReleasesHolds reports whether a motion can end all of a member's holds.
-func (n *Network) ReleasesHolds() bool { return n.ProtocolVersion() >= 3 }
 
 // BlamesHoldsUnderEitherRule reports whether a member who is short only for another's hold is a knock-on under the rule that leaves members out whole.
 func (n *Network) BlamesHoldsUnderEitherRule() bool { return n.ProtocolVersion() >= 3 }

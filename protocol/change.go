@@ -11,7 +11,7 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A Change is one of the things that a motion can do.
+// A Change is one of the things that a motion can do. changekinds.go lists them all.
 type Change interface {
 	// Append appends the change's encoding, which starts with its tag.
 	Append(b []byte) []byte
@@ -22,105 +22,6 @@ type Change interface {
 	// copy whatever that still shares with the old one.
 	check() error
 	apply(n *Network) error
-}
-
-// The first byte of each change. A new kind takes a tag above firstFramedTag, and needs a new protocol version.
-const (
-	tagAdmit = iota + 1
-	tagSuspend
-	tagReinstate
-	tagReplaceKey
-	tagList
-	tagDelist
-	tagSetCycle
-	tagSetExclusion
-	tagSetCarry
-	tagSetDeadline
-	tagHalt
-	tagResume
-	tagReplaceOperator
-	tagReplaceNode
-	tagSetObligationLimit
-	tagRepairSchedule
-	tagSetEffort
-)
-
-func readChange(r *wire.Reader) Change {
-	tag := r.Byte()
-	switch tag {
-	case tagAdmit:
-		return Admit{
-			Member: r.Text(),
-			Key:    r.Hash(),
-		}
-	case tagSuspend:
-		return Suspend{Member: r.Text()}
-	case tagReinstate:
-		return Reinstate{Member: r.Text()}
-	case tagReplaceKey:
-		return ReplaceKey{
-			Member: r.Text(),
-			Key:    r.Hash(),
-		}
-	case tagList:
-		return List{
-			ISIN:      r.Text(),
-			FaceValue: r.Uint(),
-		}
-	case tagDelist:
-		return Delist{ISIN: r.Text()}
-	case tagSetCycle:
-		return SetCycle{MS: int64(r.Uint32())}
-	case tagSetExclusion:
-		return SetExclusion{Rule: r.Text()}
-	case tagSetEffort:
-		return SetEffort{Effort: r.Text()}
-	case tagSetCarry:
-		return SetCarry{Cycles: int(r.UpTo(maxCarry))}
-	case tagSetDeadline:
-		return SetDeadline{MS: int64(r.Uint32())}
-	case tagSetObligationLimit:
-		return SetObligationLimit{Obligations: int64(r.Uint32())}
-	case tagSetFailDays:
-		return SetFailDays{Days: int(r.UpTo(MaxDays))}
-	case tagSetDatedLimit:
-		return SetDatedLimit{Obligations: int64(r.Uint32())}
-	case tagSetTotal:
-		return SetTotal{
-			Total: Total(r.Byte()),
-			Count: int64(r.Uint32()),
-		}
-	case tagRepairSchedule:
-		return RepairSchedule{
-			Cycle:    r.Uint(),
-			CutoffMS: int64(r.UpTo(maxTime)),
-		}
-	case tagReleaseReservations:
-		return ReleaseReservations{
-			Member:      r.Text(),
-			Beneficiary: r.Text(),
-			ID:          r.Text(),
-		}
-	case tagHalt:
-		return Halt{}
-	case tagResume:
-		return Resume{}
-	case tagReplaceOperator:
-		return ReplaceOperator{
-			Authority: r.Byte(),
-			Key:       r.Hash(),
-		}
-	case tagReplaceNode:
-		return ReplaceNode{
-			Node:    NodeID(r.Byte()),
-			Info:    readNodeInfo(r),
-			Consent: r.Signature(),
-		}
-	}
-	if tag >= firstFramedTag {
-		return readFramedChange(tag, r)
-	}
-	return readVenueChange(tag, r)
 }
 
 func appendNamed(b []byte, tag byte, name string) []byte {
@@ -143,6 +44,13 @@ type Admit struct {
 // Append implements Change.
 func (c Admit) Append(b []byte) []byte {
 	return append(appendNamed(b, tagAdmit, c.Member), c.Key[:]...)
+}
+
+func readAdmit(r *wire.Reader) Admit {
+	return Admit{
+		Member: r.Text(),
+		Key:    r.Hash(),
+	}
 }
 
 // String implements Change.
@@ -172,6 +80,8 @@ type Suspend struct{ Member string }
 // Append implements Change.
 func (c Suspend) Append(b []byte) []byte { return appendNamed(b, tagSuspend, c.Member) }
 
+func readSuspend(r *wire.Reader) Suspend { return Suspend{Member: r.Text()} }
+
 // String implements Change.
 func (c Suspend) String() string {
 	return fmt.Sprintf("Suspend the member %+q: refuse its new business, and reject its unsettled obligations.", c.Member)
@@ -193,6 +103,8 @@ type Reinstate struct{ Member string }
 
 // Append implements Change.
 func (c Reinstate) Append(b []byte) []byte { return appendNamed(b, tagReinstate, c.Member) }
+
+func readReinstate(r *wire.Reader) Reinstate { return Reinstate{Member: r.Text()} }
 
 // String implements Change.
 func (c Reinstate) String() string {
@@ -219,6 +131,13 @@ type ReplaceKey struct {
 // Append implements Change.
 func (c ReplaceKey) Append(b []byte) []byte {
 	return append(appendNamed(b, tagReplaceKey, c.Member), c.Key[:]...)
+}
+
+func readReplaceKey(r *wire.Reader) ReplaceKey {
+	return ReplaceKey{
+		Member: r.Text(),
+		Key:    r.Hash(),
+	}
 }
 
 // String implements Change.
@@ -252,6 +171,13 @@ type List struct {
 // Append implements Change.
 func (c List) Append(b []byte) []byte {
 	return wire.AppendUint(appendNamed(b, tagList, c.ISIN), c.FaceValue)
+}
+
+func readList(r *wire.Reader) List {
+	return List{
+		ISIN:      r.Text(),
+		FaceValue: r.Uint(),
+	}
 }
 
 // String implements Change.
@@ -290,6 +216,8 @@ type Delist struct{ ISIN string }
 // Append implements Change.
 func (c Delist) Append(b []byte) []byte { return appendNamed(b, tagDelist, c.ISIN) }
 
+func readDelist(r *wire.Reader) Delist { return Delist{ISIN: r.Text()} }
+
 // String implements Change.
 func (c Delist) String() string {
 	return fmt.Sprintf("Delist the security %+q: refuse new business in it, and reject its unsettled obligations.", c.ISIN)
@@ -321,6 +249,8 @@ func (c SetCycle) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetCycle), uint64(c.MS))
 }
 
+func readSetCycle(r *wire.Reader) SetCycle { return SetCycle{MS: int64(r.Uint32())} }
+
 // String implements Change.
 func (c SetCycle) String() string {
 	return fmt.Sprintf("Make each cycle last %v.", time.Duration(c.MS)*time.Millisecond)
@@ -338,6 +268,8 @@ type SetExclusion struct{ Rule string }
 
 // Append implements Change.
 func (c SetExclusion) Append(b []byte) []byte { return appendNamed(b, tagSetExclusion, c.Rule) }
+
+func readSetExclusion(r *wire.Reader) SetExclusion { return SetExclusion{Rule: r.Text()} }
 
 // String implements Change.
 func (c SetExclusion) String() string {
@@ -365,6 +297,8 @@ type SetEffort struct{ Effort string }
 // Append implements Change.
 func (c SetEffort) Append(b []byte) []byte { return appendNamed(b, tagSetEffort, c.Effort) }
 
+func readSetEffort(r *wire.Reader) SetEffort { return SetEffort{Effort: r.Text()} }
+
 // String implements Change.
 func (c SetEffort) String() string {
 	if c.Effort == EffortQuick {
@@ -387,6 +321,8 @@ type SetCarry struct{ Cycles int }
 
 // Append implements Change.
 func (c SetCarry) Append(b []byte) []byte { return wire.AppendUint(append(b, tagSetCarry), c.Cycles) }
+
+func readSetCarry(r *wire.Reader) SetCarry { return SetCarry{Cycles: int(r.UpTo(maxCarry))} }
 
 // String implements Change.
 func (c SetCarry) String() string {
@@ -416,6 +352,10 @@ func (c SetObligationLimit) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetObligationLimit), uint64(c.Obligations))
 }
 
+func readSetObligationLimit(r *wire.Reader) SetObligationLimit {
+	return SetObligationLimit{Obligations: int64(r.Uint32())}
+}
+
 // String implements Change.
 func (c SetObligationLimit) String() string {
 	return fmt.Sprintf("Let a member be a party to at most %d new obligations in each cycle.", c.Obligations)
@@ -441,6 +381,8 @@ func (c SetDeadline) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetDeadline), uint64(c.MS))
 }
 
+func readSetDeadline(r *wire.Reader) SetDeadline { return SetDeadline{MS: int64(r.Uint32())} }
+
 // String implements Change.
 func (c SetDeadline) String() string {
 	return fmt.Sprintf("Wait %v for the ledgers' receipts before aborting an attempt.", time.Duration(c.MS)*time.Millisecond)
@@ -458,6 +400,8 @@ type Halt struct{}
 
 // Append implements Change.
 func (Halt) Append(b []byte) []byte { return append(b, tagHalt) }
+
+func readHalt(*wire.Reader) Halt { return Halt{} }
 
 // String implements Change.
 func (Halt) String() string { return "Halt settlement. Obligations are still taken in, and wait." }
@@ -477,6 +421,8 @@ type Resume struct{}
 
 // Append implements Change.
 func (Resume) Append(b []byte) []byte { return append(b, tagResume) }
+
+func readResume(*wire.Reader) Resume { return Resume{} }
 
 // String implements Change.
 func (Resume) String() string {
@@ -502,6 +448,13 @@ type ReplaceOperator struct {
 // Append implements Change.
 func (c ReplaceOperator) Append(b []byte) []byte {
 	return append(append(b, tagReplaceOperator, c.Authority), c.Key[:]...)
+}
+
+func readReplaceOperator(r *wire.Reader) ReplaceOperator {
+	return ReplaceOperator{
+		Authority: r.Byte(),
+		Key:       r.Hash(),
+	}
 }
 
 // String implements Change.
@@ -558,6 +511,14 @@ func (n *Network) ConsentDigest(c ReplaceNode) Hash {
 // Append implements Change.
 func (c ReplaceNode) Append(b []byte) []byte {
 	return append(c.appendTerms(append(b, tagReplaceNode)), c.Consent[:]...)
+}
+
+func readReplaceNode(r *wire.Reader) ReplaceNode {
+	return ReplaceNode{
+		Node:    NodeID(r.Byte()),
+		Info:    readNodeInfo(r),
+		Consent: r.Signature(),
+	}
 }
 
 // String implements Change.

@@ -99,24 +99,3 @@ func (c SetWeight) apply(n *Network) error {
 	n.weights.set(n.ConfigVersion, m, c.Weight)
 	return nil
 }
-
-// Reads reports whether the protocol version in force has all the kinds of change that are in a motion.
-func (n *Network) Reads(m Motion) bool {
-	return !slices.ContainsFunc(m.Changes, func(change Change) bool {
-		switch c := change.(type) {
-		case SetWeight:
-			return !n.HoldsTheMarket()
-		case SetTotal:
-			return c.Total == BookTotal && !n.HoldsTheMarket()
-		case SetIssuerKey, Recovery:
-			return !n.Recovers()
-		case ReleaseHolds:
-			return !n.ReleasesHolds()
-		case RevokeIssuerKey:
-			return !n.RevokesIssuerKeys()
-		case ShutOut:
-			return !n.ShutsOutLedgers()
-		}
-		return false
-	})
-}

@@ -25,8 +25,6 @@ const (
 	IssuerQuotaPerCycle = 1 << 18
 )
 
-const tagReleaseReservations = 20
-
 // ReleaseReservations has the council release reservations without their beneficiary's request.
 // It covers those that are open when the motion is enacted. Each gets its own abort certificate,
 // which only unlocks the amount in its owner's account, so no motion can pay it to anybody else.
@@ -44,6 +42,14 @@ func (c ReleaseReservations) Covers(member, beneficiary, id string) bool {
 // Append implements Change.
 func (c ReleaseReservations) Append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(appendNamed(b, tagReleaseReservations, c.Member), c.Beneficiary), c.ID)
+}
+
+func readReleaseReservations(r *wire.Reader) ReleaseReservations {
+	return ReleaseReservations{
+		Member:      r.Text(),
+		Beneficiary: r.Text(),
+		ID:          r.Text(),
+	}
 }
 
 // String implements Change.

@@ -149,6 +149,13 @@ func (c RepairSchedule) Append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(append(b, tagRepairSchedule), c.Cycle), uint64(c.CutoffMS))
 }
 
+func readRepairSchedule(r *wire.Reader) RepairSchedule {
+	return RepairSchedule{
+		Cycle:    r.Uint(),
+		CutoffMS: int64(r.UpTo(maxTime)),
+	}
+}
+
 // String implements Change.
 func (c RepairSchedule) String() string {
 	return fmt.Sprintf("Repair the schedule: close the open cycle, number %d, at %s, and later cycles at the usual intervals after that.",

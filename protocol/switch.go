@@ -9,51 +9,6 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A change whose tag is firstFramedTag or above has its length next, so that a client which does not know it can skip it.
-const (
-	firstFramedTag     = 64
-	tagSetVersion      = 64
-	tagSetWeight       = 65
-	tagSetIssuerKey    = 66
-	tagRecovery        = 67
-	tagRevokeIssuerKey = 68
-	tagReleaseHolds    = 69
-	tagShutOut         = 70
-	lastKnownTag       = tagShutOut
-	maxFramedBytes     = 1 << 10
-)
-
-func appendFramed(b []byte, tag byte, body []byte) []byte {
-	return wire.AppendBytes(append(b, tag), body)
-}
-
-func readFramedChange(tag byte, r *wire.Reader) Change {
-	body := r.Text()
-	switch tag {
-	case tagSetVersion:
-		return parseFramed(r, body, readSetVersion)
-	case tagSetWeight:
-		return parseFramed(r, body, readSetWeight)
-	case tagSetIssuerKey:
-		return parseFramed(r, body, readSetIssuerKey)
-	case tagRecovery:
-		return parseFramed(r, body, readRecovery)
-	case tagReleaseHolds:
-		return parseFramed(r, body, readReleaseHolds)
-	case tagRevokeIssuerKey:
-		return parseFramed(r, body, readRevokeIssuerKey)
-	case tagShutOut:
-		return parseFramed(r, body, readShutOut)
-	}
-	return UnknownChange{Tag: tag, Body: body}
-}
-
-func parseFramed[C Change](r *wire.Reader, body string, read func(*wire.Reader) C) C {
-	c, err := wire.Parse([]byte(body), read)
-	r.Require(err == nil)
-	return c
-}
-
 // An UnknownChange is one that a later release has defined. A client skips it, and a node stops.
 type UnknownChange struct {
 	Tag  byte
@@ -69,7 +24,7 @@ func (c UnknownChange) String() string {
 }
 
 func (c UnknownChange) check() error {
-	if c.Tag <= lastKnownTag || len(c.Body) > maxFramedBytes {
+	if c.Tag < firstFramedTag || changeKinds[c.Tag].since != 0 || len(c.Body) > maxFramedBytes {
 		return ErrMalformed
 	}
 	return nil

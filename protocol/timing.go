@@ -76,11 +76,6 @@ func (n *Network) VenueDatedLimit(venue Venue) int64 {
 	return max(venueDatedShares*n.DatedLimit, int64(n.CarryCycles+1)*n.Venues[venue-1].Limit)
 }
 
-const (
-	tagSetFailDays = iota + 48
-	tagSetDatedLimit
-)
-
 // SetFailDays changes the last day of the obligations that are saved afterwards with a settlement date and no last day.
 type SetFailDays struct{ Days int }
 
@@ -88,6 +83,8 @@ type SetFailDays struct{ Days int }
 func (c SetFailDays) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetFailDays), c.Days)
 }
+
+func readSetFailDays(r *wire.Reader) SetFailDays { return SetFailDays{Days: int(r.UpTo(MaxDays))} }
 
 // String implements Change.
 func (c SetFailDays) String() string {
@@ -112,6 +109,10 @@ type SetDatedLimit struct{ Obligations int64 }
 // Append implements Change.
 func (c SetDatedLimit) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetDatedLimit), uint64(c.Obligations))
+}
+
+func readSetDatedLimit(r *wire.Reader) SetDatedLimit {
+	return SetDatedLimit{Obligations: int64(r.Uint32())}
 }
 
 // String implements Change.

@@ -144,8 +144,6 @@ func (t Total) String() string {
 	return fmt.Sprintf("total %d", uint8(t))
 }
 
-const tagSetTotal = 50
-
 // SetTotal changes one of the totals. What is open already stays open.
 type SetTotal struct {
 	Total Total
@@ -155,6 +153,13 @@ type SetTotal struct {
 // Append implements Change.
 func (c SetTotal) Append(b []byte) []byte {
 	return wire.AppendUint(append(b, tagSetTotal, byte(c.Total)), uint64(c.Count))
+}
+
+func readSetTotal(r *wire.Reader) SetTotal {
+	return SetTotal{
+		Total: Total(r.Byte()),
+		Count: int64(r.Uint32()),
+	}
 }
 
 // String implements Change.

@@ -107,42 +107,6 @@ func (n *Network) editVenue(name string) (*VenueInfo, *venueStanding, error) {
 	return &n.Venues[v-1], &n.venueStandings[v-1], nil
 }
 
-// The first byte of each change that concerns a venue.
-const (
-	tagAdmitVenue = iota + 32
-	tagSuspendVenue
-	tagReinstateVenue
-	tagReplaceVenueKey
-	tagSetVenueLimit
-)
-
-func readVenueChange(tag byte, r *wire.Reader) Change {
-	switch tag {
-	case tagAdmitVenue:
-		return AdmitVenue{
-			Venue: r.Text(),
-			Key:   r.Hash(),
-			Limit: int64(r.Uint32()),
-		}
-	case tagSuspendVenue:
-		return SuspendVenue{Venue: r.Text()}
-	case tagReinstateVenue:
-		return ReinstateVenue{Venue: r.Text()}
-	case tagReplaceVenueKey:
-		return ReplaceVenueKey{
-			Venue: r.Text(),
-			Key:   r.Hash(),
-		}
-	case tagSetVenueLimit:
-		return SetVenueLimit{
-			Venue: r.Text(),
-			Limit: int64(r.Uint32()),
-		}
-	}
-	r.Require(false)
-	return nil
-}
-
 func checkVenueLimit(name string, limit int64) error {
 	if limit < 1 || limit > MaxObligationLimit {
 		return fmt.Errorf("a venue's limit of obligations must be between 1 and %d", MaxObligationLimit)
@@ -160,6 +124,14 @@ type AdmitVenue struct {
 // Append implements Change.
 func (c AdmitVenue) Append(b []byte) []byte {
 	return VenueInfo{Name: c.Venue, Key: c.Key, Limit: c.Limit}.append(append(b, tagAdmitVenue))
+}
+
+func readAdmitVenue(r *wire.Reader) AdmitVenue {
+	return AdmitVenue{
+		Venue: r.Text(),
+		Key:   r.Hash(),
+		Limit: int64(r.Uint32()),
+	}
 }
 
 // String implements Change.
@@ -189,6 +161,8 @@ type SuspendVenue struct{ Venue string }
 // Append implements Change.
 func (c SuspendVenue) Append(b []byte) []byte { return appendNamed(b, tagSuspendVenue, c.Venue) }
 
+func readSuspendVenue(r *wire.Reader) SuspendVenue { return SuspendVenue{Venue: r.Text()} }
+
 // String implements Change.
 func (c SuspendVenue) String() string {
 	return fmt.Sprintf("Suspend the venue %+q: refuse its new trades, and reject all of its unsettled obligations.", c.Venue)
@@ -213,6 +187,8 @@ type ReinstateVenue struct{ Venue string }
 
 // Append implements Change.
 func (c ReinstateVenue) Append(b []byte) []byte { return appendNamed(b, tagReinstateVenue, c.Venue) }
+
+func readReinstateVenue(r *wire.Reader) ReinstateVenue { return ReinstateVenue{Venue: r.Text()} }
 
 // String implements Change.
 func (c ReinstateVenue) String() string {
@@ -244,6 +220,13 @@ func (c ReplaceVenueKey) Append(b []byte) []byte {
 	return append(appendNamed(b, tagReplaceVenueKey, c.Venue), c.Key[:]...)
 }
 
+func readReplaceVenueKey(r *wire.Reader) ReplaceVenueKey {
+	return ReplaceVenueKey{
+		Venue: r.Text(),
+		Key:   r.Hash(),
+	}
+}
+
 // String implements Change.
 func (c ReplaceVenueKey) String() string {
 	return fmt.Sprintf("Replace the key of the venue %+q by %x, whose holder can then trade for members within their mandates.", c.Venue, c.Key)
@@ -271,6 +254,13 @@ type SetVenueLimit struct {
 // Append implements Change.
 func (c SetVenueLimit) Append(b []byte) []byte {
 	return wire.AppendUint(appendNamed(b, tagSetVenueLimit, c.Venue), uint64(c.Limit))
+}
+
+func readSetVenueLimit(r *wire.Reader) SetVenueLimit {
+	return SetVenueLimit{
+		Venue: r.Text(),
+		Limit: int64(r.Uint32()),
+	}
 }
 
 // String implements Change.
