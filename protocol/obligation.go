@@ -191,21 +191,23 @@ func (n *Network) ObligationDigest(o *Obligation) Hash {
 // appendDigested appends the bytes of which ObligationDigest is the hash.
 func (n *Network) appendDigested(b []byte, o *Obligation) []byte {
 	label := labelObligation
-	switch {
-	case o.Cancel && o.OneSided():
-		label = labelCancelRequest
-	case o.Cancel:
+	switch o.RowKind() {
+	case TradeRow:
+	case CancellationRow:
 		label = labelCancel
-	case o.Side.Proviso != 0:
-		label = labelProviso
-	case o.Side.Modify:
-		label = labelModification
-	case o.Side.Withdraw:
-		label = labelWithdrawal
-	case o.Side.Marked():
-		label = labelMarkedSide // Version 1 refused such a side for good, so what was signed then must stay worthless.
-	case o.OneSided():
+	case SideRow:
 		label = labelSide
+		if o.Side.Marked() {
+			label = labelMarkedSide // Version 1 refused such a side for good, so what was signed then must stay worthless.
+		}
+	case WithdrawalRow:
+		label = labelWithdrawal
+	case CancellationRequestRow:
+		label = labelCancelRequest
+	case ModificationRow:
+		label = labelModification
+	case ProvisoRow:
+		label = labelProviso
 	}
 	return o.appendSigned(n.preamble(b, label))
 }

@@ -69,13 +69,7 @@ func (id *Identity) PartyOf(member string) Party {
 	return 0
 }
 
-// A Side makes an [Obligation] a row that one party signs alone. There are five kinds of such row, and each has its own label:
-//
-//   - A side is one party's half of a trade. It needs no trade id. The service matches it with the other party's side.
-//   - A withdrawal ends a side for good, unless it has been matched. See [SideID.Withdrawal].
-//   - A cancellation request is one party's half of a cancellation. See [Identity.CancellationRequest].
-//   - A modification holds a saved trade, releases it, or marks it urgent. See [Identity.Modification].
-//   - A proviso vetoes or holds a signed trade that is not yet saved. See [Obligation.WithProviso].
+// A Side makes an [Obligation] a row that one party signs alone. [RowKind] lists the kinds of such row, and each has its own label.
 type Side struct {
 	// Reference is the sender's own name for the side. It has the form of a trade id.
 	Reference string
@@ -168,9 +162,7 @@ func ReadSide(r *wire.Reader) Side {
 func (o *Obligation) OneSided() bool { return o.Side != Side{} }
 
 // IsSide reports whether the row is a side, and not a withdrawal, a cancellation request, a modification, or a row that both parties sign.
-func (o *Obligation) IsSide() bool {
-	return o.OneSided() && !o.Side.Withdraw && !o.Side.Modify && !o.Cancel
-}
+func (o *Obligation) IsSide() bool { return o.RowKind() == SideRow }
 
 // Signature returns the place of the buyer's or the seller's signature.
 func (o *Obligation) Signature(of Party) *edsig.Signature {

@@ -20,6 +20,7 @@ const (
 	severalAtOnce = "assign one value on a line"
 	unkeyed       = "name the fields of the literal"
 	severalReads  = "give each read of a wire.Reader its own line"
+	flagForKind   = "go by the row's kind, and not by its flags"
 )
 
 func TestOneChangeOfStateOnALineAndKeyedLiterals(t *testing.T) {
@@ -82,6 +83,10 @@ func styleFaults(pkg *packages.Package) (faults []styleFault) {
 				forbid(changesState(info, node.Init), inHeader)
 			case *ast.SwitchStmt:
 				forbid(changesState(info, node.Init), inHeader)
+				rule := omitsAKind(pkg, node)
+				forbid(rule != "", rule)
+			case *ast.SelectorExpr:
+				forbid(readsAKindsFlag(pkg, node), flagForKind)
 			case *ast.TypeSwitchStmt:
 				forbid(changesState(info, node.Init), inHeader)
 			case *ast.ForStmt:

@@ -113,7 +113,7 @@ func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer 
 		s.endOvertakenSides(row)
 		s.holdOnArrival(row, ref, &earlier, &a.filing)
 	}
-	if row.Cancel && answer.Reason == protocol.OK {
+	if row.Kind == protocol.CancellationRow && answer.Reason == protocol.OK {
 		answer = s.cancel(ref, row, a.batch.ConfigVersion, &a.filing)
 	}
 	if !isNew {

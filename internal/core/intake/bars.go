@@ -7,7 +7,7 @@ import "korvane.example/korvane/protocol"
 // Such a refusal can end, so a cancellation must get through: it is the parties' one way to be rid of the refused row. Two
 // members who are both suspended cannot book the trade again either, and a suspension must be able to stop their flood.
 func (s *Shard) bar(row *Row) protocol.Reason {
-	if row.Cancel && s.net.CancelsRefusedTrades() && !(s.net.Suspended(row.Buyer) && s.net.Suspended(row.Seller)) {
+	if row.Kind == protocol.CancellationRow && s.net.CancelsRefusedTrades() && !(s.net.Suspended(row.Buyer) && s.net.Suspended(row.Seller)) {
 		return protocol.OK
 	}
 	barred := s.net.Bars(row.Buyer, row.Seller, row.Security)

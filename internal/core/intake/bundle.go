@@ -74,11 +74,21 @@ func (b *Batch) bundlesFit() bool {
 		size += len(bundle.Omitted)
 	}
 	for i := range b.Rows {
-		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !row.Cancel && !row.Side.Modify {
+		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !maySignAVenuesIdentity(row.Kind) {
 			return false
 		}
 	}
 	return bundled+b.signedRows() == len(b.Rows) && size <= MaxBatch
+}
+
+// maySignAVenuesIdentity reports whether a row of some kind may name a venue, and yet have signatures of its own.
+func maySignAVenuesIdentity(kind protocol.RowKind) bool {
+	switch kind {
+	case protocol.CancellationRow, protocol.CancellationRequestRow, protocol.ModificationRow, protocol.ProvisoRow:
+		return true
+	case protocol.TradeRow, protocol.SideRow, protocol.WithdrawalRow:
+	}
+	return false
 }
 
 // CheckBundles says what is wrong with the signature on each of some of the batch's bundles. It verifies them together.

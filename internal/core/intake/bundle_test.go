@@ -2,6 +2,8 @@ package intake
 
 import (
 	"testing"
+
+	"korvane.example/korvane/protocol"
 )
 
 func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
@@ -18,9 +20,9 @@ func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
 		"a row of no venue":            {rows: []Row{{}}, bundles: []Bundle{{Count: 1}}},
 		"one row twice, and one never": {rows: []Row{first, first}, bundles: []Bundle{{Count: 1}, {Count: 1}}},
 		"a signed row":                 {rows: []Row{{Venue: 1, Signatures: new(Signatures)}, first}, bundles: []Bundle{{Count: 1}}},
-		"a cancellation in a bundle":   {rows: []Row{{Venue: 1, Cancel: true}}, bundles: []Bundle{{Count: 1}}},
+		"a cancellation in a bundle":   {rows: []Row{{Venue: 1, Kind: protocol.CancellationRow}}, bundles: []Bundle{{Count: 1}}},
 		"a venue's trade, signed":      {rows: []Row{{Venue: 1, Signatures: new(Signatures)}}},
-		"a cancellation of one":        {rows: []Row{{Venue: 1, Cancel: true, Signatures: new(Signatures)}}, fit: true},
+		"a cancellation of one":        {rows: []Row{{Venue: 1, Kind: protocol.CancellationRow, Signatures: new(Signatures)}}, fit: true},
 		"empty, after the last row":    {rows: []Row{signed}, bundles: []Bundle{{First: 1}}},
 		"empty, before another":        {rows: []Row{first}, bundles: []Bundle{{}, {Count: 1}}},
 		"past the end":                 {rows: []Row{first}, bundles: []Bundle{{Count: 2}}},

@@ -24,7 +24,7 @@ type savedBatch struct {
 // add appends the obligations that a row makes.
 func (b *savedBatch) add(row *Row) {
 	b.terms = row.AppendParts(b.terms)
-	run := Run{Height: b.height, Venue: row.bundledBy(), Timing: row.Timing, Cancelled: row.Cancel && row.Timing.Dated(), Count: row.PartCount()}
+	run := Run{Height: b.height, Venue: row.bundledBy(), Timing: row.Timing, Cancelled: row.Kind == protocol.CancellationRow && row.Timing.Dated(), Count: row.PartCount()}
 	run.Timing.AcceptByMS = 0
 	run.Timing.MayHold = row.Holdable()
 	if run.Venue != 0 {

@@ -15,7 +15,7 @@ import (
 
 // cancelsEarly reports whether a row is a cancellation that may be saved although its trade date is after the latest.
 func (s *Shard) cancelsEarly(row *Row, latest protocol.Date) bool {
-	return row.TradeDate > latest && row.Cancel && s.net.CancelsRefusedTrades() && row.TradeDate <= latest.AddDays(protocol.EarlyCancellationDays)
+	return row.TradeDate > latest && row.Kind == protocol.CancellationRow && s.net.CancelsRefusedTrades() && row.TradeDate <= latest.AddDays(protocol.EarlyCancellationDays)
 }
 
 func earlyDateKey(date protocol.Date) []byte { return wire.AppendUint([]byte{keyEarlyDate}, date) }

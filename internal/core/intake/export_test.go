@@ -17,6 +17,7 @@ const PlaceSize = len(place{})
 // ShortSideKey returns the short key of a buyer's side.
 func ShortSideKey(net *protocol.Network, id *protocol.Identity, reference string) [shortKeySize]byte {
 	row, _ := rowOfIdentity(net, id)
+	row.Kind = protocol.SideRow
 	row.Side = protocol.Side{From: protocol.BuyerParty, Reference: reference}
 	return trailOf(&row).short
 }

@@ -42,16 +42,20 @@ func (s *Shard) answerFormerVenueKey(row *Row, earlier *search, signedIn uint32)
 
 // answerFormerKey answers a one-sided row that a replaced key has signed.
 func (s *Shard) answerFormerKey(row *Row, signedIn uint32) protocol.Answer {
-	retry := s.retryOfSide
-	switch {
-	case row.Cancel:
-		retry = s.retryOfRequest
-	case row.Side.Proviso != 0:
-		return s.refuseFormerKey(row) // It has ended with its key.
-	case row.Side.Modify:
-		retry = s.retryOfModification
+	var answer protocol.Answer
+	var saved bool
+	switch row.Kind {
+	case protocol.SideRow, protocol.WithdrawalRow:
+		answer, saved = s.retryOfSide(row, signedIn)
+	case protocol.CancellationRequestRow:
+		answer, saved = s.retryOfRequest(row, signedIn)
+	case protocol.ModificationRow:
+		answer, saved = s.retryOfModification(row, signedIn)
+	case protocol.ProvisoRow: // It has ended with its key.
+	case protocol.TradeRow, protocol.CancellationRow:
+		panic("a row that both parties have signed has no one sender")
 	}
-	if answer, saved := retry(row, signedIn); saved {
+	if saved {
 		return answer
 	}
 	return s.refuseFormerKey(row)
@@ -61,7 +65,7 @@ func (s *Shard) answerFormerKey(row *Row, signedIn uint32) protocol.Answer {
 func (s *Shard) retryOfSide(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
 	trail := trailOf(row)
 	history, _ := s.historyOf(row, trail)
-	if row.Side.Withdraw {
+	if row.Kind == protocol.WithdrawalRow {
 		return protocol.Answer{}, history.answer.Reason == protocol.SideWithdrawn && s.signerIn(history.endedIn, row, signedIn)
 	}
 	answer := s.answerOldSide(row, trail, &history)

@@ -176,27 +176,26 @@ func (s *Shard) LimitReached() bool {
 // open cycle, or how many more they may cancel if the row cancels one that is saved. For a venue's
 // trade, both numbers are the venue's own headroom, and for a side both are the least that its sender has under any limit.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
-	if o.Side.Proviso != 0 {
+	terms := TermsOf(s.net, o)
+	switch o.RowKind() {
+	case protocol.ProvisoRow:
 		row, _ := RowOf(s.net, o)
 		return [2]int64{s.roomAhead(&row), s.roomAhead(&row)}
-	}
-	if o.Side.Modify {
+	case protocol.ModificationRow:
 		sender, _ := s.net.Member(o.Name(o.Side.From))
 		room := s.modificationsLeft(sender) / protocol.MaxParts // The row does not say how many parts its trade has.
 		return [2]int64{room, room}
-	}
-	if o.OneSided() && !o.Cancel {
+	case protocol.SideRow, protocol.WithdrawalRow:
 		room := s.sideHeadroom(o)
 		return [2]int64{room, room}
-	}
-	terms := TermsOf(s.net, o)
-	if o.Cancel {
+	case protocol.CancellationRow, protocol.CancellationRequestRow:
 		switch ref, saved := s.Find(&o.Identity); {
 		case saved && ref.Cycle < s.Open():
 			return s.cancellationQuota().headroom(&s.usage.cancelled, terms.Buyer, terms.Seller)
 		case saved:
 			return [2]int64{math.MaxInt64, math.MaxInt64}
 		}
+	case protocol.TradeRow:
 	}
 	inCycle := s.obligationQuota().headroom(&s.usage.signed, terms.Buyer, terms.Seller)
 	venue, listed := s.net.Venue(o.Venue)
@@ -235,7 +234,7 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 	}
 	earlier := s.searchFor(&row)
 	answer, isNew := s.judge(&row, &earlier, signedIn, earliest, latest)
-	if isNew || !o.Cancel || answer.Reason != protocol.OK {
+	if isNew || row.Kind != protocol.CancellationRow || answer.Reason != protocol.OK {
 		return answer.Reason, isNew
 	}
 	answer, isNew = s.judgeSignedCancellation(s.refOf(&earlier.trade), &row, signedIn)

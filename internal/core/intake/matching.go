@@ -220,22 +220,29 @@ func (s *Shard) judgeOneSided(row *Row, trail *sideTrail, signedIn uint32, earli
 	if s.keyReplaced(row, signedIn) {
 		return sideRuling{answer: s.answerFormerKey(row, signedIn)}
 	}
-	if row.Cancel {
+	switch row.Kind {
+	case protocol.SideRow, protocol.WithdrawalRow:
+		return s.judgeSide(row, trail, signedIn, earliest, latest)
+	case protocol.CancellationRequestRow:
 		return s.judgeRequest(row, signedIn)
-	}
-	if row.Side.Proviso != 0 {
-		return s.judgeProviso(row)
-	}
-	if row.Side.Modify {
+	case protocol.ModificationRow:
 		return s.judgeModification(row)
+	case protocol.ProvisoRow:
+		return s.judgeProviso(row)
+	case protocol.TradeRow, protocol.CancellationRow:
 	}
+	panic("a row that both parties have signed has no one sender")
+}
+
+// judgeSide is judgeOneSided for a side or its withdrawal, which share a history.
+func (s *Shard) judgeSide(row *Row, trail *sideTrail, signedIn uint32, earliest, latest protocol.Date) sideRuling {
 	history, remembered := s.historyOf(row, trail)
 	switch {
 	case row.Side.Marked() && !s.net.TakesMarkedSides():
 		return refuseSide(protocol.ObligationLimit) // Whoever checked it knew of a switch that this shard reaches only at its cut.
 	case !remembered:
 		return refuseSide(protocol.Forgotten)
-	case row.Side.Withdraw:
+	case row.Kind == protocol.WithdrawalRow:
 		return s.judgeWithdrawal(row, trail, &history, earliest, latest)
 	case history.taken() || history.ended():
 		return sideRuling{answer: s.answerOldSide(row, trail, &history)}

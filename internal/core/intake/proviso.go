@@ -86,7 +86,7 @@ func (s *Shard) FindVeto(o *protocol.Obligation) protocol.VetoStatus {
 
 // heedProvisos says why its signers' provisos keep out a whole trade that could otherwise be saved, or else who holds it from the start.
 func (s *Shard) heedProvisos(trade *Row, earlier *search) (_ protocol.Reason, heldBy protocol.Party) {
-	if !earlier.marked || trade.Cancel {
+	if !earlier.marked || trade.Kind == protocol.CancellationRow {
 		return protocol.OK, 0
 	}
 	reason := protocol.OK
@@ -112,6 +112,7 @@ func (s *Shard) holdOnArrival(trade *Row, first Ref, earlier *search, filing *Fi
 	for _, party := range buyerAndSeller {
 		if heldBy&party != 0 {
 			hold := *trade
+			hold.Kind = protocol.ModificationRow
 			hold.Side = protocol.Side{From: party, Hold: true}
 			s.modify(&hold, trade, first, filing)
 		}

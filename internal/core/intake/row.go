@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A Row is an obligation or a cancellation as a batch holds it, with its parties and its security by number.
+// A Row is a row of any kind as a batch holds it, with its parties and its security by number.
 // No name is ever withdrawn, so a number means the same in every configuration version that has it.
 type Row struct {
 	TradeDate     protocol.Date
@@ -18,9 +18,10 @@ type Row struct {
 	Venue   protocol.Venue
 	TradeID string
 
-	Security       protocol.Asset
+	// Kind is decided once, when the row is decoded or numbered. The flags in Side only spell it for the encodings.
+	Kind           protocol.RowKind
 	Shape          uint8
-	Cancel         bool
+	Security       protocol.Asset
 	Quantity, Cash uint64
 	Timing         protocol.Timing
 	Side           protocol.Side
@@ -61,13 +62,10 @@ func (r *Row) signatureBytes() []byte {
 }
 
 // OneSided reports whether one party has signed the row alone. A saved trade is OneSided if it was matched from sides.
-func (r *Row) OneSided() bool { return r.Side.From != 0 }
+func (r *Row) OneSided() bool { return r.Kind.OneSided() }
 
 // Holdable reports whether a party may hold a saved trade: its terms allow that, or it was matched from sides.
 func (r *Row) Holdable() bool { return r.Timing.MayHold || r.OneSided() }
-
-// bare reports whether the row is a withdrawal, a cancellation request or a modification, which have no terms.
-func (r *Row) bare() bool { return r.OneSided() && (r.Cancel || r.Side.Withdraw || r.Side.Modify) }
 
 func (r *Row) member(party protocol.Party) protocol.Member {
 	if party == protocol.BuyerParty {
@@ -84,12 +82,12 @@ func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
 	security, knownSecurity := net.Asset(o.ISIN)
 	row.Security = security
 	row.Shape = o.Shape
-	row.Cancel = o.Cancel
+	row.Kind = o.RowKind()
 	row.Quantity = o.Quantity
 	row.Cash = o.Cash
 	row.Timing = o.Timing
 	row.Side = o.Side
-	return row, knownParties && (knownSecurity || row.bare())
+	return row, knownParties && (knownSecurity || !row.Kind.HasTerms())
 }
 
 func rowOfIdentity(net *protocol.Network, id *protocol.Identity) (_ Row, known bool) {
@@ -128,7 +126,7 @@ func (r *Row) Identity(net *protocol.Network) protocol.Identity {
 // Terms returns the terms as the parties or their venue signed them.
 func (r *Row) Terms(net *protocol.Network) protocol.Terms {
 	terms := r.amounts()
-	if r.Security != protocol.Cash || !r.bare() {
+	if r.Security != protocol.Cash || r.Kind.HasTerms() {
 		terms.ISIN = net.AssetName(r.Security)
 	}
 	return terms
@@ -149,7 +147,7 @@ func (r *Row) Obligation(net *protocol.Network) (o protocol.Obligation) {
 func (r *Row) spell(net *protocol.Network, o *protocol.Obligation) *protocol.Obligation {
 	o.Identity = r.Identity(net)
 	o.Terms = r.Terms(net)
-	o.Cancel = r.Cancel
+	o.Cancel = r.Kind.Cancels()
 	o.Side = r.Side
 	return o
 }
@@ -170,7 +168,7 @@ func (r *Row) Whole() netting.Obligation {
 
 // bundledBy returns the venue in whose bundle the row came, or 0 if both parties signed it.
 func (r *Row) bundledBy() protocol.Venue {
-	if r.Signatures != nil || r.Cancel {
+	if r.Signatures != nil || r.Kind != protocol.TradeRow {
 		return 0
 	}
 	return r.Venue
@@ -269,7 +267,7 @@ func (r *Row) flags(usualDate protocol.Date) (flags uint64) {
 	if r.Shape != 0 {
 		flags |= flagShape
 	}
-	if r.Cancel {
+	if r.Kind.Cancels() {
 		flags |= flagCancel
 	}
 	if r.Timing != (protocol.Timing{}) {
@@ -325,7 +323,7 @@ var unread = new(Signatures)
 // read undoes append.
 func (r rowReader) read(row *Row) {
 	flags := r.UpTo(allFlags)
-	*row = Row{TradeDate: r.usualDate, Cancel: flags&flagCancel != 0}
+	*row = Row{TradeDate: r.usualDate}
 	if flags&flagBundled == 0 {
 		row.Signatures = unread
 	}
@@ -344,6 +342,9 @@ func (r rowReader) read(row *Row) {
 	if flags&flagSide != 0 {
 		row.Side = protocol.ReadSide(r.Reader)
 		r.Require(flags&flagBundled == 0)
+	}
+	if flags&(flagCancel|flagSide) != 0 {
+		row.Kind = protocol.RowKindOf(flags&flagCancel != 0, &row.Side)
 	}
 	r.Require(flags == row.flags(r.usualDate))
 	row.Buyer = protocol.Member(r.Uint32())

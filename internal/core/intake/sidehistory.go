@@ -204,7 +204,7 @@ func (s *Shard) findInIndex(row *Row, key sideKey, trail *sideTrail, h *sideHist
 			continue
 		}
 		trail.indexed = true
-		if first.Side.Withdraw {
+		if first.Kind == protocol.WithdrawalRow {
 			break
 		}
 		h.first = first
@@ -254,7 +254,7 @@ func (s *Shard) take(trail *sideTrail, row *Row, number rowNumber) {
 	c := &s.matching.screened
 	c.scratch = wire.AppendUint(c.scratch[:0], number)
 	switch {
-	case s.matching.whole != nil && row.Side.Withdraw, trail.indexed:
+	case s.matching.whole != nil && row.Kind == protocol.WithdrawalRow, trail.indexed:
 	case s.matching.whole != nil:
 		s.records.Put(sideKeyOf(s.net, row).record(keySide), row.append(wire.AppendUint(nil, s.Open()), 0))
 	case trail.crowded:

@@ -32,6 +32,7 @@ func (s *Shard) FindSide(id *protocol.SideID) (status SideStatus) {
 	if !known {
 		return status
 	}
+	row.Kind = protocol.SideRow
 	row.Side = protocol.Side{From: id.From, Reference: id.Reference}
 	trail := trailOf(&row)
 	history, _ := s.historyOf(&row, trail)

@@ -56,7 +56,7 @@ func (s *Shard) takeMandates(height uint64, e machine.Entry) {
 // straggles reports whether a row that could be saved now came before something that it needs.
 func (s *Shard) straggles(row *Row, came Moment) bool {
 	mandates := s.governance.Mandates()
-	if came == (Moment{}) || row.Cancel {
+	if came == (Moment{}) || row.Kind.Cancels() {
 		return false
 	}
 	if venue := row.bundledBy(); venue != 0 && came.Mandates < mandates.Changes() {

@@ -60,7 +60,7 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.TooLate
 	case bundled && (s.mayBeTooLate(row) || s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit
-	case !bundled && (s.mayBeTooLate(row) || s.overLimit(row) || s.lacksPlaces(row) && !row.Cancel):
+	case !bundled && (s.mayBeTooLate(row) || s.overLimit(row) || s.lacksPlaces(row) && row.Kind != protocol.CancellationRow):
 		return protocol.ObligationLimit
 	}
 	return protocol.OK

@@ -130,8 +130,10 @@ type exemption struct {
 
 // placeOf returns the place that a row takes among the exemptions. Sides without a trade id cannot keep each other from being saved.
 func placeOf(o *protocol.Obligation) protocol.SideID {
-	if o.Side.Modify {
+	switch o.RowKind() {
+	case protocol.ModificationRow, protocol.ProvisoRow:
 		return protocol.SideID{Identity: o.Identity, From: o.Side.From} // Each party has its own versions.
+	case protocol.TradeRow, protocol.CancellationRow, protocol.SideRow, protocol.WithdrawalRow, protocol.CancellationRequestRow:
 	}
 	if o.TradeID == "" {
 		return o.SideID()

@@ -28,7 +28,7 @@ type rival struct {
 	changes map[uint64]bool
 }
 
-func isChange(o *protocol.Obligation) bool { return o.Cancel || o.Side.From != 0 }
+func isChange(o *protocol.Obligation) bool { return o.RowKind() != protocol.TradeRow }
 
 var changeSeed = maphash.MakeSeed()
 

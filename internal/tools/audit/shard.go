@@ -119,17 +119,14 @@ func (s *shardAudit) nextRef() intake.Ref {
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
 	net, buffer := s.Network(), make([]byte, 0, 256)
 	for i, answer := range answers {
-		o := &obligations[i]
-		matched, hasTerms := o.IsSide(), o.IsSide() || !o.OneSided()
-		if o.OneSided() {
-			var err error
-			o, err = s.consent(o, answer)
-			if err != nil {
-				return err
-			}
-			if o == nil {
-				continue
-			}
+		kind := obligations[i].RowKind()
+		matched, hasTerms := kind == protocol.SideRow, kind.HasTerms()
+		o, err := s.consent(&obligations[i], answer)
+		if err != nil {
+			return err
+		}
+		if o == nil {
+			continue
 		}
 		key := o.Identity.Append(append(buffer, keySaved))
 		saved, known := machine.Lookup(s.records, key, readSavedTrade)

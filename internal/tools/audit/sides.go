@@ -29,24 +29,40 @@ func (s *shardAudit) noteOnce(key, value []byte) {
 	}
 }
 
-// consent checks the answer to a one-sided row against the audit's own books. If the answer acknowledges a trade or a
-// cancellation, it returns that as if both parties had signed it, and otherwise nil. Where one of several sides is
-// to be taken, the audit relies on the state machine, which it runs again.
+// consent returns a row that both parties have signed as it is, and checks the answer to any other against the audit's own books.
+// If that answer acknowledges a trade or a cancellation, it returns that as if both parties had signed it, and otherwise nil.
+// Where one of several sides is to be taken, the audit relies on the state machine, which it runs again.
 func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
-	switch {
-	case o.Side.Proviso != 0 && answer.Reason == protocol.OK:
-		return nil, s.bookProviso(o)
-	case o.Side.Modify && answer.Reason == protocol.OK:
-		return nil, s.bookModification(o, answer)
-	case o.Cancel:
+	acknowledged := answer.Reason == protocol.OK
+	switch o.RowKind() {
+	case protocol.TradeRow, protocol.CancellationRow:
+		return o, nil
+	case protocol.SideRow:
+		return s.consentToSide(o, answer)
+	case protocol.WithdrawalRow:
+		if acknowledged {
+			s.noteOnce(sideRecord(keyEndedSide, o.SideID()), nil)
+		}
+	case protocol.CancellationRequestRow:
 		return s.consentToCancel(o, answer)
-	case answer.Reason == protocol.Unmatched:
+	case protocol.ModificationRow:
+		if acknowledged {
+			return nil, s.bookModification(o, answer)
+		}
+	case protocol.ProvisoRow:
+		if acknowledged {
+			return nil, s.bookProviso(o)
+		}
+	}
+	return nil, nil
+}
+
+// consentToSide is consent for a side.
+func (s *shardAudit) consentToSide(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
+	if answer.Reason == protocol.Unmatched {
 		s.noteOnce(sideRecord(keyKeptSide, o.SideID()), o.Append(nil))
-		return nil, nil
-	case answer.Reason != protocol.OK:
-		return nil, nil
-	case o.Side.Withdraw:
-		s.noteOnce(sideRecord(keyEndedSide, o.SideID()), nil)
+	}
+	if answer.Reason != protocol.OK {
 		return nil, nil
 	}
 	trade := o.Trade(answer.Match)

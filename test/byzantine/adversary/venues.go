@@ -30,7 +30,7 @@ var bundleForgeries = map[string]func(net *protocol.Network, b *intake.Batch, bu
 		}
 	},
 	"venue-cancels": func(_ *protocol.Network, b *intake.Batch, bundle *intake.Bundle) {
-		b.Rows[bundle.First].Cancel = true
+		b.Rows[bundle.First].Kind = protocol.CancellationRow
 	},
 	"stowaway": func(_ *protocol.Network, b *intake.Batch, bundle *intake.Bundle) {
 		stowaway := b.Rows[bundle.First]

@@ -1,7 +1,10 @@
 // Package sample has one line for each thing that the style check forbids or allows.
 package sample
 
-import "korvane.example/korvane/internal/base/wire"
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
 
 type pair struct{ a, b uint64 }
 
@@ -31,4 +34,12 @@ func sample(p *pair, r *wire.Reader) (err error) {
 		return err
 	}
 	return nil
+}
+
+func kinds(o *protocol.Obligation) bool {
+	switch o.RowKind() { // want: name every kind in the switch, which lacks CancellationRow, ProvisoRow
+	case protocol.TradeRow, protocol.SideRow, protocol.WithdrawalRow, protocol.CancellationRequestRow, protocol.ModificationRow:
+	default:
+	}
+	return o.Side.Hold || o.Side.Withdraw // want: go by the row's kind, and not by its flags
 }
