@@ -77,6 +77,12 @@ func (c *caller) vet(ctx context.Context, f *tradefile.File, p purpose) error {
 			c.warn("%s: %.80q is taken for a title, and changes nothing", f.Name, title)
 		}
 	}
+	// The command that signs offline stops at any fault, and lists them all.
+	if p.books && !p.offline && slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return row.Fault == nil && p.signs(&row) }) {
+		if err := f.CheckUnits(); err != nil {
+			return err
+		}
+	}
 	marksSome := slices.ContainsFunc(f.Rows, func(row tradefile.Row) bool { return marked(&row) || row.MayBeMarked })
 	for i := range f.Rows {
 		if row := &f.Rows[i]; row.Fault == nil {

@@ -49,11 +49,13 @@ func (f *File) parseCSV(text []byte) error {
 		row := Row{Line: r.line, Outcome: outcomes}
 		row.TradeDate = f.options.Date
 		row.Fault = f.checkWidth(r, table.Header, widest)
+		shifted := row.Fault != nil
 		if row.Fault == nil {
 			f.parseCells(&row, r.cells)
 		}
 		if row.Fault == nil {
 			row.Fault = f.checkThousands(&row, r.cells, table.Header)
+			shifted = row.Fault != nil
 		} else if err := f.checkHeading(r); err != nil {
 			return err
 		}
@@ -63,6 +65,7 @@ func (f *File) parseCSV(text []byte) error {
 		if row.Fault != nil {
 			row.aliases = f.aliasesOfCells(r.cells, len(table.Header))
 			row.MayBeMarked = f.fields[Cancel] > 0 && !row.Denies(Cancel)
+			row.formatted = f.hasFormattedCell(r.cells, shifted)
 		}
 		f.Rows = append(f.Rows, row)
 	}
@@ -125,7 +128,7 @@ const dayInTitle = `([0-9]+|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-
 var (
 	// termInTitle finds a time of settlement, or a unit for the amounts.
 	termInTitle = regexp.MustCompile(`(?i)\b(T ?\+ ?[0-9]+|(settle|settles|settling|settlement|due|value|valuta|SD|VD)( on)?\W+` + dayInTitle +
-		`|dollars|pounds|francs|yen|thousands|millions)\b|\B['’]000`)
+		`|dollars|pounds|francs|yen|thousands|millions)\b|\B['’]000|\b(amounts?|cash|figures)( are| is)? in (eur|euros?|€)\W*$`)
 	codeInTitle = regexp.MustCompile(`\b([A-Z]{3})\b|\b(?i:in) ([A-Za-z]{3})\b`)
 	signInTitle = regexp.MustCompile(`\p{Sc}`)
 )

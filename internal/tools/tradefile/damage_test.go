@@ -183,6 +183,7 @@ func TestATitleThatGivesATermIsRefused(t *testing.T) {
 		"Settling T+2": true, "Venue XAMS": true, "Cancel yes": true,
 		"Amounts in US dollars": true, "Settlement: 2027-01-28": true, "Settle t+2": true, "Amounts in EUR thousands": true,
 		"Settlement: Jan 15 2027": true, "For value 15.01.2027": true, "SD 2027-01-15": true, "Amounts in US$": true, "amounts in usd": true, "EUR '000": true, "Trades in €": false,
+		"All amounts in EUR": true, "Cash is in euros.": true, "Amounts in euro cents": false,
 		"Cash trades": false, "ALL CASH TRADES": false, "EUR bonds of 4 January 2027": false, "Venue report": false,
 	} {
 		if _, err := first(title+"\n"+header+"20270104,T,a,b,X,1,1\n", Options{}); (err != nil) != refused {

@@ -30,6 +30,7 @@ func (f *File) parseJSON(text []byte) {
 			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
 			row.aliases = f.aliasesOfObject(line)
 			row.MayBeMarked = cancelKey.Match(line)
+			row.formatted = hasFormattedValue(line)
 		} else if row.OneSided() && !f.options.Kind.OfSides() {
 			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
 		}

@@ -125,3 +125,24 @@ func TestAColumnWithoutANameIsIgnoredByItsNumber(t *testing.T) {
 		t.Fatal(row, err)
 	}
 }
+
+func TestOneFormattedAmountPutsTheWholeFileInDoubt(t *testing.T) {
+	const row, object = "20270104,A,a,b,X,10000,9900\n20270104,B,a,b,X,", `{"cash": 9900}` + "\n"
+	for text, doubted := range map[string]bool{
+		header + row + "10000,9950.5": true, header + row + `10000,"9950,5"`: true, header + row + "10000,9950,5": true, header + row + "10,000,9950,5": true,
+		header + row + `10000,"9,950"`: true, header + row + "10000,€9950": true, header + row + "10000,9 950": true, header + row + "1.5,9950": true,
+		header + row + "10k,9950": true, header + "20270104,A,a,b,X,1,9900\nsoon,B,a,b,X,1,99.5": true,
+		object + `{"cash": 9950.5}`: true, object + `{"Cash": "9950.50"}`: true, object + `{"cash": 9950,5}`: true, object + `{"tolerance": "2 EUR"}`: true,
+
+		header + row + "10000,9950": false, header + row + "10000,": false, header + row + "10000,n/a": false, header + row + "10000,-5": false,
+		header + row + "10000,1.23457E+11": false, object + `{"cash": 9950, "desk": "1.5"}`: false,
+	} {
+		f, err := Parse("t", []byte(text), Options{})
+		if err != nil || f.Rows[0].Fault != nil {
+			t.Fatalf("%q: %v", text, err)
+		}
+		if err := f.CheckUnits(); (err != nil) != doubted {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}

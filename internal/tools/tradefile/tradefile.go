@@ -84,7 +84,9 @@ type Row struct {
 	// It is written out so, for whoever can check.
 	Untidy string
 
-	denied uint32 // a bit for each column in which the row says false
+	// formatted says that the row cannot be read, and has an amount that may be in other units.
+	formatted bool
+	denied    uint32 // a bit for each column in which the row says false
 	// aliases are the names that a row which cannot be read may have been meant to have. A date that cannot be read is 0.
 	aliases []protocol.SideID
 }
