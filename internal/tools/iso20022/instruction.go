@@ -68,7 +68,7 @@ type reading struct {
 func (reader Reader) Read(message []byte) (Instruction, error) {
 	top, err := parse(message, reader.Charset)
 	if err != nil {
-		return Instruction{}, &Refusal{Code: "OTHR", Why: fmt.Sprintf("%.200v", err)}
+		return Instruction{}, &Refusal{Code: "OTHR", Why: fmt.Sprintf("%s%.200v", otherForm(message), err)}
 	}
 	r := reading{Reader: reader, Instruction: Instruction{BICs: map[string]string{}}}
 	header, document := unwrap(top)
@@ -187,10 +187,21 @@ func (r *reading) instruction(root *node) {
 	case reason != protocol.BadID: // Every other term has had its own check.
 		r.refuse(root.find("TradDtls/SttlmDt"), "DDAT", "%s: it must be the trade date, or up to %d days later", reason, protocol.MaxDays)
 	case r.Network.CheckSideID(&protocol.SideID{From: o.Side.From, Reference: o.Side.Reference}) == protocol.BadID:
-		r.refuse(reference, "REFE", "%s: it cannot be a reference", reason)
+		r.refuse(reference, "REFE", "%s: it cannot be a reference: %s", reason, faultOfID(o.Side.Reference))
 	default:
-		r.refuse(commonID, "IIND", "%s: it cannot be a trade id", reason)
+		r.refuse(commonID, "IIND", "%s: it cannot be a trade id: %s", reason, faultOfID(o.TradeID))
 	}
+}
+
+// faultOfID says why the network takes no such id.
+func faultOfID(id string) string {
+	switch {
+	case id == "":
+		return "it is empty"
+	case len(id) > protocol.MaxName:
+		return fmt.Sprintf("it has %d bytes in UTF-8, and the limit is %d", len(id), protocol.MaxName)
+	}
+	return "it has a control character, such as a tab or a line break"
 }
 
 // noReference is the standard's word for none.

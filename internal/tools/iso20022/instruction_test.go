@@ -1,8 +1,10 @@
 package iso20022
 
 import (
+	"compress/gzip"
 	_ "embed"
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -287,6 +289,27 @@ func TestAFingerprintIsOfWhatADocumentSays(t *testing.T) {
 	for _, message := range []string{edited("OUR-1", "OUR-2"), edited(`"EUR"`, `"USD"`), edited("sese.023", "sese.024"), edited("FaceAmt", "Unit"), "<"} {
 		if same(message) {
 			t.Errorf("this is taken for the same document:\n%s", message)
+		}
+	}
+}
+
+func TestARefusalNamesItsCause(t *testing.T) {
+	var zipped strings.Builder
+	w := gzip.NewWriter(&zipped)
+	if _, err := io.WriteString(w, sample); err != nil || w.Close() != nil {
+		t.Fatal(err)
+	}
+	for message, cause := range map[string]string{
+		zipped.String(): "compressed with gzip",
+		encoded("UTF-16", unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)):    "UTF-16 with no byte order mark",
+		encoded("UTF-16", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)): "UTF-16 with no byte order mark",
+		encoded("IBM037", charmap.CodePage037):                                    "EBCDIC",
+		edited("OUR-1", strings.Repeat("債", 30)):                                  "90 bytes in UTF-8, and the limit is 64",
+		edited("OUR-1", "OUR\t1"):                                                 "control character",
+		edited("</Pmt>", "</Pmt><CmonId>"+strings.Repeat("債", 30)+"</CmonId>"):    "90 bytes in UTF-8, and the limit is 64",
+	} {
+		if _, err := reader.Read([]byte(message)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v", cause, err)
 		}
 	}
 }

@@ -86,6 +86,19 @@ func parse(message []byte, sentAs string) (*node, error) {
 	}
 }
 
+// otherForm says what a message that could not be parsed is, if its first bytes show that. XML 1.0 lists those of its encodings in appendix F.
+func otherForm(message []byte) string {
+	switch string(message[:min(len(message), 2)]) {
+	case "\x1f\x8b":
+		return "The message is compressed with gzip: send it uncompressed. "
+	case "\x00<", "<\x00":
+		return "The message seems to be in UTF-16 with no byte order mark: add one, name the charset, or send UTF-8. "
+	case "\x4c\x6f":
+		return "The message seems to be in EBCDIC: send UTF-8. "
+	}
+	return ""
+}
+
 func (n *node) path() string {
 	if n.parent == nil {
 		return ""
