@@ -15,7 +15,7 @@ func completeGateway(document object) {
 	paths["/iso20022"] = object{
 		"post": object{
 			"operationId": "SendSese023", "description": "Takes a sese.023, with or without a head.001, as the member's side. Its TxId is the reference.",
-			"parameters":  []object{query("tolerance", false, "That of a buyer. In euros it is 2.00 by default, or 25.00 above 100000.00.")},
+			"parameters":  []object{query("tolerance", false, "How much more a buyer may pay. The default is the gateway's --iso-tolerance, or else none.")},
 			"requestBody": object{"required": true, "content": xml},
 			"responses": object{
 				"200":     object{"description": "A sese.024 that says that the network has saved it.", "content": xml},

@@ -86,6 +86,7 @@ func gatewayCommand() *cobra.Command {
 		folder      gatewayFolder
 		certificate certificateFlags
 		listen      string
+		tolerance   string
 	)
 	c := caller{options: []client.Option{client.ProofsOnDemand()}}
 	cmd := &cobra.Command{
@@ -102,6 +103,7 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 	}
 	folder.flag(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7090", "`host:port` to serve on")
+	cmd.Flags().StringVar(&tolerance, "iso-tolerance", "0", "how much more a buyer's sese.023 may pay if it names no tolerance: an `amount` such as 2.00, or t2s")
 	certificate.define(cmd)
 	awaitFounding(cmd, &c.genesis)
 	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand())
@@ -118,6 +120,9 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 			g, err := gateway.New(ctx, c.connections, c.Handle, s, c.timeout, log)
 			if err != nil {
 				return err
+			}
+			if err := g.SetDefaultTolerance(tolerance); err != nil {
+				return usageErrorf("--iso-tolerance: %w", err)
 			}
 			return g.Serve(ctx, listen, pair, func(url string) {
 				if err := tell(cmd.OutOrStdout(), c.json, map[string]string{"url": url}, "The gateway is at "+url+"\n"); err != nil {

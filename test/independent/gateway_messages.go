@@ -36,7 +36,7 @@ func (k *desk) buyByMessage() {
 	face := decimal(d.Quantity * k.net.faceValue(d.ISIN))
 	message := d.sese023(reference, face)
 	post := func(g gateway) (int, []byte) {
-		return g.call(k.ctx, k.token, http.MethodPost, "/iso20022", "application/xml", message)
+		return g.call(k.ctx, k.token, http.MethodPost, "/iso20022?tolerance=2.00", "application/xml", message)
 	}
 	k.killDuring(func(g gateway) { post(g) })
 	status, answer := post(k.survivor)

@@ -22,7 +22,7 @@ func stockClients(m market) {
 	m.admin(ada, "party", ada, "ADAADEF0", "70010000")
 	m.admin(ada, "party", bob, "BOBBFRP0", "TEST00000000000BOB00")
 	m.admin(ada, "party", "KORVANE", "KORVDEF0")
-	buyer, seller := m.gateway(ada), m.gateway(bob)
+	buyer, seller := m.gatewayWith(ada, hung, "--tls-cert", "tls.pem", "--tls-key", "tls.key", "--iso-tolerance", "t2s"), m.gateway(bob)
 	for _, reference := range []string{"CURL-1", "JAVA-1"} {
 		check(m.t, os.WriteFile(filepath.Join(m.dir, reference+".xml"), []byte(m.sese023(reference)), 0o600))
 	}

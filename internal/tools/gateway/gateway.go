@@ -48,6 +48,8 @@ type Gateway struct {
 	timeout time.Duration
 	log     *slog.Logger
 	now     func() time.Time
+	// tolerances are those of a buyer's sese.023 that names none: up to 100,000.00, and above that.
+	tolerances [2]uint64
 	// recovered gives the epoch of a group's last recovery.
 	recovered func(protocol.Group) uint32
 	// evidenceLosses counts the times that the folder's counterfoils have been given up.

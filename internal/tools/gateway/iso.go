@@ -18,6 +18,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/textfile"
@@ -57,15 +59,61 @@ func (g *Gateway) statement(ctx context.Context) (*statement.Statement, iso20022
 	return &statement.Statement{Source: g.firm, Network: g.client.Network(), BICs: directory.BICs(listed)}, directory, err
 }
 
-// usualTolerance is T2S's, which is given only in euros.
-func usualTolerance(net *protocol.Network, cash uint64) uint64 {
-	switch {
-	case net.Currency.Code != "EUR":
-		return 0
-	case cash > 100_000_00:
-		return 25_00
+// SetDefaultTolerance gives a tolerance to each buyer's sese.023 that names none. It is an amount, or "t2s". Call this before [Gateway.Serve].
+func (g *Gateway) SetDefaultTolerance(text string) error {
+	net := g.client.Network()
+	if strings.EqualFold(text, "t2s") && net.Currency.Code == "EUR" {
+		g.tolerances = [2]uint64{2_00, 25_00}
+		return nil
 	}
-	return 2_00
+	amount, err := ParseMoney(net, "tolerance", text)
+	if err != nil || amount > protocol.MaxTolerance {
+		return fmt.Errorf("%.40q is no tolerance: give an amount with all its decimal places, up to %s, or in euros t2s", text, Money(net, protocol.MaxTolerance))
+	}
+	g.tolerances = [2]uint64{amount, amount}
+	return nil
+}
+
+// giveDefaultTolerance is for a buyer's message that names none. A repeat keeps what the first had, whatever the default was then.
+func (g *Gateway) giveDefaultTolerance(t *gw.Trade, cash uint64, first *store.Entry) {
+	if first != nil {
+		in, _ := instructionOf(first) // What cannot be read is not repeated.
+		t.Tolerance = in.GetSide().GetTolerance()
+		if proto.Equal(t, in.GetSide()) {
+			return
+		}
+	}
+	t.Tolerance = Money(g.client.Network(), g.tolerances[0])
+	if cash > 100_000_00 {
+		t.Tolerance = Money(g.client.Network(), g.tolerances[1])
+	}
+}
+
+// earliestTradeDate is that of a new side, by the gateway's own calendar. The network goes by its schedule, which may have
+// run ahead. So its refusal of a date is not final alone.
+func (g *Gateway) earliestTradeDate() time.Time {
+	return protocol.DateOf(g.now()).AddDays(-g.client.Network().TradeDays).Midnight()
+}
+
+// checkTradeDate refuses a new message whose date is too old, before anything is signed.
+func (g *Gateway) checkTradeDate(side *protocol.Obligation) error {
+	earliest := g.earliestTradeDate()
+	if !side.TradeDate.Midnight().Before(earliest) {
+		return nil
+	}
+	return &iso20022.Refusal{
+		Reference: side.Side.Reference, Side: side.SideID(), Path: "TradDtls/TradDt", Code: "DTRD",
+		Why: fmt.Sprintf("%s: the earliest trade date for a new instruction is %s", protocol.StaleTradeDate, earliest.Format(time.DateOnly)),
+	}
+}
+
+// finalIfStale makes a refusal of the result of a side that was signed, if both the network and the calendar find its date too old.
+func (g *Gateway) finalIfStale(t *gw.Trade, r *gw.Result) *gw.Result {
+	date, err := time.Parse(time.DateOnly, t.GetTradeDate())
+	if err != nil || r.Outcome != provisional || r.Reason != string(protocol.StaleTradeDate) || !date.Before(g.earliestTradeDate()) {
+		return r
+	}
+	return &gw.Result{Reference: r.Reference, Outcome: refused, Reason: r.Reason, Advice: "It is not saved, and its trade date is too old."}
 }
 
 // parameters refuses a query that has any but these, so that a misspelt one cannot vanish.
@@ -132,6 +180,13 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	if err == nil {
 		err = g.refusedBefore(ctx, key, read.Side.Side.Reference)
 	}
+	var first *store.Entry
+	if err == nil {
+		first, err = g.entry(ctx, read.Side.Side.Reference)
+	}
+	if err == nil && first == nil {
+		err = g.checkTradeDate(&read.Side)
+	}
 	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok {
 		if had, err := g.forgotSide(ctx, fault.Side); err != nil {
 			return 0, err
@@ -147,7 +202,10 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	t := tradeOf(s.Network, side.Identity, side.Terms)
 	t.Hold = side.Side.Hold
 	if side.Side.From == protocol.BuyerParty {
-		t.Tolerance = cmp.Or(tolerance, Money(s.Network, usualTolerance(s.Network, side.Cash)))
+		t.Tolerance = tolerance
+		if tolerance == "" {
+			g.giveDefaultTolerance(t, side.Cash, first)
+		}
 	}
 	source := fmt.Sprintf("%s\nOnly noted: %s", bytes.TrimSpace(textfile.Decode(message)), strings.Join(read.Noted, " "))
 	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}},
@@ -156,7 +214,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		return 0, err
 	}
 	if results[0].Outcome != saved {
-		return adviseUnsaved(w, s, results[0])
+		return adviseUnsaved(w, s, g.finalIfStale(t, results[0]))
 	}
 	found, record, err := g.find(ctx, target{own: side.Side.Reference})
 	switch {
@@ -321,7 +379,7 @@ func (g *Gateway) advise(ctx context.Context, w io.Writer, r *http.Request) (int
 	case found.side.State != "" && found.side.State != client.Unknown:
 		err = s.AdviseSide(w, found.side, found.standing())
 	default:
-		_, err = adviseUnsaved(w, s, record.Result)
+		_, err = adviseUnsaved(w, s, g.finalIfStale(in.GetSide(), record.Result))
 	}
 	return http.StatusOK, err
 }
