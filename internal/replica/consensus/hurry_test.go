@@ -25,7 +25,6 @@ func TestByzantineHasteCannotShutOutDistantNodesForACycle(t *testing.T) {
 }
 
 func hurry(t *testing.T, oneWay time.Duration, toAll bool) {
-	limit := 15 * oneWay
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 7)
 		honest, distant := c.nodes[:c.chain.quorum], c.nodes[:c.chain.faults]
@@ -33,44 +32,69 @@ func hurry(t *testing.T, oneWay time.Duration, toAll bool) {
 		if toAll {
 			hurried = honest
 		}
-		var byzantine []int
-		for _, n := range c.nodes[c.chain.quorum:] {
-			byzantine = append(byzantine, n.index)
-		}
-		c.setDrop(func(from, to *node, msg []byte) bool {
-			if !slices.Contains(honest, from) || !slices.Contains(honest, to) {
-				return true
-			}
-			if !slices.Contains(distant, from) && !slices.Contains(distant, to) {
-				return false
-			}
-			if l, msg := to.log.Load(), bytes.Clone(msg); l != nil {
-				time.AfterFunc(oneWay, func() { l.Receive(from.index, msg) })
-			}
+		c.hurry(oneWay, distant, honest[len(distant):], hurried, c.nodes[c.chain.quorum:])
+	})
+}
+
+// hurry has the liars send the hurried nodes their votes for no block. The distant and the near nodes are honest, and any others are down.
+func (c *cluster) hurry(oneWay time.Duration, distant, near, hurried, liars []*node) {
+	limit, honest := 15*oneWay, slices.Concat(distant, near)
+	var byzantine []int
+	for _, n := range liars {
+		byzantine = append(byzantine, n.index)
+	}
+	c.setDrop(func(from, to *node, msg []byte) bool {
+		if !slices.Contains(honest, from) || !slices.Contains(honest, to) {
 			return true
-		})
-		for _, n := range c.nodes {
-			n.open() // The Byzantine nodes only seem alive.
 		}
-		entry := c.entry(100)
-		for _, n := range honest {
-			c.check(n.log.Load().Submit(entry, false))
-			n.log.Load().StartVoting()
+		if !slices.Contains(distant, from) && !slices.Contains(distant, to) {
+			return false
 		}
-		began, near, next := time.Now(), honest[len(distant)].log.Load(), 0
-		for ; near.Height() == 0; time.Sleep(plotterStep) {
-			for ; next <= near.Status().Round; next++ {
-				for _, n := range hurried {
-					for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
-						n.log.Load().Receive(byzantine[0], c.votes(int32(next), kind, types.BlockID{}, byzantine...))
-					}
+		if l, msg := to.log.Load(), bytes.Clone(msg); l != nil {
+			time.AfterFunc(oneWay, func() { l.Receive(from.index, msg) })
+		}
+		return true
+	})
+	for _, n := range slices.Concat(honest, liars) {
+		n.open() // The Byzantine nodes only seem alive.
+	}
+	entry := c.entry(100)
+	for _, n := range honest {
+		c.check(n.log.Load().Submit(entry, false))
+		n.log.Load().StartVoting()
+	}
+	began, watched, next := time.Now(), near[0].log.Load(), 0
+	for ; watched.Height() == 0; time.Sleep(plotterStep) {
+		for ; next <= watched.Status().Round; next++ {
+			for _, n := range hurried {
+				for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+					n.log.Load().Receive(byzantine[0], c.votes(int32(next), kind, types.BlockID{}, byzantine...))
 				}
 			}
-			if time.Since(began) > limit {
-				t.Fatalf("nothing is decided after %v, in round %d", limit, next-1)
-			}
 		}
-		t.Logf("decided after %v, in round %d", time.Since(began), next-1)
+		if time.Since(began) > limit {
+			c.Fatalf("nothing is decided after %v, in round %d", limit, next-1)
+		}
+	}
+	c.Logf("decided after %v, in round %d", time.Since(began), next-1)
+}
+
+// One node is down, one votes for no block as each round begins, and one honest node is a second away.
+// CometBFT numbers the validators in another order than the group numbers its nodes.
+func TestPatienceDoesNotDependOnWhichNodeIsDown(t *testing.T) {
+	t.Parallel()
+	for down := range 7 {
+		far := (down + 1) % 7
+		t.Run(fmt.Sprint("node ", down), func(t *testing.T) { hurryBesideOneDown(t, far, down) })
+	}
+}
+
+func hurryBesideOneDown(t *testing.T, far, down int) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.index == far || n.index == down })
+		distant, near := c.nodes[far:far+1], others[:4]
+		c.hurry(time.Second, distant, near, near, others[4:])
 	})
 }
 

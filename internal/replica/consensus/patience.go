@@ -24,7 +24,7 @@ type patience struct {
 	mu     sync.Mutex
 	height int64
 	waits  map[int32]prevoteWait // Of the latest rounds.
-	late   map[int]time.Duration // By voter.
+	late   map[int]time.Duration // By CometBFT's index of the validator.
 	spent  time.Duration
 	extra  time.Time // When the present wait would have ended without patience, or zero.
 }
@@ -90,16 +90,16 @@ func (p *patience) lengthen(round int32, usual time.Duration, lacking int, await
 	return longer
 }
 
-// lackingPrevotes returns how many more this round's proposal needs, and the live nodes that have yet to cast theirs.
+// lackingPrevotes returns how many more this round's proposal needs, and the validators, by CometBFT's index, that are alive and have yet to cast theirs.
 func (l *Log) lackingPrevotes(t timeout) (lacking int, awaited []int) {
 	v := l.view.Load()
 	if v == nil || v.height != t.Height || v.round != t.Round || !v.hasBlock() {
 		return 0, nil
 	}
 	lacking = l.chain.quorum
-	for i := range l.chain.size {
+	for i, node := range l.chain.at(t.Height).nodes {
 		switch vote := v.votes.Prevotes(t.Round).GetByIndex(int32(i)); {
-		case vote == nil && (i == l.cfg.Self || l.cfg.Net.Alive(i)):
+		case vote == nil && (node == l.cfg.Self || l.cfg.Net.Alive(node)):
 			awaited = append(awaited, i)
 		case vote != nil && vote.BlockID.Equals(v.proposal.BlockID):
 			lacking--
