@@ -29,7 +29,6 @@ archives:
       - docs
       - spec
       - deploy/*.{service,yml}
-      - deploy/korvane-.service.d/*
       - src: bin/THIRD-PARTY-NOTICES
         strip_parent: true
 
@@ -43,7 +42,6 @@ nfpms:
       postinstall: deploy/debian/postinst
     contents:
       - {src: "deploy/*.service", dst: /usr/lib/systemd/system/}
-      - {src: deploy/korvane-.service.d/common.conf, dst: /usr/lib/systemd/system/korvane-.service.d/common.conf}
       - {src: "deploy/*.yml", dst: /usr/share/korvane/}
       - {src: docs, dst: /usr/share/doc/korvane/docs, type: tree}
       - {src: spec, dst: /usr/share/doc/korvane/spec, type: tree}

@@ -10,4 +10,4 @@ scrape_configs:
   - job_name: korvane
     static_configs:
       - targets:
-          - 127.0.0.1:7090
+          - 127.0.0.1:7990
