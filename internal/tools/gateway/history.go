@@ -11,7 +11,6 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
@@ -96,7 +95,7 @@ func (g *Gateway) GetStatement(ctx context.Context, request *gw.GetStatementRequ
 	}
 	s.Period = period
 	s.Dir = dir
-	s.Name = g.nameInMessages
+	s.Name = g.nameOutcomes
 	if err := s.Write(ctx, request.Format); err != nil {
 		return nil, err
 	}
@@ -118,22 +117,6 @@ func (g *Gateway) GetStatement(ctx context.Context, request *gw.GetStatementRequ
 		response.Files[name] = string(text)
 		return err
 	})
-}
-
-// nameInMessages keeps a trade's id from standing in for its reference, if that is the reference of another instruction.
-func (g *Gateway) nameInMessages(ctx context.Context, outcomes []client.Outcome) error {
-	if err := g.nameOutcomes(ctx, outcomes); err != nil {
-		return err
-	}
-	_, err := store.View(ctx, g.store, func(tx *store.Tx) bool {
-		for i := range outcomes {
-			if own, _ := g.referencesOf(&outcomes[i]); *own == "" && tx.Entry(outcomes[i].TradeID) != nil {
-				*own = "NONREF"
-			}
-		}
-		return true
-	})
-	return err
 }
 
 // period returns the settled cycles of a day, or else one cycle.

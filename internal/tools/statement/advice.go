@@ -92,7 +92,7 @@ func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus, now client
 	}
 	t := s.trade(o)
 	d := s.newMessage(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc")
-	d.add(tree("TxId", t.ownID, trade, when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID))), state, matching,
+	d.add(tree("TxId", t.ownID, trade, t.commonID), state, matching,
 		when(now.OnHoldBy != 0, reason("SttlmSts/Pdg/Rsn", holdCode(now.OnHoldBy, status.From), string(protocol.Held))))
 	if o.ISIN == "" {
 		return d.finish() // A side that was withdrawn before it came has no terms.
@@ -122,7 +122,8 @@ func reason(path, code, why string) element {
 	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", fmt.Sprintf("%.*s", maxReason, why)))
 }
 
-// ownID gives the member's own name for a trade, or the standard's word for none.
+// ownID gives the member's own reference, or the standard's word for none. A trade id never stands in for it:
+// others choose those, and a back office closes the instruction that this element names.
 func ownID(id string) element {
 	if id == "" || !fits(id, 35) {
 		id = "NONREF"

@@ -38,7 +38,7 @@ func (s *Statement) eachMessage(ctx context.Context, format string, exceptionsOn
 // A trade is the elements that both messages about an obligation have. Each part of a shaped trade
 // is a settlement transaction of its own, and the trade is the pool that they are in.
 type trade struct {
-	ownID, reference, pool, date, security, account, direction, payment, kind, deliverer, receiver, exact element
+	ownID, reference, commonID, pool, date, security, account, direction, payment, kind, deliverer, receiver, exact element
 }
 
 func (s *Statement) trade(o *client.Outcome) trade {
@@ -47,9 +47,10 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		reference = o.SellerReference
 	}
 	return trade{
-		ownID: ownID(cmp.Or(reference, o.TradeID)), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
-		pool: when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
-		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
+		ownID: ownID(reference), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
+		commonID: when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID)),
+		pool:     when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
+		date:     leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
 		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
@@ -82,7 +83,7 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome, final time.Time
 		effective = tree("FctvSttlmDt/DtCd", leaf("Id", "UKWN"), leaf("Issr", issuer))
 	}
 	return s.newMessage(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
-		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment, t.pool),
+		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment, t.commonID, t.pool),
 		tree("TradDtls", t.date, effective),
 		t.security, tree("QtyAndAcctDtls", s.quantity("SttldQty/Qty", o.ISIN, o.Quantity), t.account),
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
@@ -92,7 +93,7 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome, final time.Time
 func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	t, untried := s.trade(o), o.State == client.Pending
 	return s.newMessage(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
-		tree("TxId", t.ownID, t.reference), when(untried || o.CancellationRequestedBy != 0 && !o.Final(), processing(o)), when(untried, matched), s.status(o),
+		tree("TxId", t.ownID, t.reference, t.commonID), when(untried || o.CancellationRequestedBy != 0 && !o.Final(), processing(o)), when(untried, matched), s.status(o),
 		tree("TxDtls", t.pool, t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
 			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)

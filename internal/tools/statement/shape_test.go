@@ -40,7 +40,7 @@ func TestEachPartHasItsOwnMessagesUnderTheTrade(t *testing.T) {
 	s := writtenIn(t, "EUR", shaping{history: history{closing: 1234}})
 	reference := Reference(&shapedTrade.Identity)
 
-	type identifiers struct{ AcctOwnrTxId, MktInfrstrctrTxId, PoolId string }
+	type identifiers struct{ AcctOwnrTxId, CmonId, MktInfrstrctrTxId, PoolId string }
 	var confirmation struct {
 		IDs   identifiers `xml:"SctiesSttlmTxConf>TxIdDtls"`
 		Cash  string      `xml:"SctiesSttlmTxConf>SttldAmt>Amt"`
@@ -48,7 +48,7 @@ func TestEachPartHasItsOwnMessagesUnderTheTrade(t *testing.T) {
 		Whole string      `xml:"SctiesSttlmTxConf>SplmtryData>Envlp>Obligation>PartOf>Cash"`
 	}
 	parse(t, s, "sese.025/cycle-4/"+reference+"-02.xml", &confirmation)
-	want := identifiers{AcctOwnrTxId: "S1", MktInfrstrctrTxId: reference + "-02", PoolId: reference}
+	want := identifiers{AcctOwnrTxId: "NONREF", CmonId: "S1", MktInfrstrctrTxId: reference + "-02", PoolId: reference}
 	if c := confirmation; c.IDs != want || c.Cash != "20.00" || c.Part != 2 || c.Whole != "80.00" {
 		t.Errorf("%+v", c)
 	}
