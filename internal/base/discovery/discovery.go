@@ -43,8 +43,26 @@ func Mount(mux *http.ServeMux, described *connect.Server, ready func() error) {
 	inner := http.NewServeMux()
 	connecthttp.Mount(inner, own, connecthttp.WithReadMaxBytes(maxMessageBytes), connecthttp.WithCompressors())
 	for spec := range own.Specs() {
-		mux.Handle(spec.Procedure, http.MaxBytesHandler(inner, MaxBodyBytes))
+		mux.HandleFunc(spec.Procedure, func(w http.ResponseWriter, r *http.Request) {
+			defer context.AfterFunc(servingOf(r.Context()), func() { r.Body.Close() })() // Reflection may be waiting for a question.
+			http.MaxBytesHandler(inner, MaxBodyBytes).ServeHTTP(w, r)
+		})
 	}
+}
+
+type servingKey struct{}
+
+// Until returns the base context for a server that finishes its calls after serving has ended. Neither
+// service's streams end by themselves, so they end then, and whoever watches is told NOT_SERVING first.
+func Until(serving context.Context) context.Context {
+	return context.WithValue(context.Background(), servingKey{}, serving)
+}
+
+func servingOf(call context.Context) context.Context {
+	if serving, ok := call.Value(servingKey{}).(context.Context); ok {
+		return serving
+	}
+	return context.Background()
 }
 
 func servicesOf(servers ...*connect.Server) (names []string) {

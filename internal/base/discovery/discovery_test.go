@@ -1,8 +1,10 @@
 package discovery
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -21,7 +23,7 @@ import (
 )
 
 // serve returns a stock gRPC client of a server that is ready while the flag is set.
-func serve(t *testing.T, ready *atomic.Bool) *grpc.ClientConn {
+func serve(until context.Context, t *testing.T, ready *atomic.Bool) *grpc.ClientConn {
 	mux := http.NewServeMux()
 	Mount(mux, connect.NewServer(), func() error {
 		if !ready.Load() {
@@ -34,6 +36,7 @@ func serve(t *testing.T, ready *atomic.Bool) *grpc.ClientConn {
 	server.Listener = serving.NewPort(server.Listener, serving.Limits{Strangers: serving.Room{Connections: 8, Bytes: 32 << 20}})
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Config.BaseContext = func(net.Listener) context.Context { return Until(until) }
 	server.Start()
 	t.Cleanup(server.Close)
 	conn, err := grpc.NewClient(server.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -46,7 +49,7 @@ func serve(t *testing.T, ready *atomic.Bool) *grpc.ClientConn {
 
 func TestHealthFollowsReadiness(t *testing.T) {
 	var ready atomic.Bool
-	health := pb.NewHealthClient(serve(t, &ready))
+	health := pb.NewHealthClient(serve(t.Context(), t, &ready))
 	watch, err := health.Watch(t.Context(), &pb.HealthCheckRequest{})
 	if err != nil {
 		t.Fatal(err)
@@ -65,8 +68,26 @@ func TestHealthFollowsReadiness(t *testing.T) {
 	}
 }
 
+func TestAWatcherIsToldOfAShutdown(t *testing.T) {
+	var ready atomic.Bool
+	ready.Store(true)
+	until, stop := context.WithCancel(t.Context())
+	defer stop()
+	watch, err := pb.NewHealthClient(serve(until, t, &ready)).Watch(t.Context(), &pb.HealthCheckRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, _ := watch.Recv()
+	stop()
+	after, _ := watch.Recv()
+	_, err = watch.Recv()
+	if before.GetStatus() != pb.HealthCheckResponse_SERVING || after.GetStatus() != pb.HealthCheckResponse_NOT_SERVING || status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v, %v and %v", before, after, err)
+	}
+}
+
 func TestAStreamOfReflectionIsBounded(t *testing.T) {
-	client := reflection.NewServerReflectionClient(serve(t, new(atomic.Bool)))
+	client := reflection.NewServerReflectionClient(serve(t.Context(), t, new(atomic.Bool)))
 	for name, test := range map[string]struct {
 		symbol   string
 		answered int

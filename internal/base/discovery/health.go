@@ -69,13 +69,23 @@ func (h *health) list(_ context.Context, _ connect.Spec, stream connect.ServerSt
 func (h *health) watch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var request pb.HealthCheckRequest
 	err := stream.Receive(&request)
-	for told := pb.HealthCheckResponse_UNKNOWN; err == nil; {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(servingOf(ctx), stop)()
+	told := pb.HealthCheckResponse_UNKNOWN
+	for err == nil {
 		if response := h.status(request.Service); response.Status != told {
 			told = response.Status
 			err = stream.Send(response)
 		} else {
-			err = idle.For(ctx, watchInterval)
+			err = idle.For(watching, watchInterval)
 		}
 	}
-	return err
+	if servingOf(ctx).Err() == nil {
+		return err
+	}
+	if told == pb.HealthCheckResponse_SERVING {
+		_ = stream.Send(&pb.HealthCheckResponse{Status: pb.HealthCheckResponse_NOT_SERVING}) // It fails only if the watcher has gone.
+	}
+	return connect.NewError(connect.CodeUnavailable, "the server is shutting down")
 }

@@ -36,12 +36,16 @@ func (u *undecoded) Error() string { return u.why.Error() }
 
 // UnmarshalRead implements connect.Codec.
 func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) error {
-	if _, hasList := message.(*gw.InstructRequest); !hasList {
-		return c.Codec.UnmarshalRead(ctx, src, message)
-	}
 	data, err := serving.Whole(src)
 	if err != nil {
 		return err
+	}
+	// If it came compressed, only those bytes have room so far.
+	if err := rowsOf(ctx).fitRequest(int64(data.Len())); err != nil {
+		return &undecoded{why: err}
+	}
+	if _, hasList := message.(*gw.InstructRequest); !hasList {
+		return c.Codec.UnmarshalRead(ctx, data, message)
 	}
 	count := c.instructions(data.Bytes())
 	if count > MaxInstructions {

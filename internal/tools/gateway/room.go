@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectgzip"
 	"golang.org/x/sync/semaphore"
 
 	"korvane.example/korvane/api/korvane/gateway/v1/gatewayv1connect"
@@ -16,8 +17,8 @@ import (
 const (
 	// requestRoom is the bytes of all requests under way. The first of each are not counted, so that a hold always gets in.
 	requestRoom, smallRequest = 32 << 20, 16 << 10
-	// maxInflation is the most bytes that one byte of gzip can stand for.
-	maxInflation  = 1032
+	// maxInflating is how many compressed requests are unpacked at once.
+	maxInflating  = 4
 	maxStatements = 4
 	// listRoom is the rows of all lists under way, beyond the first page of each.
 	listRoom = 2 * maxListed
@@ -50,16 +51,12 @@ func (all room) within(next http.Handler) http.HandlerFunc {
 			}
 			defer all.statements.Release(1)
 		}
-		body := &countedBody{ReadCloser: r.Body, lease: lease{room: all.requests}, weight: 1}
-		if cmp.Or(r.Header.Get("Content-Encoding"), "identity") != "identity" || cmp.Or(r.Header.Get("Grpc-Encoding"), "identity") != "identity" {
-			body.weight = maxInflation
-		}
-		defer body.lease.end()
-		rows := &callRows{listed: lease{room: all.lists}, decoded: lease{room: all.decoded}}
+		rows := &callRows{request: lease{room: all.requests}, listed: lease{room: all.lists}, decoded: lease{room: all.decoded}}
+		defer rows.request.end()
 		defer rows.listed.end()
 		defer rows.decoded.end()
 		counted := r.WithContext(context.WithValue(r.Context(), rowsKey{}, rows))
-		counted.Body = body
+		counted.Body = &countedBody{ReadCloser: r.Body, rows: rows}
 		next.ServeHTTP(w, counted)
 	}
 }
@@ -82,8 +79,16 @@ func (l *lease) take(more int64) bool {
 
 func (l *lease) end() { l.room.Release(l.taken) }
 
-// callRows are the rows of a call's lists, and those of its request.
-type callRows struct{ listed, decoded lease }
+// callRows are a call's leases: for the bytes of its request, the rows of its lists, and the rows of its request.
+type callRows struct{ request, listed, decoded lease }
+
+// fitRequest takes room for a request that has come to so many bytes.
+func (c *callRows) fitRequest(size int64) error {
+	if !c.request.take(min(size, maxRequest) - smallRequest - c.request.taken) {
+		return noRoom("large requests")
+	}
+	return nil
+}
 
 type rowsKey struct{}
 
@@ -103,15 +108,47 @@ func listLimit(ctx context.Context, asked uint32, lists int64) (int, error) {
 // A countedBody takes room as it is read.
 type countedBody struct {
 	io.ReadCloser
-	lease        lease
-	weight, read int64
+	rows *callRows
+	read int64
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.read += int64(n)
-	if !b.lease.take(min(b.read*b.weight, maxRequest) - smallRequest - b.lease.taken) {
-		return 0, noRoom("large requests")
+	if err := b.rows.fitRequest(b.read); err != nil {
+		return 0, err
 	}
 	return n, err
+}
+
+// An inflater unpacks only a few requests at once, since nobody knows their size until the codec takes room for it.
+// A request waits here only after it has been read whole.
+type inflater struct {
+	connect.Compressor
+	busy chan struct{}
+}
+
+func newInflater() inflater {
+	return inflater{Compressor: connectgzip.New(), busy: make(chan struct{}, maxInflating)}
+}
+
+// Decompress implements connect.Compressor.
+func (i inflater) Decompress(src io.Reader) (io.ReadCloser, error) {
+	i.busy <- struct{}{}
+	plain, err := i.Compressor.Decompress(src)
+	if err != nil {
+		<-i.busy
+		return nil, err
+	}
+	return inflating{ReadCloser: plain, busy: i.busy}, nil
+}
+
+type inflating struct {
+	io.ReadCloser
+	busy <-chan struct{}
+}
+
+func (i inflating) Close() error {
+	<-i.busy
+	return i.ReadCloser.Close()
 }

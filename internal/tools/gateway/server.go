@@ -78,6 +78,7 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 	server.Protocols.SetUnencryptedHTTP2(true)
 
 	ctx, stop := context.WithCancel(ctx)
+	server.BaseContext = func(net.Listener) context.Context { return discovery.Until(ctx) }
 	var running sync.WaitGroup
 	running.Go(func() { g.watch(ctx) })
 	scheme, serve := "http://", func() error { return server.Serve(port) }
@@ -111,7 +112,7 @@ func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	gatewayv1connect.RegisterGatewayServiceHandler(services, g)
 	procedures := http.NewServeMux()
 	connecthttp.Mount(procedures, services, connecthttp.WithReadMaxBytes(maxRequest), connecthttp.WithCompressMinBytes(1<<20),
-		connecthttp.WithCodecs(codecs()...))
+		connecthttp.WithCompressors(newInflater()), connecthttp.WithCodecs(codecs()...))
 
 	mux := http.NewServeMux()
 	room := newRoom()

@@ -33,7 +33,7 @@ func TestInstructionsAreCountedBeforeTheyAreDecoded(t *testing.T) {
 		codec, all := codecs()[i], newRoom()
 		try := func(count int, refusal string) {
 			t.Helper()
-			ctx := context.WithValue(t.Context(), rowsKey{}, &callRows{decoded: lease{room: all.decoded}})
+			ctx := context.WithValue(t.Context(), rowsKey{}, &callRows{request: lease{room: all.requests}, decoded: lease{room: all.decoded}})
 			request := new(gw.InstructRequest)
 			err := codec.UnmarshalRead(ctx, bytes.NewBufferString(emptySides(count)), request)
 			if decoded := len(request.Instructions); refusal == "" && (err != nil || decoded != count) ||
