@@ -1,14 +1,8 @@
-# closed-statement-changes: a closed period's confirmation changes after a later instruction
+# closed-statement-changes: a closed period's confirmation changed after a later instruction
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that trade through a venue, and fetch statements from a gateway.
-- **What happens:** A past sese.025 changes its `AcctOwnrTxId` once the member uses the venue's trade id as a reference of its own.
-- **What to do:** Give your references a prefix that no venue uses.
+The review of 68e3ceba found it.
 
-## How it showed
-
-The review of 68e3ceba found it. No test shows this yet.
-
-## Cause
-
-`Gateway.nameInMessages` asks whether the folder has an entry with that name now.
+- **Cause.** `Gateway.nameInMessages` wrote `NONREF` for a trade id only if the folder had an entry with that name at the time of asking.
+- **Fix.** That function is gone, since [no trade id stands in for a reference](confirmation-under-anothers-id.md).
+- **What remains.** The test first showed one more change: a gateway that is given a whole trade which has settled already, with the same id and terms, takes it for that instruction's, and then confirms it under that reference. That is true, and the gateway cannot tell it from a retry. Comparing the instruction's time with the cycle's would give `NONREF` to the firm's own trades when a clock is wrong. The manual states the exception, with the gateway's BICs.
+- **Test.** `TestGateways/OneReferenceForATrade`.

@@ -1,14 +1,8 @@
-# confirmation-under-anothers-id: a sese.025 confirms a reference whose instruction is failing
+# confirmation-under-anothers-id: a sese.025 confirmed a reference whose instruction was failing
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that trade through a venue, and match confirmations by `AcctOwnrTxId`.
-- **What happens:** The venue's trade id is written there, so it can confirm the member's own instruction with the same reference.
-- **What to do:** Give your references a prefix that no venue uses.
+The review of 68e3ceba found it.
 
-## How it showed
-
-The review of 68e3ceba found it. No test shows this yet.
-
-## Cause
-
-`Statement.trade` falls back on the trade id where the member has given no reference.
+- **Cause.** `Statement.trade` fell back on the trade id where the member had given no reference. A venue's trade 1001 then confirmed the member's own side 1001.
+- **Fix.** `AcctOwnrTxId` has the member's reference or `NONREF`, in every message. The trade id is in `CmonId`. `NONREF` for venues' trades alone would not do, since a counterparty chooses a whole trade's id too.
+- **Cost.** A reader that matched whole trades by `AcctOwnrTxId` must read `CmonId`.
+- **Test.** `TestOnlyTheMembersOwnReferenceIsGivenAsItsOwn`.

@@ -374,3 +374,5 @@ By reading, the harness's new limit and that of `.ci/race` skip nothing and chan
 That reader did not see the core dump or repeat the runs with a panic or Go 1.27.3, and notes that the first crash's cause is inferred, so that "the SDK had no part in it" is shown only for the second.
 
 `tellQuietlyWith` also keeps its genesis alive until it returns, which changes nothing that a test sees.
+
+`TestEachPartHasItsOwnMessagesUnderTheTrade` wanted a part's trade id in `AcctOwnrTxId`. It now wants `NONREF` there, and the trade id in `CmonId` ([why](../bugs/confirmation-under-anothers-id.md)). `hurry` in the consensus tests became a method that two tests share, with the same limit and faults.

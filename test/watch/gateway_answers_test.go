@@ -92,6 +92,25 @@ func oneReferenceForATrade(m market) {
 	buyer.instruct("R3-wrong", "trade", countersigned(deal("R3", 1), theirs), "provisional BAD_SIGNATURE")
 	buyer.instruct("R3-right", "trade", countersigned(deal("R3", 1), seller.instruct("R3-signed", "trade", deal("R3", 1), "signed")), "saved")
 	confirms("R3", "R3-right", "R3-signed", "R3-wrong")
+
+	// A trade that came another way is confirmed under no reference, even once the firm has used its id as one.
+	id := m.buy(ada, "R4", 1_00)
+	var outside client.Status
+	await(m.t, "R4 to settle", func() bool {
+		statuses, err := m.as(ada).Status(m.t.Context(), id)
+		check(m.t, err)
+		outside = statuses[0]
+		return outside.State == client.Settled
+	})
+	confirmations := func() string {
+		return fmt.Sprint(call[gw.GetStatementResponse](buyer, `{"format": "sese.025", "cycle": %d}`, outside.Cycle).Files)
+	}
+	closed := confirmations()
+	buyer.instruct("R4", "side", deal("R4-other", 1), "saved UNMATCHED")
+	if now := confirmations(); now != closed {
+		m.t.Errorf("a closed cycle's confirmations were\n%s\nand are now\n%s", closed, now)
+	}
+	m.has(closed, "<AcctOwnrTxId>NONREF<", "<CmonId>R4<")
 }
 
 func changesKeepTheirOrder(m market) {
