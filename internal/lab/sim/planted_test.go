@@ -147,7 +147,7 @@ var plantedInVenues = []bug{
 
 func TestPlantedBugsOfProvisosAreCaught(t *testing.T) {
 	catch(t, "^TestSeedsWithProvisos$", []bug{{"a veto that stops a cancellation", exactlyOnce, []edit{
-		{"../../core/intake/proviso.go", " || trade.Cancel {", " {"},
+		{"../../core/intake/proviso.go", " || trade.Kind == protocol.CancellationRow {", " {"},
 	}}})
 }
 
