@@ -11,14 +11,18 @@ const MandatesPerPage = 4096
 
 // FromMandate converts a mandate to its message.
 func FromMandate(m protocol.Mandate) *pb.Mandate {
-	return &pb.Mandate{Member: m.Member, Venue: m.Venue, Number: m.Number, Revoke: m.Revoke, Skip: m.Skip, CashLimit: m.Cash, FaceLimit: m.Face, Signature: m.Signature[:]}
+	return &pb.Mandate{
+		Member: m.Member, Venue: m.Venue, Number: m.Number, Revoke: m.Revoke, Skip: m.Skip, CashLimit: m.Cash, FaceLimit: m.Face,
+		Allowance: m.Allowance, DecidedAtMs: m.DecidedAtMS, Signature: m.Signature[:],
+	}
 }
 
 // ToMandate converts a message.
 func ToMandate(m *pb.Mandate) protocol.Mandate {
 	return protocol.Mandate{
 		Member: m.GetMember(), Venue: m.GetVenue(), Number: m.GetNumber(), Revoke: m.GetRevoke(), Skip: m.GetSkip(),
-		Limits: protocol.Limits{Cash: m.GetCashLimit(), Face: m.GetFaceLimit()}, Signature: signature(m.GetSignature()),
+		Limits:    protocol.Limits{Cash: m.GetCashLimit(), Face: m.GetFaceLimit()},
+		Allowance: m.GetAllowance(), DecidedAtMS: m.GetDecidedAtMs(), Signature: signature(m.GetSignature()),
 	}
 }
 

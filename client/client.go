@@ -139,8 +139,8 @@ type Handle struct {
 	seen   Reader
 	outbox outbox
 	// These have the numbers of unanswered mandates, and the versions that unanswered modifications were to replace.
-	unansweredMandates memo[protocol.Mandate]
-	unansweredEdits    memo[tradeEdit]
+	unansweredMandates memo[protocol.Mandate, protocol.Mandate]
+	unansweredEdits    memo[tradeEdit, uint64]
 
 	mu         sync.Mutex
 	authTokens [protocol.Nodes]*pb.Pass

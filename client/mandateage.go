@@ -7,8 +7,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// MandateCameAfter reports whether the member's last mandate for a venue is sure not to have been acknowledged by a time
-// on this host's clock. That takes five authorities who lacked it then. It does not depend on how their clocks are set.
+// MandateCameAfter reports whether the member's last mandate for a venue is sure to be later than a time on this host's clock.
+// That goes by the time which the mandate signs, or without one by when its cycle opened. It does not depend on how this host's clock is set.
 func (h *Handle) MandateCameAfter(ctx context.Context, venue string, t time.Time) (bool, error) {
 	if venue == "" || !carriable(venue) {
 		return false, &RefusedError{Reason: protocol.UnknownVenue}

@@ -56,8 +56,16 @@ var ErrOvertaken = errors.New("another mandate has overtaken this one, which is 
 // After any other [UnansweredError] the mandate may still come into force, until another has taken its number.
 // The same call on this handle then sends that very mandate again, until it returns nil or ErrOvertaken.
 // A caller who may be stopped meanwhile uses [Handle.NextMandate].
+//
+// After an outage the venue may catch up with as many as [protocol.MaxAllowance] times the limits. [Handle.SetCappedMandate] allows it less.
 func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
-	return h.giveOnce(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits}, func(m protocol.Mandate, _ bool) (protocol.Mandate, error) {
+	return h.SetCappedMandate(ctx, venue, limits, protocol.MaxAllowance)
+}
+
+// SetCappedMandate is [Handle.SetMandate] with a cap on the mandate's allowance, from 0 to [protocol.MaxAllowance].
+// Before protocol version 4 no mandate has an allowance, and the one that is returned says so.
+func (h *Handle) SetCappedMandate(ctx context.Context, venue string, limits protocol.Limits, allowance uint32) (protocol.Mandate, error) {
+	return h.giveOnce(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits, Allowance: allowance}, func(m protocol.Mandate, _ bool) (protocol.Mandate, error) {
 		err := h.GiveMandate(ctx, &m)
 		return m, err
 	})
@@ -65,9 +73,7 @@ func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.L
 
 // giveOnce has some terms given under the number of their last try, if that is unanswered, and otherwise under the next.
 func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func(m protocol.Mandate, first bool) (protocol.Mandate, error)) (m protocol.Mandate, err error) {
-	number, again := h.unansweredMandates.recall(terms)
-	m = terms
-	m.Number = number
+	m, again := h.unansweredMandates.recall(terms)
 	if !again {
 		h.unansweredMandates.forgetAll(func(earlier protocol.Mandate) bool { return earlier.Venue == terms.Venue })
 		m, err = h.numbered(ctx, terms)
@@ -79,24 +85,39 @@ func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func
 	if err == nil || errors.Is(err, ErrOvertaken) {
 		h.unansweredMandates.forget(terms)
 	} else if maybeSaved(err) {
-		h.unansweredMandates.keep(terms, m.Number)
+		h.unansweredMandates.keep(terms, m)
 	}
 	return m, err
 }
 
-// NextMandate is the first half of [Handle.SetMandate]. It returns the mandate with its number, and signs nothing.
+// NextMandate is the first half of [Handle.SetMandate]. It returns the mandate with its number, its time and the
+// highest cap on its allowance, and signs nothing. The caller may lower the time and the cap.
 // A caller who may be stopped notes that number before it goes on to [Handle.GiveMandate].
 func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
-	return h.numbered(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits})
+	return h.numbered(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits, Allowance: protocol.MaxAllowance})
 }
 
-// numbered gives a mandate the next number.
+// numbered gives a mandate the next number and its time. It leaves out the terms that the network's version lacks.
 func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
-	last, err := h.lastMandate(ctx, m.Venue)
-	if err == nil {
-		m.Number = last.Number + 1
+	if m.Allowance > protocol.MaxAllowance {
+		return m, &RefusedError{Reason: protocol.BadAmount}
 	}
-	return m, err
+	page, err := h.termsFor(ctx, m.Venue)
+	if err == nil && !m.Revoke && !h.client.Network().GrantsAllowances() {
+		err = h.client.Refresh(ctx) // A client that has missed the switch would sign no allowance.
+	}
+	if err != nil {
+		return m, err
+	}
+	m.Number = page.first().Number + 1
+	switch {
+	case !h.client.Network().GrantsAllowances():
+		m.Allowance = 0
+	case !m.Revoke:
+		// By a fast clock, the mandate would seem later than a revocation that follows it.
+		m.DecidedAtMS = min(uint64(h.client.now().UnixMilli()), page.nowMS)
+	}
+	return m, nil
 }
 
 // RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
@@ -148,14 +169,22 @@ func (h *Handle) GiveRevocation(ctx context.Context, m protocol.Mandate, firstTr
 
 // lastMandate returns the member's last mandate for a venue, or the zero value if it has given none.
 func (h *Handle) lastMandate(ctx context.Context, venue string) (MandateStatus, error) {
+	page, err := h.termsFor(ctx, venue)
+	return page.first(), err
+}
+
+func (h *Handle) termsFor(ctx context.Context, venue string) (mandatePage, error) {
 	if venue == "" || !carriable(venue) {
-		return MandateStatus{}, &RefusedError{Reason: protocol.UnknownVenue}
+		return mandatePage{}, &RefusedError{Reason: protocol.UnknownVenue}
 	}
-	last, _, err := h.mandatePage(ctx, mandateQuery{counterparty: venue, termsOnly: true})
-	if err != nil || len(last) == 0 {
-		return MandateStatus{}, err
+	return h.mandatePage(ctx, mandateQuery{counterparty: venue, termsOnly: true})
+}
+
+func (p mandatePage) first() MandateStatus {
+	if len(p.mandates) == 0 {
+		return MandateStatus{}
 	}
-	return last[0], nil
+	return p.mandates[0]
 }
 
 // GiveMandate signs a mandate and sends it. It returns nil if the mandate is in force, and fails as [Handle.SetMandate] does.
@@ -255,10 +284,8 @@ func (h *Handle) confirmMandate(ctx context.Context, m protocol.Mandate) (Result
 	if err != nil {
 		return Result{}, err
 	}
-	given := last.Mandate
-	given.Number -= last.Skipped
-	given.Signature = m.Signature
-	if last.Number >= m.Number && given != m && (!m.Skip || m.Number <= given.Number) {
+	given := last.Number - last.Skipped
+	if last.Number >= m.Number && (given != m.Number || !last.SameTerms(&m)) && (!m.Skip || m.Number <= given) {
 		return Result{Reason: protocol.BadMandateNumber, Answered: true}, nil
 	}
 	return Result{Answered: true}, nil
@@ -311,12 +338,12 @@ func (h *Handle) listMandates(ctx context.Context, query mandateQuery) (all []Ma
 		return nil, &RefusedError{Reason: protocol.Malformed}
 	}
 	for {
-		page, more, err := h.mandatePage(ctx, query)
-		all = append(all, page...)
-		if err != nil || !more {
+		page, err := h.mandatePage(ctx, query)
+		all = append(all, page.mandates...)
+		if err != nil || !page.more {
 			return all, err
 		}
-		query.afterMember = page[len(page)-1].Member
+		query.afterMember = all[len(all)-1].Member
 	}
 }
 
@@ -332,6 +359,8 @@ type mandatePage struct {
 	blended bool
 	// firstLackedAt, unless it is zero, is a time at which an authority did not yet have the first of them.
 	firstLackedAt time.Time
+	// nowMS is an authority's clock, or one that lies between two honest ones.
+	nowMS uint64
 }
 
 func (p mandatePage) sameTerms(other mandatePage) bool {
@@ -340,7 +369,7 @@ func (p mandatePage) sameTerms(other mandatePage) bool {
 	})
 }
 
-func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []MandateStatus, more bool, _ error) {
+func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (mandatePage, error) {
 	read := func(ctx context.Context) (mandatePage, error) {
 		return inOneEpoch(h.client, func() (mandatePage, error) { return h.agreeOnMandates(ctx, query) })
 	}
@@ -353,20 +382,28 @@ func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []Manda
 			page = later
 		}
 	}
-	return page.mandates, page.more, err
+	return page, err
 }
 
 func (h *Handle) agreeOnMandates(ctx context.Context, query mandateQuery) (mandatePage, error) {
 	var mandates []MandateStatus
 	var blended bool
+	var clocks []uint64
 	agreed, err := h.hearOfMandates(ctx, query, func(agreed mandatePage, said []mandatePage) bool {
 		// At least five have answered, so the third highest of all their figures lies between two honest ones.
 		mandates = withMiddleFigures(agreed.mandates, said)
+		clocks = nil
+		for _, page := range said {
+			clocks = append(clocks, page.nowMS)
+		}
 		blended = !query.termsOnly && markApproximate(mandates, said)
 		// Two of five can call a whole count incomplete, but not two of seven.
 		return query.termsOnly || !slices.ContainsFunc(mandates, func(m MandateStatus) bool { return m.Incomplete })
 	})
-	return mandatePage{mandates: mandates, more: agreed.more, blended: blended}, err
+	if err != nil {
+		return mandatePage{}, err
+	}
+	return mandatePage{mandates: mandates, more: agreed.more, blended: blended, nowMS: thirdHighest(clocks)}, nil
 }
 
 // markApproximate marks each mandate of which no three authorities gave both open amounts just so, and reports whether there is any.
@@ -481,7 +518,7 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 	if err != nil {
 		return mandatePage{}, err
 	}
-	page := mandatePage{more: response.More && len(response.Mandates) > 0}
+	page := mandatePage{more: response.More && len(response.Mandates) > 0, nowMS: response.NowMs}
 	for i, m := range response.Mandates {
 		if age := m.GetYoungerThanMs(); i == 0 && age > 0 {
 			page.firstLackedAt = asked.Add(-time.Duration(age) * time.Millisecond)

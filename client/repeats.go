@@ -6,40 +6,40 @@ import (
 	"sync"
 )
 
-// A memo keeps the number that a handle chose for each write whose fate it does not know,
+// A memo keeps what a handle chose, such as a number, for each write whose fate it does not know,
 // so that the same call again is that write, and no second one. An answer ends the entry.
-type memo[K comparable] struct {
+type memo[K comparable, V any] struct {
 	mu      sync.Mutex
-	numbers map[K]uint64
+	choices map[K]V
 }
 
-func (m *memo[K]) recall(write K) (number uint64, ok bool) {
+func (m *memo[K, V]) recall(write K) (chosen V, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	number, ok = m.numbers[write]
-	return number, ok
+	chosen, ok = m.choices[write]
+	return chosen, ok
 }
 
-func (m *memo[K]) keep(write K, number uint64) {
+func (m *memo[K, V]) keep(write K, chosen V) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.numbers == nil {
-		m.numbers = map[K]uint64{}
+	if m.choices == nil {
+		m.choices = map[K]V{}
 	}
-	m.numbers[write] = number
+	m.choices[write] = chosen
 }
 
-func (m *memo[K]) forget(write K) {
+func (m *memo[K, V]) forget(write K) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.numbers, write)
+	delete(m.choices, write)
 }
 
 // forgetAll ends the entries of some writes, which a later word of this handle has replaced.
-func (m *memo[K]) forgetAll(replaced func(write K) bool) {
+func (m *memo[K, V]) forgetAll(replaced func(write K) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.numbers, func(write K, _ uint64) bool { return replaced(write) })
+	maps.DeleteFunc(m.choices, func(write K, _ V) bool { return replaced(write) })
 }
 
 // maybeSaved reports whether a write that ended with this error may have taken effect, or may yet.

@@ -14,6 +14,9 @@ const NoLimit = math.MaxUint64
 // The revocation of a live mandate is never put off.
 const MandateQuota = 32
 
+// MaxAllowance is the highest cap on a mandate's allowance, and the default. It is a day of five-minute cycles.
+const MaxAllowance = 288
+
 // Limits bound one member's open obligations from one venue. An obligation is open from the moment
 // at which it is saved until it is settled or rejected. Both limits are in the currency's minor units.
 type Limits struct {
@@ -49,10 +52,25 @@ type Mandate struct {
 	// It is taken only while a mandate is live, which stays so. The limits must be zero.
 	Skip bool
 	Limits
-	Signature edsig.Signature
+	// Allowance caps what the venue may send beyond the limits after an outage, as a multiple of them. Each cycle that an
+	// outage disturbs earns one multiple. It is at most [MaxAllowance], and is zero in a revocation, a skip, and before version 4.
+	Allowance uint32
+	// DecidedAtMS is when the member decided on this mandate, in Unix milliseconds, or zero. A revocation that was
+	// held up yields to a mandate that was decided on later. It is zero in a skip, and before version 4.
+	DecidedAtMS uint64
+	Signature   edsig.Signature
 }
 
-const revokeBit, skipBit = 1, 2
+// The bits of a mandate's kind. With extendedBit, the allowance and the time follow the limits.
+const revokeBit, skipBit, extendedBit = 1, 2, 4
+
+// Extended reports whether the mandate has a term that came with version 4.
+func (m *Mandate) Extended() bool { return m.Allowance != 0 || m.DecidedAtMS != 0 }
+
+// SameTerms reports whether two mandates give a venue the same authority, whatever their numbers and times.
+func (m *Mandate) SameTerms(other *Mandate) bool {
+	return m.Revoke == other.Revoke && m.Skip == other.Skip && m.Limits == other.Limits && m.Allowance == other.Allowance
+}
 
 func (m *Mandate) appendTerms(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(b, m.Member), m.Venue), m.Number)
@@ -60,7 +78,11 @@ func (m *Mandate) appendTerms(b []byte) []byte {
 	if m.Skip {
 		b[len(b)-1] |= skipBit
 	}
-	return m.Limits.Append(b)
+	if !m.Extended() {
+		return m.Limits.Append(b)
+	}
+	b[len(b)-1] |= extendedBit
+	return wire.AppendUint(wire.AppendUint(m.Limits.Append(b), m.Allowance), m.DecidedAtMS)
 }
 
 // Signer returns the member who must sign the mandate.
@@ -77,10 +99,15 @@ func ReadMandate(r *wire.Reader) Mandate {
 		Number: r.Uint(),
 	}
 	kind := r.Byte()
-	r.Require(kind <= skipBit)
-	m.Revoke = kind == revokeBit
-	m.Skip = kind == skipBit
+	r.Require(kind&^extendedBit <= skipBit)
+	m.Revoke = kind&revokeBit != 0
+	m.Skip = kind&skipBit != 0
 	m.Limits = ReadLimits(r)
+	if kind&extendedBit != 0 {
+		m.Allowance = r.Uint32()
+		m.DecidedAtMS = r.Uint()
+		r.Require(m.Extended())
+	}
 	m.Signature = r.Signature()
 	return m
 }
@@ -111,7 +138,9 @@ func (n *Network) CheckMandateTerms(m *Mandate) Reason {
 		return UnknownVenue
 	case m.Number == 0, (m.Revoke || m.Skip) && m.Limits != Limits{}, m.Skip && (m.Revoke || !n.SkipsMandateNumbers()):
 		return Malformed
-	case !validLimit(m.Cash) || !validLimit(m.Face):
+	case m.Extended() && (m.Skip || !n.GrantsAllowances()), m.Revoke && m.Allowance != 0, m.DecidedAtMS > math.MaxInt64:
+		return Malformed
+	case !validLimit(m.Cash) || !validLimit(m.Face) || m.Allowance > MaxAllowance:
 		return BadAmount
 	}
 	return OK

@@ -405,7 +405,6 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 		g.CycleMS = time.Hour.Milliseconds()
 	})
 	c.start(0)
-	c.awaitFirstReadings()
 	g := plainMarket(c).gatewayWith(ada, hung)
 	revokeUnheard := func(reference string, at time.Time) {
 		body, err := proto.Marshal(&gw.Instruction{Reference: reference, Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})

@@ -3,9 +3,6 @@
 package watch
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,10 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
-	pb "korvane.example/korvane/api/korvane/v1"
-	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/lab/localnet"
-	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
@@ -27,22 +21,9 @@ func TestARevocationFromAnOutageSparesALaterMandateAfterARestart(t *testing.T) {
 	revokeBeforeMandate(t, nil, localnet.All()[:protocol.Authorities], nil)
 }
 
-func TestARevocationFromAnOutageSparesALaterMandateThatOnlyFourCanDate(t *testing.T) {
+func TestARevocationFromAnOutageSparesALaterMandateThatOnlyFourSawCome(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "outage-revocation-ends-later-mandate", `UNHEARD.*saved`, func(t *testing.T) {
-		revokeBeforeMandate(t, []protocol.NodeID{5, 6}, nil, []protocol.NodeID{0})
-	})
-}
-
-// awaitFirstReadings has every authority read the mandates. It dates none that it has from its first reading.
-func (c *cluster) awaitFirstReadings() {
-	for _, id := range localnet.All()[:protocol.Authorities] {
-		connection, authToken := c.directly(ada, id)
-		await(c.t, fmt.Sprint(id, " to read the mandates"), func() bool {
-			_, err := rpc.NewMandateServiceClient(connection).GetMandates(c.t.Context(), &pb.GetMandatesRequest{Pass: authToken, TermsOnly: true})
-			return err == nil
-		})
-	}
+	revokeBeforeMandate(t, []protocol.NodeID{5, 6}, nil, []protocol.NodeID{0})
 }
 
 func TestAReplayedReleaseThatHadFoundNoTradeSparesAnotherDesksHold(t *testing.T) {
@@ -67,21 +48,12 @@ func revokeBeforeMandate(t *testing.T, missing, restarted, gone []protocol.NodeI
 	})
 	check(t, c.SetOrigin(time.Now().Add(-2*time.Minute)))
 	c.start(0)
-	c.awaitFirstReadings()
-	time.Sleep(10 * replica.PulsePeriod) // Until an authority has heard a ledger's time, it goes by the origin.
 	c.each(c.Kill, missing...)
 	recorded := time.Now().Add(-time.Minute)
 	_, err := c.as(ada).SetMandate(t.Context(), exchange, protocol.Limits{Cash: 1, Face: 1})
 	check(t, err)
-	await(t, "every authority that is up to keep its age", func() bool {
-		return !slices.ContainsFunc(c.Running(), func(id protocol.NodeID) bool {
-			_, err := os.Stat(filepath.Join(c.DataDir(id), "mandate-ages"))
-			return id.Group() == protocol.Council && err != nil
-		})
-	})
 	c.each(c.Kill, restarted...)
 	c.each(c.StartNode, slices.Concat(missing, restarted)...)
-	c.awaitFirstReadings()
 	g := plainMarket(c).gatewayWith(ada, hung)
 	c.each(c.Kill, gone...)
 	body, err := proto.Marshal(&gw.Instruction{Reference: "UNHEARD", Kind: &gw.Instruction_RevokeMandate{RevokeMandate: exchange}})

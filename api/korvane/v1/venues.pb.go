@@ -38,7 +38,12 @@ type Mandate struct {
 	FaceLimit uint64 `protobuf:"varint,6,opt,name=face_limit,json=faceLimit,proto3" json:"face_limit,omitempty"`
 	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Version 3: only uses up the number, and leaves the live mandate as it is. Both limits must be 0.
-	Skip          bool `protobuf:"varint,8,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip bool `protobuf:"varint,8,opt,name=skip,proto3" json:"skip,omitempty"`
+	// Version 4: caps what the venue may send beyond the limits after an outage, as a multiple of them, from 0 to 288.
+	// Each cycle that an outage disturbs earns one multiple. It must be 0 in a revocation or a skip.
+	Allowance uint32 `protobuf:"varint,9,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// Version 4: when the member decided on it, in Unix milliseconds, or 0. It must be 0 in a skip.
+	DecidedAtMs   uint64 `protobuf:"varint,10,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +132,20 @@ func (x *Mandate) GetSkip() bool {
 		return x.Skip
 	}
 	return false
+}
+
+func (x *Mandate) GetAllowance() uint32 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+func (x *Mandate) GetDecidedAtMs() uint64 {
+	if x != nil {
+		return x.DecidedAtMs
+	}
+	return 0
 }
 
 type SubmitMandatesRequest struct {
@@ -306,7 +325,9 @@ type GetMandatesResponse struct {
 	// Whether another page follows.
 	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The open amounts may be too low, because the council is millions of obligations behind the shards.
-	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// This authority's clock, in Unix milliseconds. Sign no later time in a mandate than the third highest of five.
+	NowMs         uint64 `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +383,13 @@ func (x *GetMandatesResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *GetMandatesResponse) GetNowMs() uint64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
 type MandateStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last that the log has taken, without its signature.
@@ -371,7 +399,8 @@ type MandateStatus struct {
 	// What the limits bound: the sums over the obligations that are saved, were within the limits then, and have no outcome yet.
 	OpenCash uint64 `protobuf:"varint,3,opt,name=open_cash,json=openCash,proto3" json:"open_cash,omitempty"`
 	OpenFace uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
-	// So many milliseconds ago this authority did not yet have the mandate. It is 0 if the authority cannot tell.
+	// So many milliseconds ago the member had not yet decided on the mandate. Without a signed time, this is the time
+	// since its cycle opened, when the log did not yet have it. It is 0 if the authority cannot tell.
 	YoungerThanMs uint64 `protobuf:"varint,5,opt,name=younger_than_ms,json=youngerThanMs,proto3" json:"younger_than_ms,omitempty"`
 	// So many numbers have been skipped since it was given. Its number here is the last of those.
 	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
@@ -628,7 +657,7 @@ var File_korvane_v1_venues_proto protoreflect.FileDescriptor
 const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\n" +
 	"\x17korvane/v1/venues.proto\x12\n" +
-	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\xd7\x01\n" +
+	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\x99\x02\n" +
 	"\aMandate\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05venue\x18\x02 \x01(\tR\x05venue\x12\x16\n" +
@@ -639,7 +668,10 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\n" +
 	"face_limit\x18\x06 \x01(\x04R\tfaceLimit\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12\x12\n" +
-	"\x04skip\x18\b \x01(\bR\x04skip\"n\n" +
+	"\x04skip\x18\b \x01(\bR\x04skip\x12\x1c\n" +
+	"\tallowance\x18\t \x01(\rR\tallowance\x12\"\n" +
+	"\rdecided_at_ms\x18\n" +
+	" \x01(\x04R\vdecidedAtMs\"n\n" +
 	"\x15SubmitMandatesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12/\n" +
 	"\bmandates\x18\x02 \x03(\v2\x13.korvane.v1.MandateR\bmandates\"F\n" +
@@ -650,13 +682,14 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12!\n" +
 	"\fafter_member\x18\x03 \x01(\tR\vafterMember\x12\x1d\n" +
 	"\n" +
-	"terms_only\x18\x04 \x01(\bR\ttermsOnly\"\x80\x01\n" +
+	"terms_only\x18\x04 \x01(\bR\ttermsOnly\"\x97\x01\n" +
 	"\x13GetMandatesResponse\x125\n" +
 	"\bmandates\x18\x01 \x03(\v2\x19.korvane.v1.MandateStatusR\bmandates\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\xce\x01\n" +
+	"incomplete\x12\x15\n" +
+	"\x06now_ms\x18\x04 \x01(\x04R\x05nowMs\"\xce\x01\n" +
 	"\rMandateStatus\x12-\n" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +

@@ -15,7 +15,10 @@ type Standing struct {
 	// Number is the last that has been used. So many were Skipped since the mandate's own.
 	Number, Skipped uint64
 	protocol.Limits
-	Revoked bool
+	// These are as in [protocol.Mandate].
+	Allowance   uint32
+	DecidedAtMS uint64
+	Revoked     bool
 	// signedIn is the configuration version in which it was taken.
 	signedIn uint32
 	// The member has made so many changes in this cycle, which was open at the last of them.
@@ -78,25 +81,6 @@ func (m *Mandates) To(venue protocol.Venue, first protocol.Member) iter.Seq2[pro
 	}
 }
 
-// ChangedSince visits the venue and the member of each standing that an earlier value lacks. It passes over the pages that both share.
-func (m *Mandates) ChangedSince(earlier *Mandates) iter.Seq2[protocol.Venue, protocol.Member] {
-	return func(yield func(protocol.Venue, protocol.Member) bool) {
-		for v, pages := range m.byVenue {
-			for i := range pages {
-				venue, first := protocol.Venue(v), protocol.Member(i*pageMembers)
-				if m.Of(venue, first) == earlier.Of(venue, first) {
-					continue
-				}
-				for member := first; member < first+pageMembers; member++ {
-					if m.Of(venue, member).Number != earlier.Of(venue, member).Number && !yield(venue, member) {
-						return
-					}
-				}
-			}
-		}
-	}
-}
-
 // set replaces one standing. Other copies of the value do not see that.
 func (m *Mandates) set(venue protocol.Venue, member protocol.Member, s Standing) {
 	m.byVenue = copyWithRoom(m.byVenue, int(venue))
@@ -125,7 +109,7 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 	live := last.Live(net, member)
 	switch {
 	case mandate.Skip && live && last.Given() < mandate.Number && mandate.Number <= last.Number,
-		!mandate.Skip && mandate.Number == last.Given() && mandate.Limits == last.Limits && mandate.Revoke == last.Revoked && (live || last.Revoked):
+		!mandate.Skip && mandate.Number == last.Given() && mandate.Limits == last.Limits && mandate.Allowance == last.Allowance && mandate.Revoke == last.Revoked && (live || last.Revoked):
 		return protocol.OK, true
 	case mandate.Number <= last.Number, mandate.Skip && !live && mandate.Number == last.Number+1:
 		return protocol.BadMandateNumber, false
@@ -137,14 +121,17 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 	return protocol.OK, false
 }
 
-// afterSkips stands where a snapshot otherwise says whether a mandate is revoked.
-const afterSkips = 2
+// These stand where a snapshot otherwise says whether a mandate is revoked. After extended, the allowance and the time come first.
+const afterSkips, extended = 2, 3
 
 func (m *Mandates) append(b []byte) []byte {
 	b = wire.AppendUint(b, m.changes)
 	for venue := range m.byVenue {
 		for member, s := range m.To(protocol.Venue(venue), 0) {
 			b = s.Limits.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, venue), member), s.Number))
+			if s.Allowance != 0 || s.DecidedAtMS != 0 {
+				b = wire.AppendUint(wire.AppendUint(append(b, extended), s.Allowance), s.DecidedAtMS)
+			}
 			if s.Skipped > 0 {
 				b = wire.AppendUint(wire.AppendUint(append(b, afterSkips), s.Skipped), s.givenIn)
 			} else {
@@ -170,6 +157,12 @@ func readMandates(net *protocol.Network, r *wire.Reader) Mandates {
 			Limits: protocol.ReadLimits(r),
 		}
 		state := r.Byte()
+		if state == extended {
+			s.Allowance = uint32(r.UpTo(protocol.MaxAllowance))
+			s.DecidedAtMS = r.Uint()
+			r.Require(s.Allowance != 0 || s.DecidedAtMS != 0)
+			state = r.Byte()
+		}
 		s.Revoked = state == 1
 		if state >= afterSkips {
 			s.Skipped = r.Uint()
@@ -208,7 +201,9 @@ func (c *StateMachine) ApplyMandates(height uint64, e machine.Entry) (changes []
 	rows := machine.Rows[protocol.Mandate]{
 		Read: func(r *wire.Reader) protocol.Mandate {
 			m := protocol.ReadMandate(r)
-			r.Require(!m.Skip || c.net.SkipsMandateNumbers()) // An earlier release cannot read it.
+			// An earlier release cannot read these.
+			r.Require(!m.Skip || c.net.SkipsMandateNumbers())
+			r.Require(!m.Extended() || c.net.GrantsAllowances())
 			return m
 		},
 		Answered: func(m *protocol.Mandate) bool {
@@ -236,9 +231,14 @@ func (c *StateMachine) takeMandate(m *protocol.Mandate) LimitChange {
 	venue, _ := c.net.Venue(m.Venue)
 	member, _ := c.net.Member(m.Member)
 	last := c.mandates.Of(venue, member)
-	next := Standing{Number: m.Number, Limits: m.Limits, Revoked: m.Revoke, signedIn: c.net.ConfigVersion, cycle: c.closed + 1, changes: 1}
+	next := Standing{
+		Number: m.Number, Limits: m.Limits, Allowance: m.Allowance, DecidedAtMS: m.DecidedAtMS, Revoked: m.Revoke,
+		signedIn: c.net.ConfigVersion, cycle: c.closed + 1, changes: 1,
+	}
 	if m.Skip {
 		next.Limits = last.Limits
+		next.Allowance = last.Allowance
+		next.DecidedAtMS = last.DecidedAtMS
 		next.Skipped = last.Skipped + 1
 		next.givenIn = last.GivenIn()
 	}

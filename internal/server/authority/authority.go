@@ -39,7 +39,6 @@ type authority struct {
 	scheduler  *scheduler
 	watch      *watch
 	mandates   atomic.Pointer[mandatesInForce]
-	ages       *mandateAges
 	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
@@ -75,7 +74,6 @@ func (a *authority) serveAPI() error {
 	}
 	s := newService(a)
 	mandates := newMandateService(s, feeds)
-	s.node.Go(mandates.beginAges)
 	apiserver.API(a.shards.Scheduler, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterMandateServiceHandler(server, mandates)
@@ -119,11 +117,6 @@ func (a *authority) convene() (err error) {
 	n.Log.Info("the council's memory if members use up every total", "worst_gb", council.WorstMemory(n.Net())/1e9, "limit_gb", debug.SetMemoryLimit(-1)/1e9)
 	a.gatherer.history = a.council.History()
 	a.clock = newClock(n, a.gatherer, a.shards.Scheduler.Due)
-	a.ages, err = openMandateAges(filepath.Join(n.Config.DataDir, "mandate-ages"), n.Log, a.clock.witnessed)
-	if err != nil {
-		return err
-	}
-	n.Go(a.ages.keep)
 	a.lookahead = newLookahead(n, a.council, a.clock)
 	a.canvasser, err = openCanvasser(n, a.lookahead)
 	if err != nil {
@@ -169,7 +162,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.receipts[ledger].Taken(c.Received(ledger))
 	}
 	a.gatherer.follow(c)
-	a.mandates.Store(a.ages.see(mandatesOf(c.Governance())))
+	a.mandates.Store(mandatesOf(c.Governance()))
 	newlySettled := a.shards.LearnCycles(c.Closed(), c.Settled())
 	if newlySettled {
 		a.scheduler.announce()

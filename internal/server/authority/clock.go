@@ -316,13 +316,6 @@ func (c *clock) unwitnessed(net *protocol.Network) time.Duration {
 	return c.outages.uptime.unwitnessed(c.node.Now(), net.Opened(c.closed+1))
 }
 
-// witnessed returns the time by which this node votes.
-func (c *clock) witnessed() time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.node.Now().Add(-c.unwitnessed(c.node.Net()))
-}
-
 // read returns what there is to say now, and when there will be more.
 func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	c.mu.Lock()

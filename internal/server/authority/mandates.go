@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -65,11 +66,7 @@ func newMandateService(s *service, feeds rpc.FeedServiceHandler) *mandateService
 }
 
 func (s *mandateService) latest(ctx context.Context) (now *mandatesInForce, at apiserver.Counts, _ error) {
-	ready := s.node.Ready()
-	height, err := s.lookahead.view(ctx, func(c *council.Lookahead) { now = s.ages.see(mandatesOf(c.Governance())) })
-	if ready && err == nil {
-		s.ages.begin(now)
-	}
+	height, err := s.lookahead.view(ctx, func(c *council.Lookahead) { now = mandatesOf(c.Governance()) })
 	return now, apiserver.Counts{api.LogMark: height}, err
 }
 
@@ -131,7 +128,6 @@ func (s *mandateService) SubmitMandates(ctx context.Context, request *pb.SubmitM
 	}()
 	select {
 	case <-done:
-		s.ages.awaitSaved()
 		if err := s.awaitEarlierCommits(ctx, call); err != nil {
 			return nil, err
 		}
@@ -178,7 +174,7 @@ func (s *mandateService) order(ctx context.Context, call *mandateCall, now *mand
 	}
 	_ = apiserver.Insist(ctx, submit, func(ctx context.Context) error { // It fails only with its context, which never ends.
 		return s.lookahead.await(ctx, func(c *council.Lookahead) bool {
-			latest := s.ages.see(mandatesOf(c.Governance()))
+			latest := mandatesOf(c.Governance())
 			if latest.Changes() != now.Changes() || latest.open != now.open {
 				now = latest
 				open = call.decide(now)
@@ -207,7 +203,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 	if reason != protocol.OK {
 		return nil, api.Error(apiserver.Sure(now.net, request.Pass, reason))
 	}
-	response := &pb.GetMandatesResponse{More: len(pairs) > api.MandatesPerPage}
+	response := &pb.GetMandatesResponse{More: len(pairs) > api.MandatesPerPage, NowMs: uint64(s.node.Now().UnixMilli())}
 	pairs = pairs[:min(len(pairs), api.MandatesPerPage)]
 	open := outlook{exposures: new(council.Exposures), complete: true}
 	if len(pairs) > 0 && !request.TermsOnly {
@@ -223,9 +219,10 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 			m := &pb.MandateStatus{Live: standing.Live(now.net, p.member), Skipped: standing.Skipped, Mandate: &pb.Mandate{
 				Member: now.net.MemberName(p.member), Venue: now.net.VenueName(p.venue),
 				Number: standing.Number, Revoke: standing.Revoked, CashLimit: standing.Cash, FaceLimit: standing.Face,
+				Allowance: standing.Allowance, DecidedAtMs: standing.DecidedAtMS,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
-			s.ages.describe(m, now, p, s.node.Now())
+			m.YoungerThanMs = now.age(standing, s.node.Now())
 			response.Mandates = append(response.Mandates, m)
 		}
 	}
@@ -233,6 +230,20 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 		return nil, api.Error(protocol.RetryLater)
 	}
 	return response, nil
+}
+
+// age returns for how many milliseconds a mandate can have existed at most, or zero if that is not known.
+func (m *mandatesInForce) age(s *governance.Standing, clock time.Time) uint64 {
+	var since time.Time
+	switch {
+	case s.DecidedAtMS > 0:
+		since = time.UnixMilli(int64(s.DecidedAtMS) - 1) // The difference is rounded down.
+	case s.GivenIn() > 1: // The first cycle may take mandates before it opens.
+		since = m.net.Opened(s.GivenIn())
+	default:
+		return 0
+	}
+	return uint64(max(0, clock.Sub(since).Milliseconds()))
 }
 
 type mandatePair struct {

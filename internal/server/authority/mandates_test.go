@@ -1,8 +1,6 @@
 package authority
 
 import (
-	"log/slog"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -61,30 +59,16 @@ func TestAPeerCannotFillThePoolWithMandatesThatCannotBeTaken(t *testing.T) {
 	}
 }
 
-func TestTheAgeOfAMandateOutlastsARestart(t *testing.T) {
+func TestAMandateIsAsOldAsTheTimeThatItSigns(t *testing.T) {
 	c := cast.New(cast.WithVenues)
-	g, path, seen := governance.New(c.Net), filepath.Join(t.TempDir(), "ages"), time.UnixMilli(c.Net.Origin)
-	start := func() *mandateAges {
-		a, err := openMandateAges(path, slog.New(slog.DiscardHandler), func() time.Time { return seen })
-		if err != nil {
-			t.Fatal(err)
-		}
-		a.begin(mandatesOf(g))
-		return a
-	}
-	age := func(a *mandateAges, clock time.Time) uint64 {
-		var m pb.MandateStatus
-		a.describe(&m, mandatesOf(g), mandatePair{venue: 1}, clock)
-		return m.YoungerThanMs
-	}
-	first := start()
-	g.Apply(1, machine.MandatesEntry(firstMandates(c, c.Net.VenueName(1))...))
-	first.see(mandatesOf(g))
-	if err := first.save(); err != nil {
-		t.Fatal(err)
-	}
-	story.Want(t, "its age a minute later", age(start(), seen.Add(time.Minute)), 60_001)
-	story.Want(t, "that by a clock which has gone back", age(start(), seen.Add(-time.Minute)), 0)
-	g.Apply(2, machine.MandatesEntry(c.Mandate(protocol.Mandate{Member: c.Net.MemberName(0), Venue: c.Net.VenueName(1), Number: 2})))
-	story.Want(t, "that of one which the file lacks", age(start(), seen.Add(time.Minute)), 0)
+	g, decided := governance.New(c.Net), time.UnixMilli(c.Net.Origin)
+	m := protocol.Mandate{Member: c.Net.MemberName(0), Venue: c.Net.VenueName(1), Number: 1, DecidedAtMS: uint64(decided.UnixMilli())}
+	age := func(clock time.Time) uint64 { return mandatesOf(g).age(g.Mandates().Of(1, 0), clock) }
+	g.Apply(1, machine.MandatesEntry(c.Mandate(m)))
+	story.Want(t, "its age a minute later", age(decided.Add(time.Minute)), 60_001)
+	story.Want(t, "that by a clock which has gone back", age(decided.Add(-time.Minute)), 0)
+	g.Apply(2, machine.MandatesEntry(c.Mandate(protocol.Mandate{Member: m.Member, Venue: m.Venue, Number: 2, Skip: true})))
+	story.Want(t, "that after a skip", age(decided.Add(time.Minute)), 60_001)
+	g.Apply(3, machine.MandatesEntry(c.Mandate(protocol.Mandate{Member: m.Member, Venue: m.Venue, Number: 3})))
+	story.Want(t, "that of one without a time", age(decided.Add(time.Minute)), 0)
 }
