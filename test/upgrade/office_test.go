@@ -33,14 +33,17 @@ type office struct {
 	url          string
 }
 
-// openOffice starts a network at version 2, in which Ada has cash and Bob has bonds.
+// lastVersion is the protocol version of the last release.
+const lastVersion = 3
+
+// openOffice starts a network at that version, in which Ada has cash and Bob has bonds.
 func openOffice(t *testing.T, program string) (*office, *localnet.Cluster) {
 	return openOfficeOn(t, program, localnet.Options{})
 }
 
 func openOfficeOn(t *testing.T, program string, nodes localnet.Options) (*office, *localnet.Cluster) {
 	g := protocol.DefaultGenesis("office")
-	g.Version, g.CycleMS, g.CarryCycles = 2, 2000, 1000
+	g.Version, g.CycleMS, g.CarryCycles = lastVersion, 2000, 1000
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{bond}
 	g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 1000}, {Name: "XPAR", Limit: 1000}}
 	local := harness.Cluster(t, g, nodes)

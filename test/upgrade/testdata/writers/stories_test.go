@@ -192,7 +192,7 @@ func TestFreezeOutage(t *testing.T) {
 	freeze(t, "outage", w)
 }
 
-// Dated trades are open at the switch from version 1, and then take turns.
+// Dated trades are open at the switch from version 1, then take turns, and go on doing so under version 3.
 func TestFreezeSwitched(t *testing.T) {
 	h := crowdedHistory{Rand: rand.New(rand.NewPCG(4, 4))}
 	h.World = story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
@@ -214,7 +214,81 @@ func TestFreezeSwitched(t *testing.T) {
 		h.act()
 		deferred = max(deferred, h.Council.Overview().Deferred)
 	}
+	h.Enact(protocol.SetVersion{Version: 3})
+	for range 40 {
+		h.act()
+	}
 	h.Settle()
 	story.Want(t, "that some took turns", deferred > 0, true)
 	freeze(t, "switched", h.World)
+}
+
+// A venue floods a mandate through measured outages, while trades are held and cancelled and the mandate changes.
+func TestFreezeQueues(t *testing.T) {
+	for seed := range uint64(3) {
+		f := flood{random: rand.New(rand.NewPCG(seed, 7)), World: story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
+			g.Shards = 2
+			g.CycleMS = 2 * 3_600_000
+		})}
+		f.Deposit("ada", "CASH", 10_000)
+		f.Deposit("bob", "GILT", 1000)
+		f.Give(f.NextMandate("ada", "XAMS", floodLimit, 0), f.NextMandate("bob", "XAMS", protocol.NoLimit, protocol.NoLimit))
+		f.send()
+		queued := false
+		for step := range 60 {
+			if step%20 == 0 {
+				f.Away(f.Council.Closed() + 3)
+				f.send()
+			}
+			f.step()
+			if owed, _ := f.Council.Owed(); len(owed) > 0 {
+				f.MakeUp()
+			}
+			queued = queued || slices.ContainsFunc(f.trades, func(o protocol.Obligation) bool { return f.Status(o).Queued() })
+		}
+		f.Run()
+		story.Want(t, "that some were queued", queued, true)
+		freeze(t, fmt.Sprint("queues-", seed), f.World)
+	}
+}
+
+// A day's last cycle waits for funding after an outage, and sweeps the trades that have no turn in it.
+func TestFreezeSwept(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.BookTotal = 6*3_600_000, 20 })
+	timing := protocol.Timing{LastDay: cast.Today.AddDays(1)}
+	for range 50 {
+		w.DatedTrade(timing, "cyd", "dee", "GILT", 1, 1)
+	}
+	for w.Net.Day(w.Council.Closed()+2) <= timing.LastDay {
+		w.Settle()
+	}
+	w.Deposit("dee", "GILT", 50)
+	w.Deposit("cyd", protocol.CashName, 20)
+	w.Away(w.Council.Closed() + 1)
+	w.Settle()
+	w.Deposit("cyd", protocol.CashName, 23)
+	w.MakeUp()
+	w.Run()
+	story.Want(t, "the value that settled", w.Council.Cycle(w.Council.Closed()).Netting.Value.Settled, 43)
+	freeze(t, "swept", w)
+}
+
+// Trades are vetoed, let in again, and held on arrival.
+func TestFreezeProvisos(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", protocol.CashName, 100)
+	w.Deposit("bob", "GILT", 100)
+	var trades []protocol.Obligation
+	for _, provisos := range [][]protocol.Proviso{{protocol.Veto}, {protocol.Veto, protocol.LetIn}, {protocol.HoldOnArrival}} {
+		o := w.NewDatedTrade(protocol.Timing{MayHold: true}, "ada", "bob", "GILT", 1, 10)
+		for version, proviso := range provisos {
+			row := o.WithProviso(proviso, protocol.BuyerParty, fmt.Sprint("proviso ", version), uint64(version))
+			story.Want(t, "the answer to a proviso", w.Submit(w.Obligation(row))[0].Reason, protocol.OK)
+		}
+		trades = append(trades, o)
+	}
+	story.Want(t, "that the first is refused", w.Submit(trades...)[0].Reason != protocol.OK, true)
+	w.Settle()
+	w.Settle()
+	freeze(t, "provisos", w)
 }
