@@ -79,7 +79,7 @@ type Client struct {
 	spread   atomic.Bool
 	spacings spacings
 	// Kinds of call that take different times each learn their own.
-	submitPace, reservePace, mandatePace, transactionPace, readPace, pagePace, fundingPace pace
+	submitPace, reservePace, mandatePace, sealPace, transactionPace, readPace, pagePace, fundingPace pace
 }
 
 // An Option changes how a Client behaves.

@@ -60,6 +60,7 @@ type node struct {
 	transport  *http.Transport
 	clearing   rpc.ClearingServiceClient
 	mandates   rpc.MandateServiceClient
+	seals      rpc.SealServiceClient
 	matching   rpc.MatchingServiceClient
 	ledger     rpc.LedgerServiceClient
 	feed       rpc.FeedServiceClient
@@ -119,6 +120,7 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 		clearing:   rpc.NewClearingServiceClient(caller),
 		matching:   rpc.NewMatchingServiceClient(caller),
 		mandates:   rpc.NewMandateServiceClient(caller),
+		seals:      rpc.NewSealServiceClient(caller),
 		ledger:     rpc.NewLedgerServiceClient(caller),
 		feed:       rpc.NewFeedServiceClient(caller),
 		funding:    rpc.NewFundingServiceClient(caller),

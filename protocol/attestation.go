@@ -65,10 +65,12 @@ const (
 	Served
 	// LeftOpen says how many dated obligations cycle Number left open. Root is the SHA-256 of the entry's one item, which has the counts.
 	LeftOpen
+	// GatewaySeals marks an entry of the council's log that holds gateways' seals. No node signs it.
+	GatewaySeals
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served", "left-open"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served", "left-open", "gateway-seals"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -88,6 +90,9 @@ func (k Kind) Lists() bool {
 func (k Kind) IsVote() bool {
 	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued, Served}, k)
 }
+
+// MarksRows reports whether a claim of this kind only routes an entry of the council's log, whose items members or venues have signed.
+func (k Kind) MarksRows() bool { return k == Mandates || k == GatewaySeals }
 
 // OfShard reports whether the stream of such a claim is a shard.
 func (k Kind) OfShard() bool { return k == Answers || k == BatchStored }

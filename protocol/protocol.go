@@ -52,6 +52,7 @@ const (
 	labelProposal      = "korvane/1/proposal"
 	labelMotion        = "korvane/1/motion"
 	labelMandate       = "korvane/1/mandate"
+	labelGatewaySeal   = "korvane/1/gateway-seal"
 	labelBundle        = "korvane/1/bundle"
 	labelSalt          = "korvane/1/salt"
 	labelConsent       = "korvane/1/consent"

@@ -54,7 +54,7 @@ type uncheckedEntry struct {
 
 // forwardCost returns what an entry takes of an allowance, which is nothing if a quorum has signed it.
 func forwardCost(e machine.Entry) int {
-	if kind := e.Claim.Kind; kind != 0 && kind != protocol.Moved && kind != protocol.Mandates && kind != protocol.ClockReadings {
+	if kind := e.Claim.Kind; kind != 0 && kind != protocol.Moved && !kind.MarksRows() && kind != protocol.ClockReadings {
 		return 0
 	}
 	return size(e.Items) + itemOverhead*len(e.Items)

@@ -252,6 +252,8 @@ func (n *Node) vet(data []byte) bool {
 		return !n.mostlyAnswered(e) && machine.Signed(n.Net(), n.Group, e)
 	case e.Claim.Kind == protocol.Mandates:
 		return n.role.Timely(machine.FromMembers(e, protocol.ReadMandate)) && machine.Signed(n.Net(), n.Group, e)
+	case e.Claim.Kind == protocol.GatewaySeals:
+		return n.role.TimelySeals(machine.FromMembers(e, protocol.ReadGatewaySeal)) && machine.Signed(n.Net(), n.Group, e)
 	case e.Claim.Kind == protocol.Moved:
 		return n.approved(e)
 	case e.Claim.Kind == protocol.NewRoster:

@@ -15,6 +15,8 @@ type Role interface {
 	Answered(row []byte) bool
 	// Timely reports whether the log would now take most of these mandates. Anybody can copy the others from old blocks.
 	Timely([]protocol.Mandate) bool
+	// TimelySeals is the same for gateways' seals.
+	TimelySeals([]protocol.GatewaySeal) bool
 	// Saw is told when a cut is ordered, and when a receipt has its quorum.
 	Saw(protocol.Slot)
 	// Settlement returns the last cycle that is committed here, and the oldest lock.
@@ -24,11 +26,12 @@ type Role interface {
 // noRole is the role of a node with a mirror, which vets no entries and settles no cycles.
 type noRole struct{}
 
-func (noRole) Spent(protocol.Claim) bool      { return false }
-func (noRole) Answered([]byte) bool           { return false }
-func (noRole) Timely([]protocol.Mandate) bool { return false }
-func (noRole) Saw(protocol.Slot)              {}
-func (noRole) Settlement() (uint64, OpenLock) { return 0, OpenLock{} }
+func (noRole) Spent(protocol.Claim) bool               { return false }
+func (noRole) Answered([]byte) bool                    { return false }
+func (noRole) Timely([]protocol.Mandate) bool          { return false }
+func (noRole) TimelySeals([]protocol.GatewaySeal) bool { return false }
+func (noRole) Saw(protocol.Slot)                       {}
+func (noRole) Settlement() (uint64, OpenLock)          { return 0, OpenLock{} }
 
 // Siblings are the other processes that run state machines behind this node's log.
 type Siblings interface {

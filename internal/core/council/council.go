@@ -20,6 +20,7 @@ package council
 import (
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/reservation"
+	"korvane.example/korvane/internal/core/council/sealbook"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
@@ -79,6 +80,7 @@ type state struct {
 	ledgers      link.Ledgers
 	reservations *reservation.Book
 	roster       succession
+	gateways     sealbook.Book
 }
 
 // New returns the council as it is at genesis.
@@ -114,6 +116,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	c.chosen = nil
 	c.drafts.record = nil
 	requests := c.Reservations().Rows()
+	gateways := c.gateways.Begin()
 	for _, e := range entries {
 		switch e.Claim.Kind {
 		case protocol.Cut, protocol.Moved, protocol.Renewal:
@@ -121,6 +124,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.govern(height, e)
 		case protocol.Mandates:
 			c.takeMandates(height, e)
+		case protocol.GatewaySeals:
+			gateways.Apply(c.net.network(), e)
 		case protocol.Enacted:
 			c.seal(e)
 		case protocol.RetentionCutoff:

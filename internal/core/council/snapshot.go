@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/sealbook"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -30,6 +31,7 @@ func (c *Council) SnapshotParts() [][]byte {
 	b = c.mandates.append(b)
 	b = c.ledgers.Append(b, c.reservations.AppendReleases)
 	b = c.staged.append(c.roster.append(b), c.net)
+	b = c.gateways.Append(c.net.network(), b)
 	parts = slices.Concat(parts, [][]byte{b}, c.Reservations().Parts())
 	b = wire.AppendBool(nil, c.settling != nil)
 	if c.settling != nil {
@@ -74,6 +76,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.ledgers.Read(r, s.reservations.ReadReleases)
 	s.roster = readSuccession(r)
 	s.staged = readStaging(r, s.net)
+	s.gateways = sealbook.Read(s.net.network(), r)
 	s.reservations.At(s.governance, c.records, &s.ledgers).Read(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)

@@ -267,7 +267,7 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 
 // key is the same for entries that differ only in their signers. An honest proposer's pool holds one entry for each key.
 func (e *Entry) key(encoded []byte) protocol.Hash {
-	if e.Claim.Kind == 0 || e.Claim.Kind == protocol.Mandates {
+	if e.Claim.Kind == 0 || e.Claim.Kind.MarksRows() {
 		return sha256.Sum256(encoded)
 	}
 	if e.Stored != nil {

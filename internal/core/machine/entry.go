@@ -73,7 +73,7 @@ func IsFromMembers(data []byte) bool { return len(data) > 0 && data[0] == fromMe
 // CanWait reports whether an encoded entry need not begin a block at once while blocks follow each other closely. Batches
 // come all the time. Of the others, one Byzantine node can forward any number that have no effect.
 func CanWait(data []byte) bool {
-	kinds := []protocol.Kind{protocol.BatchStored, protocol.Moved, protocol.Mandates, protocol.ClockReadings}
+	kinds := []protocol.Kind{protocol.BatchStored, protocol.Moved, protocol.Mandates, protocol.GatewaySeals, protocol.ClockReadings}
 	return len(data) > 1 && data[0] == attested && slices.Contains(kinds, protocol.Kind(data[1]))
 }
 
@@ -120,7 +120,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.LeftOpen:
+	case protocol.Receipt, protocol.ClosingBalances, protocol.Moved, protocol.Mandates, protocol.GatewaySeals, protocol.LeftOpen:
 		return g == protocol.Council
 	}
 	return g == protocol.Council && slot.Kind.IsVote()
@@ -163,8 +163,8 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	switch {
 	case s.Kind == 0:
 		return 0 < len(e.Items) && len(e.Items) <= MaxRows
-	case s.Kind == protocol.Mandates:
-		return s == mandatesClaim && len(e.Shares) == 0 && 0 < len(e.Items) && len(e.Items) <= MaxRows && g == protocol.Council
+	case s.Kind.MarksRows():
+		return s == protocol.Claim{Slot: protocol.Slot{Kind: s.Kind}} && len(e.Shares) == 0 && 0 < len(e.Items) && len(e.Items) <= MaxRows && g == protocol.Council
 	case s.Kind == protocol.Moved:
 		return g == protocol.Council && genuineBallot(net, epoch, *e)
 	case s.Kind == protocol.ClockReadings:
@@ -200,7 +200,7 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 		return key, false, false
 	}
 	kind := e.Claim.Kind
-	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.Mandates && kind != protocol.ClockReadings
+	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && !kind.MarksRows() && kind != protocol.ClockReadings
 	return e.key(data), urgent, !IsReplay(e.Claim) && e.genuine(net, g, net.Epoch())
 }
 
@@ -216,7 +216,7 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 		e, _ := ParseEntry(data)
 		return genuineBallot(net, epoch, e)
 	}
-	if a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
+	if a.Claim.Kind.MarksRows() || a.Claim.Kind == protocol.NewRoster {
 		return true
 	}
 	if a.Claim.Kind == protocol.Recovering {
@@ -239,6 +239,8 @@ func Signed(net *protocol.Network, g protocol.Group, e Entry) bool {
 	switch {
 	case e.Claim.Kind == protocol.Mandates:
 		reasons = net.CheckMandates(FromMembers(e, protocol.ReadMandate))
+	case e.Claim.Kind == protocol.GatewaySeals:
+		reasons = net.CheckGatewaySeals(FromMembers(e, protocol.ReadGatewaySeal))
 	case g.IsLedger():
 		reasons = net.CheckTransactions(g, FromMembers(e, protocol.ReadTransaction))
 	default:

@@ -107,7 +107,7 @@ func TestOtherSignersDoNotMakeAnotherEntry(t *testing.T) {
 
 func TestNoEntryThatOneNodeCanMakeBeginsBlocksAtFullSpeed(t *testing.T) {
 	for kind, want := range map[protocol.Kind]bool{
-		protocol.Moved: true, protocol.Mandates: true, protocol.ClockReadings: true, protocol.BatchStored: true,
+		protocol.Moved: true, protocol.Mandates: true, protocol.GatewaySeals: true, protocol.ClockReadings: true, protocol.BatchStored: true,
 		protocol.Cut: false, protocol.Instruction: false, protocol.Receipt: false, 0: false,
 	} {
 		var e machine.Entry

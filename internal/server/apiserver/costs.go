@@ -55,6 +55,7 @@ const (
 	MixedRequests
 	Transactions
 	Mandates
+	Seals
 	Ballots
 	Reads
 	Proofs
@@ -102,6 +103,7 @@ var rooms = [roomCount]struct {
 	MixedRequests: {calls: "`Reserve` of both, until both answer", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	Transactions:  {calls: "`PlaceOrders`: its transactions, or an eighth of its postings", size: 8 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	Mandates:      {calls: "`SubmitMandates`: its mandates", size: 32 << 10, share: 2 * api.MaxRequests},
+	Seals:         {calls: "`SubmitSeal`, `GetSeal`", size: 64 << 10, share: 256},
 	Ballots:       {calls: "`CastBallot`, `GetMotions`", size: 1 << 10, share: 128, audience: operators},
 
 	Reads: {

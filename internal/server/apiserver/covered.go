@@ -15,7 +15,7 @@ import (
 )
 
 // confirming lists the calls that tell a caller that its write is saved. Submit knows its block, and waits for itself.
-var confirming = []string{"Reserve", "SubmitMandates", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
+var confirming = []string{"Reserve", "SubmitMandates", "SubmitSeal", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
 
 // governing lists those that a group still answers once it is given up, since another may have to be recovered first.
 var governing = []string{"CastBallot", "PutDecree"}

@@ -29,7 +29,7 @@ const (
 func writes(procedure string) bool {
 	switch procedure {
 	case korvanev1connect.ClearingServiceSubmitProcedure, korvanev1connect.ClearingServiceReserveProcedure,
-		korvanev1connect.MandateServiceSubmitMandatesProcedure, korvanev1connect.LedgerServicePlaceOrdersProcedure:
+		korvanev1connect.MandateServiceSubmitMandatesProcedure, korvanev1connect.SealServiceSubmitSealProcedure, korvanev1connect.LedgerServicePlaceOrdersProcedure:
 		return true
 	}
 	return false

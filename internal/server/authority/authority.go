@@ -40,6 +40,8 @@ type authority struct {
 	watch      *watch
 	mandates   atomic.Pointer[mandatesInForce]
 	forwarders sync.Map // a *connect.Client for each worker's address
+
+	gatewaySeals atomic.Pointer[sealsInForce]
 }
 
 // Run runs the council process until ctx ends or it fails. The router must be the one under options.Links.
@@ -73,11 +75,13 @@ func (a *authority) serveAPI() error {
 		return err
 	}
 	s := newService(a)
+	seals := newSealService(s)
 	mandates := newMandateService(s, feeds)
 	apiserver.API(a.shards.Scheduler, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterMandateServiceHandler(server, mandates)
 		korvanev1connect.RegisterFundingServiceHandler(server, newFundingService(mandates, feeds))
+		korvanev1connect.RegisterSealServiceHandler(server, seals)
 		korvanev1connect.RegisterMatchingServiceHandler(server, s.Matching())
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
@@ -168,6 +172,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.scheduler.announce()
 	}
 	a.watch.observe(c, restored)
+	a.gatewaySeals.Store(&sealsInForce{Book: c.GatewaySeals(), net: c.Network()})
 }
 
 // Spent implements [replica.Role].

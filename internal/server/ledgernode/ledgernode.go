@@ -112,6 +112,9 @@ func (*process) Spent(s protocol.Claim) bool { return s.Kind == protocol.Recover
 // Timely implements [replica.Role]. A ledger's log takes no mandates.
 func (p *process) Timely([]protocol.Mandate) bool { return false }
 
+// TimelySeals implements [replica.Role]. It takes no seals either.
+func (p *process) TimelySeals([]protocol.GatewaySeal) bool { return false }
+
 // Answered implements [replica.Role].
 func (p *process) Answered(row []byte) bool { return ledger.Answered(p.books.Records(), row) }
 
