@@ -134,3 +134,6 @@ func (n *Network) GrantsAllowances() bool { return n.ProtocolVersion() >= 4 }
 
 // SealsGateways reports whether the council keeps the last change of each gateway's folder, so that a copy which has gone back cannot act.
 func (n *Network) SealsGateways() bool { return n.ProtocolVersion() >= 4 }
+
+// TimesOutages reports whether the claim of an outage stands for a time, which a change of the schedule leaves as it is, and may reach a day's cycles ahead of the cuts.
+func (n *Network) TimesOutages() bool { return n.ProtocolVersion() >= 4 }

@@ -340,6 +340,7 @@ func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
 	if c.disturbed() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
+		c.countDisturbed()
 	}
 	c.giveNotice()
 	c.keepPatience()

@@ -24,6 +24,7 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)
 		}
 	}
+	c.away.reschedule(c.net.network(), c.governance.Network())
 	c.net = (*latestConfig)(c.governance.Network())
 	c.closed = c.governance.Closed()
 	for _, a := range amendments {

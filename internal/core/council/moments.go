@@ -32,6 +32,7 @@ func (n *latestConfig) KeepsDatesAfterOutcomes() bool { return n.network().Keeps
 func (n *latestConfig) PacksSnapshots() bool          { return n.network().PacksSnapshots() }
 func (n *latestConfig) ShutsOutLedgers() bool         { return n.network().ShutsOutLedgers() }
 func (n *latestConfig) KeepsOutages() bool            { return n.network().MeasuresOutages() }
+func (n *latestConfig) TimesOutages() bool            { return n.network().TimesOutages() }
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
 func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
 func (n *latestConfig) KeepsThrift() bool             { return n.network().BoundsNetting() }

@@ -23,6 +23,8 @@ type Absence struct {
 	first, last uint64
 	// overdue is oldest first, and is replaced to be changed.
 	overdue []overdueCuts
+	// counted is the last cycle whose time a committed cycle has been counted for. See [Absence.Counts].
+	counted uint64
 }
 
 // An overdueCuts is some cycles that took rows until the time of a later one than the next.
@@ -53,11 +55,49 @@ func (a *Absence) cut(cycles Span, unfinished uint64) {
 	a.overdue = list
 }
 
+// reschedule works out again which cycles the outages cover, if amendments have changed the schedule.
+func (a *Absence) reschedule(earlier, net *protocol.Network) {
+	if !net.Reschedules(earlier) {
+		return
+	}
+	a.last = net.Rescheduled(a.last, earlier)
+	a.counted = net.Rescheduled(a.counted, earlier)
+	a.overdue = slices.Clone(a.overdue)
+	for i := range a.overdue {
+		a.overdue[i].until = net.Rescheduled(a.overdue[i].until, earlier)
+	}
+}
+
+// tookRowsUntil returns the cycle in whose time a cycle was cut, if that was later than the next.
+func (a Absence) tookRowsUntil(cycle uint64) (until uint64, overdue bool) {
+	i := slices.IndexFunc(a.overdue, func(o overdueCuts) bool { return o.First <= cycle && cycle <= o.Last })
+	if i < 0 {
+		return cycle, false
+	}
+	return a.overdue[i].until, true
+}
+
+// Counts returns for how many disturbed cycles the oldest one without a commit counts, if it is disturbed. That is fixed at its cut.
+// It is usually one. But a cycle whose cut was overdue has taken the rows of all the cycles up to the one in which the service
+// came back. It counts for all of those, and they count for none.
+func (a Absence) Counts(cycle uint64) uint64 {
+	until, _ := a.tookRowsUntil(cycle)
+	return until - min(until, max(a.counted, cycle-1))
+}
+
+// countDisturbed is called as a disturbed cycle is committed.
+func (c *Council) countDisturbed() {
+	if c.net.TimesOutages() {
+		until, _ := c.away.tookRowsUntil(c.settled + 1)
+		c.away.counted = max(c.away.counted, until)
+	}
+}
+
 // Took returns the span that is owed to an obligation whose tries began in a cycle, or zero if they met no outage.
 func (a Absence) Took(first, carry uint64) Span {
 	// Its cut may have been overdue when it was saved.
-	if i := slices.IndexFunc(a.overdue, func(o overdueCuts) bool { return o.First <= first && first <= o.Last }); i >= 0 {
-		first = a.overdue[i].until
+	if until, overdue := a.tookRowsUntil(first); overdue {
+		first = until
 	} else if a.first <= first && first < a.last {
 		first++
 	}
@@ -196,7 +236,9 @@ func (c *Council) allTries() time.Duration {
 }
 
 func (c *Council) takeServed(e machine.Entry) {
-	if !c.net.KeepsOutages() || e.Claim.Number <= c.served.since || e.Claim != ServedClaim(e.Claim.Number, c.allTries()) {
+	// The claim names no schedule, and a cycle that the log has not opened may yet get another time.
+	unopened := c.net.TimesOutages() && e.Claim.Number > c.closed+1
+	if !c.net.KeepsOutages() || unopened || e.Claim.Number <= c.served.since || e.Claim != ServedClaim(e.Claim.Number, c.allTries()) {
 		e.Ignore()
 		return
 	}
@@ -262,6 +304,9 @@ func (s *state) appendOutages(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendUint(b, s.served.since), s.served.ms)
 	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
 	b = s.mandates.appendBacklog(s.openCounts.append(b))
+	if s.net.TimesOutages() {
+		b = wire.AppendUint(b, s.away.counted)
+	}
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
 		b = t.sweep.append(t.owed.lastDay.append(t.owed.tries.append(b)))
@@ -288,6 +333,9 @@ func (s *state) readOutages(r *wire.Reader) {
 	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
 	s.openCounts = readOpenCounts(r)
 	s.mandates.readBacklog(r, s.net.Shards)
+	if s.net.TimesOutages() {
+		s.away.counted = r.Uint()
+	}
 	if t := s.settling; t != nil {
 		t.mandates = r.UpTo(s.governance.Mandates().Changes())
 		t.disturbed = r.Bool()

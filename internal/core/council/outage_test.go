@@ -207,3 +207,39 @@ func TestATradeThatIsSavedLongAfterItsCutOffHasItsOwnCyclesTries(t *testing.T) {
 	}
 	wantOwed(t, w, council.Span{First: 3, Last: 6})
 }
+
+// countsOf settles the cycles that are cut, and returns what each counted for.
+func countsOf(w *story.World) (counts []uint64) {
+	for cycle := w.Council.Settled() + 1; cycle <= w.Council.Closed(); cycle++ {
+		counts = append(counts, w.Council.Absence().Counts(cycle))
+		for w.Council.Settled() < cycle {
+			w.Exchange()
+		}
+	}
+	return counts
+}
+
+func TestEachDisturbedCycleCountsOnceAndAsEarlyAsItsRowsCame(t *testing.T) {
+	w := story.New(t)
+	w.Away(6)
+	cutMore(w, 5)
+	w.Away(8)
+	cutMore(w, 3)
+	story.Want(t, "after two outages of the council", countsOf(w), []uint64{6, 0, 0, 0, 0, 2, 0, 0})
+
+	w = story.New(t)
+	for cycle := range uint64(4) {
+		w.Away(cycle + 1)
+		w.Cut()
+	}
+	story.Want(t, "after one of a ledger", countsOf(w), []uint64{1, 1, 1, 1})
+}
+
+func TestNoWordIsTakenOfTheServiceSinceACycleThatHasNotOpened(t *testing.T) {
+	w := story.New(t)
+	w.Away(9)
+	_, length := w.Council.Served()
+	w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: council.ServedClaim(8, length)}))
+	since, _ := w.Council.Served()
+	story.Want(t, "the cycle since which the service has been there", since, 0)
+}

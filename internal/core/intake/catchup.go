@@ -24,6 +24,8 @@ type catchUp struct {
 	heaviest int64
 	// upTo is the last cycle that an outage has shown to be overdue. Those after the open one have handed on their room.
 	upTo uint64
+	// doubtUntilMS is the cut-off that the last outage named, from a change of the schedule until the next cut or outage. It may have come.
+	doubtUntilMS int64
 }
 
 func (c *catchUp) cyclesOf(venue protocol.Venue) int64 {
@@ -147,13 +149,19 @@ func (s *Shard) handOn(missed uint64) {
 
 // takeAway has the cycles up to one of an outage hand on their room at once, since their cut may wait for what they missed.
 func (s *Shard) takeAway(e machine.Entry) {
-	c := &s.catchUp
-	had := max(c.upTo, s.Open())
 	if e.Claim.Number <= s.present() || !s.net.MeasuresOutages() || !s.governance.Current(e.Claim) {
 		e.Ignore()
 		return
 	}
-	c.upTo = e.Claim.Number - 1
+	s.catchUp.doubtUntilMS = 0
+	s.reach(e.Claim.Number)
+}
+
+// reach makes a later cycle the present one.
+func (s *Shard) reach(present uint64) {
+	c := &s.catchUp
+	had := max(c.upTo, s.Open())
+	c.upTo = present - 1
 	if c.upTo == had {
 		return
 	}
@@ -190,6 +198,9 @@ func (s *Shard) appendRoom(b []byte) []byte {
 		b = wire.AppendUint(s.queues.append(b), s.catchUp.upTo)
 		b = s.places.open.append(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, s.catchUp.spare), s.catchUp.withheld), s.catchUp.withheldFor))
 	}
+	if s.net.TimesOutages() {
+		b = wire.AppendInt(b, s.catchUp.doubtUntilMS)
+	}
 	return b
 }
 
@@ -207,6 +218,9 @@ func readRoom(r *wire.Reader, net *protocol.Network) (counts room) {
 		counts.catchUp.withheld = r.Int()
 		counts.catchUp.withheldFor = r.Int()
 		counts.places.open = readOpenBound(r, net)
+	}
+	if net.TimesOutages() {
+		counts.catchUp.doubtUntilMS = r.Int()
 	}
 	counts.catchUp.weigh(net)
 	return counts

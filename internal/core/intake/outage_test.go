@@ -3,12 +3,12 @@ package intake_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // queuedAtVenue returns trades of which Ada's mandate has room for ten.
@@ -117,9 +117,9 @@ func TestMissedCyclesHandOnTheirRoomOnceThoughTheirCutWaits(t *testing.T) {
 	story.Want(t, "saved after their cut", saved(), 2)
 }
 
-// The first cycle's cut is held. Authorities name no cycle beyond the 33rd, however long the outage was.
+// The first cycle's cut is held. In version 3, authorities name no cycle beyond the 33rd, however long the outage was.
 func TestAHeldCutTakesNoRowAfterItsTimeForAcceptance(t *testing.T) {
-	w := story.New(t)
+	w := story.New(t, func(g *protocol.Genesis) { g.Version = 3 })
 	until := func(cycle uint64) protocol.Obligation {
 		o := w.NewTrade("ada", "bob", "GILT", 1, 1)
 		o.AcceptByMS = uint64(w.Net.Cutoff(cycle).UnixMilli())
@@ -149,19 +149,65 @@ func TestMissedCyclesKeepTheirRoomThoughTheyAreCutOneByOne(t *testing.T) {
 	story.Want(t, "saved for the seven cycles", countOf(w.Submit(between(w, "ada", "bob", 20)...), protocol.OK), 12)
 }
 
-// The first cycle's cut is held until the time of the seventh. It then makes the second last for longer than that.
+// acceptedBy sends a new trade that must be accepted by a time, and returns the answer.
+func acceptedBy(w *story.World, t time.Time) protocol.Reason {
+	o := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	o.AcceptByMS = uint64(t.UnixMilli())
+	return w.Submit(w.Obligation(o))[0].Reason
+}
+
+// heldCutSetsCycle holds the first cycle's cut until the time of a later cycle. The cut then changes the length of the cycles, to so many tenths of what it was.
+func heldCutSetsCycle(t *testing.T, away uint64, tenths int64, edits ...func(*protocol.Genesis)) (*story.World, *protocol.Network) {
+	w := story.New(t, edits...)
+	w.Approve(w.Motion(protocol.SetCycle{MS: w.Net.CycleMS * tenths / 10}), 0, 1, 2, 3, 4)
+	w.Away(away)
+	w.Cut()
+	restart(t, w)
+	return w, w.Council.Network()
+}
+
 func TestAHeldCutThatLengthensTheCycleMakesNoRowTooLate(t *testing.T) {
-	answer := func(t *testing.T, away uint64) protocol.Reason {
-		w := story.New(t)
-		w.Approve(w.Motion(protocol.SetCycle{MS: 10 * w.Net.CycleMS}), 0, 1, 2, 3, 4)
-		w.Away(away)
-		w.Cut()
-		o := w.NewTrade("ada", "bob", "GILT", 1, 1)
-		o.AcceptByMS = uint64(w.Council.Network().Cutoff(2).UnixMilli())
-		return w.Submit(w.Obligation(o))[0].Reason
+	for _, away := range []uint64{2, 7, 11} {
+		w, net := heldCutSetsCycle(t, away, 100)
+		story.Want(t, "a row that is in time", acceptedBy(w, net.Cutoff(2)), protocol.OK)
+		story.Want(t, "the last cycle that the outage covers", w.Council.AwayUpTo(), 2)
+		w.Away(3)
+		story.Want(t, "such a row after a second outage", acceptedBy(w, net.Cutoff(2)), protocol.TooLate)
 	}
-	story.Want(t, "a row that is in time, after a short outage", answer(t, 2), protocol.OK)
-	knownbug.Expect(t, "longer-cycle-refuses-early", `after a long one.*TOO_LATE`, func(t *testing.T) {
-		story.Want(t, "after a long one", answer(t, 7), protocol.OK)
-	})
+	w, net := heldCutSetsCycle(t, 7, 100, func(g *protocol.Genesis) { g.Version = 3 })
+	story.Want(t, "the answer that version 3 must replay", acceptedBy(w, net.Cutoff(2)), protocol.TooLate)
+}
+
+// The outage was in the old seventh cycle, which is now the cycles from 52 to 61.
+func TestAHeldCutThatShortensTheCycleTakesNoRowAfterItsTime(t *testing.T) {
+	w, net := heldCutSetsCycle(t, 7, 1)
+	story.Want(t, "a row whose time has passed", acceptedBy(w, net.Cutoff(51)), protocol.TooLate)
+	story.Want(t, "a row whose time may have passed", acceptedBy(w, net.Cutoff(60)), protocol.ObligationLimit)
+	story.Want(t, "a row with time left", acceptedBy(w, net.Cutoff(61)), protocol.OK)
+	story.Want(t, "the last cycle that the outage covers", w.Council.AwayUpTo(), 52)
+	w.Away(55)
+	story.Want(t, "the row in doubt, once the log has the time", acceptedBy(w, net.Cutoff(60)), protocol.OK)
+
+	w, net = heldCutSetsCycle(t, 7, 1)
+	miss(w, 52)
+	story.Want(t, "that row, once the cuts have caught up", acceptedBy(w, net.Cutoff(60)), protocol.OK)
+}
+
+func TestARepairOfTheScheduleForgetsAnOutageThatWrongClocksToldOf(t *testing.T) {
+	w := story.New(t)
+	miss(w, 9)
+	w.Away(20)
+	open := w.Council.Closed() + 1
+	w.Approve(w.Motion(protocol.RepairSchedule{Cycle: open, CutoffMS: w.Net.Cutoff(2).UnixMilli()}), 0, 1, 2, 3, 4)
+	story.Want(t, "a row that is in time", acceptedBy(w, w.Net.Cutoff(2)), protocol.OK)
+	story.Want(t, "the last cycle that the outage covers", w.Council.AwayUpTo(), open)
+}
+
+func TestTheLogShowsTheTimeForADayOfMissedCycles(t *testing.T) {
+	w := story.New(t)
+	w.Away(288)
+	story.Want(t, "a row whose time has passed", acceptedBy(w, w.Net.Cutoff(287)), protocol.TooLate)
+	story.Want(t, "a row with time left", acceptedBy(w, w.Net.Cutoff(288)), protocol.OK)
+	w.Away(289)
+	story.Want(t, "a row whose time may have passed", acceptedBy(w, w.Net.Cutoff(300)), protocol.ObligationLimit)
 }

@@ -151,8 +151,10 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			if s.governance.Closed() > s.closed {
 				s.holdQueuePlaces(s.net)
 			}
+			earlier := s.net
 			s.net = s.governance.Network()
 			s.cutUpTo(s.governance.Closed())
+			s.reschedule(earlier)
 			if cutoffMS := s.net.Cutoff(s.Open()).UnixMilli(); cutoffMS < s.matching.clockMS {
 				s.turnBack(cutoffMS)
 			}
@@ -187,6 +189,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 		return
 	}
 	s.handOn(s.missedUpTo(cycle))
+	s.catchUp.doubtUntilMS = 0
 	for s.closed < cycle {
 		s.cut()
 	}

@@ -325,7 +325,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	ahead := c.unwitnessed(net)
 	now := c.node.Now().Add(-ahead)
 	// An outage is told first, so that the log knows of it before it has the cuts that were missed.
-	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+maxCutsAhead)+1, ahead)
+	away := c.outages.away(net, c.round, c.closed, min(net.Due(now), c.closed+net.AwayReach())+1, ahead)
 	mayCut := c.mayCut(net, net.Due(now), ahead)
 	say, next = c.readAt(net, now, mayCut)
 	// Going by the log alone, the open cycle seems to have just begun. Its cut may be long overdue, and would then come before the answers.

@@ -35,8 +35,8 @@ type outageVotes struct {
 	owedSince time.Time
 	madeUp    protocol.Claim
 	// The log knows of enough service since the cycle servedSince opened. If the one after settled may need later word, serviceWanted is how much.
-	settled, servedSince uint64
-	serviceWanted        time.Duration
+	closed, settled, servedSince uint64
+	serviceWanted                time.Duration
 
 	// anyMandate says that the log has taken one, and heldCut is the last cut that has had to wait.
 	anyMandate bool
@@ -68,6 +68,7 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 	v.told = max(state.AwayUpTo(), state.Settled())
 	waited, counted := v.madeUp, v.queueCount
 	v.owed, v.madeUp = state.Owed()
+	v.closed = state.Closed()
 	v.settled = state.Settled()
 	v.absence = state.Absence()
 	v.anyMandate = state.MandateLog().Taken() > 0
@@ -81,7 +82,8 @@ func (v *outageVotes) observe(state *council.Council) (news bool) {
 }
 
 // away returns the votes for the cycles up to one in which the service was away, the latest first. This node's clock is so far ahead of the schedule's.
-// A slow clock puts an outage in an earlier cycle, and the log may need its vote. So it also names all the earlier ones that are not cut.
+// A slow clock puts an outage in an earlier cycle, and the log may need its vote. So it also names the earlier ones that are not cut,
+// as far as they are near the last or near the cuts.
 func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ahead time.Duration) (say []protocol.Claim) {
 	now := v.now()
 	at, starting := v.uptime.lastAway(now)
@@ -89,6 +91,9 @@ func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ah
 		return nil
 	}
 	for cycle := last; cycle > v.told && cycle >= closed; cycle-- {
+		if len(say) > maxCutsAhead && cycle > closed+maxCutsAhead+1 {
+			continue
+		}
 		if len(say) > 0 && cycle > closed || v.uptime.lost(wholeService, now, net.Opened(cycle).Add(ahead), net.Cutoff(cycle).Add(ahead)) > 0 {
 			say = append(say, net.ClockVote(protocol.Away, cycle, round))
 		}
@@ -99,7 +104,7 @@ func (v *outageVotes) away(net *protocol.Network, round, closed, last uint64, ah
 // heldUp tells the log that the service is away in the cycle whose time it is, if a cut waits. That cycle's rows are saved for an earlier one meanwhile.
 func (v *outageVotes) heldUp(net *protocol.Network, now time.Time, round, closed, mayCut uint64) []protocol.Claim {
 	due := net.Due(now)
-	vote := net.ClockVote(protocol.Away, min(due, closed+maxCutsAhead)+1, round)
+	vote := net.ClockVote(protocol.Away, min(due, closed+net.AwayReach())+1, round)
 	if vote.Number <= v.told || now.Sub(net.Cutoff(closed+1)) < replica.ShortestOutage {
 		return nil
 	}
@@ -120,7 +125,7 @@ func (v *outageVotes) leftBehind(net *protocol.Network, round, closed uint64, ah
 	if !known || reached.Sub(net.Cutoff(closed+1)) < fundingSlack {
 		return nil
 	}
-	if cycle := min(net.Due(reached), closed+maxCutsAhead) + 1; cycle > v.told {
+	if cycle := min(net.Due(reached), closed+net.AwayReach()) + 1; cycle > v.told {
 		return []protocol.Claim{net.ClockVote(protocol.Away, cycle, round)}
 	}
 	return nil
@@ -174,6 +179,9 @@ func (v *outageVotes) afterwards(net *protocol.Network, ahead time.Duration) (sa
 	// Authorities differ in how far they have come and in what they have measured, so they name round numbers.
 	for step := uint64(128); step > 1 && v.serviceWanted > 0; step /= 4 {
 		since := (v.settled + 1 + step) / step * step
+		if net.TimesOutages() && since > v.closed+1 {
+			continue
+		}
 		if v.uptime.served(wholeService, v.now(), v.uptime.opened(net.Opened(since), ahead)) >= v.serviceWanted+fundingSlack {
 			say = append(say, council.ServedClaim(since, v.serviceWanted))
 		}

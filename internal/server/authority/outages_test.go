@@ -305,3 +305,16 @@ func TestCutsAreOnTimeThoughTheyNeedASlowClock(t *testing.T) {
 		story.Want(t, "how late the cuts are", p.now.Sub(cuts), 0)
 	})
 }
+
+func TestAnOutageOfTenHoursIsToldAtOnceInFewVotes(t *testing.T) {
+	p := newPulsing()
+	net, v := p.inMinutes(), p.votes()
+	p.pass(time.Second)
+	p.now = net.Opened(121)
+	p.pass(time.Second)
+	named := numbersOf(v.away(net, 0, 0, 121, 0))
+	story.Want(t, "how many cycles are named, the first, and the last", []uint64{uint64(len(named)), named[0], named[len(named)-1]}, []uint64{66, 121, 1})
+	v.heard = func(protocol.Claim) int { return 0 }
+	story.Want(t, "what a held cut names", numbersOf(v.heldUp(net, p.now, 0, 0, 0)), []uint64{121})
+	story.Want(t, "what it names after two days", numbersOf(v.heldUp(net, net.Opened(2880), 0, 0, 0)), []uint64{289})
+}

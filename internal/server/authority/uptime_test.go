@@ -184,7 +184,7 @@ func TestAnAuthoritySaysInAdvanceHowMuchOfABacklogIsServed(t *testing.T) {
 	net := cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 1000 }).Net
 	p.pass(137 * time.Second)
 	v := p.votes()
-	v.serviceWanted = 4 * time.Second
+	v.closed, v.serviceWanted = 137, 4*time.Second
 	for settled, want := range map[uint64][]uint64{9: {128, 32, 16, 12}, 129: {132}, 131: nil} {
 		v.settled = settled
 		if got := v.afterwards(net, 0); !slices.EqualFunc(got, want, func(s protocol.Claim, since uint64) bool { return s == council.ServedClaim(since, v.serviceWanted) }) {

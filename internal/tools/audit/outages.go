@@ -85,6 +85,48 @@ func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *
 			b.takeMandates(b.mandates.take(e), open)
 		}
 	}
+	// Authorities vote under a new schedule only in later blocks than the one that made it.
+	if net.Reschedules(b.netBefore) {
+		b.after.last = net.Rescheduled(b.after.last, b.netBefore)
+		for cycle, until := range b.takenUntil {
+			b.takenUntil[cycle] = net.Rescheduled(until, b.netBefore)
+		}
+	}
+}
+
+// A toldTime is what a shard's log has last been told of the time, by the claim of an outage.
+type toldTime struct {
+	claim protocol.Claim
+	// net is the configuration version under which it was voted.
+	net *protocol.Network
+	// overtaken says that a cut has been voted under another schedule since.
+	overtaken bool
+}
+
+// take books an entry of a block that began under a configuration version.
+func (t *toldTime) take(claim protocol.Claim, net *protocol.Network) {
+	switch {
+	case claim.Kind == protocol.Away && (net.TimesOutages() || claim.Number > t.claim.Number):
+		*t = toldTime{claim: claim, net: net}
+	case claim.Kind == protocol.Cut && t.net != nil:
+		t.overtaken = net.Reschedules(t.net)
+	}
+}
+
+// earliestMS returns the earliest time for acceptance with which a new row may be saved for the open cycle. Its cut may wait for as long as an outage lasts.
+func (t *toldTime) earliestMS(net *protocol.Network, open uint64) uint64 {
+	ms := net.Cutoff(open).UnixMilli()
+	switch {
+	case t.net == nil:
+	case !net.TimesOutages():
+		ms = net.Cutoff(max(open, t.claim.Number)).UnixMilli()
+	case net.Repairs != t.net.Repairs:
+	case t.overtaken:
+		ms = max(ms, t.net.Opened(t.claim.Number).UnixMilli())
+	default:
+		ms = max(ms, t.net.Cutoff(t.claim.Number).UnixMilli())
+	}
+	return uint64(ms)
 }
 
 func (b *outageBook) takeMandates(taken []protocol.Mandate, open uint64) {
@@ -171,7 +213,7 @@ func (b *outageBook) checkKeptRoom(d *due, status outcome.Status, dates *dateBoo
 	if !keeps || b.cycle >= b.before.last || b.madeUp == b.cycle || b.cycle <= b.servedSince {
 		return nil
 	}
-	if dates.nextDay == dates.day && b.net.Day(b.before.last+1) > dates.day {
+	if dates.nextDay == dates.day && min(b.net.Day(b.before.last+1), b.netBefore.Day(b.before.last+1)) > dates.day {
 		return errors.New("keeps its room at the end of a day, without the time to fund that an outage took from it")
 	}
 	return nil

@@ -49,3 +49,26 @@ func TestAHistoryWithAnOutageToTheEndOfADayPasses(t *testing.T) {
 	settled, _ := passedAudit(t, w)
 	story.Want(t, "settled", settled, 1)
 }
+
+// The first cycle's cut is held until the time of the seventh, and changes the length of the cycles.
+func TestAHistoryWhoseHeldCutChangesTheSchedulePasses(t *testing.T) {
+	for tenths, open := range map[int64]uint64{100: 2, 1: 55} {
+		w := story.New(t)
+		w.Deposit("ada", protocol.CashName, 10)
+		w.Deposit("bob", "GILT", 1)
+		w.Approve(w.Motion(protocol.SetCycle{MS: w.Net.CycleMS * tenths / 10}), 0, 1, 2, 3, 4)
+		w.Away(7)
+		w.Settle()
+		for w.Council.Closed()+1 < open {
+			w.Settle()
+		}
+		o := w.NewTrade("ada", "bob", "GILT", 1, 10)
+		o.AcceptByMS = uint64(w.Council.Network().Cutoff(open).UnixMilli())
+		w.Submit(w.Obligation(o))
+		w.Settle()
+		w.Settle()
+		settled, _ := passedAudit(t, w)
+		story.Want(t, "settled", settled, 1)
+		story.Want(t, "the next cycle is disturbed", w.Council.Cycle(open+1).Disturbed, false)
+	}
+}

@@ -45,8 +45,7 @@ type shardAudit struct {
 	provisos          map[provisoName]bookedProviso
 	open              openCycle
 	saved, signatures uint64
-	// away is the last cycle in which the log has the service away. The open one's cut may wait for as long.
-	away uint64
+	told              toldTime
 }
 
 // An openCycle is the shard's contribution so far, as its answers said.
@@ -73,8 +72,10 @@ func describe(o *protocol.Obligation) string {
 }
 
 func (s *shardAudit) play(b *loaded) error {
+	before := s.Network()
 	answered := s.Apply(b.Height, b.entries)
 	for i, e := range b.entries {
+		s.told.take(e.Claim, before)
 		switch {
 		case e.Claim.Kind == protocol.Cut:
 			for s.cycle <= b.cuts[0].closed {
@@ -83,8 +84,6 @@ func (s *shardAudit) play(b *loaded) error {
 				}
 			}
 			b.cuts = b.cuts[1:]
-		case e.Claim.Kind == protocol.Away:
-			s.away = max(s.away, e.Claim.Number)
 		case e.Claim.Kind == protocol.Mandates:
 			for _, m := range s.mandates.take(e) {
 				s.givenIn[mandateKey{member: m.Member, venue: m.Venue}] = s.Network().ConfigVersionOf(s.cycle)
@@ -141,7 +140,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
-		case o.AcceptByMS != 0 && o.AcceptByMS < uint64(net.Cutoff(max(s.cycle, s.away)).UnixMilli()):
+		case o.AcceptByMS != 0 && o.AcceptByMS < s.told.earliestMS(net, s.cycle):
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
