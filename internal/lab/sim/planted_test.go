@@ -101,7 +101,7 @@ var plantedInGovernance = []bug{
 		{"../../core/intake/shard.go", "return signedIn != s.net.ConfigVersion && (", "return false && ("},
 	}},
 	{"a late cycle under the latest rules", exactlyOnce, []edit{
-		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
+		{"../../core/council/govern.go", "s.net.rulesOf(s.settled+1, s.rules)", "(*cycleRules)(s.net)"},
 	}},
 	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
 		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.Tally)", `was := len(s.due.book.Outflows())

@@ -61,7 +61,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/patience.go", ">= longestWaitMS", ">= 0"},
 		},
 		"waited for room under a mandate that has ended": {
-			{"../../core/council/admission.go", "|| e.net.KeyReplacedBetween", "|| false && e.net.KeyReplacedBetween"},
+			{"../../core/council/admission.go", "|| e.net.network().KeyReplacedBetween", "|| false && e.net.network().KeyReplacedBetween"},
 		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
