@@ -1,4 +1,4 @@
-# Alert rules for Korvane's nodes. docs/operators/MONITORING.md says what to do about each.
+# Alert rules for Korvane's nodes. docs/reference/METRICS.md is generated from them.
 # The times suit cycles of five minutes. test/watch raises all on a real cluster, but for the one about
 # archives: test/faults makes its metric move, and promtool checks its rule.
 groups:
@@ -9,14 +9,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds proof that {{ $labels.signer }} signed contradictory claims."
-          action: Keep the proof, from korvane evidence --json, and move to replace that node.
+          action: Keep the proof, from korvane evidence --json, tell the other operators, and move to replace that node.
 
       - alert: KorvaneJunkProposed
         expr: korvane_junk_blocks > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has applied {{ $value }} blocks of junk that {{ $labels.proposer }} signed."
-          action: The junk had no effect and is not kept. Tell the other operators, and move to replace that node.
+          action: >-
+            That node signed a block with malformed, forged or repeated entries, or two votes at one step. The junk had no effect and is not kept.
+            Keep your log's lines "a node proposed junk", which give the fault, tell the other operators, and move to replace the node.
+            korvane status names it once more nodes say so than may be Byzantine. The count includes what your workers find, and lasts until
+            the seat changes hands. To clear it sooner, stop each of your processes and remove the file junk from its data folder.
 
       - alert: KorvaneOldLock
         expr: korvane_oldest_lock_seconds > 5
@@ -24,7 +28,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Members' assets may have been locked for {{ $value | humanizeDuration }}, by {{ $labels.instance }}."
-          action: Only a certificate unlocks them. korvane status says whom it waits for.
+          action: >-
+            Members cannot use what is locked. Bring back the quorum or the link that korvane status names.
+            Only a certificate unlocks, so there is no way to do it by hand.
 
       - alert: KorvaneCycleLate
         expr: korvane_cycle_late_seconds > 5 and korvane_signing == 1
@@ -32,21 +38,27 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A cycle is {{ $value | humanizeDuration }} past its cut-off at {{ $labels.instance }}."
-          action: korvane status says what it waits for.
+          action: >-
+            Bring back the quorum or the link that korvane status names. If a cycle waits to be cut, check the authorities' clocks and workers.
+            A halt by governance raises this alert too, as does a cycle that waits for funding after an outage. Nothing is lost: cycles settle in order afterwards.
 
       - alert: KorvaneClockJumped
         expr: korvane_clock_jump_seconds != 0
         labels: {severity: page}
         annotations:
           summary: "The host's clock at {{ $labels.instance }} has jumped by {{ $value | humanizeDuration }}."
-          action: The node ignores the jump until it restarts. Put the host's clock right first. korvane status says whether the node's own time is right.
+          action: >-
+            The node ignores the jump while it runs. Correct the host's clock before anybody restarts it. If the jump was itself the correction,
+            restart the node. korvane status says whether the node's own time is right. See "Wrong clocks" in the runbook.
 
       - alert: KorvaneScheduleAhead
         expr: korvane_schedule_ahead_seconds > 10
         labels: {severity: page}
         annotations:
           summary: "By {{ $labels.instance }}, cycles have been cut {{ $value | humanizeDuration }} too early."
-          action: If one authority says so, its own time is slow. If several do, follow "Wrong clocks" in the runbook.
+          action: >-
+            If korvane status says AHEAD, five operators must repair the schedule, as in "Wrong clocks" in the runbook.
+            Otherwise your authority's time is slow: correct its host's clock, and restart it.
 
       - alert: KorvaneNoQuorum
         expr: korvane_spare_signers < 0
@@ -54,7 +66,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} hears too few {{ $labels.group }} nodes for a quorum."
-          action: If other nodes say the same, nothing settles until one comes back. If not, check this node's links.
+          action: >-
+            If korvane status shows the group well, check this node's links. Otherwise nothing settles until a node comes back,
+            so call the operators of those that it lists.
 
       - alert: KorvaneNoSpareSigner
         expr: korvane_spare_signers == 0
@@ -70,7 +84,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "No process of {{ $labels.instance }} answers for {{ $value }} of its shards."
-          action: Start the worker again, or start another with the same shards.
+          action: Start the worker again, or start another with the same shards. Intake goes on while five authorities run each shard.
 
       - alert: KorvaneDiskLow
         expr: korvane_disk_free_bytes / korvane_disk_size_bytes < 0.15
@@ -86,7 +100,10 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is behind, hears no quorum, or is not past a handover."
-          action: Its /readyz says which. Destroy no key, and give up no disk, in its group.
+          action: >-
+            Its /readyz says why. Destroy no key, and give up no disk, in its group. After a lost disk, catching up can rightly take long, and its log
+            says so if it has waited 30 s for a checkpoint or a blob. If it is in a handover, see "Replacing a node" in the runbook.
+            If all authorities are behind, start any worker that was lately stopped: it may have a batch that they need.
 
       - alert: KorvaneNodeSlow
         expr: korvane_slow_node == 1
@@ -94,7 +111,9 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.peer }} is far slower than its group, and is passed over."
-          action: Its operator should look at its host, its disk and its links.
+          action: >-
+            That node still votes, but takes no turns and no members. Its operator should look at its host, its disk and its links.
+            The alert ends within a minute of a cure, or for a disk at the node's next vote.
 
       - alert: KorvaneArchiveIncomplete
         expr: korvane_archive_missing_dates > 0 or korvane_archive_move_failing > 0
@@ -102,7 +121,9 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} lacks archived history, or cannot write to its archive folder."
-          action: Look at its log. It fetches missing days from its peers. Until it has them, give up no disk of its group without korvane may-destroy disk.
+          action: >-
+            The node fetches missing days from its peers, and logs why if it cannot, or if the folder is full or away.
+            Until it has them, give up no disk of its group without korvane may-destroy disk.
 
       - alert: KorvaneIntakeSlow
         expr: korvane_intake_oldest_wait_seconds > 5
@@ -110,7 +131,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An obligation has waited {{ $value | humanizeDuration }} for its acknowledgement at {{ $labels.instance }}."
-          action: korvane status says whether other authorities see the same, and whether five run every shard.
+          action: >-
+            Rows wait for five authorities to store and answer them. korvane status says whether other authorities see the same,
+            and whether five run every shard. Check their disks and links.
 
       - alert: KorvaneIntakeOverloaded
         expr: korvane_intake_overload_seconds > 5
@@ -142,4 +165,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          action: Read the end of its log, and start it again.
+          action: Read the end of its log, and start it again. "When a node stops" in the runbook says what its exit code means.

@@ -111,11 +111,12 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [96 Room behind a backlog](96-room-behind-a-backlog.md) | A waiter is judged beside later cycles; a held cut is an outage of the next cycle; only operators see the tight bound | Calling a held cycle late; rounding the bound (both reasoned) | Every timely cycle must count |
 | [99 Judging the rest](99-judging-the-rest.md) | Members insist through a recovery, and every rule applies to the whole record | A full model of queues; sending lost payments again (both reasoned) | No rule needs an exception |
 | [106 Outages by time](106-outages-by-time.md) | An outage keeps its time when the schedule changes, and reaches a day ahead; a backlog that shrinks uses up no tries |
+| [107 The manual's layout](107-the-manuals-layout.md) | Move the pages by reader, and generate the reference with one command | Taking 0579c5ac's pages; a test that writes in each package | The README went from 3,368 words to under 800 |
 
 ## Bugs
 
 [bugs/](bugs) has one file for each bug that was taken up since commit bfd13bc. It says how the bug showed, its cause, its fix and its tests, what the fix cost, and what a second reader's attempt to break it found.
-Any bug that is still open is in the README's [known issues](../docs/KNOWN-ISSUES.md).
+Any bug that is still open is in the [known issues](../docs/KNOWN-ISSUES.md).
 
 ## Runs and reviews
 
@@ -170,5 +171,6 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Full runs of the real market](runs/full-runs-of-the-real-market.md) | Each run of the suites on a starved host, two cures that failed, and the fresh seeds |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
 | [What one message can cost](runs/message-costs.md) | Estimates of processor time, memory and disk, and the tests of each limit |
+| [Performance of version 1](runs/performance-of-version-1.md) | The manual's figures until 68e3ceba: beside PostgreSQL, against the targets, on 15 hosts, and at a million a second |
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
 | [Timings with drafts](runs/timings-with-drafts.md) | The gateway, a day beside PostgreSQL, distance, the market's hard days and large books, with the targets met and missed |

@@ -54,8 +54,9 @@ type Genesis struct {
 	Origin  int64 `json:"origin_ms"`
 	CycleMS int64 `json:"cycle_ms"`
 	// CarryCycles is how many more cycles try an obligation that was excluded.
-	CarryCycles int    `json:"carry_cycles"`
-	Exclusion   string `json:"exclusion"`
+	CarryCycles int `json:"carry_cycles"`
+	// Exclusion says whether a shortfall leaves out single obligations, or all of the short member's.
+	Exclusion string `json:"exclusion"`
 	// Effort says how hard netting searches for value when it excludes by obligation.
 	Effort string `json:"effort"`
 	// DeadlineMS is how long the authorities first wait for receipts before they abort.

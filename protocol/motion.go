@@ -11,8 +11,8 @@ import (
 
 // The bounds of a motion.
 const (
-	MaxChanges = 256
-	MaxNote    = 512
+	MaxChanges = 256 // changes
+	MaxNote    = 512 // bytes of its note
 	// MaxMotionLife is how long after the cut-off of the open cycle a new motion may lapse.
 	MaxMotionLife = 30 * 24 * time.Hour
 )

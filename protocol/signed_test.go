@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -246,17 +245,5 @@ func TestCheckAuthToken(t *testing.T) {
 	issuer := AuthToken{Group: Council, Expires: remembered.Expires}
 	if issuer.Signature = sign("titlenet issuer", home.AuthTokenDigest(&issuer)); home.CheckAuthToken(&issuer, Council.Node(0), passTime) {
 		t.Error("the council let an issuer in")
-	}
-}
-
-func TestEveryReasonIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../docs/reference/REASONS.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for reason := range advice {
-		if !strings.Contains(string(doc), "\n| `"+string(reason)+"` |") {
-			t.Errorf("%s is not in the table", reason)
-		}
 	}
 }

@@ -34,7 +34,7 @@ func (n *Node) export() {
 		free, _, _ := vfs.Space(n.Config.DataDir) // a disk that cannot be asked has no room
 		return float64(free)
 	})
-	m.Gauge("disk_size_bytes", "The size of that file system.", func() float64 {
+	m.Gauge("disk_size_bytes", "The size of the file system of the data folder.", func() float64 {
 		_, size, _ := vfs.Space(n.Config.DataDir)
 		return float64(size)
 	})

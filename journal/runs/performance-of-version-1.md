@@ -1,4 +1,4 @@
-# Performance
+# Performance of version 1
 
 **These figures are protocol version 1's**, but for the gateway's, and the council's benchmark of [dated obligations](#dated-obligations). Version 2 has [its own timings](timings-of-version-2.md).
 
@@ -45,7 +45,6 @@ Each file in journal/bugs/ has its own fix's cost in availability and in formats
 ## Beside PostgreSQL
 
 These are the figures to compare us by. They were taken in a review of commit d4ae1c5, and have not been repeated since. Their records are not in this repository.
-[The README](../../README.md) quotes them.
 
 | time from cut-off to finality | Korvane | PostgreSQL |
 | --- | --- | --- |

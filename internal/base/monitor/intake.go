@@ -146,7 +146,7 @@ func (m *Monitor) ExportIntake() {
 	m.Gauge("intake_waiting_rows", "Obligations that this process has let in, and has not answered yet.", func() float64 {
 		return float64(m.Intake.Backlog().Rows)
 	})
-	m.Gauge("intake_oldest_wait_seconds", "How long the oldest of them has waited.", func() float64 {
+	m.Gauge("intake_oldest_wait_seconds", "How long the oldest obligation that this process has not answered has waited.", func() float64 {
 		return m.Intake.Backlog().OldestWait.Seconds()
 	})
 	m.Gauge("intake_refused_members", "Members whose obligations are being refused for lack of room.", func() float64 {
@@ -158,7 +158,7 @@ func (m *Monitor) ExportIntake() {
 	m.Gauge("intake_reported_rows", "Obligations that members who are refused, delayed or put off by a limit say they are holding back.", func() float64 {
 		return float64(m.Intake.Backlog().ReportedRows)
 	})
-	m.Gauge("intake_reported_wait_seconds", "The longest wait that any of those members reports.", func() float64 {
+	m.Gauge("intake_reported_wait_seconds", "The longest wait that any member who is refused, delayed or put off reports.", func() float64 {
 		return m.Intake.Backlog().ReportedWait.Seconds()
 	})
 }

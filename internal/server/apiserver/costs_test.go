@@ -63,7 +63,7 @@ func TestTheTablesAreDocumented(t *testing.T) {
 			t.Fatal(err)
 		}
 	case got != tables():
-		t.Error("spec/message-costs.md is out of date: go test ./internal/server/apiserver -run Documented -update")
+		t.Error("spec/message-costs.md is out of date: go run ./test/manual")
 	}
 }
 

@@ -239,7 +239,7 @@ func (f *scheduler) address(shard int) string {
 func (f *scheduler) export() {
 	n := f.node
 	n.Monitor.Gauge("workers", "This authority's workers.", func() float64 { return float64(f.staffing().Workers) })
-	n.Monitor.Gauge("silent_workers", "Those of them that have stopped reporting.", func() float64 { return float64(len(f.staffing().Silent)) })
+	n.Monitor.Gauge("silent_workers", "This authority's workers that have stopped reporting.", func() float64 { return float64(len(f.staffing().Silent)) })
 	n.Monitor.Gauge("unserved_shards", "Shards for which no process of this authority answers.", func() float64 { return float64(len(f.staffing().Unserved)) })
 }
 
