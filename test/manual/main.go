@@ -68,7 +68,7 @@ func main() {
 	// The scheduler's tables are private to its package, whose test writes and checks them.
 	_, err := run(".", "go", "test", "./internal/server/apiserver", "-run", "TestTheTablesAreDocumented", "-update")
 	writers.Wait()
-	if err := errors.Join(append(failures, err)...); err != nil {
+	if err := errors.Join(errors.Join(failures...), err); err != nil {
 		log.Fatal(err)
 	}
 }
