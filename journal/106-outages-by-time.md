@@ -18,3 +18,16 @@ The claim that the service has been there since a cycle opened names no schedule
 An authority used to name every cycle that was not cut, so that a slow clock would agree on one. With the new reach that would be 289 signatures at each retry. It names the 33 at either end.
 
 **Counting.** A cycle whose cut was overdue holds the rows of all the cycles that it waited through, so it counts for all of them, and they for none (`Absence.Counts`). The count is fixed at the cut. Counting when the cycle is netted would give the first cycle behind a ledger's outage the whole outage's count, for rows of one cycle.
+
+## A backlog that shrinks is not slow
+
+**Problem.** A network that never catches up must still reject, so late cycles count as tries once a score of slowness is full. That score also filled on a network that was catching up ([the bug](bugs/backlog-counts-as-tries.md)).
+
+| option | verdict |
+| --- | --- |
+| Slow only if the backlog is no shorter than 24 commits ago | It needs 24 numbers in the snapshot. A second outage would make the next 24 commits slow. |
+| A score of the backlog's growth alone | A network that stays exactly one cycle behind would never reject. |
+| Keep the score, and clear it at the shortest backlog yet | **Chosen.** It adds one number, and only ever spares more. A backlog has a floor, so it cannot clear the score for ever. |
+
+Cuts that an outage covers are not growth, or a second outage would hide the shrinking for long. Growth is capped at 8, so a network that was slow for hours spares again within 23 commits of taking 60%.
+A backlog that loses less than one cycle in 24 commits can still count as slow. Ten hours' backlog would then take ten days, and trades must end before that.

@@ -137,3 +137,6 @@ func (n *Network) SealsGateways() bool { return n.ProtocolVersion() >= 4 }
 
 // TimesOutages reports whether the claim of an outage stands for a time, which a change of the schedule leaves as it is, and may reach a day's cycles ahead of the cuts.
 func (n *Network) TimesOutages() bool { return n.ProtocolVersion() >= 4 }
+
+// SparesShrinkingBacklogs reports whether a network that is catching up never counts as too slow for its schedule.
+func (n *Network) SparesShrinkingBacklogs() bool { return n.ProtocolVersion() >= 4 }

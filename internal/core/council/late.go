@@ -23,16 +23,21 @@ import (
 // A network whose cycles are too short for it is late for good, and must still give every obligation its outcome. Its cycles
 // do not come back to back: cut-offs keep falling between their commits. So each late commit adds to a score if a cut has come since
 // the last, and takes from it if none has. While the score is full, late cycles count like any other.
+// From version 4 the score is cleared whenever the backlog is the shortest yet, so a network that is catching up uses up no tries.
 const (
 	fullSlowness = 24
 	// outageCuts is how many overdue cuts authorities order at once. So many between two commits show an outage, and not a slow cycle.
 	outageCuts = intake.CutsAtOnce
+	// maxGrowth is how much of its growth a backlog must lose, at most, to count as the shortest yet.
+	maxGrowth = 8
 )
 
 // A pace is how the commits have kept up with the cuts.
 type pace struct {
 	closedAtCommit uint64 // the last cycle that had been cut at the last commit
 	slowness       int
+	// growth is by how many cycles the backlog is longer than its shortest.
+	growth int
 }
 
 // overdue reports whether the log has shown the oldest cycle without a commit to be late.
@@ -56,7 +61,24 @@ func (c *Council) keepPace() {
 	default:
 		c.pace.slowness = min(c.pace.slowness+2*int(min(cuts, 2))-1, fullSlowness)
 	}
+	if c.net.SparesShrinkingBacklogs() {
+		c.followBacklog()
+	}
 	c.pace.closedAtCommit = c.closed
+}
+
+// followBacklog clears the score if the commit leaves the shortest backlog yet. What an outage adds to a backlog is not growth.
+func (c *Council) followBacklog() {
+	p := &c.pace
+	cuts := c.closed - p.closedAtCommit
+	if cuts >= outageCuts || c.away.last > p.closedAtCommit {
+		cuts = min(cuts, 1)
+	}
+	p.growth = min(p.growth+int(cuts)-1, maxGrowth)
+	if p.growth < 0 || !c.overdue() {
+		p.growth = 0
+		p.slowness = 0
+	}
 }
 
 func lateKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyLate}, cycle) }
@@ -223,6 +245,9 @@ func (s *state) appendLateness(b []byte) []byte {
 		return b
 	}
 	b = wire.AppendUint(wire.AppendUint(b, s.pace.closedAtCommit), s.pace.slowness)
+	if s.net.SparesShrinkingBacklogs() {
+		b = wire.AppendUint(b, s.pace.growth)
+	}
 	for _, r := range s.mandates.releases {
 		b = wire.AppendUint(b, r.mandates)
 	}
@@ -245,6 +270,9 @@ func (s *state) readLateness(r *wire.Reader) {
 	}
 	s.pace.closedAtCommit = r.UpTo(s.closed)
 	s.pace.slowness = int(r.UpTo(fullSlowness))
+	if s.net.SparesShrinkingBacklogs() {
+		s.pace.growth = int(r.UpTo(maxGrowth))
+	}
 	for i := range s.mandates.releases {
 		s.mandates.releases[i].mandates = r.UpTo(s.governance.Mandates().Changes())
 	}

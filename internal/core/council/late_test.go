@@ -201,3 +201,53 @@ func TestTheSwitchSparesOnlyTheCyclesAfterIt(t *testing.T) {
 	story.Want(t, "lateness", []bool{w.Council.Cycle(2).Late, w.Council.Cycle(3).Late, w.Council.Cycle(4).Late}, []bool{false, false, true})
 	story.Want(t, "the tries left", triesLeft(t, w, o), 1)
 }
+
+// drain settles a backlog in which each cycle takes so many hundredths of its length, until it has caught up or has settled so many.
+func drain(w *story.World, percent uint64, most int) {
+	for clock := uint64(0); w.Council.Closed() > w.Council.Settled()+1 && most > 0; most-- {
+		for clock += percent; clock >= 100; clock -= 100 {
+			w.Cut()
+		}
+		for settled := w.Council.Settled(); w.Council.Settled() == settled; {
+			w.Exchange()
+		}
+	}
+}
+
+func TestABacklogThatShrinksUsesUpNoTries(t *testing.T) {
+	for _, percent := range []uint64{40, 55, 60, 75, 95} {
+		w := story.New(t, carry(0))
+		o := w.Trade("ada", "bob", "GILT", 1, 10)
+		cutMore(w, 120)
+		drain(w, percent, 300)
+		story.Want(t, fmt.Sprint("the trade, if cycles take ", percent, "%"), w.Status(o).State, outcome.Carried)
+	}
+}
+
+func TestASecondOutageInABacklogIsNotTakenForSlowness(t *testing.T) {
+	w := story.New(t, carry(0))
+	o := w.Trade("ada", "bob", "GILT", 1, 10)
+	cutMore(w, 40)
+	drain(w, 90, 15)
+	w.Away(w.Council.Closed() + 21)
+	cutMore(w, 20)
+	drain(w, 90, 100)
+	story.Want(t, "the trade", w.Status(o).State, outcome.Carried)
+}
+
+func TestASlowNetworkSparesAgainSoonAfterItBeginsToCatchUp(t *testing.T) {
+	w := story.New(t)
+	cutMore(w, 2)
+	drain(w, 200, 100)
+	story.Want(t, "that the slow network calls a cycle late", w.Council.Cycle(100).Late, false)
+	drain(w, 60, 25)
+	story.Want(t, "that it does while it catches up", w.Council.Cycle(125).Late, true)
+}
+
+func TestVersionThreeCountsTheCyclesOfASlowlyShrinkingBacklog(t *testing.T) {
+	w := story.New(t, carry(0), func(g *protocol.Genesis) { g.Version = 3 })
+	o := w.Trade("ada", "bob", "GILT", 1, 10)
+	cutMore(w, 120)
+	drain(w, 75, 300)
+	wantStates(t, w, outcome.Rejected, o)
+}

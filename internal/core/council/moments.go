@@ -33,6 +33,7 @@ func (n *latestConfig) PacksSnapshots() bool          { return n.network().Packs
 func (n *latestConfig) ShutsOutLedgers() bool         { return n.network().ShutsOutLedgers() }
 func (n *latestConfig) KeepsOutages() bool            { return n.network().MeasuresOutages() }
 func (n *latestConfig) TimesOutages() bool            { return n.network().TimesOutages() }
+func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
 func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
 func (n *latestConfig) KeepsThrift() bool             { return n.network().BoundsNetting() }

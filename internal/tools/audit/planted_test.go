@@ -39,6 +39,9 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"the cycle is called late, and was not": {
 			{"../../core/council/late.go", "c.closed > c.settled+1", "c.closed > c.settled"},
 		},
+		"the cycle was late, and is not called so": {
+			{"../../core/council/late.go", "if p.growth < 0 || ", "if p.growth = max(p.growth, 0); "},
+		},
 		"is carried beyond its last try": {
 			{"../../core/council/late.go", "n.spared++", "n.spared += 2"},
 		},
@@ -141,7 +144,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -10,6 +10,9 @@ import (
 // slowRun is the fewest slow cycles after which a late one may count as a try.
 const slowRun = 8
 
+// maxGrowth is by how many cycles a backlog must shrink, at most, for late cycles to stop counting.
+const maxGrowth = 8
+
 // A tryBook holds each cycle to the tries that undated obligations are due. It sees whole blocks, so of a cut
 // in the block of a commit it does not know which came first. There it relies on the state machine, which it runs again.
 type tryBook struct {
@@ -17,6 +20,8 @@ type tryBook struct {
 	block, lastCommit [2]uint64
 	// slow counts the commits since the last timely one, between which and the commit before a cut may have come.
 	slow int
+	// growth is no less than the cycles by which the backlog is longer than its shortest. From version 4, a shorter one clears slow.
+	growth int64
 
 	late bool
 	// awaiting has the shortfalls that the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
@@ -48,6 +53,11 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 	case b.block[1] > b.lastCommit[0]:
 		b.slow++
 	}
+	b.growth = min(b.growth+int64(b.block[1]-b.lastCommit[0])-1, maxGrowth)
+	if b.growth < 0 && rules.SparesShrinkingBacklogs() {
+		b.slow = 0
+	}
+	b.growth = max(b.growth, 0)
 	b.crowded = (b.late || len(b.awaiting.awaited) > 0) && b.failed > b.room.Common
 	b.awaiting = awaiting{}
 	b.failed = 0

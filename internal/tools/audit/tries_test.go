@@ -26,3 +26,21 @@ func TestAHistoryWithAnOutagePasses(t *testing.T) {
 		}
 	}
 }
+
+// Each cycle of the backlog takes three quarters of its length.
+func TestAHistoryWithABacklogThatShrinksSlowlyPasses(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, 40))
+	for cycle := uint64(1); cycle <= 80; cycle++ {
+		if cycle%4 != 0 {
+			w.Cut()
+		}
+		for w.Council.Settled() < cycle {
+			w.Exchange()
+		}
+	}
+	w.Run()
+	_, rejected := passedAudit(t, w)
+	story.Want(t, "rejected", rejected, 0)
+}
