@@ -378,3 +378,5 @@ That reader did not see the core dump or repeat the runs with a panic or Go 1.27
 `TestEachPartHasItsOwnMessagesUnderTheTrade` wanted a part's trade id in `AcctOwnrTxId`. It now wants `NONREF` there, and the trade id in `CmonId` ([why](../bugs/confirmation-under-anothers-id.md)). `hurry` in the consensus tests became a method that two tests share, with the same limit and faults.
 
 `TestAHeldCutTakesNoRowAfterItsTimeForAcceptance` is pinned to version 3, whose claims reach 32 cycles. `TestTheLogShowsTheTimeForADayOfMissedCycles` checks both sides of version 4's reach. `TestAnAuthoritySaysInAdvanceHowMuchOfABacklogIsServed` now tells its authority of the 137 cuts that its comment always named.
+
+`TestTheCouncilHoldsNoCallback` passes over the types of package protocol, and now also over the council's two other names for `protocol.Network`.

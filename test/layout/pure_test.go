@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
 )
 
 // Pure code may spread arithmetic over the cores with parallel.Each, which returns when the work is done.
@@ -41,7 +42,8 @@ func TestTheCouncilHoldsNoCallback(t *testing.T) {
 	seen := map[reflect.Type]bool{}
 	var visit func(path string, of reflect.Type)
 	visit = func(path string, of reflect.Type) {
-		if seen[of] || of.PkgPath() == module+"protocol" || of.String() == "machine.Records" {
+		ofProtocol := of.PkgPath() == module+"protocol" || of.Kind() == reflect.Struct && of.ConvertibleTo(reflect.TypeFor[protocol.Network]())
+		if seen[of] || ofProtocol || of.String() == "machine.Records" {
 			return
 		}
 		seen[of] = true
