@@ -129,6 +129,9 @@ func (n *Network) Countersigns() bool { return n.ProtocolVersion() >= Countersig
 // LeavesTraces reports whether a ledger's receipts name its payments and give its times, so that a recovery neither counts the first twice nor changes the second.
 func (n *Network) LeavesTraces() bool { return n.ProtocolVersion() >= 3 }
 
+// AwaitsLastReadings reports whether a ledger waits for its fourth replica's reading of the clock, if the first three could make a block's time late.
+func (n *Network) AwaitsLastReadings() bool { return n.ProtocolVersion() >= 4 }
+
 // GrantsAllowances reports whether a mandate can sign its time and a cap on its allowance. An outage then adds to that allowance, and no new trade is queued.
 func (n *Network) GrantsAllowances() bool { return n.ProtocolVersion() >= 4 }
 

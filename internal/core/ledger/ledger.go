@@ -29,7 +29,7 @@ const (
 	keyPaid        = 'p' // a payer and an account: a transfer has paid it
 	keyLostTime    = 'r' // an instruction: when lost replicas applied it
 	keyTime        = 't' // a height: when that block was applied
-	keyUndated     = 'u' // a height: that block has outlasted the replicas that knew its time
+	keyUndated     = 'u' // a height: the time of that block is lost
 	keyVerdict     = 'v' // a cycle and an attempt: the certificate applied
 )
 

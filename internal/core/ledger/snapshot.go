@@ -31,7 +31,7 @@ func (l *Ledger) Snapshot() []byte {
 	if l.net.BlursItsRoom() {
 		b = append(b, l.secret[:]...)
 	}
-	b = l.appendNotices(l.appendRecovery(l.times.append(b)))
+	b = l.appendNotices(l.appendRecovery(l.times.append(b, l.net)))
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
 	b = l.appendTotals(wire.AppendUint(l.usage.Append(b), l.issuerUsage))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
@@ -82,7 +82,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	if n.net.BlursItsRoom() {
 		copy(n.secret[:], r.Take(len(n.secret)))
 	}
-	n.times = readTimetable(r)
+	n.times = readTimetable(r, n.net)
 	n.readRecovery(r)
 	n.readNotices(r)
 	n.past.oldest = n.version

@@ -10,7 +10,6 @@ import (
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func readingsEntry(w *story.World, signer, replica int, first uint64, unixMS ...int64) []byte {
@@ -26,9 +25,9 @@ func readClock(w *story.World, replica int, first uint64, unixMS ...int64) (kept
 	return auditLog.Head() != before
 }
 
-func TestAByzantineReplicaCannotMoveTheTimeOfFinality(t *testing.T) {
+func TestAByzantineReplicaCannotMoveTheTimeOfFinalityInVersion3(t *testing.T) {
 	for _, claim := range []int64{math.MinInt64, 0, 60_010, 90_000, math.MaxInt64} {
-		w := story.New(t)
+		w := story.New(t, func(g *protocol.Genesis) { g.Version = 3 })
 		cash := w.Ledgers[protocol.ReserveLedger]
 		w.Settle()
 		readClock(w, 0, 0, claim)
@@ -77,18 +76,4 @@ func TestTimesGoBackOnlyWhenClocksAreSetRight(t *testing.T) {
 	for i, want := range []int64{90_000, 90_000, 20_000} {
 		story.Want(t, "the time", ledger.Finality(w.Records[cash], uint64(i+1)).UnixMS, want)
 	}
-}
-
-// Two replicas apply the commit at once. Of the others, one was down and one dies just then. Both come back an hour later, and their readings are among the first three.
-func TestAnOutageJustAfterACommitDoesNotMoveTheTimeOfFinality(t *testing.T) {
-	const applied, hour = 60_000, 3_600_000
-	w := story.New(t)
-	w.Settle()
-	readClock(w, 0, 0, applied)
-	readClock(w, 2, 0, applied+hour)
-	readClock(w, 3, 0, applied+hour)
-	readClock(w, 1, 0, applied)
-	knownbug.Expect(t, "statement-times-late", `the time of finality: got 3660000`, func(t *testing.T) {
-		story.Want(t, "the time of finality", ledger.Finality(w.Records[w.Ledgers[protocol.ReserveLedger]], 1).UnixMS, applied)
-	})
 }

@@ -76,9 +76,13 @@ func (l *Ledger) recallTimes(times []protocol.InstructionTime) {
 		known[instruction.height] = max(known[instruction.height], l.lostTime(instruction.number))
 	}
 	l.trace.untimed = nil
+	copies := l.group.Quorum() - 1 // These outweigh any readings that follow.
+	if l.net.AwaitsLastReadings() {
+		copies = l.group.Size() // Nor can any dispute them.
+	}
 	for i, block := range l.times.untimed {
 		if ms := known[block.height]; ms != 0 {
-			l.times.untimed[i].readings = slices.Repeat([]int64{ms}, l.group.Quorum()-1) // These outweigh any that follow.
+			l.times.untimed[i].readings = slices.Repeat([]int64{ms}, copies)
 		} else {
 			l.putOnce(cycleKey(keyUndated, block.height), nil)
 		}

@@ -17,6 +17,18 @@ type Readings struct {
 	UnixMS []int64
 }
 
+// waitedMS is no time that a clock reads.
+const waitedMS = -1
+
+// Waited returns a replica's word that it has waited long enough for a fourth reading of the blocks up to one.
+// It has the form of a reading, so that every release takes it for well formed.
+func Waited(replica protocol.NodeID, last uint64) Readings {
+	return Readings{Replica: replica, First: last, UnixMS: []int64{waitedMS}}
+}
+
+// IsWaited reports whether [Waited] made these.
+func (r Readings) IsWaited() bool { return len(r.UnixMS) == 1 && r.UnixMS[0] == waitedMS }
+
 func (r Readings) item() []byte {
 	return wire.AppendList(nil, r.UnixMS, func(ms int64, b []byte) []byte { return wire.AppendInt(b, ms) })
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ const (
 	readingsInterval = time.Second
 	// Between a cycle's balance check and its commit they are held back for up to this long, to keep the log free for the cycle.
 	busyReadingsInterval = 5 * time.Second
+
+	// disputeWait is how long statements wait for the fourth replica, if the others' readings of a block disagree.
+	disputeWait = 10 * time.Second
 
 	// The file of readings is a ring of so many slots, each a height and a time in Unix milliseconds. That is
 	// more blocks than a restart applies again, and far more than await their time while three replicas work.
@@ -106,23 +110,28 @@ func (k *timekeeper) run(ctx context.Context) error {
 	since := time.Now()
 	// The log has been given the readings from this block on, and is given them again only after a while.
 	submitted := uint64(math.MaxUint64)
+	var disputes disputes
 	for idle.Beat(ctx, replica.RetryInterval) == nil {
 		if k.unsynced.Swap(false) {
 			if err := vfs.SyncData(k.file); err != nil {
 				return fmt.Errorf("syncing the readings of the clock: %w", err)
 			}
 		}
-		var first uint64
+		var first, firstDisputed, endDisputed uint64
 		var heights []uint64
 		interval := readingsInterval
 		k.books.View(func(l *ledger.Ledger) {
 			first, heights = l.Unread(k.node.ID)
+			firstDisputed, endDisputed = l.Disputed(k.node.ID)
 			if l.Timed() < l.Settled() {
 				interval = 0 // A statement may be waiting.
 			} else if l.Busy() {
 				interval = busyReadingsInterval
 			}
 		})
+		if last, due := disputes.overdue(firstDisputed, endDisputed, time.Now()); due && k.node.Ready() {
+			k.order(machine.Waited(k.node.ID, last))
+		}
 		switch {
 		case len(heights) == 0 || !k.node.Ready():
 			since = time.Now()
@@ -153,7 +162,38 @@ func (k *timekeeper) submit(first uint64, heights []uint64) {
 		}
 		readings.UnixMS = append(readings.UnixMS, ms)
 	}
+	k.order(readings)
+}
+
+func (k *timekeeper) order(readings machine.Readings) {
 	if share, ok := k.node.Attester.Sign(readings.Claim()); ok {
 		_ = k.node.Orderer.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
 	}
+}
+
+// disputes remembers since when blocks have been waiting for a fourth reading.
+type disputes struct {
+	seen   []dispute // oldest first
+	saidAt time.Time
+}
+
+type dispute struct {
+	last  uint64 // the number of the last block that was waiting
+	since time.Time
+}
+
+// overdue is given the blocks that wait now. It returns the last that has waited for disputeWait, once in each readingsInterval at most.
+func (d *disputes) overdue(first, end uint64, now time.Time) (last uint64, due bool) {
+	d.seen = slices.DeleteFunc(d.seen, func(s dispute) bool { return s.last < first || s.last >= end })
+	if first < end && (len(d.seen) == 0 || d.seen[len(d.seen)-1].last < end-1) {
+		d.seen = append(d.seen, dispute{last: end - 1, since: now})
+	}
+	for len(d.seen) > 1 && now.Sub(d.seen[1].since) >= disputeWait {
+		d.seen = d.seen[1:]
+	}
+	if len(d.seen) == 0 || now.Sub(d.seen[0].since) < disputeWait || now.Sub(d.saidAt) < readingsInterval {
+		return 0, false
+	}
+	d.saidAt = now
+	return d.seen[0].last, true
 }

@@ -62,3 +62,27 @@ func TestAPowerCutDoesNotMoveTheTimeOfFinality(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaStopsWaitingOnlyForBlocksThatHaveWaited(t *testing.T) {
+	var d disputes
+	const never = -1
+	for _, step := range []struct {
+		at         time.Duration
+		first, end uint64
+		want       int
+	}{
+		{at: 0, first: 4, end: 4, want: never},
+		{at: time.Minute, first: 4, end: 5, want: never},
+		{at: time.Minute + disputeWait/2, first: 4, end: 8, want: never},
+		{at: time.Minute + disputeWait, first: 4, end: 9, want: 4},
+		{at: time.Minute + disputeWait + readingsInterval/2, first: 4, end: 9, want: never},
+		{at: time.Minute + disputeWait + readingsInterval, first: 4, end: 9, want: 4}, // The log has not ordered the first.
+		{at: time.Minute + disputeWait*3/2, first: 5, end: 9, want: 7},
+		{at: time.Hour, first: 9, end: 10, want: never},
+	} {
+		last, due := d.overdue(step.first, step.end, time.Unix(0, 0).Add(step.at))
+		if due != (step.want != never) || due && int(last) != step.want {
+			t.Errorf("%+v gives %d and %v", step, last, due)
+		}
+	}
+}

@@ -91,3 +91,53 @@ func TestTheLastCycleBeforeALossKeepsItsTime(t *testing.T) {
 		story.Want(t, "its time of finality", ledger.Finality(l.records, 1), ledger.Time{UnixMS: 1000})
 	})
 }
+
+// The receipts must not bring back, as a cycle's time, what was only a bound on it.
+func TestATimeThatWasNotAgreedStaysLostAfterARecovery(t *testing.T) {
+	for _, commitSurvives := range []bool{false, true} {
+		s := newScene(t)
+		s.timeCash(500)
+		s.export(cash)
+		s.Settle()
+		first, _ := s.Ledgers[cash].Unread(cash.Node(0))
+		say := func(r machine.Readings) { s.Block(cash, r.Entry(s.Attest(r.Claim(), r.Replica.Index())).Encode()) }
+		for i, ms := range []int64{1000, 60_000, 60_000} {
+			say(machine.Readings{Replica: cash.Node(i), First: first, UnixMS: []int64{ms}})
+		}
+		if commitSurvives {
+			s.export(cash)
+		}
+		say(machine.Waited(cash.Node(0), first))
+		say(machine.Waited(cash.Node(1), first))
+		s.Settle()
+		s.timeCash(70_000)
+		s.CheckBalances()
+		s.Run()
+		l := s.recoverCash()
+		s.readClocks(l.Ledger, 90_000, l.order)
+		story.Want(t, "that the first cycle's time is lost", ledger.Finality(l.records, 1).Lost, true)
+		story.Want(t, "the time of the second", ledger.Finality(l.records, 2), ledger.Time{UnixMS: 70_000})
+		s.audited()
+	}
+}
+
+// The export has three readings that disagree, and a receipt has the time that the fourth decided.
+func TestADisputedTimeComesBackFromTheReceipts(t *testing.T) {
+	s := newScene(t)
+	s.timeCash(500)
+	s.Settle()
+	first, _ := s.Ledgers[cash].Unread(cash.Node(0))
+	for i, ms := range []int64{1000, 60_000, 60_000, 1000} {
+		if i == 3 {
+			s.export(cash)
+		}
+		r := machine.Readings{Replica: cash.Node(i), First: first, UnixMS: []int64{ms}}
+		s.Block(cash, r.Entry(s.Attest(r.Claim(), i)).Encode())
+	}
+	s.Settle()
+	l := s.recoverCash()
+	s.readClocks(l.Ledger, 90_000, l.order)
+	story.Want(t, "the time of finality", ledger.Finality(l.records, 1), ledger.Time{UnixMS: 1000})
+	story.Want(t, "the last timed cycle", l.Timed(), uint64(2))
+	s.audited()
+}
