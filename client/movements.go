@@ -36,7 +36,7 @@ type Movement struct {
 	Amount int64
 	// Pledged is the change to what the member has reserved as margin or guarantee.
 	Pledged int64
-	// Applied is when the ledger applied it, in UTC, as its replicas have agreed. It is zero if the ledger's recovery has lost that.
+	// Applied is when the ledger applied it, in UTC, as its replicas have agreed. It is zero if that is lost, as it can be in a recovery.
 	Applied time.Time
 }
 
@@ -92,7 +92,7 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 }
 
 // Finality returns when a ledger applied the commit of each cycle from the first to the last, in UTC.
-// A time that the ledger's recovery has lost is zero. A cycle is final at the later of its two ledgers' times. It waits for a cycle that is to come.
+// A time that is lost, as one can be in a recovery, is zero. A cycle is final at the later of its two ledgers' times. It waits for a cycle that is to come.
 func (h *Handle) Finality(ctx context.Context, ledger protocol.Group, first, last uint64) ([]time.Time, error) {
 	var times []time.Time
 	for next := first; next <= last; next += api.MaxRows {

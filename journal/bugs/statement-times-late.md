@@ -1,14 +1,5 @@
 # statement-times-late: a power cut could make a statement's times late by the whole outage
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that read statements of a ledger which stopped just after a block.
-- **What happens:** If two replicas first apply that block after the outage, or have lost their disks, its time is late by the whole outage. Amounts and their order are right.
-- **What to do:** Check times near an outage against your own records.
-
-## Record
-
-**This bug is open in part.**
-
 **Found by.** The review of 0856bba, by reading.
 
 **How it showed.** It took two replicas that lost power within 0.1 s of applying a block.
@@ -19,9 +10,11 @@
 
 **Cost.** One sync at each replica for each block that moves something. That is on the way to finality, and to the confirmation of a ledger transaction.
 
-**Still open.** A time is the median of the first three readings. Two are late if their replicas first apply the block after an outage, or lose their disks before the readings are ordered.
-So it is enough that one replica is down, and a second dies between its vote and the block. The promises had this under "Not promised", and named only the lost disks.
+**What that left.** A time was the median of the first three readings. Two are late if their replicas first apply the block after an outage.
+So it was enough that one replica was down, and a second died between its vote and the block. This page once said that no rule could do better.
 
-No rule can do better. One early reading and two late ones are also what a liar gives, and to wait for the fourth would stop statements whenever a replica is down.
+**Second fix.** From version 4, three readings that disagree wait for the fourth, and after 10 s give no time rather than a wrong one ([105](../105-disputed-times.md)).
 
-**Tests.** `TestAPowerCutDoesNotMoveTheTimeOfFinality` passes. `TestAnOutageJustAfterACommitDoesNotMoveTheTimeOfFinality` is expected to fail.
+**Limits.** With one replica away, a liar or a clock that is over 10 s slow can have times left out. A replica that has lost its disk reads its clock anew, and counts as the one liar: if it was one of only two that had applied a block before an outage, the time is that of the next replica to apply it.
+
+**Tests.** `TestAPowerCutDoesNotMoveTheTimeOfFinality`, `TestAnOutageJustAfterACommitDoesNotMoveTheTimeOfFinality`, `TestAByzantineReplicaCannotMoveTheTimeOfFinality`.

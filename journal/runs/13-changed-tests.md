@@ -380,3 +380,5 @@ That reader did not see the core dump or repeat the runs with a panic or Go 1.27
 `TestAHeldCutTakesNoRowAfterItsTimeForAcceptance` is pinned to version 3, whose claims reach 32 cycles. `TestTheLogShowsTheTimeForADayOfMissedCycles` checks both sides of version 4's reach. `TestAnAuthoritySaysInAdvanceHowMuchOfABacklogIsServed` now tells its authority of the 137 cuts that its comment always named.
 
 `TestTheCouncilHoldsNoCallback` passes over the types of package protocol, and now also over the council's two other names for `protocol.Network`.
+
+`TestAByzantineReplicaCannotMoveTheTimeOfFinality` wanted a time after any three readings. It is kept for version 3 under that name with `InVersion3`. The test with the old name now runs under [version 4's rule](../105-disputed-times.md), with the same bounds on the time, every choice of the last reading, and an outage besides.

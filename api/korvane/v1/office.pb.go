@@ -1029,7 +1029,7 @@ type Movement struct {
 	Pledged int64 `protobuf:"zigzag64,7,opt,name=pledged,proto3" json:"pledged,omitempty"`
 	// When the ledger applied it, in Unix milliseconds, as its replicas have agreed.
 	AppliedMs int64 `protobuf:"varint,8,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
-	// Only replicas that were lost knew that time. It was before applied_ms, which is of their recovery.
+	// Too few of the replicas that knew that time were heard, as after a recovery. It was no later than applied_ms.
 	TimeLost      bool `protobuf:"varint,9,opt,name=time_lost,json=timeLost,proto3" json:"time_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -166,7 +166,7 @@ func (s *Statement) id(what ...any) string {
 	return digest(fmt.Appendf(nil, "%x %q %#v", s.Network.ID, s.Source.Name(), what))
 }
 
-// timestamp is empty for a time that a ledger's recovery has lost.
+// timestamp is empty for a time that a ledger has lost.
 func timestamp(t time.Time) string {
 	if t.IsZero() {
 		return ""
