@@ -110,7 +110,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [98 Bounding a cycle](98-bounding-a-cycle.md) | Hold nothing for each page; let records overflow to disk | Counting pages against the room (reasoned) | No rule changes |
 | [96 Room behind a backlog](96-room-behind-a-backlog.md) | A waiter is judged beside later cycles; a held cut is an outage of the next cycle; only operators see the tight bound | Calling a held cycle late; rounding the bound (both reasoned) | Every timely cycle must count |
 | [99 Judging the rest](99-judging-the-rest.md) | Members insist through a recovery, and every rule applies to the whole record | A full model of queues; sending lost payments again (both reasoned) | No rule needs an exception |
-| [105. Disputed times](105-disputed-times.md) | A block's time waits for the fourth reading when three disagree, and why votes carry no clocks |
+| [105 Disputed times](105-disputed-times.md) | Wait for the fourth reading when three disagree, and give no time rather than a wrong one | Clocks in precommits; readings at the vote; the proposer's clock | Nothing is added to finality. A slow clock beside a dead replica delays a statement by 10.8 s | |
 | [106 Outages by time](106-outages-by-time.md) | An outage keeps its time when the schedule changes, and reaches a day ahead; a backlog that shrinks uses up no tries |
 | [107 The manual's layout](107-the-manuals-layout.md) | Move the pages by reader, and generate the reference with one command | Taking 0579c5ac's pages; a test that writes in each package | The README went from 3,368 words to under 800 |
 
