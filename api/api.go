@@ -176,12 +176,14 @@ type WithTerms interface {
 	GetLastDay() uint32
 	GetAcceptByMs() uint64
 	GetMayHold() bool
+	GetKind() string
 }
 
 // ToTerms converts a message.
 func ToTerms(m WithTerms) protocol.Terms {
 	timing := protocol.Timing{
 		SettlementDate: protocol.Date(m.GetSettlementDate()), LastDay: protocol.Date(m.GetLastDay()), AcceptByMS: m.GetAcceptByMs(), MayHold: m.GetMayHold(),
+		Kind: protocol.KindNamed(m.GetKind()),
 	}
 	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape()), Timing: timing}
 }
@@ -204,7 +206,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 	m := &pb.Obligation{
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue,
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
-		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold,
+		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold, Kind: o.Kind.Name(),
 	}
 	if o.OneSided() {
 		m.Sender = pb.Party(o.Side.From)

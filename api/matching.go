@@ -26,7 +26,7 @@ func ToSideID(m *pb.SideId) protocol.SideID {
 
 // FromMatch converts a match to its message, which is nil if there is none.
 func FromMatch(m protocol.Match) *pb.Match {
-	if m.Cash == 0 {
+	if m == (protocol.Match{}) {
 		return nil
 	}
 	return &pb.Match{Cash: m.Cash, Reference: m.Reference, Seal: new(m.Seal)[:]}

@@ -38,9 +38,13 @@ func appendFields(b []byte, o *protocol.Obligation) []byte {
 	b = appendNumber(b, 14, o.LastDay)
 	b = appendNumber(b, 15, o.AcceptByMS)
 	b = appendFlag(b, 16, o.MayHold)
-	if !o.OneSided() {
-		return b
+	if o.OneSided() {
+		b = appendSideFields(b, o)
 	}
+	return appendText(b, 27, o.Kind.Name())
+}
+
+func appendSideFields(b []byte, o *protocol.Obligation) []byte {
 	b = appendNumber(b, 17, o.Side.From)
 	b = appendText(b, 18, o.Side.Reference)
 	b = appendNumber(b, 19, o.Side.Tolerance)

@@ -143,3 +143,6 @@ func (n *Network) TimesOutages() bool { return n.ProtocolVersion() >= 4 }
 
 // SparesShrinkingBacklogs reports whether a network that is catching up never counts as too slow for its schedule.
 func (n *Network) SparesShrinkingBacklogs() bool { return n.ProtocolVersion() >= 4 }
+
+// TakesKinds reports whether a trade may be a free delivery or a payment alone.
+func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }

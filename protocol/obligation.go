@@ -298,10 +298,13 @@ func (n *Network) checkGoods(o *Obligation) Reason {
 	if asset, listed := n.Asset(o.ISIN); !listed || asset == Cash {
 		return unlisted(o.ISIN)
 	}
+	if reason := n.CheckKind(o.Kind, o.Venue != ""); reason != OK {
+		return reason
+	}
 	return o.checkNumbers(o.TradeDate)
 }
 
-// CheckNumbered makes the checks of CheckObligations, but for the signatures, on an
+// CheckNumbered makes the checks of CheckObligations, but for the signatures and [Network.CheckKind], on an
 // obligation whose parties and security are listed and are given by number.
 func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Asset, amounts Terms) Reason {
 	switch {
@@ -318,10 +321,10 @@ func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Ass
 }
 
 func (t Terms) checkNumbers(tradeDate Date) Reason {
-	switch {
-	case !validAmount(t.Quantity) || !validAmount(t.Cash):
-		return BadAmount
-	case !t.validShape():
+	if reason := t.checkAmounts(); reason != OK {
+		return reason
+	}
+	if !t.validShape() {
 		return BadShape
 	}
 	return t.check(tradeDate)
@@ -410,6 +413,9 @@ func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 		a.Reason = NotSaved
 	}
 	b = append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
+	if o.HasLaterTerms() {
+		b = append(b, byte(a.Differs>>8))
+	}
 	if o.OneSided() || a.Match != (Match{}) {
 		b = a.Match.Append(b)
 	}
@@ -420,6 +426,9 @@ func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 func (n *Network) VerifyAnswer(o *Obligation, a Answer, p *Proof) error {
 	if s := p.Claim; s.Kind != Answers || int(s.Stream) != n.Shard(&o.Identity) {
 		return ErrWrongClaim
+	}
+	if a.Differs != a.Differs.ToldTo(o.Timing) {
+		return ErrBadPath // No item has the other terms.
 	}
 	return n.verifyItem(AppendAnswer(make([]byte, 0, 384), o, a), p)
 }

@@ -17,6 +17,8 @@ const (
 	UnknownSecurity   Reason = "UNKNOWN_SECURITY"
 	WrongLedger       Reason = "WRONG_LEDGER"
 	BadAmount         Reason = "BAD_AMOUNT"
+	BadKind           Reason = "BAD_KIND"
+	KindNotInForce    Reason = "KIND_NOT_IN_FORCE"
 	BadShape          Reason = "BAD_SHAPE"
 	BadSettlementDate Reason = "BAD_SETTLEMENT_DATE"
 	BadLastDay        Reason = "BAD_LAST_DAY"
@@ -115,8 +117,10 @@ var advice = map[Reason]string{
 	BadISIN:           "That is not an ISIN; check its twelve characters and its check digit.",
 	UnknownSecurity:   "That security is not listed on this network; check it against the genesis file.",
 	WrongLedger:       "Send cash to ReserveLedger and securities to TitleNet.",
-	BadAmount:         "Use whole amounts from 1 to 9223372036854775807.",
-	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none.",
+	BadAmount:         "Use whole amounts from 1 to 9223372036854775807. A trade of the kind free has no cash, one of the kind payment has no quantity, and no other has a zero.",
+	BadKind:           "Give the kind as sale, free or payment. A venue's trade can only be a sale, since a mandate covers nothing else.",
+	KindNotInForce:    "Free deliveries and payments alone need protocol version 4, and this network has not switched to it. Whoever holds the signed row can have it saved after the switch, while its trade date is recent, so do not settle it elsewhere until that date is too old.",
+	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none. A free delivery needs only the unit, and a payment alone can have no shape.",
 	BadSettlementDate: "Give the settlement date as a real day in the form YYYYMMDD, from the trade date up to 30 days after it.",
 	BadLastDay:        "Give the last day as a real day in the form YYYYMMDD, up to 30 days after the settlement date, or after the trade date if there is none.",
 	BadAcceptBy:       "Give the time by which the obligation must be accepted in Unix milliseconds.",
@@ -134,7 +138,7 @@ var advice = map[Reason]string{
 	CancellationRequested: "This is not a refusal: the request is kept, and changes nothing unless the counterparty asks too before the trade has ended; ask for its status.",
 
 	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
-	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",
+	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash, and not that of a free delivery.",
 	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and only once it is withdrawn send another with a new reference.",
 	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
 	SideLimit:      "This shard keeps no more unmatched sides of yours, or no more that differ only a little in cash; send it again as soon as some are withdrawn or matched, or else after the next cut-off. The room of expired sides comes back at cut-offs, and most expire at midnight UTC.",
@@ -232,6 +236,6 @@ func (r Reason) Provisional() bool {
 
 // Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
 func (r Reason) Dated() bool {
-	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass ||
+	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass || r == KindNotInForce ||
 		r == BadModification // The switch to version 2 lets a marked side through.
 }

@@ -12,6 +12,7 @@ func (t Terms) PartCount() int { return max(1, int(t.Shape)) }
 //
 // Each part but the last takes half of the units that are left, rounded down, and the last takes the rest. Cash is
 // rounded on what is left and not on each part, so the parts add up exactly, and each is within a cent of the trade's price.
+// A free delivery is divided by its units alone, and a payment cannot be divided.
 // If the trade is too small for its shape, which no saved trade is, Parts returns as many as it can make.
 func (t Terms) Parts() []Terms {
 	parts := make([]Terms, 0, min(t.PartCount(), MaxParts))
@@ -20,7 +21,7 @@ func (t Terms) Parts() []Terms {
 		quantity := left.Quantity - left.Quantity/2
 		high, low := bits.Mul64(t.Cash, quantity)
 		cash, _ := bits.Div64(high, low, t.Quantity) // The quotient fits, since quantity < t.Quantity.
-		if cash == 0 || cash == left.Cash {
+		if (cash == 0 || cash == left.Cash) && t.Kind.HasCash() {
 			break
 		}
 		parts = append(parts, Terms{ISIN: t.ISIN, Quantity: left.Quantity - quantity, Cash: left.Cash - cash, Timing: t.Timing})

@@ -234,9 +234,9 @@ func (s Side) SettledID(tradeID, otherReference string) string {
 	return PairID(otherReference, s.Reference)
 }
 
-// Mismatch names the terms that keep two sides apart, if the buyer's has this tolerance.
+// Mismatch names the terms that keep two sides apart, if the buyer's has this tolerance. None reaches from a sale to a free delivery.
 func Mismatch(a, b Terms, tolerance uint64) TermSet {
-	if max(a.Cash, b.Cash)-min(a.Cash, b.Cash) <= tolerance {
+	if a.Kind == b.Kind && max(a.Cash, b.Cash)-min(a.Cash, b.Cash) <= tolerance {
 		a.Cash = b.Cash
 	}
 	return Differences(a, b)
@@ -269,7 +269,7 @@ func (m Match) Append(b []byte) []byte {
 	return append(wire.AppendBytes(b, m.Reference), m.Seal[:]...)
 }
 
-// ReadMatch undoes Append.
+// ReadMatch undoes Append, unless the match is of two sides without cash.
 func ReadMatch(r *wire.Reader) Match {
 	m := Match{Cash: r.Uint()}
 	if m.Cash != 0 {
@@ -342,6 +342,9 @@ func (n *Network) CheckOneSided(o *Obligation) Reason {
 	}
 	if reason := n.checkParties(&o.Identity); reason != OK || !o.IsSide() {
 		return reason
+	}
+	if side.Tolerance > 0 && !o.Kind.HasCash() {
+		return BadTolerance
 	}
 	return n.checkGoods(o)
 }

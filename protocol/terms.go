@@ -1,14 +1,15 @@
 package protocol
 
 import (
+	"math"
 	"strings"
 
 	"korvane.example/korvane/internal/base/wire"
 )
 
 // Terms are what an obligation binds its parties to: the seller delivers Quantity units of a security,
-// and the buyer pays Cash minor units of the currency. A row with the identity of a saved obligation
-// is a retry if its terms are equal (==), and a conflict otherwise.
+// and the buyer pays Cash minor units of the currency. Either amount may be zero only if the [TradeKind] says so.
+// A row with the identity of a saved obligation is a retry if its terms are equal (==), and a conflict otherwise.
 //
 // This is the one declaration of the terms. Other types embed it or are converted from it. The tests in
 // internal/core/intake/terms_test.go find its fields by reflection, and fail until a new field
@@ -41,7 +42,7 @@ func readTerms(r *wire.Reader, shape uint8, timing Timing) Terms {
 }
 
 // A TermSet names some of the fields of [Terms].
-type TermSet uint8
+type TermSet uint16
 
 // There is one bit for each field of [Terms], in the order of the fields.
 const (
@@ -53,43 +54,53 @@ const (
 	TermLastDay
 	TermAcceptByMS
 	TermMayHold
+	TermKind
 )
+
+// termTable has each term's name in the API and in files, in the order of the bits.
+var termTable = [...]struct {
+	name    string
+	differs func(a, b Terms) bool
+}{
+	{name: "isin", differs: func(a, b Terms) bool { return a.ISIN != b.ISIN }},
+	{name: "quantity", differs: func(a, b Terms) bool { return a.Quantity != b.Quantity }},
+	{name: "cash", differs: func(a, b Terms) bool { return a.Cash != b.Cash }},
+	{name: "shape", differs: func(a, b Terms) bool { return a.Shape != b.Shape }},
+	{name: "settlement_date", differs: func(a, b Terms) bool { return a.SettlementDate != b.SettlementDate }},
+	{name: "last_day", differs: func(a, b Terms) bool { return a.LastDay != b.LastDay }},
+	{name: "accept_by_ms", differs: func(a, b Terms) bool { return a.AcceptByMS != b.AcceptByMS }},
+	{name: "may_hold", differs: func(a, b Terms) bool { return a.MayHold != b.MayHold }},
+	{name: "kind", differs: func(a, b Terms) bool { return a.Kind != b.Kind }},
+}
 
 // Differences names the fields in which two versions of an obligation's terms differ.
 func Differences(a, b Terms) (set TermSet) {
-	if a.ISIN != b.ISIN {
-		set |= TermISIN
+	if a == b {
+		return 0
 	}
-	if a.Quantity != b.Quantity {
-		set |= TermQuantity
-	}
-	if a.Cash != b.Cash {
-		set |= TermCash
-	}
-	if a.Shape != b.Shape {
-		set |= TermShape
-	}
-	if a.SettlementDate != b.SettlementDate {
-		set |= TermSettlementDate
-	}
-	if a.LastDay != b.LastDay {
-		set |= TermLastDay
-	}
-	if a.AcceptByMS != b.AcceptByMS {
-		set |= TermAcceptByMS
-	}
-	if a.MayHold != b.MayHold {
-		set |= TermMayHold
+	for i, term := range termTable {
+		if term.differs(a, b) {
+			set |= 1 << i
+		}
 	}
 	return set
+}
+
+// ToldTo returns the part of the set that is in the answer to a row with some timing. A row without later terms is told only of
+// the first eight, so that its answer has the bytes of version 3. If its kind differs from another's, then so does an amount.
+func (s TermSet) ToldTo(row Timing) TermSet {
+	if row.HasLaterTerms() {
+		return s
+	}
+	return s & math.MaxUint8
 }
 
 // String lists the terms, as in "quantity, cash".
 func (s TermSet) String() string {
 	var names []string
-	for i, name := range []string{"isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold"} {
+	for i, term := range termTable {
 		if s&(1<<i) != 0 {
-			names = append(names, name)
+			names = append(names, term.name)
 		}
 	}
 	return strings.Join(names, ", ")

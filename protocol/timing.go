@@ -10,8 +10,8 @@ import (
 // MaxDays is the most days from a trade date to its settlement date, and from that to the last day.
 const MaxDays = 30
 
-// Timing has the terms that say when an obligation may be saved and settled. Each is optional, and zero if it is not given.
-// They go by the schedule and not by anybody's clock: a cycle belongs to the day in UTC on which it is due to close.
+// Timing has the optional terms, which say when and how an obligation may be saved and settled. Each is zero if it is not given.
+// Times go by the schedule and not by anybody's clock: a cycle belongs to the day in UTC on which it is due to close.
 type Timing struct {
 	// SettlementDate is the first day whose cycles try the obligation.
 	SettlementDate Date `json:"settlement_date,omitzero"`
@@ -21,24 +21,56 @@ type Timing struct {
 	AcceptByMS uint64 `json:"accept_by_ms,omitzero,string"`
 	// MayHold lets either party hold the obligation back from settlement.
 	MayHold bool `json:"may_hold,omitzero"`
+	// Kind makes the trade a free delivery or a payment alone.
+	Kind TradeKind `json:"kind,omitzero"`
 }
 
 // Dated reports whether the obligation stays open until a last day, and not for a count of carries.
 func (t Timing) Dated() bool { return t.SettlementDate != 0 || t.LastDay != 0 }
 
+// The byte after the time for acceptance adds up these flags. A term that came after version 3 has
+// a flag, and follows in the order of the flags, so it costs nothing to a trade that lacks it.
+const (
+	flagMayHold = 1 << iota
+	flagKind
+)
+
+func (t Timing) flags() (flags byte) {
+	if t.MayHold {
+		flags |= flagMayHold
+	}
+	if t.Kind != Sale {
+		flags |= flagKind
+	}
+	return flags
+}
+
+// HasLaterTerms reports whether the timing has any term that version 3 lacks.
+func (t Timing) HasLaterTerms() bool { return t.flags() > flagMayHold }
+
 // AppendTiming appends the timing's encoding.
 func (t Timing) AppendTiming(b []byte) []byte {
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.SettlementDate), t.LastDay), t.AcceptByMS), t.MayHold)
+	b = append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.SettlementDate), t.LastDay), t.AcceptByMS), t.flags())
+	if t.Kind != Sale {
+		b = append(b, byte(t.Kind))
+	}
+	return b
 }
 
 // ReadTiming undoes AppendTiming.
 func ReadTiming(r *wire.Reader) Timing {
-	return Timing{
+	t := Timing{
 		SettlementDate: Date(r.Uint32()),
 		LastDay:        Date(r.Uint32()),
 		AcceptByMS:     r.Uint(),
-		MayHold:        r.Bool(),
 	}
+	flags := r.Byte()
+	t.MayHold = flags&flagMayHold != 0
+	if flags&flagKind != 0 {
+		t.Kind = TradeKind(r.Byte())
+	}
+	r.Require(flags == t.flags())
+	return t
 }
 
 // check says what is wrong with the timing of a trade that has a valid date.

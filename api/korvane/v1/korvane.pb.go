@@ -730,7 +730,10 @@ type Obligation struct {
 	// In a request to cancel, the cycle for which the trade was saved. Take it from the trade's acknowledgement or status.
 	FirstCycle uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
 	// Beside modify, makes this the sender's proviso for a signed trade that is not yet saved. It has that trade's terms. Version 3.
-	Proviso       Proviso `protobuf:"varint,26,opt,name=proviso,proto3,enum=korvane.v1.Proviso" json:"proviso,omitempty"`
+	Proviso Proviso `protobuf:"varint,26,opt,name=proviso,proto3,enum=korvane.v1.Proviso" json:"proviso,omitempty"`
+	// Empty or "sale" for a sale. With "free" the seller delivers and cash is 0. With "payment" the buyer pays and quantity is 0,
+	// and isin is the security that the payment concerns. Those two need version 4, and cannot come from a venue.
+	Kind          string `protobuf:"bytes,27,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +948,13 @@ func (x *Obligation) GetProviso() Proviso {
 		return x.Proviso
 	}
 	return Proviso_PROVISO_UNSPECIFIED
+}
+
+func (x *Obligation) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 // Says which trade a side has become. Two sides without a trade id are saved under the id that
@@ -1278,6 +1288,7 @@ type Answer struct {
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// In a CONFLICT, or from the opposite side, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
+	// A row that is no sale may also be told 256 kind.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -4400,7 +4411,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x84\x06\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x98\x06\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -4432,7 +4443,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06urgent\x18\x18 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfirst_cycle\x18\x19 \x01(\x04R\n" +
 	"firstCycle\x12-\n" +
-	"\aproviso\x18\x1a \x01(\x0e2\x13.korvane.v1.ProvisoR\aproviso\"M\n" +
+	"\aproviso\x18\x1a \x01(\x0e2\x13.korvane.v1.ProvisoR\aproviso\x12\x12\n" +
+	"\x04kind\x18\x1b \x01(\tR\x04kind\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +

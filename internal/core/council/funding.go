@@ -127,13 +127,18 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 	if u.HeldBy&own != 0 && holdsApply {
 		return true
 	}
+	delivers, receives := gives.Amount > 0, gets.Amount > 0 // A free delivery or a payment alone has only one flow.
 	// What is barred must still be funded, since an attempt that had already begun may settle it.
 	if u.HeldBy != 0 || !holdsApply || u.Queued || f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK {
 		gets.Amount = 0
 	}
 	f.size -= len(group.flows)
-	group.flows[gives.Account.Asset()] = group.flows[gives.Account.Asset()].plus(flow{out: total{low: uint64(gives.Amount)}})
-	group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: total{low: uint64(gets.Amount)}})
+	if delivers {
+		group.flows[gives.Account.Asset()] = group.flows[gives.Account.Asset()].plus(flow{out: total{low: uint64(gives.Amount)}})
+	}
+	if receives {
+		group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: total{low: uint64(gets.Amount)}})
+	}
 	f.size += len(group.flows)
 	return true
 }

@@ -47,6 +47,9 @@ type purse struct {
 
 // canPay reports whether one account can pay another. Only false figures can leave no room in the second.
 func (p *purse) canPay(to *purse, amount int64) bool {
+	if amount == 0 {
+		return true // even if the book needs more of the account than it has
+	}
 	p.debited = true
 	return p.spare >= amount && max(to.spare, to.moved) <= math.MaxInt64-amount
 }
@@ -134,6 +137,18 @@ func blamedBy(fit *netting.Fit) func(protocol.Account) bool {
 // A credits says whether a sweep may settle what pays one account and delivers to another.
 type credits func(cash, bonds protocol.Account) bool
 
+// creditedBy returns the accounts that an obligation pays and delivers to. If it does only one of those, both are that account.
+func creditedBy(o *netting.Obligation) (cash, bonds protocol.Account) {
+	cash, bonds = protocol.AccountOf(o.Seller, protocol.Cash), protocol.AccountOf(o.Buyer, o.Security)
+	switch {
+	case o.Cash == 0:
+		return bonds, bonds
+	case o.Quantity == 0:
+		return cash, cash
+	}
+	return cash, bonds
+}
+
 // run settles what fits in some funds beside the book's legs.
 func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) {
 	purses := map[protocol.Account]*purse{}
@@ -187,7 +202,7 @@ func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse, may credits)
 		o := &r.Terms
 		payer, payee := purseOf(protocol.AccountOf(o.Buyer, protocol.Cash)), purseOf(protocol.AccountOf(o.Seller, protocol.Cash))
 		from, to := protocol.AccountOf(o.Seller, o.Security), protocol.AccountOf(o.Buyer, o.Security)
-		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) || !may(protocol.AccountOf(o.Seller, protocol.Cash), to) {
+		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) || !may(creditedBy(o)) {
 			s.unfunded = true
 			s.crowded = s.crowded || payer.spare >= o.Cash-payer.aside && purseOf(from).spare >= o.Quantity-purseOf(from).aside
 			continue

@@ -10,9 +10,18 @@ func (s *Shard) bar(row *Row) protocol.Reason {
 	if row.Kind == protocol.CancellationRow && s.net.CancelsRefusedTrades() && !(s.net.Suspended(row.Buyer) && s.net.Suspended(row.Seller)) {
 		return protocol.OK
 	}
-	barred := s.net.Bars(row.Buyer, row.Seller, row.Security)
+	moved := row.Security
+	if !row.Timing.Kind.HasQuantity() {
+		moved = protocol.Cash // Late claims on a security arise after it is delisted.
+	}
+	barred := s.net.Bars(row.Buyer, row.Seller, moved)
 	if barred == protocol.OK && row.Venue != 0 && s.net.VenueSuspended(row.Venue) {
 		return protocol.VenueSuspended
 	}
 	return barred
+}
+
+// awaitsSwitch reports whether a row is put off for its kind. Whoever checked it knew of a switch that this shard reaches only at its cut.
+func (s *Shard) awaitsSwitch(row *Row) bool {
+	return row.Timing.Kind != protocol.Sale && !s.net.TakesKinds()
 }

@@ -32,7 +32,7 @@ type Run struct {
 	Venue protocol.Venue
 	// Mandates is how many mandates the log had taken before them, if they came from a venue.
 	Mandates uint64
-	// Timing is the same for them all. It leaves out the time for acceptance, which has done its work.
+	// Timing is the same for them all. It leaves out the time for acceptance, which has done its work, and the kind, which the amounts show.
 	Timing protocol.Timing
 	// Cancelled says that they are dated, and that their cancellations saved them. They count against no limit on what is open.
 	Cancelled bool

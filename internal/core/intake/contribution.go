@@ -26,6 +26,7 @@ func (b *savedBatch) add(row *Row) {
 	b.terms = row.AppendParts(b.terms)
 	run := Run{Height: b.height, Venue: row.bundledBy(), Timing: row.Timing, Cancelled: row.Kind == protocol.CancellationRow && row.Timing.Dated(), Count: row.PartCount()}
 	run.Timing.AcceptByMS = 0
+	run.Timing.Kind = protocol.Sale
 	run.Timing.MayHold = row.Holdable()
 	if run.Venue != 0 {
 		run.Mandates = b.mandates

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"math"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -66,11 +67,34 @@ func (f *Filing) pass(row int, answer protocol.Answer) {
 	f.passedAnswers = append(f.passedAnswers, answer)
 }
 
+// wideAnswer begins an answer that names a later term, or has the match of a free delivery. No reason is so long.
+const wideAnswer = 0x7e
+
 func appendAnswer(a protocol.Answer, b []byte) []byte {
+	if a.Differs > math.MaxUint8 || a.Match.Cash == 0 && a.Match != (protocol.Match{}) {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendBytes(append(b, wideAnswer), a.Reason), a.Cycle), a.Differs)
+		return append(wire.AppendBytes(wire.AppendUint(b, a.Match.Cash), a.Match.Reference), a.Match.Seal[:]...)
+	}
 	return a.Match.Append(append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs)))
 }
 
+func readWideAnswer(r *wire.Reader) protocol.Answer {
+	a := protocol.Answer{
+		Reason:  protocol.Reason(r.Text()),
+		Cycle:   r.Uint(),
+		Differs: protocol.TermSet(r.UpTo(math.MaxUint16)),
+	}
+	a.Match.Cash = r.Uint()
+	a.Match.Reference = r.Text()
+	copy(a.Match.Seal[:], r.Take(len(a.Match.Seal)))
+	return a
+}
+
 func readAnswer(r *wire.Reader) protocol.Answer {
+	if ahead := *r; ahead.Byte() == wideAnswer {
+		*r = ahead
+		return readWideAnswer(r)
+	}
 	return protocol.Answer{
 		Reason:  protocol.Reason(r.Text()),
 		Cycle:   r.Uint(),

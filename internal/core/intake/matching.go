@@ -156,7 +156,7 @@ func (s *Shard) mismatch(a, b *Row) protocol.TermSet {
 func (s *Shard) unmatchedAnswer(row *Row, slot place) protocol.Answer {
 	answer := protocol.Answer{Reason: protocol.Unmatched}
 	if opposite := s.inSlot(row, slot, row.Side.From.Other()); opposite.handle != 0 {
-		answer.Differs = s.mismatch(row, &opposite.Row)
+		answer.Differs = s.mismatch(row, &opposite.Row).ToldTo(row.Timing)
 	}
 	return answer
 }
@@ -168,7 +168,7 @@ func (s *Shard) answerBySaved(side, trade *Row, cycle uint64) protocol.Answer {
 		differs |= protocol.TermMayHold // To acknowledge it would say that its marks apply.
 	}
 	if differs != 0 {
-		return protocol.Answer{Reason: protocol.Conflict, Differs: differs}
+		return protocol.Answer{Reason: protocol.Conflict, Differs: differs.ToldTo(side.Timing)}
 	}
 	return protocol.Answer{Cycle: cycle, Match: protocol.Match{Cash: trade.Cash}}
 }
@@ -217,6 +217,9 @@ func refuseSide(reason protocol.Reason) sideRuling {
 
 // judgeOneSided is judge for a row that one party has signed. It changes nothing.
 func (s *Shard) judgeOneSided(row *Row, trail *sideTrail, signedIn uint32, earliest, latest protocol.Date) sideRuling {
+	if s.awaitsSwitch(row) {
+		return refuseSide(protocol.ObligationLimit)
+	}
 	if s.keyReplaced(row, signedIn) {
 		return sideRuling{answer: s.answerFormerKey(row, signedIn)}
 	}
@@ -300,7 +303,7 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
 	}
-	return sideRuling{answer: protocol.Answer{Reason: protocol.Unmatched, Differs: differs}, effect: keepSide}
+	return sideRuling{answer: protocol.Answer{Reason: protocol.Unmatched, Differs: differs.ToldTo(row.Timing)}, effect: keepSide}
 }
 
 // judgeLateSide judges a new side whose trade id is saved already.

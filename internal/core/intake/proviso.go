@@ -137,7 +137,7 @@ func (s *Shard) judgeProviso(row *Row) sideRuling {
 	case !s.net.TakesProvisos():
 		return refuseSide(protocol.ObligationLimit) // Whoever checked it knew of a switch that this shard reaches only at its cut.
 	case earlier.found && saved != terms:
-		return sideRuling{answer: protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms)}}
+		return sideRuling{answer: protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms).ToldTo(row.Timing)}}
 	case inForce:
 		return sideRuling{}
 	case earlier.found:

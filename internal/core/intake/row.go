@@ -213,6 +213,9 @@ func (r *Row) check(net *protocol.Network, scratch *protocol.Obligation) (reason
 		reason = net.CheckOneSided(scratch)
 	} else {
 		reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
+		if reason == protocol.OK {
+			reason = net.CheckKind(r.Timing.Kind, r.Venue != 0)
+		}
 	}
 	if reason != protocol.OK || r.Signatures == nil {
 		return reason

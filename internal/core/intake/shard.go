@@ -225,6 +225,9 @@ func (s *Shard) cut() {
 // judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
 // window, the configuration version or the limit, so that a late retry of something saved is never mistaken for a refusal.
 func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
+	if s.awaitsSwitch(row) {
+		return protocol.Answer{Reason: protocol.ObligationLimit}, false
+	}
 	if venue := row.bundledBy(); venue != 0 && s.net.VenueKeyReplaced(venue, signedIn) {
 		return s.answerFormerVenueKey(row, earlier, signedIn), false
 	}
@@ -236,7 +239,7 @@ func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, late
 			return s.refuseFormerKey(row), false
 		}
 		if saved, terms := first.Terms(s.net), row.Terms(s.net); saved != terms {
-			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms)}, false
+			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms).ToldTo(row.Timing)}, false
 		}
 		return protocol.Answer{Cycle: first.cycle}, false
 	}

@@ -15,7 +15,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// eachTerm runs a test for every field of protocol.Terms, with two signed obligations that differ only in that field.
+// eachTerm runs a test for every field of protocol.Terms, with two signed obligations that differ only in that field, or in the kind and its cash.
 func eachTerm(t *testing.T, test func(t *testing.T, w *story.World, field string, first, second protocol.Obligation)) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[protocol.Terms]()) {
 		if field.Anonymous {
@@ -28,6 +28,9 @@ func eachTerm(t *testing.T, test func(t *testing.T, w *story.World, field string
 			switch value := reflect.ValueOf(&second.Terms).Elem().FieldByIndex(field.Index); {
 			case field.Type == reflect.TypeFor[protocol.Date]():
 				value.SetUint(uint64(first.TradeDate.AddDays(2)))
+			case field.Name == "Kind":
+				second.Kind = protocol.FreeDelivery
+				second.Cash = 0
 			case field.Name == "AcceptByMS":
 				value.SetUint(uint64(w.Net.Cutoff(1).UnixMilli()))
 			case value.CanUint():
@@ -58,7 +61,11 @@ func TestChangingAnyTermIsAConflict(t *testing.T) {
 				differs := answers[1].Differs
 				conflict := protocol.Answer{Reason: protocol.Conflict, Differs: differs}
 				story.Want(t, "answers", answers, []protocol.Answer{{Cycle: 1}, conflict, {Cycle: 1}, conflict})
-				story.Want(t, "the term that the conflict names", strings.ReplaceAll(differs.String(), "_", ""), strings.ToLower(field))
+				want := strings.ToLower(field)
+				if field == "Kind" {
+					want = map[bool]string{false: "cash, kind", true: "cash"}[swapped] // A sale's answer has no room for a later term.
+				}
+				story.Want(t, "the term that the conflict names", strings.ReplaceAll(differs.String(), "_", ""), want)
 			})
 		})
 	}

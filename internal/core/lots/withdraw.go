@@ -29,7 +29,7 @@ func (b Bars) Reason(cycle uint64, o netting.Obligation, venue protocol.Venue) p
 	case b.Members == nil:
 	case cycle < max(b.Members[o.Buyer], b.Members[o.Seller]):
 		return protocol.MemberSuspended
-	case cycle < b.Assets[o.Security]:
+	case cycle < b.Assets[o.Security] && o.Quantity > 0: // A delisting does not bar a payment alone.
 		return protocol.SecurityDelisted
 	case cycle < b.Venues[venue]:
 		return protocol.VenueSuspended

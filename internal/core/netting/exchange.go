@@ -273,7 +273,7 @@ func mix(n uint64) uint64 { return (n ^ n>>32) * 0x9e3779b97f4a7c15 }
 func (x *examiner) examine(q *queue) (contested bool) {
 	x.account = q.account
 	x.side = x.fitting.side(q.account)
-	q.mayClaim = x.side == delivery && int(q.oldest) < x.carried
+	q.mayClaim = x.side == delivery && x.mayHaveClaimsFrom(q.oldest)
 	if q.register == nil && x.touched != nil && x.busy(q.oldest) {
 		q.register = new(register)
 	}

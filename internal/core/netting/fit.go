@@ -100,7 +100,7 @@ func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	if f.gaveUp {
 		return nil, Sum{}
 	}
-	if f.finished && (!f.Fairer || f.carried == 0) {
+	if f.finished && (!f.Fairer || f.claimsEnd() == 0) {
 		return f.blame(f.lackingAccount)
 	}
 	if !complete {

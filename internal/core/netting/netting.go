@@ -13,6 +13,7 @@
 //
 // In a book of either size, urgent obligations then take the places that are due to them (urgent.go).
 // From version 3, exchanges by age follow those (rounds.go), and a carried delivery may displace several debits (pieces.go).
+// An obligation may lack cash or a quantity. One without cash has places by right, since it has no value to be ranked by (free.go).
 //
 // A large book may be fitted while it still grows (draft.go). Only what has changed since is then repaired after the cut-off.
 //

@@ -11,6 +11,7 @@ import (
 // So from version 3 a carried delivery whose buyer can pay also makes a claim. It is put back, and each account that is then short
 // leaves out its newest debits until it is whole, in the order in which they became short. The claim stands if all of those are
 // newer and not urgent, and the accounts belong to only a few members. Otherwise one trade could unravel a market with nothing to spare.
+// A free delivery makes the same claim without being carried (free.go).
 
 const (
 	// MostYielding is how many members may have to leave out debits for one claim.
@@ -39,7 +40,7 @@ type claimPass struct {
 
 // honourClaims reports whether any claim stood. If it is too late to honour them, it only names their sellers.
 func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
-	if !r.Fairer || r.carried == 0 {
+	if !r.Fairer || r.claimsEnd() == 0 {
 		return false
 	}
 	p := claimPass{waitingRoom: r, used: map[uint32]int64{}, spare: claimSpare + int64(r.size)/4}
@@ -60,7 +61,7 @@ func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
 	return honoured
 }
 
-// listClaims returns the carried deliveries for which newer ones could make room, in the accounts that have changed or had some before.
+// listClaims returns the carried and the free deliveries for which newer ones could make room, in the accounts that have changed or had some before.
 func (r *waitingRoom) listClaims() (positions []uint32) {
 	var queues []uint32
 	for index := range uint32(r.queues.length) {
@@ -83,7 +84,7 @@ func (x *examiner) findClaims(q *queue) {
 		x.unpack(x.at(next-1), &o)
 		if position := next - 1; !x.out.has(position) {
 			room = room.Plus(o.Quantity)
-		} else if int(position) < x.carried && !x.aside.has(position) && !room.Less(search.SumOf(o.Quantity)) {
+		} else if x.makesClaim(int(position), &o) && !x.aside.has(position) && !room.Less(search.SumOf(o.Quantity)) {
 			x.claims = append(x.claims, position)
 		}
 	}
@@ -132,7 +133,7 @@ func (p *claimPass) newestDebit(account uint32, claimant *entry) (position uint3
 		p.yielding = sortedSet(append(p.yielding, p.withNumber(account).member))
 	}
 	for ; len(p.yielding) <= MostYielding && next > claimant.position+1 && p.spend(claimant.transfers[payment].to); next = p.at(next - 1).older[p.side(account)] {
-		if !p.out.has(next-1) && !p.gone[next-1] {
+		if !p.out.has(next-1) && !p.gone[next-1] && amountOf(new(p.Terms(int(next-1))), p.side(account)) > 0 {
 			p.next[account] = p.at(next - 1).older[p.side(account)]
 			return next - 1, !p.isUrgent(next - 1)
 		}

@@ -71,7 +71,7 @@ func (b Book) favourOlder(fit Fit, request Request, urgent []Urgency) Fit {
 	return fit
 }
 
-// mayOweClaims reports whether a small book leaves out a carried delivery that its buyer could pay for, and newer ones make room for.
+// mayOweClaims reports whether a small book leaves out a carried or free delivery that its buyer could pay for, and newer ones make room for.
 func (b Book) mayOweClaims(fit *Fit, funds Funds) bool {
 	level := func(account protocol.Account) Sum {
 		level := Sum{}.Plus(funds.Of(account))
@@ -82,13 +82,13 @@ func (b Book) mayOweClaims(fit *Fit, funds Funds) bool {
 	}
 	lacks := map[protocol.Account]int64{} // the least that newer deliveries have yet to make up
 	sieve := newBitmap(1 << 16)
-	position, excluded := 0, fit.Excluded
+	position, excluded, end := 0, fit.Excluded, b.tally.claimsEnd()
 	for _, list := range b.tally.lists {
-		for i := 0; i < len(list) && (position < b.tally.carried || len(lacks) > 0); i++ {
+		for i := 0; i < len(list) && (position < end || len(lacks) > 0); i++ {
 			o, account := &list[i], debited(&list[i], delivery)
 			if len(excluded) > 0 && excluded[0].Index == position {
 				excluded = excluded[1:]
-				if lack := o.Quantity - level(account).Capped(); position < b.tally.carried && level(debited(o, payment)).Capped() >= o.Cash && (lacks[account] <= 0 || lack < lacks[account]) {
+				if lack := o.Quantity - level(account).Capped(); b.tally.makesClaim(position, o) && level(debited(o, payment)).Capped() >= o.Cash && (lacks[account] <= 0 || lack < lacks[account]) {
 					lacks[account] = max(1, lack)
 					sieve.add(uint32(glimpse(account)))
 				}

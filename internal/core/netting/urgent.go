@@ -37,9 +37,20 @@ type Urgency struct {
 	By       protocol.Party
 }
 
-// WithUrgent returns the book with some obligations marked, which must be sorted by position. ByMember ignores the marks.
+// WithUrgent returns the book with some more marks, which must be sorted by position. ByMember ignores the marks.
 func (b Book) WithUrgent(urgent []Urgency) Book {
-	b.urgent = urgent
+	var merged []Urgency
+	for _, mark := range b.urgent {
+		for ; len(urgent) > 0 && urgent[0].Position <= mark.Position; urgent = urgent[1:] {
+			if urgent[0].Position == mark.Position {
+				mark.By |= urgent[0].By
+			} else {
+				merged = append(merged, urgent[0])
+			}
+		}
+		merged = append(merged, mark)
+	}
+	b.urgent = append(merged, urgent...)
 	return b
 }
 

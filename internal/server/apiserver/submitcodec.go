@@ -156,6 +156,8 @@ func (d rowDecoder) setBytes(row *pb.Obligation, field protowire.Number, from, t
 		row.Venue = text
 	case 18:
 		row.Reference = text
+	case 27:
+		row.Kind = text
 	case 8:
 		row.BuyerSignature = d.data[from:to:to]
 		return true

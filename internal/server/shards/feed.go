@@ -263,6 +263,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID, Venue: net.VenueName(o.Venue),
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
 			SettlementDate: uint32(o.Timing.SettlementDate), LastDay: uint32(o.Timing.LastDay), AcceptByMs: o.Timing.AcceptByMS, MayHold: o.Timing.MayHold,
+			Kind: o.Timing.Kind.Name(),
 		}
 		if o.Status != (outcome.Status{State: outcome.Settled, Cycle: o.Ref.Cycle}) {
 			m.Status = statusMessage(net, reader, o.Ref.Cycle, o.Status)

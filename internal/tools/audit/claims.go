@@ -7,19 +7,19 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// checkClaims makes sure that no carried delivery is still owed the places of several newer debits, unless a party has spent its steps.
+// checkClaims makes sure that no carried or free delivery is still owed the places of several newer debits, unless a party has spent its steps.
 func (c *choice) checkClaims() error {
 	var kept map[protocol.Account][]*netting.Tried
 	for i := range c.excluded {
 		o := &c.excluded[i]
-		if !c.request.Fairer || !o.Carried || c.spent(o.Seller) || c.spent(o.Buyer) || c.level(protocol.AccountOf(o.Buyer, protocol.Cash)) < o.Cash {
+		if !c.request.Fairer || !o.Carried && o.Cash > 0 || c.spent(o.Seller) || c.spent(o.Buyer) || c.level(protocol.AccountOf(o.Buyer, protocol.Cash)) < o.Cash {
 			continue
 		}
 		if kept == nil {
 			kept = c.keptAfter(o.Position)
 		}
 		if count := c.displacedBy(o, kept); count > 0 {
-			return fmt.Errorf("position %d is a carried delivery, and is owed the places of %d newer debits", o.Position, count)
+			return fmt.Errorf("position %d is a carried or free delivery, and is owed the places of %d newer debits", o.Position, count)
 		}
 	}
 	return nil
@@ -33,7 +33,9 @@ func (c *choice) keptAfter(position int) map[protocol.Account][]*netting.Tried {
 			rest = rest[1:]
 		} else if o.Position > position {
 			for _, t := range transfersOf(&o.Obligation) {
-				kept[t.from] = append(kept[t.from], &o)
+				if t.amount > 0 {
+					kept[t.from] = append(kept[t.from], &o)
+				}
 			}
 		}
 	}

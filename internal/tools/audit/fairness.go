@@ -126,7 +126,7 @@ func (c *choice) findExchange(p precedence, k kinship, kept []netting.Tried) (cl
 	claims := map[netting.Obligation][]claim{}
 	var families []netting.Obligation // in order, so that the finding is always the same
 	for i := range c.excluded {
-		if o := &c.excluded[i]; p.claims(o) && !c.spent(o.Buyer) && !c.spent(o.Seller) {
+		if o := &c.excluded[i]; p.claims(o) && transfersOf(&o.Obligation)[p.side].amount > 0 && !c.spent(o.Buyer) && !c.spent(o.Seller) {
 			if places, possible := c.placesFor(o, p, k); possible {
 				if claims[k.family(o)] == nil {
 					families = append(families, k.family(o))

@@ -19,6 +19,24 @@ var books = flag.Uint64("books", 2000, "how many random books each test of choic
 
 // randomBook returns one with few members and few different amounts, so that obligations compete. It may count as a large one.
 func randomBook(r *rand.Rand, size int) (netting.Book, netting.Request) {
+	return randomBookOf(r, size, func(*netting.Obligation) {})
+}
+
+// withZeros returns an edit that makes some obligations free deliveries, and some payments alone.
+func withZeros(seed uint64) func(*netting.Obligation) {
+	r := rand.New(rand.NewPCG(seed, 4))
+	oneIn := 2 + r.IntN(12)
+	return func(o *netting.Obligation) {
+		switch r.IntN(oneIn) {
+		case 0:
+			o.Cash = 0
+		case 1:
+			o.Quantity = 0
+		}
+	}
+}
+
+func randomBookOf(r *rand.Rand, size int, edit func(*netting.Obligation)) (netting.Book, netting.Request) {
 	members, securities, most := 2+r.IntN(6), 1+r.IntN(3), []int64{3, 10, 1000, math.MaxInt64 / 2}[r.IntN(4)]
 	obligations := make([]netting.Obligation, 1+r.IntN(size))
 	var struck []uint32
@@ -30,6 +48,7 @@ func randomBook(r *rand.Rand, size int) (netting.Book, netting.Request) {
 			Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + r.IntN(members-1)) % members),
 			Security: protocol.Asset(1 + r.IntN(securities)), Quantity: 1 + r.Int64N(most), Cash: 1 + r.Int64N(most),
 		}
+		edit(&obligations[i])
 		if r.IntN(10) == 0 {
 			struck = append(struck, uint32(i))
 		} else if marks && r.IntN(4) == 0 {
@@ -60,6 +79,9 @@ func randomBook(r *rand.Rand, size int) (netting.Book, netting.Request) {
 func mustPass(t *testing.T, name any, book netting.Book, request netting.Request) {
 	t.Helper()
 	fit := book.Fit(request)
+	if fit.Panic != "" || fit.Mended {
+		t.Fatalf("book %v: netting worked around a bug: %s", name, fit.Panic)
+	}
 	recorded, err := wire.Parse(council.AppendChoice(nil, &fit), council.ReadChoice)
 	if err == nil {
 		err = newChoice(book, request, &recorded).check()
@@ -91,22 +113,42 @@ func TestWhateverADraftIsRepairedToKeepsTheRules(t *testing.T) {
 	for seed := range *books {
 		r := rand.New(rand.NewPCG(seed, 3))
 		book, request := randomBook(r, []int{12, 30, 60, 200}[seed%4])
-		request.Priced, request.Fairer, request.FromDraft = true, true, true
-		var obligations []netting.Obligation
-		var urgent []netting.Urgency
-		for o := range book.Tried() {
-			if o.UrgentBy != 0 {
-				urgent = append(urgent, netting.Urgency{Position: uint32(len(obligations)), By: o.UrgentBy})
-			}
-			obligations = append(obligations, o.Obligation)
+		mustPassFromDraft(t, seed, r, book, request)
+	}
+}
+
+func mustPassFromDraft(t *testing.T, seed uint64, r *rand.Rand, book netting.Book, request netting.Request) {
+	t.Helper()
+	request.Priced, request.Fairer, request.FromDraft = true, true, true
+	var obligations []netting.Obligation
+	var urgent []netting.Urgency
+	for o := range book.Tried() {
+		if o.UrgentBy != 0 {
+			urgent = append(urgent, netting.Urgency{Position: uint32(len(obligations)), By: o.UrgentBy})
 		}
-		drafted := len(obligations) * 3 / 4
-		carried := r.IntN(drafted + 1)
-		tally := netting.NewTally(netting.Limits{Contested: r.IntN(200), Waits: 1 << 20}, obligations[:carried])
-		tally.Add(obligations[carried:drafted])
-		tally.Draft(nil, request, 8)
-		tally.Add(obligations[drafted:])
-		mustPass(t, seed, tally.Open(nil).WithUrgent(urgent), request)
+		obligations = append(obligations, o.Obligation)
+	}
+	drafted := len(obligations) * 3 / 4
+	carried := r.IntN(drafted + 1)
+	tally := netting.NewTally(netting.Limits{Contested: r.IntN(200), Waits: 1 << 20}, obligations[:carried])
+	tally.Add(obligations[carried:drafted])
+	tally.Draft(nil, request, 8)
+	tally.Add(obligations[drafted:])
+	mustPass(t, seed, tally.Open(nil).WithUrgent(urgent), request)
+}
+
+func TestWhateverNettingChoosesAmongKindsKeepsTheRules(t *testing.T) {
+	t.Parallel()
+	for seed := range *books {
+		r := rand.New(rand.NewPCG(seed, 5))
+		book, request := randomBookOf(r, []int{6, 30, 60, 200}[seed%4], withZeros(seed))
+		request.Priced, request.Fairer, request.Bounded = true, true, true
+		mustPassFromDraft(t, seed, r, book, request)
+		request.WithoutSearch = r.IntN(8) == 0
+		if r.IntN(8) == 0 {
+			request.Rule = netting.ByMember
+		}
+		mustPass(t, seed, book, request)
 	}
 }
 

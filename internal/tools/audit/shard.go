@@ -24,7 +24,7 @@ type trade struct {
 	security       protocol.Asset
 	quantity, cash int64
 	venue          protocol.Venue  // in whose bundle it came, or zero
-	timing         protocol.Timing // without the time for acceptance
+	timing         protocol.Timing // without the time for acceptance and the kind
 }
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
@@ -142,6 +142,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
 		case o.AcceptByMS != 0 && o.AcceptByMS < s.told.earliestMS(net, s.cycle):
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
+		case o.Kind != protocol.Sale && (o.Venue != "" || !net.ForCycle(s.cycle, nil).TakesKinds()):
+			return fmt.Errorf("%s is acknowledged with the kind %s, which needs version 4 and both parties' signatures", describe(o), o.Kind)
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		case o.FromVenue() && (s.mandateEnded(o.Buyer, o.Venue) || s.mandateEnded(o.Seller, o.Venue)):
@@ -153,6 +155,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			}
 			t := trade{timing: o.Timing}
 			t.timing.AcceptByMS = 0
+			t.timing.Kind = protocol.Sale
 			t.timing.MayHold = o.MayHold || matched
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
@@ -195,10 +198,10 @@ func (s *shardAudit) mandateEnded(name, venue string) bool {
 	return !net.SameKey(member, given, now)
 }
 
-// addsUp reports whether a trade has the parts that were signed for, none empty, which together are just the trade.
+// addsUp reports whether a trade has the parts that were signed for, each with just the amounts of its kind, which together are the trade.
 func addsUp(parts []protocol.Terms, whole protocol.Terms) bool {
 	for _, part := range parts {
-		if part.Quantity == 0 || part.Quantity > whole.Quantity || part.Cash == 0 || part.Cash > whole.Cash {
+		if (part.Quantity > 0) != whole.Kind.HasQuantity() || part.Quantity > whole.Quantity || (part.Cash > 0) != whole.Kind.HasCash() || part.Cash > whole.Cash {
 			return false
 		}
 		whole.Quantity -= part.Quantity

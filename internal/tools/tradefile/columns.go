@@ -10,7 +10,7 @@ import (
 // A Column is one of a CSV file. A file may have them in any order.
 type Column int
 
-// The columns. A file must have those from TradeID to Cash.
+// The columns. A file must have those from TradeID to Cash, but for one amount if it has TradeKind.
 const (
 	TradeDate Column = iota
 	TradeID
@@ -28,6 +28,7 @@ const (
 	LastDay
 	AcceptBy
 	MayHold
+	TradeKind
 	acceptByMS
 	currency
 	// Only a file of sides has these three.
@@ -44,7 +45,7 @@ const (
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold", "accept_by_ms", "currency", "reference", "tolerance", "hold", "part", "parts", "trade_quantity", "trade_cash",
+	"settlement_date", "last_day", "accept_by", "may_hold", "kind", "accept_by_ms", "currency", "reference", "tolerance", "hold", "part", "parts", "trade_quantity", "trade_cash",
 }
 
 // ColumnNames lists every column that some file may have.
@@ -55,7 +56,7 @@ func ColumnNames() []string { return slices.Clone(names[:]) }
 var columnNamed = func() map[string]Column {
 	named := map[string]Column{
 		"valuedate": SettlementDate, "settledate": SettlementDate, "settlementday": SettlementDate, "intendedsettlementdate": SettlementDate,
-		"qty": Quantity, "ccy": currency, "ref": Reference, "ourref": Reference, "ourreference": Reference,
+		"tradekind": TradeKind, "qty": Quantity, "ccy": currency, "ref": Reference, "ourref": Reference, "ourreference": Reference,
 	}
 	for c, name := range names {
 		named[textfile.Fold(name)] = Column(c)
@@ -74,7 +75,7 @@ func (k Kind) takes(c Column) bool {
 	return c < part
 }
 
-// required lists the columns in which every row needs a value.
+// required lists the columns in which every sale needs a value.
 func (k Kind) required() []Column {
 	if k.OfSides() {
 		return []Column{TradeDate, Reference, Buyer, Seller, ISIN, Quantity, Cash}

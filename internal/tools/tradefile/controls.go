@@ -6,6 +6,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"korvane.example/korvane/protocol"
+
 	"korvane.example/korvane/internal/base/textfile"
 )
 
@@ -50,7 +52,7 @@ func (e *openEnd) judge() (whole, cut bool) {
 		return false, true
 	}
 	switch e.column {
-	case Cancel, MayHold, Hold, currency, BuyerSignature, SellerSignature:
+	case Cancel, MayHold, TradeKind, Hold, currency, BuyerSignature, SellerSignature:
 		return true, false
 	case ISIN:
 		whole = len(e.text) >= len("XS0000000009")
@@ -89,14 +91,15 @@ func (f *File) CheckEnd(against EndCheck) (doubt string, _ error) {
 		return "", nil
 	}
 	whole, cut := end.judge()
-	covered := against.CashAdded && end.column == Cash
+	amount := end.column == Cash || end.column == Quantity
+	covered := against.CashAdded && end.column == Cash || amount && !hasAmount(row.Kind, end.column)
 	sign := fmt.Sprintf("stops at %.80q", end.text)
 	switch {
 	case whole, covered, row.Signed() && f.options.SignatureHolds != nil && f.options.SignatureHolds(&row.Obligation):
 		return "", nil
 	case against.RowsCounted || against.CashAdded:
 		return "", f.Errorf(row, end.column, "the file may have been cut short: its last line has no end, and no total covers this cell. End the line")
-	case end.column == Cash || end.column == Quantity:
+	case amount && row.Kind == protocol.Sale:
 		unit, err := against.FaceValue(row.ISIN)
 		if err != nil {
 			return "", err

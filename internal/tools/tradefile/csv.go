@@ -92,7 +92,7 @@ func isColumn(folded string) bool {
 func (f *File) checkThousands(row *Row, cells, header []string) error {
 	for _, c := range [...]Column{Quantity, Cash} {
 		field := f.fields[c]
-		if field >= len(cells) || len(textfile.Trim(cells[field-1])) > len("990") || row.Signed() {
+		if field == 0 || !hasAmount(row.Kind, c) || field >= len(cells) || len(textfile.Trim(cells[field-1])) > len("990") || row.Signed() {
 			continue
 		}
 		if next := cells[field]; next == "000" || next == "0" && header[len(header)-1] == "" {
@@ -176,6 +176,9 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		needed = append(needed, names[c])
 	}
 	for _, c := range required {
+		if (c == Quantity || c == Cash) && f.Has(TradeKind) && (f.Has(Quantity) || f.Has(Cash)) {
+			continue // The file may be all of one kind.
+		}
 		if f.fields[c] == 0 && (c != TradeDate || f.options.Date == 0) {
 			return fmt.Errorf("%s, line %d, column %d: the header has no %s; it needs %s",
 				f.Name, line, len(header)+1, names[c], strings.Join(needed, ","))
@@ -195,7 +198,7 @@ func (f *File) widest(header []string, records []record) int {
 	for header[named-1] == "" {
 		named--
 	}
-	if slices.Contains(f.options.Kind.required(), Column(slices.Index(f.fields[:], named))) && !f.options.ignoresNumber(named+1) {
+	if slices.Contains(f.options.Kind.required(), Column(slices.Index(f.fields[:], named))) && !f.Has(TradeKind) && !f.options.ignoresNumber(named+1) {
 		return math.MaxInt
 	}
 	widest := len(header)
@@ -248,13 +251,16 @@ func (f *File) parseCells(row *Row, cells []string) {
 
 func (f *File) readCells(r cellReader, cells []string) *cellReader {
 	r.currency = f.options.Currency
-	for c, field := range f.fields {
-		if field == 0 {
-			continue
+	read := func(c Column) {
+		if field := f.fields[c]; field > 0 {
+			if err := r.set(c, cells[field-1]); err != nil && r.Fault == nil {
+				r.Fault = f.Errorf(&r.Row, c, "%.80q %w", cells[field-1], err)
+			}
 		}
-		if err := r.set(Column(c), cells[field-1]); err != nil && r.Fault == nil {
-			r.Fault = f.Errorf(&r.Row, Column(c), "%.80q %w", cells[field-1], err)
-		}
+	}
+	read(TradeKind) // The amounts depend on it.
+	for c := range columns {
+		read(c)
 	}
 	r.takeWhole(r.partOf)
 	return &r
@@ -299,11 +305,11 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case ISIN:
 		r.ISIN = textfile.Trim(cell)
 	case Quantity:
-		r.Quantity, err = parseAmount(text, "units")
+		r.Quantity, err = r.parseTerm(c, text, "units")
 	case tradeQuantity:
 		r.partOf.TradeQuantity, err = parseAmount(orZero(text), "units")
 	case Cash:
-		r.Cash, err = parseAmount(text, minorUnits)
+		r.Cash, err = r.parseTerm(c, text, minorUnits)
 	case tradeCash:
 		r.partOf.TradeCash, err = parseAmount(orZero(text), minorUnits)
 	case Tolerance:
@@ -314,6 +320,8 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		r.partOf.Part, err = parseShape(text)
 	case parts:
 		r.partOf.Parts, err = parseShape(text)
+	case TradeKind:
+		r.Kind, err = ParseTradeKind(text)
 	case MayHold:
 		r.MayHold, err = r.parseYesOrNo(c, text)
 	case Hold:

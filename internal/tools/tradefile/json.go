@@ -66,6 +66,13 @@ func (f *File) parseObject(row *Row, line []byte) error {
 		case known && (c == Cash || c == Quantity || c == Tolerance) && strings.Contains(value, "."):
 			// The API's decoder would take 9950.00 for 9950.
 			err = fmt.Errorf("%s %.80s has a point, which may mark major units or thousands: write only digits, and cash in minor units", names[c], value)
+		case known && c == TradeKind:
+			var kind protocol.TradeKind
+			kind, err = ParseTradeKind(strings.Trim(strings.TrimPrefix(value, "null"), `"`))
+			if err != nil {
+				err = fmt.Errorf("kind %.80s %w", value, err)
+			}
+			kept = append(kept, `"kind":"`+kind.Name()+`"`)
 		case known:
 			kept = append(kept, `"`+names[c]+`":`+value)
 			if value == "false" {

@@ -140,12 +140,14 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Seller
 	case reason == protocol.BadISIN, reason == protocol.UnknownSecurity:
 		return ISIN
-	case reason == protocol.BadAmount && int64(o.Quantity) <= 0:
+	case reason == protocol.BadAmount && (int64(o.Quantity) < 0 || (o.Quantity > 0) != o.Kind.HasQuantity()):
 		return Quantity
 	case reason == protocol.BadAmount:
 		return Cash
 	case reason == protocol.UnknownVenue:
 		return Venue
+	case reason == protocol.BadKind, reason == protocol.KindNotInForce:
+		return TradeKind
 	case reason == protocol.BadShape:
 		return Shape
 	case reason == protocol.BadSettlementDate:
