@@ -84,8 +84,8 @@ func (c *caller) lineOfTrade(row *tradefile.Row, saved savedTrade) tradeLine {
 	if differs := compared.differs; differs != "" {
 		return tradeLine{
 			TradeID: row.TradeID, Status: client.Status{State: client.Conflict, Reason: protocol.Conflict}, Differs: differs,
-			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s for %d",
-				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, saved.Terms.Cash),
+			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s %s",
+				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, describePrice(saved.Terms.Cash)),
 		}
 	}
 	return tradeLine{
@@ -203,7 +203,7 @@ func describeParts(parts []client.PartStatus) string {
 	var lines strings.Builder
 	settled := 0
 	for i, part := range parts {
-		fmt.Fprintf(&lines, "\n  part %d, %d for %d: %s", i+1, part.Quantity, part.Cash, describeStatus(part.Status))
+		fmt.Fprintf(&lines, "\n  part %d, %d %s: %s", i+1, part.Quantity, describePrice(part.Cash), describeStatus(part.Status))
 		if part.State == client.Settled {
 			settled++
 		}

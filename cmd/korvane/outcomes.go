@@ -66,12 +66,12 @@ func (c *caller) describeTrade(o *client.Outcome) string {
 		clauses += fmt.Sprintf(", due on %d", o.SettlementDate)
 	}
 	if c.isVenue() {
-		return fmt.Sprintf("trade %q%s, %s buys %d of %s from %s for %d", o.TradeID, clauses, o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Cash)
+		return fmt.Sprintf("trade %q%s, %s", o.TradeID, clauses, describeDeal(o.Buyer, o.Seller, o.Terms, o.Cash))
 	}
 	if o.Buyer == c.member {
-		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, clauses, o.Quantity, o.ISIN, o.Seller, o.Cash)
+		return fmt.Sprintf("trade %q%s, %s", o.TradeID, clauses, describeOwnDeal(true, o.Seller, o.Terms))
 	}
-	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, clauses, o.Quantity, o.ISIN, o.Buyer, o.Cash)
+	return fmt.Sprintf("trade %q%s, %s", o.TradeID, clauses, describeOwnDeal(false, o.Buyer, o.Terms))
 }
 
 // describeVenue returns a clause to follow a trade's id, which is empty unless a venue sent the trade.

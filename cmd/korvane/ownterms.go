@@ -41,7 +41,7 @@ func (c *caller) compareTrade(row *tradefile.Row, saved savedTrade) (result comp
 	case row.Outcome:
 		given &^= protocol.TermLastDay // It lists the last day that tries a trade, whether or not that was signed.
 	case row.Signed(), given != 0 && c.isVenue():
-		given = math.MaxUint8
+		given = ^protocol.TermSet(0)
 	case row.Denies(tradefile.MayHold):
 		given |= protocol.TermMayHold
 	}

@@ -81,9 +81,10 @@ func (o provenOutcome) String() string {
 	if !o.Permanent {
 		life = "Offline, the proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
 	}
-	return fmt.Sprintf("Trade %q%s of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
+	deal := describeDeal(o.Buyer, o.Seller, protocol.Terms(o.provenTerms), o.Currency.Format(o.Cash))
+	return fmt.Sprintf("Trade %q%s of %d%s, in which %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
-		o.TradeID, describeVenue(o.Venue), o.TradeDate, describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
+		o.TradeID, describeVenue(o.Venue), o.TradeDate, describePart(o.PartOf), deal, ending, o.Cycle, o.Digest[:], o.Epoch, life)
 }
 
 // saveProof writes a proof that the SDK has fetched, and says what it shows.

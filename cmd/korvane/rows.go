@@ -87,7 +87,20 @@ func (r *rowFlags) giveTerms(cmd *cobra.Command) {
 	flags.Uint32Var((*uint32)(&r.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
 	flags.StringVar(&r.acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
 	flags.BoolVar(&r.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
-	cmd.MarkFlagsRequiredTogether(r.key, "isin", "quantity", "cash")
+	flags.Var(kindFlag{kind: &r.Kind}, "kind", "sale, or free for a delivery with no --cash, or payment for cash with no --quantity")
+	cmd.MarkFlagsRequiredTogether(r.key, "isin")
+}
+
+// requireAmounts fails if the flags give terms, but not each amount that their kind has.
+func (r *rowFlags) requireAmounts(cmd *cobra.Command) error {
+	switch flags := cmd.Flags(); {
+	case flags.Lookup("kind") == nil:
+	case r.Kind.HasQuantity() && !flags.Changed("quantity"):
+		return usageErrorf("give --quantity, or --kind payment for a payment alone")
+	case r.Kind.HasCash() && !flags.Changed("cash"):
+		return usageErrorf("give --cash, or --kind free for a delivery free of payment")
+	}
+	return nil
 }
 
 // given reports whether the flags describe a row.
@@ -123,7 +136,7 @@ func (r *rowFlags) parse(c *caller, args []string, p purpose) (f *tradefile.File
 	if len(args) > 0 {
 		return nil, usageErrorf("give either a file or --%s", r.key)
 	}
-	if err := refuseFlags(c.cmd, "without a file", fileFlagNames...); err != nil {
+	if err := cmp.Or(refuseFlags(c.cmd, "without a file", fileFlagNames...), r.requireAmounts(c.cmd)); err != nil {
 		return nil, err
 	}
 	if p.signs != nil && !p.offline {

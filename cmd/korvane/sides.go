@@ -76,7 +76,7 @@ under the same trade date.` + sideFileHelp,
 
 // takeMatch notes the trade that a side has become, if it has.
 func (a *answered) takeMatch(row *protocol.Obligation, answer client.Answer) {
-	if answer.Match.Cash != 0 {
+	if answer.Match != (protocol.Match{}) {
 		a.TradeID = row.Side.SettledID(row.TradeID, answer.Match.Reference)
 		a.Cash = answer.Match.Cash
 	}
@@ -249,8 +249,8 @@ func (s sideLine) text(w io.Writer) {
 	if s.TradeID != "" {
 		fmt.Fprintf(w, ", trade %q", s.TradeID)
 	}
-	if s.Quantity != 0 {
-		fmt.Fprintf(w, ", %s buys %d of %s from %s for %d", s.Buyer, s.Quantity, s.ISIN, s.Seller, s.Cash)
+	if s.Quantity != 0 || s.Cash != 0 {
+		fmt.Fprintf(w, ", %s", describeDeal(s.Buyer, s.Seller, protocol.Terms(s.outcomeTerms), s.Cash))
 	}
 	if s.SettlementDate != 0 {
 		fmt.Fprintf(w, " on %d", s.SettlementDate)
@@ -267,7 +267,7 @@ func (s sideLine) text(w io.Writer) {
 	case s.State == "":
 		fmt.Fprintf(w, ": not told: %s\n", s.Reason)
 	case s.State == client.Matched:
-		fmt.Fprintf(w, ": matched as trade %q for %d, first due in cycle %d\n", s.SavedAs, s.SavedCash, s.FirstCycle)
+		fmt.Fprintf(w, ": matched as trade %q %s, first due in cycle %d\n", s.SavedAs, describePrice(s.SavedCash), s.FirstCycle)
 	case s.State == client.Conflict:
 		fmt.Fprintf(w, ": the trade was saved with another %s\n", s.Differs)
 	case s.Differs != "":

@@ -22,7 +22,8 @@ const tradeFileHelp = `
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
 trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
 shape, settlement_date, last_day, accept_by, may_hold, cancel, currency, and the venue that
-sends the trade. Any other column is refused, unless --ignore-columns names it.`
+sends the trade. In the column kind, free marks a delivery that has no cash, and payment marks
+cash that has no quantity. Any other column is refused, unless --ignore-columns names it.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -55,7 +56,9 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 		Example: `  korvane sign --member M0001 trades.csv > signed.csv
   korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id T1 \
-      --isin XS0000000009 --quantity 100 --cash 995000 > half.json`,
+      --isin XS0000000009 --quantity 100 --cash 995000 > half.json
+  korvane sign --member M0001 --buyer M0002 --seller M0001 --trade-id F1 \
+      --isin XS0000000009 --quantity 100 --kind free > half.json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	o.nameTrade(cmd)

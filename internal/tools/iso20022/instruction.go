@@ -168,7 +168,7 @@ func (r *reading) instruction(root *node) {
 		o.TradeID = id
 	}
 	receives := r.oneOf(r.require(root, "SttlmTpAndAddtlParams/SctiesMvmntTp", "OTHR"), "OTHR", "RECE", "DELI") == "RECE"
-	r.oneOf(r.require(root, "SttlmTpAndAddtlParams/Pmt", "OTHR"), "OTHR", "APMT")
+	r.kind(root)
 	r.oneOf(root.find("SttlmTpAndAddtlParams/RcncltnInd"), "OTHR", "false", "0")
 	r.oneOf(root.find("TradDtls/MtchgSts/Cd"), "OTHR", "NMAT")
 	r.terms(root, receives)
@@ -209,7 +209,6 @@ const noReference = "NONREF"
 
 func (r *reading) conditions(parameters *node) {
 	side := &r.Side.Side
-	r.oneOf(r.require(parameters, "SctiesTxTp/Cd", "SETR"), "SETR", "TRAD")
 	if hold := parameters.find("HldInd"); hold != nil {
 		indicator := r.oneOf(r.require(hold, "Ind", "OTHR"), "OTHR", "true", "false", "1", "0")
 		side.Hold = indicator == "true" || indicator == "1"

@@ -3,6 +3,7 @@ package iso20022
 import (
 	"math/big"
 	"regexp"
+	"strings"
 	"time"
 
 	"korvane.example/korvane/protocol"
@@ -25,20 +26,37 @@ func (r *reading) terms(root *node, receives bool) {
 		r.refuse(security, "DSEC", "%.40q is not listed", o.ISIN)
 		return
 	}
+	quantity := r.whole
+	if !o.Kind.HasQuantity() {
+		quantity = func(n *node, code string, _, _ uint64, _ string) uint64 {
+			return r.zero(n, code, "only a trade of the type TRAD delivers against payment")
+		}
+	}
 	if units := root.find("QtyAndAcctDtls/SttlmQty/Qty/Unit"); units != nil {
-		o.Quantity = r.whole(units, "DQUA", 1, 1, "one unit")
+		o.Quantity = quantity(units, "DQUA", 1, 1, "one unit")
 	} else {
 		face := r.Network.FaceValue(o.ISIN)
 		amount := r.require(root, "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt", "DQUA")
 		if amount != nil && amount.attribute("Ccy") != "" {
 			r.inCurrency(amount, "DQUA")
 		}
-		o.Quantity = r.whole(amount, "DQUA", currency.MajorUnit(), face, currency.Format(face)+", the face value of one unit")
+		o.Quantity = quantity(amount, "DQUA", currency.MajorUnit(), face, currency.Format(face)+", the face value of one unit")
 	}
+	if o.Kind.HasCash() || root.find("SttlmAmt") != nil {
+		r.cash(root, receives)
+	}
+}
 
+// cash reads what is to be paid.
+func (r *reading) cash(root *node, receives bool) {
+	o, currency := &r.Side, r.Network.Currency
 	cash := r.require(root, "SttlmAmt/Amt", "DMON")
 	r.inCurrency(cash, "NCRR")
-	o.Cash = r.whole(cash, "DMON", currency.MajorUnit(), 1, currency.Format(1))
+	if o.Kind.HasCash() {
+		o.Cash = r.whole(cash, "DMON", currency.MajorUnit(), 1, currency.Format(1))
+	} else {
+		r.zero(cash, "DMON", "a FREE instruction moves no cash")
+	}
 	way := "CRDT"
 	if receives {
 		way = "DBIT"
@@ -69,6 +87,14 @@ func (r *reading) date(n *node, code, layout string) protocol.Date {
 }
 
 var decimal = regexp.MustCompile(`^\+?([0-9]{1,40}(\.[0-9]{0,40})?|\.[0-9]{1,40})$`)
+
+// zero refuses any other amount than 0, and returns that.
+func (r *reading) zero(n *node, code, why string) uint64 {
+	if text := n.take(); !decimal.MatchString(text) || strings.Trim(text, "+0.") != "" {
+		r.refuse(n, code, "%.40q is not zero, and %s", text, why)
+	}
+	return 0
+}
 
 // whole returns a decimal number times a fraction, if that is a whole number from 1 to 2^63-1. It never rounds.
 func (r *reading) whole(n *node, code string, numerator, denominator uint64, step string) uint64 {

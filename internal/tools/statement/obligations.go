@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/iso20022"
 	"korvane.example/korvane/protocol"
 )
 
@@ -52,12 +53,28 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		pool:     when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
 		date:     leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
-		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
+		payment: paymentType(o.Kind.HasCash()), kind: transactionType(o.Kind),
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue)),
-			when(reference != "", leaf("Reference", reference))),
+			when(reference != "", leaf("Reference", reference)), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String()))),
 	}
+}
+
+// paymentType says whether a delivery is against payment or free.
+func paymentType(paid bool) element {
+	if paid {
+		return leaf("Pmt", "APMT")
+	}
+	return leaf("Pmt", "FREE")
+}
+
+// transactionType gives a payment alone a code of the service's own, since the network is not told what it is for.
+func transactionType(kind protocol.TradeKind) element {
+	if kind == protocol.PaymentAlone {
+		return tree("SttlmParams/SctiesTxTp/Prtry", leaf("Id", iso20022.PaymentAlone), leaf("Issr", issuer))
+	}
+	return leaf("SttlmParams/SctiesTxTp/Cd", "TRAD")
 }
 
 // partOf is what a supplement says of the whole trade, if the obligation is only a part of it.
@@ -70,9 +87,9 @@ func (s *Statement) partOf(o *client.Outcome) element {
 		s.exactQuantity(o.ISIN, p.TradeQuantity), s.money("Cash", p.TradeCash))
 }
 
-// price leaves out an amount that has too many digits. It is in the supplement.
+// price leaves out an amount that has too many digits. It is in the supplement. A free delivery has none.
 func (s *Statement) price(path string, o *client.Outcome) element {
-	return when(o.Cash <= maxAmount, tree(path, s.money("Amt", o.Cash), side(o.Seller == s.Source.Name())))
+	return when(o.Kind.HasCash() && o.Cash <= maxAmount, tree(path, s.money("Amt", o.Cash), side(o.Seller == s.Source.Name())))
 }
 
 // confirmation writes a sese.025 for an obligation that settled.
