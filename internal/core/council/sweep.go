@@ -139,7 +139,8 @@ type credits func(cash, bonds protocol.Account) bool
 
 // creditedBy returns the accounts that an obligation pays and delivers to. If it does only one of those, both are that account.
 func creditedBy(o *netting.Obligation) (cash, bonds protocol.Account) {
-	cash, bonds = protocol.AccountOf(o.Seller, protocol.Cash), protocol.AccountOf(o.Buyer, o.Security)
+	cash = protocol.AccountOf(o.Seller, protocol.Cash)
+	bonds = protocol.AccountOf(o.Buyer, o.Security)
 	switch {
 	case o.Cash == 0:
 		return bonds, bonds

@@ -82,7 +82,8 @@ func (b Book) mayOweClaims(fit *Fit, funds Funds) bool {
 	}
 	lacks := map[protocol.Account]int64{} // the least that newer deliveries have yet to make up
 	sieve := newBitmap(1 << 16)
-	position, excluded, end := 0, fit.Excluded, b.tally.claimsEnd()
+	position, excluded := 0, fit.Excluded
+	end := b.tally.claimsEnd()
 	for _, list := range b.tally.lists {
 		for i := 0; i < len(list) && (position < end || len(lacks) > 0); i++ {
 			o, account := &list[i], debited(&list[i], delivery)

@@ -84,7 +84,10 @@ func (f *form) amount(asset, text string) uint64 {
 func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 	o := protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: f.date("tradeDate", t.TradeDate), Buyer: t.Buyer, Seller: t.Seller, TradeID: t.TradeId},
-		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity, Cash: f.money("cash", t.Cash)},
+		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity, Timing: protocol.Timing{Kind: protocol.KindNamed(t.Kind)}},
+	}
+	if o.Kind.HasCash() || strings.Trim(t.Cash, "0.") != "" {
+		o.Cash = f.money("cash", t.Cash)
 	}
 	f.require(t.Quantity != protocol.NoLimit, "quantity", "must be below 2^63, and have no point that may mark thousands")
 	o.SettlementDate = f.date("settlementDate", t.SettlementDate)
@@ -151,7 +154,7 @@ func timeText(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.0
 func tradeOf(net *protocol.Network, id protocol.Identity, t protocol.Terms) *gw.Trade {
 	m := &gw.Trade{
 		TradeDate: dateText(id.TradeDate), Buyer: id.Buyer, Seller: id.Seller, TradeId: id.TradeID, Venue: id.Venue, Isin: t.ISIN, Quantity: t.Quantity,
-		SettlementDate: dateText(t.SettlementDate), LastDay: dateText(t.LastDay), Shape: uint32(t.Shape), MayHold: t.MayHold,
+		SettlementDate: dateText(t.SettlementDate), LastDay: dateText(t.LastDay), Shape: uint32(t.Shape), MayHold: t.MayHold, Kind: t.Kind.Name(),
 	}
 	if t.ISIN != "" {
 		m.Cash = Money(net, t.Cash)

@@ -201,7 +201,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	side := read.Side
 	t := tradeOf(s.Network, side.Identity, side.Terms)
 	t.Hold = side.Side.Hold
-	if side.Side.From == protocol.BuyerParty {
+	if side.Side.From == protocol.BuyerParty && side.Kind.HasCash() {
 		t.Tolerance = tolerance
 		if tolerance == "" {
 			g.giveDefaultTolerance(t, side.Cash, first)

@@ -85,7 +85,7 @@ func (g *Gateway) ofTrade(id protocol.Identity, terms protocol.Terms, s client.S
 	}
 	m.Why = clauses(why...)
 	for i, part := range s.Parts {
-		p := g.ofTrade(id, protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash}, part.Status)
+		p := g.ofTrade(id, protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash, Timing: protocol.Timing{Kind: terms.Kind}}, part.Status)
 		p.Part = uint32(i + 1)
 		m.Parts = append(m.Parts, p)
 	}

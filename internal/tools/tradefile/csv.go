@@ -262,6 +262,9 @@ func (f *File) readCells(r cellReader, cells []string) *cellReader {
 	for c := range columns {
 		read(c)
 	}
+	if r.Outcome && r.Fault == nil && !f.Has(TradeKind) {
+		r.Kind = kindOfSaved(r.Terms)
+	}
 	r.takeWhole(r.partOf)
 	return &r
 }

@@ -36,3 +36,14 @@ func (r *cellReader) parseTerm(c Column, text, unit string) (uint64, error) {
 	}
 	return parseAmount(text, unit)
 }
+
+// kindOfSaved returns the kind of a trade in a list of outcomes, which has no column for it. The network has saved no zero without its kind.
+func kindOfSaved(t protocol.Terms) protocol.TradeKind {
+	switch {
+	case t.Cash == 0 && t.Quantity > 0:
+		return protocol.FreeDelivery
+	case t.Quantity == 0 && t.Cash > 0:
+		return protocol.PaymentAlone
+	}
+	return protocol.Sale
+}

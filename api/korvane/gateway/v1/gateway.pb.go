@@ -346,8 +346,11 @@ type Trade struct {
 	Hold bool `protobuf:"varint,15,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For a member's whole trade. Without it the outcome is "signed", with a signature to give to the counterparty.
 	CounterpartySignature []byte `protobuf:"bytes,16,opt,name=counterparty_signature,json=counterpartySignature,proto3" json:"counterparty_signature,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Empty or "sale" for a sale. With "free" the seller delivers, and cash is empty or zero. With "payment" the buyer
+	// pays, quantity is 0, and isin is the security that the payment concerns. A venue can send neither.
+	Kind          string `protobuf:"bytes,17,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trade) Reset() {
@@ -490,6 +493,13 @@ func (x *Trade) GetCounterpartySignature() []byte {
 		return x.CounterpartySignature
 	}
 	return nil
+}
+
+func (x *Trade) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 // A reference alone names an instruction of this gateway. Name any other trade by its date and parties, with its
@@ -3350,7 +3360,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tguarantee\x18\r \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\tguarantee\x125\n" +
 	"\x04draw\x18\x0e \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x04draw\x12R\n" +
 	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservationB\x06\n" +
-	"\x04kind\"\xc4\x03\n" +
+	"\x04kind\"\xd8\x03\n" +
 	"\x05Trade\x12\x1d\n" +
 	"\n" +
 	"trade_date\x18\x01 \x01(\tR\ttradeDate\x12\x14\n" +
@@ -3369,7 +3379,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\bmay_hold\x18\r \x01(\bR\amayHold\x12\x1c\n" +
 	"\ttolerance\x18\x0e \x01(\tR\ttolerance\x12\x12\n" +
 	"\x04hold\x18\x0f \x01(\bR\x04hold\x125\n" +
-	"\x16counterparty_signature\x18\x10 \x01(\fR\x15counterpartySignature\"\xa4\x01\n" +
+	"\x16counterparty_signature\x18\x10 \x01(\fR\x15counterpartySignature\x12\x12\n" +
+	"\x04kind\x18\x11 \x01(\tR\x04kind\"\xa4\x01\n" +
 	"\x06Target\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1d\n" +
 	"\n" +

@@ -229,7 +229,8 @@ func TestChoicesArePinned(t *testing.T) {
 func TestBrokenCallsPanic(t *testing.T) {
 	good := Obligation{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}
 	for name, call := range map[string]func(){
-		"no quantity":    func() { Open([]Obligation{{0, 1, 1, 0, 1}}) },
+		"no amount":      func() { Open([]Obligation{{0, 1, 1, 0, 0}}) },
+		"negative units": func() { Open([]Obligation{{0, 1, 1, -1, 1}}) },
 		"negative cash":  func() { Open([]Obligation{{0, 1, 1, 1, -1}}) },
 		"one party":      func() { Open([]Obligation{{1, 1, 1, 1, 1}}) },
 		"cash as bonds":  func() { Open([]Obligation{{0, 1, protocol.Cash, 1, 1}}) },

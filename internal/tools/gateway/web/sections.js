@@ -8,11 +8,19 @@ const goods = ({ asset, amount }, info) => asset === "CASH" ? money(amount, info
 const moment = text => `${text.slice(0, 10)} ${text.slice(11, 19)} UTC`;
 const sentence = (...clauses) => clauses.filter(Boolean).join(", ");
 
+const price = (t, info) => t.kind === "free" ? "free of payment" : `for ${money(t.cash, info)}`;
+
+function describeDeal(t, info) {
+  const buys = t.buyer === info.firm;
+  if (t.kind === "payment") return `${buys ? `Pay ${money(t.cash, info)} to ${t.seller}` : `Receive ${money(t.cash, info)} from ${t.buyer}`} with no delivery, concerning ${t.isin}`;
+  const bonds = `${figure(t.quantity)} of ${t.isin}`, [take, give] = t.kind === "free" ? ["Receive", "Deliver"] : ["Buy", "Sell"];
+  const deal = buys ? `${take} ${bonds} from ${t.seller}` : t.seller === info.firm ? `${give} ${bonds} to ${t.buyer}` : `${t.buyer} buys ${bonds} from ${t.seller}`;
+  return `${deal} ${price(t, info)}`;
+}
+
 // An approver goes by these words, so they leave out no term.
 function describeTrade(t, info) {
-  const bonds = `${figure(t.quantity)} of ${t.isin}`;
-  const deal = t.buyer === info.firm ? `Buy ${bonds} from ${t.seller}` : t.seller === info.firm ? `Sell ${bonds} to ${t.buyer}` : `${t.buyer} buys ${bonds} from ${t.seller}`;
-  return sentence(t.isin && `${deal} for ${money(t.cash, info)}`, t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
+  return sentence(t.isin && describeDeal(t, info), t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
     t.settlementDate && `to settle ${t.settlementDate}`, t.lastDay && `tried until ${t.lastDay}`, t.acceptBy && `if accepted by ${t.acceptBy}`,
     t.tradeId?.length <= 64 && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
     t.mayHold && "may be held");
@@ -139,9 +147,9 @@ function finding({ record, status }, info) {
     h("p", describe(record, info)),
     h("p", sentence(`Given by ${record.instructedBy} at ${moment(record.instructedAt)}`, record.decidedBy && `decided by ${record.decidedBy}`)),
     h("p", h("strong", known ? `It is ${sentence(stateOf(status),
-      given && status.trade.cash && figure(status.trade.cash) !== figure(given.cash) && `for ${money(status.trade.cash, info)} as it was matched`,
+      given && given.kind !== "free" && status.trade.cash && figure(status.trade.cash) !== figure(given.cash) && `for ${money(status.trade.cash, info)} as it was matched`,
       status.state === "unmatched" && status.onHoldBy && "on hold", status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` : `It is ${describeResult(record.result)}`)),
-    status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} for ${money(p.trade.cash, info)}: ${sentence(p.state, p.reason, p.why)}`)),
+    status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} ${price(p.trade, info)}: ${sentence(p.state, p.reason, p.why)}`)),
     h("p", recordButtons(record, info), status && statusButtons(status, info))];
 }
 

@@ -1,0 +1,48 @@
+//go:build long
+
+package watch
+
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+
+	"korvane.example/korvane/internal/lab/localnet"
+)
+
+func TestFreeDeliveriesAndPaymentsGoThroughGateways(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	m.listParties()
+	m.tool("mint", "--to", bob, "--asset", bond, "--amount", "3")
+	m.tool("mint", "--to", ada, "--asset", "CASH", "--amount", "1250")
+	buyer, seller := m.gatewayWith(ada, hung, "--iso-tolerance", "t2s"), m.gatewayWith(bob, hung)
+	before := seller.cash()
+	due := fmt.Sprintf(`"settlementDate": %q`, m.today)
+
+	seller.instruct("ZERO", "side", m.terms(ada, 1, "0.00"), "refused BAD_AMOUNT")
+	seller.instruct("PRICED", "side", m.terms(ada, 1, "1.00", `"kind": "free"`), "refused BAD_AMOUNT")
+	seller.instruct("GIFT", "side", m.terms(ada, 1, "1.00", `"kind": "gift"`), "refused BAD_KIND")
+
+	buyer.answers("POST", "iso20022", m.sese023("IN", "APMT", "FREE", "248750.10", "0", "250000", "1"), 200, "CMIS", "<Pmt>FREE<")
+	seller.instruct("OUT", "side", m.terms(ada, 1, "", `"kind": "free"`, due), "saved")
+	buyer.answers("POST", "iso20022", m.sese023("PAY", "TRAD", "CLAI", "248750.10", "12.50", "250000", "0"), 200, "CMIS", "PFOD")
+	seller.instruct("CLAIM", "side", m.terms(ada, 0, "12.50", `"kind": "payment"`, due), "saved")
+	whole := []string{`"kind": "free"`, `"tradeId": "WHOLE"`, `"shape": 2`}
+	signature := seller.instruct("WHOLE", "trade", m.terms(ada, 2, "", whole...), "signed").Signature
+	buyer.instruct("WHOLE", "trade", m.terms(ada, 2, "0.00", append(whole, fmt.Sprintf(`"counterpartySignature": %q`, base64.StdEncoding.EncodeToString(signature)))...), "saved")
+
+	for reference, kind := range map[string]string{"OUT": "free", "CLAIM": "payment", "WHOLE": "free"} {
+		if trade := seller.comesTo(reference, "settled").Trade; trade.Kind != kind {
+			t.Errorf("%s settled as %v", reference, trade)
+		}
+	}
+	seller.instruct("OUT", "side", m.terms(ada, 1, "", `"kind": "free"`, due), "saved")
+	buyer.comesTo("IN", "settled")
+	buyer.comesTo("PAY", "settled")
+	buyer.answers("GET", "iso20022?reference=IN", "", 200, "sese.025", "<Pmt>FREE<", "<AcctOwnrTxId>IN<")
+	buyer.answers("GET", "iso20022?reference=PAY", "", 200, "sese.025", "PFOD", ">12.50<", "DBIT")
+	await(t, "the payment to show", func() bool { return seller.cash() == before+1250 })
+}
