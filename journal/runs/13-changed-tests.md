@@ -382,3 +382,5 @@ That reader did not see the core dump or repeat the runs with a panic or Go 1.27
 `TestTheCouncilHoldsNoCallback` passes over the types of package protocol, and now also over the council's two other names for `protocol.Network`.
 
 `TestAByzantineReplicaCannotMoveTheTimeOfFinality` wanted a time after any three readings. It is kept for version 3 under that name with `InVersion3`. The test with the old name now runs under [version 4's rule](../105-disputed-times.md), with the same bounds on the time, every choice of the last reading, and an outage besides.
+
+`TestBrokenCallsPanic` wanted netting to panic on an obligation with no quantity, which is now a payment alone. It wants that of one with neither amount, and of one with a negative quantity. `TestChangingAnyTermIsAConflict` changes the kind together with the cash, since neither can change alone. The oracle `checkFairToOthers` has two more clauses, which apply only to an obligation with an amount of zero.
