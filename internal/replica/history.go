@@ -95,6 +95,26 @@ func (s *Self) AwaitCovered(ctx context.Context, height uint64) error {
 	return nil
 }
 
+// AwaitCoveredGoverning is AwaitCovered for a ballot or a decree, which no worker takes: see [heads.Guard.CoverGoverning].
+func (s *Self) AwaitCoveredGoverning(ctx context.Context, height uint64) error {
+	if s.heads == nil || !s.Net().CoversConfirmations() {
+		return nil
+	}
+	return s.heads.CoverGoverning(ctx, height)
+}
+
+// StartChecked reports whether this process knows that [Self.AwaitCovered] will not fail for want of a ledger's first answer.
+func (s *Self) StartChecked() bool {
+	switch {
+	case !s.Net().CoversConfirmations():
+	case s.heads != nil:
+		return s.heads.StartChecked()
+	case s.mirror != nil:
+		return s.mirror.Counterfoil().Height > 0
+	}
+	return true
+}
+
 // Disown has this node tell another group that it is given up, until it has been recovered in some epoch or later. Zero undoes that.
 func (s *Self) Disown(g protocol.Group, until uint32) {
 	if s.heads != nil {

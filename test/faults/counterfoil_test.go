@@ -53,6 +53,35 @@ func TestAMemberStopsACouncilThatHasLostItsTrade(t *testing.T) {
 	})
 }
 
+// The whole network restarts, and the ledgers come later. Nothing tells the council that its disks are not backups.
+func TestANewlyStartedCouncilAcknowledgesNothingUntilItHearsALedger(t *testing.T) {
+	t.Parallel()
+	tellOverDays(t, protocol.DefaultGenesis("unheard"), 1, 0, func(s *story) {
+		next := s.trade("next", s.Network.Day(1), 10)
+		cancellation := new(s.trade("stopped", s.Network.Day(1), 10)).Cancellation()
+		s.must(errors.Join(s.as(next.Buyer).SignObligation(&cancellation), s.as(next.Seller).SignObligation(&cancellation)))
+		s.kill(everyone...)
+		s.start(authorities...)
+		s.await("the cancellation to be saved without an answer", func() bool {
+			for _, row := range []protocol.Obligation{next, cancellation} {
+				s.wantNoAnswer(func(ctx context.Context) error {
+					_, err := s.as(next.Buyer).Submit(ctx, row)
+					return err
+				})
+			}
+			statuses, err := s.as(next.Buyer).Status(s.ctx, cancellation.Identity)
+			s.must(err)
+			return statuses[0].State != client.Unknown
+		})
+		if statuses, err := s.as(next.Buyer).Status(s.ctx, next.Identity); err != nil || statuses[0].State != client.Unknown {
+			s.failf("a trade that was turned away has the status %+v (error: %v)", statuses, err)
+		}
+
+		s.start(reserve[:protocol.ReserveLedger.Quorum()]...)
+		s.wantAnswer(next, protocol.Answer{Cycle: 1}, client.Pending)
+	})
+}
+
 // The council is down throughout, and each command is a process of its own.
 func TestALedgerConfirmsNoSecondHistoryToAnIssuersCommands(t *testing.T) {
 	t.Parallel()

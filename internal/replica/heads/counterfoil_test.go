@@ -11,8 +11,16 @@ import (
 // counterfoil is confirm, and returns what the member is given.
 func (w *world) counterfoil(g protocol.Group, height uint64) protocol.Counterfoil {
 	w.Helper()
-	w.confirm(g, height)
-	c := w.nodes[g.Node(0)].guard.Counterfoil()
+	guard := w.nodes[g.Node(0)].guard
+	cover := guard.Cover
+	if !guard.StartChecked() { // A council that has started out of reach confirms only ballots and decrees.
+		cover = guard.CoverGoverning
+	}
+	w.grow(height, seats(g)...)
+	if err := cover(w.Context(), height); err != nil {
+		w.Fatal(err)
+	}
+	c := guard.Counterfoil()
 	if err := w.cast.Net.VerifyCounterfoil(g, c); err != nil || c.Height != height {
 		w.Fatalf("block %d is confirmed with a counterfoil of block %d (error: %v)", height, c.Height, err)
 	}

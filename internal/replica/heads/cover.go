@@ -3,6 +3,7 @@ package heads
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -35,8 +36,23 @@ type coverer struct {
 
 // Cover returns once keepers have saved a head that covers a block of this node's log, so that the group cannot lose it unnoticed.
 // The group's work must not depend on another's, so it also returns if no keeper is in reach, or they do not answer.
-// In either case it also waits for a [Guard.Counterfoil] that covers the block. It may end with [ErrDisowned].
+// In either case it also waits for a [Guard.Counterfoil] that covers the block. It may end with [ErrDisowned] or [ErrUnchecked].
 func (g *Guard) Cover(ctx context.Context, height uint64) error {
+	if err := g.awaitStartCheck(ctx); err != nil {
+		return err
+	}
+	return g.cover(ctx, height)
+}
+
+// CoverGoverning is Cover for a ballot or a decree. A group takes those whatever the others make of it, since they may have to be recovered first.
+func (g *Guard) CoverGoverning(ctx context.Context, height uint64) error {
+	if err := g.cover(ctx, height); !errors.Is(err, ErrDisowned) {
+		return err
+	}
+	return nil
+}
+
+func (g *Guard) cover(ctx context.Context, height uint64) error {
 	if height <= min(g.covered.Load(), g.Counterfoil().Height) && g.standing() == nil {
 		return nil
 	}

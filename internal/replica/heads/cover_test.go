@@ -1,7 +1,6 @@
 package heads
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -149,23 +148,6 @@ func TestAGroupThatIsGivenUpConfirmsNothingOutOfReach(t *testing.T) {
 			w.kill(keepersOf(council)...)
 			if w.disown(council, 1, 11) == nil {
 				t.Error("it confirms")
-			}
-		})
-	})
-}
-
-func TestAGroupThatHasGoneBackConfirmsNothingOutOfReach(t *testing.T) {
-	knownbug.Expect(t, "restored-group-serves-unasked", `it confirms a second block 11`, func(t *testing.T) {
-		inWorld(t, func(w *world) {
-			w.confirm(council, 11)
-			w.kill(keepersOf(council)...)
-			w.start(past{height: 10}, seats(council)...)
-			w.pass(time.Minute)
-			w.grow(11, seats(council)...)
-			ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
-			defer cancel()
-			if w.nodes[0].guard.Cover(ctx, 11) == nil {
-				t.Error("it confirms a second block 11")
 			}
 		})
 	})

@@ -20,12 +20,14 @@ const beat = 100 * time.Millisecond
 
 // The first byte of a one-way message. The topic's one call is the question to a keeper.
 const (
-	msgMarks      = iota + 1 // to a peer: sign these
-	msgShares                // the reply
-	msgDeposit               // to a keeper: its run, and the heads
-	msgAskAgain              // from a keeper: that deposit named another run
-	msgDepositNow            // as msgDeposit, after a height: save it at once
-	msgSaved                 // the reply: that height, and whether the keeper has given the group up
+	msgMarks        = iota + 1 // to a peer: sign these
+	msgShares                  // the reply
+	msgDeposit                 // to a keeper: its run, and the heads
+	msgAskAgain                // from a keeper: that deposit named another run
+	msgDepositNow              // as msgDeposit, after a height: save it at once
+	msgSaved                   // the reply: that height, and whether the keeper has given the group up
+	msgAskStart                // to a peer: may you confirm?
+	msgStartChecked            // the reply, if it may
 )
 
 // maxMessage is more than any honest one-way message.
@@ -90,6 +92,7 @@ type Guard struct {
 	renewer
 	stamper
 	coverer
+	startCheck
 }
 
 // mail is what one node has sent, and the guard's goroutine has yet to look at. Newer replaces older.
@@ -108,6 +111,7 @@ func New(c Config, saved Saved) *Guard {
 		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),
 		confirming: make(chan confirmation), urgent: make(chan struct{}, 1), shown: make(chan Mark),
 	}
+	g.passed = make(chan struct{})
 	g.foil.Store(new(protocol.Counterfoil))
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if g.keeps(id) {
@@ -143,6 +147,10 @@ func (g *Guard) receive(from int, msg []byte) {
 	switch m := &g.mail[sender]; {
 	case kind == msgAskAgain:
 		m.askAgain = true
+	case kind == msgAskStart && sender.Group() == g.group:
+		g.askedBy[sender.Index()].Store(true)
+	case kind == msgStartChecked && sender.Group() == g.group:
+		g.passedAt[sender.Index()].Store(true)
 	case kind == msgSaved:
 		r := wire.NewReader(body)
 		m.saved = max(m.saved, r.Uint())
@@ -188,6 +196,7 @@ func (g *Guard) Run(ctx context.Context) error {
 		case <-timer.C:
 			g.ask(ctx)
 			g.review()
+			g.shareStartCheck()
 			g.renew()
 			timer.Reset(idle.UntilBeat(g.pace()))
 		case <-ctx.Done():

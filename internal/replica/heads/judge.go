@@ -137,6 +137,7 @@ func (g *Guard) review() {
 		g.Changed()
 	}
 	g.heard.Store(g.anyQuorum(hasReplied)) // Whoever sees this sees the lack too.
+	g.checkStart()
 	g.report(lack)
 	g.remember(lacked)
 	if lack == nil && len(g.waiting) > 0 && g.asked() {

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"path"
 	"slices"
 
@@ -10,14 +9,13 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/heads"
 	"korvane.example/korvane/protocol"
 )
 
 // confirming lists the calls that tell a caller that its write is saved. Submit knows its block, and waits for itself.
 var confirming = []string{"Reserve", "SubmitMandates", "SubmitSeal", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
 
-// governing lists those that a group still answers once it is given up, since another may have to be recovered first.
+// governing lists those that a group still answers once it is given up, or before it has heard from a ledger, since another may have to be recovered first.
 var governing = []string{"CastBallot", "PutDecree"}
 
 // AwaitCovered holds an answer back until another group could tell if this one lost a block.
@@ -33,8 +31,11 @@ func onceCovered(n *replica.Node) connect.ServerInterceptor {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 			if call := path.Base(spec.Procedure); slices.Contains(confirming, call) {
 				stream = heldBack{ServerStream: stream, await: func() error {
-					err := n.AwaitCovered(ctx, n.Orderer.Log().Height())
-					if err == nil || errors.Is(err, heads.ErrDisowned) && slices.Contains(governing, call) {
+					await := n.AwaitCovered
+					if slices.Contains(governing, call) {
+						await = n.AwaitCoveredGoverning
+					}
+					if await(ctx, n.Orderer.Log().Height()) == nil {
 						return nil
 					}
 					return api.Error(protocol.NotReady)

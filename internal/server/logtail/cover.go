@@ -63,7 +63,7 @@ func (t *Tail) Cover(ctx context.Context, height uint64) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if height <= t.covered {
+	if height <= t.covered && t.foil.Load() != nil {
 		return nil
 	}
 	height = max(height, t.Height())

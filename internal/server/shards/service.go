@@ -87,6 +87,9 @@ func subset(obligations []protocol.Obligation, rows []int) []protocol.Obligation
 
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	if err := s.admitAfterStart(ctx, request.Obligations); err != nil {
+		return nil, err
+	}
 	turn, err := s.Submissions.Enter(ctx, request)
 	if err != nil {
 		return nil, err
