@@ -149,7 +149,8 @@ step needs the same --key, which signs them: any key file that only you hold.
 With --balances it prints, as CSV, what each member held just after that cycle settled, as
 its statement closes, and puts its report on standard error. With --balances end it prints what
 each holds where the ledgers' histories end. Only that list is fit for a new genesis. With
---salvaged it first asks any running authorities whether a ledger had come further.
+--salvaged it first asks any running authorities whether a ledger had come further. The report
+names any cycle's lock that has no certificate in these histories, and so is in doubt.
 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
@@ -223,11 +224,22 @@ func tellBalances(cmd *cobra.Command, asJSON bool, report *audit.Report) error {
 	case report.Figures.MovedSince:
 		fmt.Fprintln(out, "Balances have moved since that cycle. For what members hold now, give --balances end.")
 	}
+	tellLocksInDoubt(out, report.Figures.LocksInDoubt)
 	rows := [][]string{{"member", "asset", "balance", "pledged"}}
 	for _, b := range report.Figures.Balances {
 		rows = append(rows, []string{textfile.Inert(b.Member), textfile.Inert(b.Asset), fmt.Sprint(b.Amount), fmt.Sprint(b.Pledged)})
 	}
 	return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
+}
+
+func tellLocksInDoubt(out io.Writer, locks []audit.LockInDoubt) {
+	for _, l := range locks {
+		fmt.Fprintf(out, "IN DOUBT: %s holds a lock for cycle %d, of the proposal %s, whose commit would change %d balances.\n", l.Ledger, l.Cycle, l.Digest, len(l.IfCommitted))
+	}
+	if len(locks) > 0 {
+		fmt.Fprintln(out, "These histories have no certificate for that, so the list is as if it were aborted. A lost council may have committed it: "+
+			"ask the members for a proof before you mint these balances. With --json, locks_in_doubt has what a commit would move.")
+	}
 }
 
 func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, balances string) (_ *audit.Report, passed bool, _ error) {

@@ -384,3 +384,6 @@ That reader did not see the core dump or repeat the runs with a panic or Go 1.27
 `TestAByzantineReplicaCannotMoveTheTimeOfFinality` wanted a time after any three readings. It is kept for version 3 under that name with `InVersion3`. The test with the old name now runs under [version 4's rule](../105-disputed-times.md), with the same bounds on the time, every choice of the last reading, and an outage besides.
 
 `TestBrokenCallsPanic` wanted netting to panic on an obligation with no quantity, which is now a payment alone. It wants that of one with neither amount, and of one with a negative quantity. `TestChangingAnyTermIsAConflict` changes the kind together with the cash, since neither can change alone. The oracle `checkFairToOthers` has two more clauses, which apply only to an obligation with an amount of zero.
+
+A newly started council now [confirms nothing to members until it has heard a ledger](../100a-a-newly-started-council.md). `TestAMembersCounterfoilStopsAGroupThatHasGoneBackOutOfReach` restarts a council out of reach and then needs a counterfoil, so in those cases it now takes a ballot's. Its faults, times and checks are the same.
+`TestAGroupThatHasGoneBackConfirmsNothingOutOfReach` became `TestACouncilThatHasGoneBackConfirmsNothingOutOfReach`, and asks all seven authorities.

@@ -21,6 +21,7 @@ func (w *world) covers(id protocol.NodeID, height uint64) error {
 func TestACouncilThatHasGoneBackConfirmsNothingOutOfReach(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.confirm(council, 11)
+		w.pass(renewEvery + saveEvery) // A confirmation waits for one ledger, and either may be the first to come back.
 		w.kill(keepersOf(council)...)
 		w.start(past{height: 10}, seats(council)...)
 		w.pass(time.Minute)

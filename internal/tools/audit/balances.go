@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,24 @@ type Balance struct {
 	Pledged int64 `json:"pledged,string"`
 }
 
+// A LockInDoubt is a cycle's lock that a ledger still holds, and whose certificate no history has. A council
+// that is lost may have committed it, and told members so. The last balances are those of an abort.
+type LockInDoubt struct {
+	Ledger string `json:"ledger"`
+	Cycle  uint64 `json:"cycle,string"`
+	// Digest is the proposal's, in hexadecimal. Both ledgers' locks of one attempt have the same.
+	Digest string `json:"digest"`
+	// IfCommitted is what a commit would add to each balance.
+	IfCommitted []Move `json:"if_committed"`
+}
+
+// A Move is a change to what a member holds of an asset.
+type Move struct {
+	Member string `json:"member"`
+	Asset  string `json:"asset"`
+	Amount int64  `json:"amount,string"`
+}
+
 // A listing says which balances are wanted.
 type listing struct {
 	cycle uint64
@@ -33,6 +52,7 @@ func (a *Audit) ListBalances(cycle uint64) { a.listing = &listing{cycle: cycle} 
 
 // ListLastBalances has it list what members hold where the ledgers' logs end, with all that moved after the last cycle.
 // A certificate that only the council or the other ledger has is applied to its lock. Nothing is listed if the ledgers are further apart.
+// A cycle's lock that is left is named in [Figures.LocksInDoubt].
 func (a *Audit) ListLastBalances() { a.listing = &listing{atEnd: true} }
 
 // noteBalances keeps the balances as they are now, if they are wanted for this cycle. Call it at the end of the block
@@ -85,8 +105,26 @@ func (wanted listing) fill(ctx context.Context, f *Figures, c *councilAudit, led
 	}
 	for _, l := range ledgers {
 		l.noted = l.list()
+		f.LocksInDoubt = append(f.LocksInDoubt, l.locksInDoubt()...)
 	}
 	f.Balances = notedBalances(ledgers)
+}
+
+// locksInDoubt returns the cycles' locks that the ledger holds. Those of reservations are in the balances, as pledged.
+func (l *ledgerAudit) locksInDoubt() (all []LockInDoubt) {
+	net := l.Network()
+	for digest, held := range l.locks {
+		if held.cycle == 0 {
+			continue
+		}
+		moves := []Move{}
+		for _, leg := range held.legs {
+			moves = append(moves, Move{Member: net.MemberName(leg.Account.Member()), Asset: net.AssetName(leg.Account.Asset()), Amount: leg.Amount})
+		}
+		all = append(all, LockInDoubt{Ledger: l.name.Group.String(), Cycle: held.cycle, Digest: hex.EncodeToString(digest[:]), IfCommitted: moves})
+	}
+	slices.SortFunc(all, func(a, b LockInDoubt) int { return cmp.Compare(a.Digest, b.Digest) })
+	return all
 }
 
 // obeyAll ends each lock whose certificate another group's history has.

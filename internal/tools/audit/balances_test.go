@@ -104,9 +104,20 @@ func TestTheLastBalancesHaveAllThatEitherLedgerHasMadeFinal(t *testing.T) {
 	w.Trade("ada", "bob", "GILT", 1, 50)
 	w.Cut()
 	w.Exchange()
-	story.Want(t, "under a lock", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, held(400, 4))
+	f = lastBalances(t, w, old, (*audit.Audit).ListLastBalances)
+	story.Want(t, "under a lock", f.Balances, held(400, 4))
+	if len(f.LocksInDoubt) != 2 {
+		t.Fatalf("the lost council has committed cycle 3, and the locks in doubt are %+v", f.LocksInDoubt)
+	}
+	digest := f.LocksInDoubt[0].Digest
+	story.Want(t, "the locks in doubt", f.LocksInDoubt, []audit.LockInDoubt{
+		{Ledger: protocol.TitleNet.String(), Cycle: 3, Digest: digest, IfCommitted: []audit.Move{{Member: "ada", Asset: "GILT", Amount: 1}, {Member: "bob", Asset: "GILT", Amount: -1}}},
+		{Ledger: protocol.ReserveLedger.String(), Cycle: 3, Digest: digest, IfCommitted: []audit.Move{{Member: "ada", Asset: "CASH", Amount: -50}, {Member: "bob", Asset: "CASH", Amount: 50}}},
+	})
 	w.Instruct(protocol.TitleNet)
-	story.Want(t, "with a commit at one ledger", lastBalances(t, w, old, (*audit.Audit).ListLastBalances).Balances, slices.Insert(held(350, 5), 1, paid(50)))
+	f = lastBalances(t, w, old, (*audit.Audit).ListLastBalances)
+	story.Want(t, "with a commit at one ledger", f.Balances, slices.Insert(held(350, 5), 1, paid(50)))
+	story.Want(t, "the locks in doubt then", len(f.LocksInDoubt), 0)
 }
 
 // Members have been told of these certificates, and both ledgers are lost before any reaches them.

@@ -72,6 +72,8 @@ type Figures struct {
 	Balances []Balance `json:"balances,omitempty"`
 	// NoBalances says why those that were asked for cannot be listed.
 	NoBalances string `json:"no_balances,omitempty"`
+	// LocksInDoubt may have changed the last balances, if the council certified them after its history ends.
+	LocksInDoubt []LockInDoubt `json:"locks_in_doubt,omitempty"`
 	// MovedSince says that members hold something else where the ledgers' logs end.
 	MovedSince bool `json:"moved_since,omitempty"`
 
