@@ -132,6 +132,12 @@ func (n *Network) LeavesTraces() bool { return n.ProtocolVersion() >= 3 }
 // AwaitsLastReadings reports whether a ledger waits for its fourth replica's reading of the clock, if the first three could make a block's time late.
 func (n *Network) AwaitsLastReadings() bool { return n.ProtocolVersion() >= 4 }
 
+// AnswersEarlySides reports whether a side of a trade that was cancelled before its trade date is a retry or a conflict, like one of any other saved trade.
+func (n *Network) AnswersEarlySides() bool { return n.ProtocolVersion() >= 4 }
+
+// TellsWhenReservationsDiffer reports whether a beneficiary that names another amount or asset in a draw or a release is told so, and not that there is no such reservation.
+func (n *Network) TellsWhenReservationsDiffer() bool { return n.ProtocolVersion() >= 4 }
+
 // GrantsAllowances reports whether a mandate can sign its time and a cap on its allowance. An outage then adds to that allowance, and no new trade is queued.
 func (n *Network) GrantsAllowances() bool { return n.ProtocolVersion() >= 4 }
 

@@ -67,6 +67,7 @@ const (
 	SupplyLimit         Reason = "SUPPLY_LIMIT"
 	IDReused            Reason = "ID_REUSED"
 	UnknownReservation  Reason = "UNKNOWN_RESERVATION"
+	ReservationDiffers  Reason = "RESERVATION_DIFFERS"
 	NotHeld             Reason = "NOT_HELD"
 	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
 	TakenBack           Reason = "TAKEN_BACK"
@@ -166,6 +167,7 @@ var advice = map[Reason]string{
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
+	ReservationDiffers:  "The reservation has another amount or asset, and can be drawn or released only whole; repeat its own terms under a new id. To lower it, have its holder reserve the smaller amount, and then release this one.",
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TakenBack:           "Its signer took it back while it waited for a cycle's lock; to make it after all, use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",

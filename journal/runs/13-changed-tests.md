@@ -387,3 +387,6 @@ That reader did not see the core dump or repeat the runs with a panic or Go 1.27
 
 A newly started council now [confirms nothing to members until it has heard a ledger](../100a-a-newly-started-council.md). `TestAMembersCounterfoilStopsAGroupThatHasGoneBackOutOfReach` restarts a council out of reach and then needs a counterfoil, so in those cases it now takes a ballot's. Its faults, times and checks are the same.
 `TestAGroupThatHasGoneBackConfirmsNothingOutOfReach` became `TestACouncilThatHasGoneBackConfirmsNothingOutOfReach`, and asks all seven authorities.
+
+From version 4 a beneficiary's draw on other terms is [`RESERVATION_DIFFERS`](../bugs/partial-release-called-unknown.md). The row "Bob draws more" in test/hostile and the judge of test/independent now want that, and the council's two such cases moved to a test of versions 3 and 4.
+The side in `TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood` that wanted `FUTURE_TRADE_DATE` moved to `TestASideOfATradeThatWasCancelledEarlyIsARetryOrAConflict`, which wants that of version 3.

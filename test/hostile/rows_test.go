@@ -126,7 +126,7 @@ func (c *cluster) badRequests(prefix string, held protocol.Request) (rows []badR
 	add("a thief draws as Bob", mallory, protocol.BadSignature, end(protocol.Draw, bob, 1))
 	add("Ada releases as herself", ada, protocol.UnknownReservation, end(protocol.Release, ada, 1))
 	add("Ada releases as Bob", ada, protocol.BadSignature, end(protocol.Release, bob, 1))
-	add("Bob draws more", bob, protocol.UnknownReservation, end(protocol.Draw, bob, 2))
+	add("Bob draws more", bob, protocol.ReservationDiffers, end(protocol.Draw, bob, 2))
 	add("more than there is", ada, protocol.Shortfall, func(q *q) { q.Amount = 1<<63 - 1 })
 	add("nothing", ada, protocol.BadAmount, func(q *q) { q.Amount = 0 })
 	add("unknown beneficiary", ada, protocol.UnknownMember, func(q *q) { q.Beneficiary = "nobody" })

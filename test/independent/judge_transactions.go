@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -135,8 +136,13 @@ func (j *judge) reservations() bool {
 			continue
 		}
 		h := j.holds[usedID{council, q.Member, q.Reservation}]
-		if h == nil || q.Beneficiary != h.made.request.Beneficiary || q.Asset != h.made.request.Asset || q.Amount != h.made.request.Amount {
+		if h == nil || q.Beneficiary != h.made.request.Beneficiary {
 			j.hold(endedOnce, "nobody else ends it, and not on other terms", o.reason() == "UNKNOWN_RESERVATION", q, o.result)
+		} else if q.Asset != h.made.request.Asset || q.Amount != h.made.request.Amount {
+			// From version 4 the beneficiary is told that the terms differ, if the reservation came first.
+			unknown := o.reason() == "UNKNOWN_RESERVATION" && (j.net.Version < 4 || o.firstSent <= h.made.answered)
+			differs := o.reason() == "RESERVATION_DIFFERS" && j.net.protocolVersion(math.MaxUint64) >= 4
+			j.hold(endedOnce, "nobody else ends it, and not on other terms", unknown || differs, q, o.result)
 		} else if !o.applied() {
 			lost = append(lost, o)
 		} else if j.hold(endedOnce, "only what is held is ended, and once", h.made.applied() && h.ended == nil, q) {

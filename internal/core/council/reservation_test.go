@@ -75,12 +75,11 @@ func TestOnlyTheBeneficiaryEndsAReservation(t *testing.T) {
 	forged.Beneficiary = "eve"
 	wantIgnored(t, w, cast.FromMembers(forged))
 
-	// Ada and Bob each claim to be the beneficiary, and Eve claims more than is held.
+	// Ada and Bob each claim to be the beneficiary. Neither learns whether it has guessed the amount.
 	for _, edit := range []func(*protocol.Request){
 		func(q *protocol.Request) { q.Beneficiary = "ada" },
 		func(q *protocol.Request) { q.Beneficiary = "bob" },
-		func(q *protocol.Request) { q.Amount = 100 },
-		func(q *protocol.Request) { q.Asset = "GILT" },
+		func(q *protocol.Request) { q.Beneficiary, q.Amount = "bob", 59 },
 	} {
 		claimed := made
 		edit(&claimed)
@@ -88,6 +87,27 @@ func TestOnlyTheBeneficiaryEndsAReservation(t *testing.T) {
 	}
 	w.Run()
 	w.Holds("ada", cash, 40, 60)
+}
+
+func TestTheBeneficiaryIsToldThatAReservationEndsOnlyWhole(t *testing.T) {
+	for version, want := range map[int]protocol.Reason{3: protocol.UnknownReservation, protocol.Version: protocol.ReservationDiffers} {
+		w := story.New(t, func(g *protocol.Genesis) { g.Version = version })
+		w.Deposit("ada", cash, 100)
+		made := w.Reserve("ada", "eve", cash, 60)
+		w.Run()
+		for _, edit := range []func(*protocol.Request){
+			func(q *protocol.Request) { q.Amount = 10 },
+			func(q *protocol.Request) { q.Amount = 100 },
+			func(q *protocol.Request) { q.Asset = "GILT" },
+		} {
+			claimed := made
+			edit(&claimed)
+			wantAnswer(t, w, w.End(protocol.Draw, claimed), want)
+			wantAnswer(t, w, w.End(protocol.Release, claimed), want)
+		}
+		w.Run()
+		w.Holds("ada", cash, 40, 60)
+	}
 }
 
 func TestTheFirstOfDrawAndReleaseStands(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // A trade that is refused for a future date can be saved once that date has come, so its parties must be able to cancel
 // it before. The index of identities cannot have such an early cancellation, since it is archived a few days after it is
 // written. So the trade has only its lasting copy. Two marks spare other rows the search for one: of its date, and of its short key.
-// The early withdrawal of a side has a lasting record too, and the same marks.
+// A side that is withdrawn early, or acknowledged as a retry of such a trade, has a lasting record too, and the same marks.
 
 // cancelsEarly reports whether a row is a cancellation that may be saved although its trade date is after the latest.
 func (s *Shard) cancelsEarly(row *Row, latest protocol.Date) bool {
@@ -45,21 +45,30 @@ func (s *Shard) markedEarly(short []byte) bool {
 	return s.net.CancelsRefusedTrades() && s.has(earlyKey(short))
 }
 
-// withdrawEarly records the withdrawal of a side whose trade date is after the latest.
-func (s *Shard) withdrawEarly(row *Row, trail *sideTrail) {
-	s.records.Put(sideKeyOf(s.net, row).record(keyEarlySide), wire.AppendUint(nil, s.Open()))
+// endEarly records a side whose trade date is after the latest: with its acknowledgement, or without one as withdrawn.
+func (s *Shard) endEarly(row *Row, trail *sideTrail, acknowledgement *protocol.Answer) {
+	value := wire.AppendUint(nil, s.Open())
+	if acknowledgement != nil {
+		value = row.append(appendAnswer(*acknowledgement, value), 0)
+	}
+	s.records.Put(sideKeyOf(s.net, row).record(keyEarlySide), value)
 	s.markEarly(row.TradeDate, trail.short[:])
 	s.matching.screened.indexed.add(trail.short[:])
 	s.countAhead(row)
 }
 
-// withdrawnEarly returns the history of a side, if it has such a withdrawal.
-func (s *Shard) withdrawnEarly(key sideKey, trail *sideTrail) (h sideHistory, found bool) {
-	if !trail.unseen && s.net.TakesProvisos() {
-		h.endedIn, found = machine.Lookup(s.records, key.record(keyEarlySide), (*wire.Reader).Uint)
-		h.answer.Reason = protocol.SideWithdrawn
+// endedEarly returns the history of a side, if it has such a record.
+func (s *Shard) endedEarly(key sideKey, trail *sideTrail) (_ sideHistory, found bool) {
+	if trail.unseen || !s.net.TakesProvisos() {
+		return sideHistory{}, false
 	}
-	return h, found
+	return machine.Lookup(s.records, key.record(keyEarlySide), func(r *wire.Reader) sideHistory {
+		cycle := r.Uint()
+		if r.Len() == 0 {
+			return sideHistory{endedIn: cycle, answer: protocol.Answer{Reason: protocol.SideWithdrawn}}
+		}
+		return readAcknowledgedSide(r, cycle)
+	})
 }
 
 // screen says of some short keys whether each may be in the index or, if some date has early marks, may have one.

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood(t *testing.T) {
 		trade, cancellation := w.Obligation(mistake), w.Obligation(mistake.Cancellation())
 		sides := []protocol.Obligation{w.Side(mistake, buyer, "A", 0), w.Side(mistake, seller, "B", 0)}
 		saved, future := protocol.Answer{Cycle: 1}, protocol.Answer{Reason: protocol.FutureTradeDate}
-		story.Want(t, "in one batch", w.Submit(trade, cancellation, trade, cancellation, sides[0]), []protocol.Answer{future, saved, saved, saved, future})
+		story.Want(t, "in one batch", w.Submit(trade, cancellation, trade, cancellation), []protocol.Answer{future, saved, saved, saved})
 		story.Want(t, "another trade of that date", w.Submit(w.Obligation(other))[0], future)
 
 		w.SettleUntil(mistake.TradeDate)
@@ -71,4 +72,51 @@ func TestASideThatIsRefusedForAFutureDateCanBeWithdrawn(t *testing.T) {
 
 	old := story.New(t, func(g *protocol.Genesis) { g.Version = 2 })
 	wantReasons(t, "in version 2", old.Submit(old.Withdrawal(rows[1])), protocol.FutureTradeDate)
+}
+
+func TestASideOfATradeThatWasCancelledEarlyIsARetryOrAConflict(t *testing.T) {
+	for _, timing := range []protocol.Timing{{}, {SettlementDate: cast.Today.AddDays(50), LastDay: cast.Today.AddDays(80)}} {
+		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = (12 * time.Hour).Milliseconds() })
+		mistake := futureTrade("MISTAKE", 20)
+		mistake.Timing = timing
+		dearer := mistake
+		dearer.Cash++
+		side, withdrawn := w.Side(mistake, buyer, "A", 0), w.Side(mistake, seller, "W", 0)
+		rows := []protocol.Obligation{
+			w.Obligation(mistake.Cancellation()), side, side, w.Side(dearer, seller, "B", 0), w.Side(dearer, buyer, "A", 0), w.Withdrawal(side), w.Withdrawal(withdrawn), withdrawn,
+		}
+		match := protocol.Match{Cash: mistake.Cash}
+		want := []protocol.Answer{
+			{Cycle: 1}, {Cycle: 1, Match: match}, {Cycle: 1, Match: match}, {Reason: protocol.Conflict, Differs: protocol.TermCash}, {Reason: protocol.SideChanged},
+			{Reason: protocol.AlreadyMatched, Cycle: 1, Match: match}, {}, {Reason: protocol.SideWithdrawn},
+		}
+		story.Want(t, "in one batch", w.Submit(rows...), want)
+		for _, day := range []int{-10, 0, 1} { // The records of the first day are archived meanwhile.
+			w.SettleUntil(mistake.TradeDate.AddDays(day))
+			story.Want(t, fmt.Sprint("on day ", day), w.Submit(rows...), want)
+			status := w.Shards[w.Net.Shard(&side.Identity)].FindSide(new(side.SideID()))
+			story.Want(t, "the side's answer in its status", status.Answer, want[1])
+			story.Want(t, "its terms", status.Terms, mistake.Terms)
+		}
+		w.SettleUntil(mistake.TradeDate.AddDays(w.Net.TradeDays + 4))
+		wantReasons(t, "once its date is forgotten", w.Submit(side), protocol.Forgotten)
+	}
+
+	old, mistake := story.New(t, func(g *protocol.Genesis) { g.Version = 3 }), futureTrade("MISTAKE", 20)
+	wantReasons(t, "in version 3", old.Submit(old.Obligation(mistake.Cancellation()), old.Side(mistake, buyer, "A", 0)), protocol.OK, protocol.FutureTradeDate)
+}
+
+// Their records are never archived, so they share the limit of provisos and early withdrawals.
+func TestSidesOfATradeThatWasCancelledEarlyAreLimited(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.ObligationTotal, g.Shards = 64, 1 })
+	mistake := futureTrade("MISTAKE", 20)
+	w.Submit(w.Obligation(mistake.Cancellation()))
+	var sides []protocol.Obligation
+	for i := range w.Net.ChangeTotal() {
+		sides = append(sides, w.Side(mistake, buyer, fmt.Sprint("A", i), 0))
+	}
+	answers := w.Submit(sides...)
+	wantReasons(t, "the first and the last", []protocol.Answer{answers[0], answers[len(sides)-1]}, protocol.OK, protocol.ObligationLimit)
+	w.Settle()
+	wantReasons(t, "in the next cycle", w.Submit(sides[len(sides)-1]), protocol.OK)
 }

@@ -77,15 +77,17 @@ func (s *Shard) keepSideIfLasting(key sideKey, side *Row, answer protocol.Answer
 // lastingSide is historyOf for a side whose trade date is forgotten. It finds it for as long as its trade is found.
 // The side counts as taken in the cycle in which it ended, since its sender had one key throughout.
 func (s *Shard) lastingSide(key sideKey) (_ sideHistory, remembered bool) {
-	h, found := machine.Lookup(s.records, key.record(keyLastingSide), func(r *wire.Reader) (h sideHistory) {
-		h.endedIn = r.Uint()
-		h.takenIn = h.endedIn
-		h.answer = readAnswer(r)
-		h.first = readAlone(r)
-		return h
-	})
+	h, found := machine.Lookup(s.records, key.record(keyLastingSide), func(r *wire.Reader) sideHistory { return readAcknowledgedSide(r, r.Uint()) })
 	if !found || !s.searchLasting(tradeOfSide(&h.first, h.answer.Match)).found {
 		return sideHistory{}, false
 	}
 	return h, true
+}
+
+// readAcknowledgedSide takes all that is left as the answer and the row of a side that was taken and ended in one cycle.
+func readAcknowledgedSide(r *wire.Reader, cycle uint64) sideHistory {
+	h := sideHistory{takenIn: cycle, endedIn: cycle}
+	h.answer = readAnswer(r)
+	h.first = readAlone(r)
+	return h
 }

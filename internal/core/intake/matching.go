@@ -199,6 +199,7 @@ const (
 	completeRequests             // It is the second.
 	modifyTrade                  // It is the next version of a party's conditions.
 	withdrawSideEarly            // It ends a side whose trade date has not come.
+	attachSideEarly              // It is noted as a retry of a trade that was cancelled before its date.
 	keepProviso                  // It is the next version of a signer's proviso.
 )
 
@@ -270,11 +271,12 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 	if row.TradeID != "" && !trail.unsaved {
 		ruling.earlier = s.searchFor(row)
 	}
-	if ruling.earlier.early && row.TradeDate > latest { // The side's own records must not have a future date either.
+	early := ruling.earlier.early && row.TradeDate > latest // The index cannot have a side with a future date either.
+	if early && !s.net.AnswersEarlySides() {
 		return refuseSide(protocol.FutureTradeDate)
 	}
 	if trade := &ruling.earlier.trade; ruling.earlier.found {
-		return s.judgeLateSide(row, trade)
+		return s.judgeLateSide(row, trade, early)
 	}
 	var differs protocol.TermSet
 	if row.TradeID == "" {
@@ -307,12 +309,14 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 }
 
 // judgeLateSide judges a new side whose trade id is saved already.
-func (s *Shard) judgeLateSide(row *Row, trade *savedTrade) sideRuling {
+func (s *Shard) judgeLateSide(row *Row, trade *savedTrade, early bool) sideRuling {
 	switch answer := s.answerBySaved(row, &trade.Row, trade.cycle); {
 	case answer.Reason != protocol.OK:
 		return sideRuling{answer: answer}
-	case s.writesLeft(row) <= 0:
+	case early && s.roomAhead(row) <= 0, !early && s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
+	case early:
+		return sideRuling{answer: answer, effect: attachSideEarly}
 	default:
 		return sideRuling{answer: answer, effect: attachSide}
 	}
@@ -403,7 +407,9 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	case withdrawSide:
 		s.withdraw(row, trail, s.numberOfRow(i))
 	case withdrawSideEarly:
-		s.withdrawEarly(row, trail)
+		s.endEarly(row, trail, nil)
+	case attachSideEarly:
+		s.endEarly(row, trail, &ruling.answer)
 	case keepProviso:
 		s.keepProviso(row, a.key(i))
 	case keepRequest:

@@ -177,7 +177,7 @@ func (s *Shard) keepProviso(row *Row, short []byte) {
 	s.countAhead(row)
 }
 
-// Provisos and early withdrawals leave records that are never archived, as modifications do, and have the same limits. They are
+// Provisos, and sides that end early, leave records that are never archived, as modifications do, and have the same limits. They are
 // counted apart from those, under numbers that no member has, so that they keep out no hold.
 const (
 	aheadOfMembers = 1 << 31
@@ -192,7 +192,7 @@ func (r *Row) aheadCounter() protocol.Member {
 	return aheadOfMembers + r.sender()
 }
 
-// roomAhead returns how many more provisos and early withdrawals a row's sender may have saved in the open cycle, in this shard.
+// roomAhead returns how many more provisos, early withdrawals and early sides a row's sender may have saved in the open cycle, in this shard.
 func (s *Shard) roomAhead(row *Row) int64 {
 	total := protocol.Divide(s.net.ChangeTotal(), len(s.net.Members)+len(s.net.Venues), s.net.Shards)
 	total.Portion = max(total.Portion, 1)

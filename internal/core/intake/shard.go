@@ -40,7 +40,7 @@ const (
 	keyVersion     = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
 	keyCarriedSide = 'w' // the number of a side that waited at the switch from version 1: its signed row
 	keyCancelled   = 'x' // a Ref: when its cancellation was saved
-	keyEarlySide   = 'z' // a side: when it was withdrawn, before its trade date came
+	keyEarlySide   = 'z' // a side: when it was withdrawn or acknowledged, before its trade date came
 )
 
 // recentCycles is how many closed cycles keep their last batches in memory for the council to collect.

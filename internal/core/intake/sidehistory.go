@@ -154,7 +154,7 @@ func (s *Shard) historyOf(row *Row, trail *sideTrail) (h sideHistory, remembered
 	if s.Forgotten(row.TradeDate) {
 		return s.lastingSide(key)
 	}
-	if early, found := s.withdrawnEarly(key, trail); found {
+	if early, found := s.endedEarly(key, trail); found {
 		return early, true
 	}
 	if copied {

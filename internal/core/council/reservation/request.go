@@ -130,9 +130,12 @@ func (d Desk) refusal(q *protocol.Request) protocol.Reason {
 		return protocol.OK
 	}
 	r := d.Reservation(q.Member, q.Reservation)
-	switch made := &r.Request; {
-	case r.Stage == Unknown || made.Beneficiary != q.Beneficiary || made.Asset != q.Asset || made.Amount != q.Amount:
-		return protocol.UnknownReservation
+	made := &r.Request
+	switch differs := made.Asset != q.Asset || made.Amount != q.Amount; {
+	case r.Stage == Unknown, made.Beneficiary != q.Beneficiary, differs && !d.net().TellsWhenReservationsDiffer():
+		return protocol.UnknownReservation // Only its beneficiary, who has signed this, may learn that there is one.
+	case differs:
+		return protocol.ReservationDiffers
 	case r.Stage != Held:
 		return protocol.NotHeld
 	}
