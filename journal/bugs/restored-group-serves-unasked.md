@@ -19,4 +19,5 @@ A ledger cannot wait for the council, since it could then never dismiss a lost o
 ## Tests
 
 `TestACouncilThatHasGoneBackConfirmsNothingOutOfReach`, which was expected to fail, and on real processes `TestANewlyStartedCouncilAcknowledgesNothingUntilItHearsALedger`.
+`TestALedgerThatHasGoneBackConfirmsNothingOutOfReach` is expected to fail.
 For counterfoils, `TestAMembersCounterfoilStopsAGroupThatHasGoneBackOutOfReach` and `TestAMemberStopsACouncilThatHasLostItsTrade`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // covers has a group order a block, and returns what comes of a member's confirmation at one of its nodes.
@@ -93,5 +94,20 @@ func TestANewlyStartedLedgerConfirmsWithoutTheCouncil(t *testing.T) {
 		if took := w.confirm(reserve, 11); took > beat {
 			t.Errorf("a confirmation waits for %v", took)
 		}
+	})
+}
+
+// This is the price of the test above.
+func TestALedgerThatHasGoneBackConfirmsNothingOutOfReach(t *testing.T) {
+	knownbug.Expect(t, "restored-group-serves-unasked", `it confirms a second block 11`, func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.confirm(reserve, 11)
+			w.kill(keepersOf(reserve)...)
+			w.start(past{height: 10}, seats(reserve)...)
+			w.pass(time.Minute)
+			if w.covers(reserve.Node(0), 11) == nil {
+				t.Error("it confirms a second block 11")
+			}
+		})
 	})
 }
