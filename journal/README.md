@@ -112,6 +112,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [99 Judging the rest](99-judging-the-rest.md) | Members insist through a recovery, and every rule applies to the whole record | A full model of queues; sending lost payments again (both reasoned) | No rule needs an exception |
 | [105 Disputed times](105-disputed-times.md) | Wait for the fourth reading when three disagree, and give no time rather than a wrong one | Clocks in precommits; readings at the vote; the proposer's clock | Nothing is added to finality. A slow clock beside a dead replica delays a statement by 10.8 s | |
 | [106 Outages by time](106-outages-by-time.md) | An outage keeps its time when the schedule changes, and reaches a day ahead; a backlog that shrinks uses up no tries |
+| [106a Refits and shares](106a-refits-and-shares.md) | What a sweep cures is fitted again and recorded; only operators see the share of value that settled |
 | [107 The manual's layout](107-the-manuals-layout.md) | Move the pages by reader, and generate the reference with one command | Taking 0579c5ac's pages; a test that writes in each package | The README went from 3,368 words to under 800 |
 | [100 Kinds of rows and of changes](100-kinds-of-rows-and-changes.md) | One `RowKind` with exhaustive switches, and one table of changes | A type for each kind; the `exhaustive` linter (both reasoned) | No byte changes, and intake is as fast |
 | [100a A newly started council](100a-a-newly-started-council.md) | It confirms nothing until a ledger, or three peers, have answered | Waiting in every group; refusing every write meanwhile (both reasoned) | Holds and revocations must still land |

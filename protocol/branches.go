@@ -152,3 +152,6 @@ func (n *Network) SparesShrinkingBacklogs() bool { return n.ProtocolVersion() >=
 
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
+
+// RefitsAfterSweeps reports whether a sweep after netting may credit any account, since what was excluded is then fitted again. Every fit is recorded, and cover has both accounts of each obligation that a sweep tries.
+func (n *Network) RefitsAfterSweeps() bool { return n.ProtocolVersion() >= 4 }

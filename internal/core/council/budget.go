@@ -31,14 +31,15 @@ type Netting struct {
 func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
-func (n *Netting) charge(rules *cycleRules, r round, book netting.Book, fit netting.Fit, swept netting.Sum) {
+func (n *Netting) charge(rules *cycleRules, r round, book netting.Book, fit netting.Fit, swept *sweep) {
 	if r == optimistic && rules.NetsMoreFairly() {
 		n.Budget += uint64(rounds * netting.FairerBudgets * book.Budget())
 	} else if r == optimistic {
 		n.Budget += uint64(rounds * book.Budget())
 	}
+	n.Budget += uint64(swept.budget)
 	n.Steps += uint64(fit.Steps)
-	n.Value = valueOf(book.Value().Add(swept), fit)
+	n.Value = valueOf(book.Value().Add(swept.value), fit)
 	n.Excluded = 0
 	n.FellBack = n.FellBack || fit.Unsearched || fit.Mended
 	spenders := slices.Concat(n.Spenders, fit.Spenders)

@@ -24,16 +24,21 @@ func (c *Council) choose(chooser Chooser, book netting.Book, request netting.Req
 	} else {
 		fit = book.Fit(request)
 	}
-	c.chosen = new(fit)
+	c.chosen = append(c.chosen, fit)
 	return fit
 }
 
 // Choice implements machine.Choosing. An attempt that tries every obligation, for want of a balance check, chooses nothing.
+// One that sweeps may choose several times, and its choices then follow each other.
 func (c *Council) Choice() []byte {
 	if c.chosen == nil {
 		return c.drafts.record
 	}
-	return AppendChoice(nil, c.chosen)
+	var b []byte
+	for i := range c.chosen {
+		b = AppendChoice(b, &c.chosen[i])
+	}
+	return b
 }
 
 // AppendChoice appends all of a fit on which the council acts, except its legs and the value that it loses, which follow from the rest.

@@ -72,7 +72,7 @@ type state struct {
 	proposing  bool
 	concluding *conclusion
 	// chosen is what the present block has chosen, if that is to be recorded. It is not part of a snapshot.
-	chosen *netting.Fit
+	chosen []netting.Fit
 	drafts drafts
 	// height is that of the last block, or zero after a Restore.
 	height uint64

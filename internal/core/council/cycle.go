@@ -123,7 +123,7 @@ func (c *Council) propose(chooser Chooser) {
 	c.fit(chooser)
 	c.drafts = drafts{}
 	s.carry = c.carrying()
-	s.netting.charge(c.rules, s.round, d.book, s.fit, s.sweep.value)
+	s.netting.charge(c.rules, s.round, d.book, s.fit, &s.sweep)
 	var cover []protocol.Leg
 	if s.round == preLocked {
 		cover = s.outflows()
@@ -186,7 +186,8 @@ func (c *Council) fit(chooser Chooser) {
 	case guaranteed:
 		funds = link.FundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
-	trial := s.sweep.before(c.due(), c.rules, funds)
+	choose := func(book netting.Book, request netting.Request) netting.Fit { return c.choose(chooser, book, request) }
+	trial := s.sweep.before(c.due(), funds, choose)
 	left := s.sweep.leaves(funds)
 	request := requestUnder(c.rules, left)
 	request.Pressing = c.due().pressing(uint64(c.rules.CarryCycles))
@@ -195,11 +196,11 @@ func (c *Council) fit(chooser Chooser) {
 	request.Thrifty = s.thrifty
 	request.FromDraft = len(c.drafts.marks) > 0 && !trial
 	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
-	s.fit = c.choose(chooser, book, request)
+	s.fit = choose(book, request)
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = c.due().shortMembers(left)
 	}
-	s.sweep.after(c.due(), left, &s.fit)
+	s.sweep.after(c.due(), request, &s.fit, choose)
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a
 	// deposit that could have changed its choice. One to an account that was never short may allow an exchange that is owed.

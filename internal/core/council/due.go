@@ -37,6 +37,7 @@ type due struct {
 	bars          lastBars
 	intake        protocol.Tree // over the contributions
 	book          netting.Book
+	urgent        []netting.Urgency
 	nextDay       protocol.Date
 	// waiting is the tally's, without the obligations that the cycle rejects there, and withdrawn is how many those are.
 	waiting   waiting
@@ -103,10 +104,10 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
-	urgent := d.heedModifications()
+	d.urgent = d.heedModifications()
 	d.untried = union(d.queued, d.held)
 	d.intake = protocol.NewTree(leaves)
-	d.book = t.rows.Open(d.struck).WithUrgent(urgent)
+	d.book = t.rows.Open(d.struck).WithUrgent(d.urgent)
 	return d
 }
 

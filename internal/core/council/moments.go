@@ -55,6 +55,7 @@ func (r *cycleRules) MeasuresOutages() bool      { return r.network().MeasuresOu
 func (r *cycleRules) NetsMoreFairly() bool       { return r.network().NetsMoreFairly() }
 func (r *cycleRules) PricesContestedBooks() bool { return r.network().PricesContestedBooks() }
 func (r *cycleRules) RecordsChoices() bool       { return r.network().RecordsChoices() }
+func (r *cycleRules) RefitsAfterSweeps() bool    { return r.network().RefitsAfterSweeps() }
 func (r *cycleRules) SparesLateCycles() bool     { return r.network().SparesLateCycles() }
 func (r *cycleRules) StagesLegs() bool           { return r.network().StagesLegs() }
 func (r *cycleRules) SweepsLastTurns() bool      { return r.network().SweepsLastTurns() }

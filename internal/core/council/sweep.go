@@ -19,7 +19,8 @@ import (
 // turn in it and would end with it. It goes through them in their lots, and settles each that fits by itself: first in the funds
 // which the book cannot need, and after the fit in those which it has left. That takes memory only for accounts, and a bit for each obligation.
 //
-// One that would cure a shortfall must come before the fit, or an exclusion would be false. So it may also have what a trial fit leaves.
+// One that cures a shortfall after the fit makes an exclusion false, so what was excluded is then fitted again (refit.go).
+// That cannot be done in version 3, or under the rule that leaves members out whole. There it must come before the fit, and may have what a trial fit leaves.
 
 // A sweep is what that has settled.
 type sweep struct {
@@ -31,6 +32,8 @@ type sweep struct {
 	// These are not part of a snapshot.
 	legs  []protocol.Leg
 	value netting.Sum
+	// budget is the steps that netting may take over the refits.
+	budget int64
 	// crowded says that some did not fit only because of what was left for the book.
 	crowded bool
 }
@@ -76,21 +79,18 @@ func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 }
 
 // before sweeps ahead of the fit, and reports whether that took a trial fit. The tally then has no draft.
-func (s *sweep) before(d *due, rules *cycleRules, funds link.Funds) (tried bool) {
+func (s *sweep) before(d *due, funds link.Funds, choose fitter) (tried bool) {
 	*s = sweep{}
 	if !d.sweeps() {
 		return false
 	}
 	needed, _ := d.book.Whole()
 	s.run(d, funds, debitsOf(needed), func(_, _ protocol.Account) bool { return true })
-	if !s.crowded || !s.unfunded {
+	if !s.crowded || !s.unfunded || d.refits() {
 		return false
 	}
 	left := s.leaves(funds)
-	request := requestUnder(rules, left)
-	request.WithoutSearch = true
-	request.Thrifty = true
-	trial := d.book.Fit(request)
+	trial := d.trialFit(left, choose)
 	// An exclusion blames one account, but the other that it debits may lack something too.
 	wanting := map[protocol.Account]bool{}
 	for _, account := range trial.Wanting {
@@ -105,15 +105,37 @@ func (s *sweep) before(d *due, rules *cycleRules, funds link.Funds) (tried bool)
 	return true
 }
 
+// trialFit fits the book without the search. From version 4 the history records that choice too, so that an audit need not make it.
+func (d *due) trialFit(funds link.Funds, choose fitter) netting.Fit {
+	request := requestUnder(d.dates.rules, funds)
+	if d.dates.rules.RefitsAfterSweeps() {
+		return choose(d.book, request) // The member rule has no search.
+	}
+	request.WithoutSearch = true
+	request.Thrifty = true
+	return d.book.Fit(request)
+}
+
 func debitsOf(legs []protocol.Leg) []protocol.Leg {
 	return slices.DeleteFunc(slices.Clone(legs), func(l protocol.Leg) bool { return l.Amount > 0 })
 }
 
-// after sweeps what a fit to some funds has left of them, and adds all the sweep's legs to it.
-func (s *sweep) after(d *due, funds link.Funds, fit *netting.Fit) {
-	if s.unfunded {
-		blamed := blamedBy(fit)
-		s.run(d, funds, fit.Legs, func(cash, bonds protocol.Account) bool { return !blamed(cash) && !blamed(bonds) })
+// after sweeps what a fit has left of the funds of its request, and adds all the sweep's legs to it.
+func (s *sweep) after(d *due, request netting.Request, fit *netting.Fit, choose fitter) {
+	last := fit.Legs
+	for refits := 0; s.unfunded; refits++ {
+		blamed, mayCure := blamedBy(fit), d.refits() && refits < maxRefits
+		cured := false
+		swept := s.run(d, link.Funds(request.Funds), last, func(cash, bonds protocol.Account) bool {
+			cures := blamed(cash) || blamed(bonds)
+			cured = cured || cures && mayCure
+			return !cures || mayCure
+		})
+		if !cured {
+			break
+		}
+		request.Funds = netting.Funds(moved(link.Funds(request.Funds), last, swept))
+		last = s.refit(d, request, fit, choose)
 	}
 	if len(s.legs) > 0 {
 		fit.Legs, _ = protocol.AddLegs(fit.Legs, s.legs) // Only false figures can make a sum too large, and no honest ledger then locks it.
@@ -134,7 +156,7 @@ func blamedBy(fit *netting.Fit) func(protocol.Account) bool {
 	}
 }
 
-// A credits says whether a sweep may settle what pays one account and delivers to another.
+// A credits says whether a sweep may settle what pays one account and delivers to another. It is asked only of what fits.
 type credits func(cash, bonds protocol.Account) bool
 
 // creditedBy returns the accounts that an obligation pays and delivers to. If it does only one of those, both are that account.
@@ -150,8 +172,8 @@ func creditedBy(o *netting.Obligation) (cash, bonds protocol.Account) {
 	return cash, bonds
 }
 
-// run settles what fits in some funds beside the book's legs.
-func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) {
+// run settles what fits in some funds beside the book's legs, and returns the legs of that.
+func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) (legs []protocol.Leg) {
 	purses := map[protocol.Account]*purse{}
 	purseOf := func(account protocol.Account) *purse {
 		p := purses[account]
@@ -168,7 +190,6 @@ func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) 
 	for pass, again := 0, true; again && pass < sweepPasses; pass++ {
 		again = s.pass(d, purseOf, may) && s.unfunded
 	}
-	var legs []protocol.Leg
 	for _, account := range slices.Sorted(maps.Keys(purses)) {
 		if purses[account].debited {
 			s.debited = append(s.debited, account)
@@ -180,6 +201,7 @@ func (s *sweep) run(d *due, funds link.Funds, book []protocol.Leg, may credits) 
 	slices.Sort(s.debited)
 	s.debited = slices.Compact(s.debited)
 	s.legs, _ = protocol.AddLegs(s.legs, legs)
+	return legs
 }
 
 // pass goes once through the lots, and reports whether it has settled any.
@@ -206,6 +228,9 @@ func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse, may credits)
 		if !payer.canPay(payee, o.Cash) || !purseOf(from).canPay(purseOf(to), o.Quantity) || !may(creditedBy(o)) {
 			s.unfunded = true
 			s.crowded = s.crowded || payer.spare >= o.Cash-payer.aside && purseOf(from).spare >= o.Quantity-purseOf(from).aside
+			if d.dates.rules.RefitsAfterSweeps() && o.Quantity > 0 {
+				purseOf(from).debited = true // The buyer may be able to pay in the last attempt, which has only what is covered.
+			}
 			continue
 		}
 		payer.pay(payee, o.Cash)
@@ -219,9 +244,17 @@ func (s *sweep) pass(d *due, purseOf func(protocol.Account) *purse, may credits)
 
 // leaves returns what the sweep leaves of some funds.
 func (s *sweep) leaves(funds link.Funds) link.Funds {
-	if len(s.legs) > 0 {
-		funds = funds.Frozen(nil)
-		funds.Move(s.legs)
+	if len(s.legs) == 0 {
+		return funds
+	}
+	return moved(funds, s.legs)
+}
+
+// moved returns a copy of some funds, after each list of legs in turn.
+func moved(funds link.Funds, lists ...[]protocol.Leg) link.Funds {
+	funds = funds.Frozen(nil)
+	for _, legs := range lists {
+		funds.Move(legs)
 	}
 	return funds
 }

@@ -24,19 +24,21 @@ type recordedChoice struct {
 
 // Choose implements council.Chooser.
 func (r *recordedChoice) Choose(book netting.Book, request netting.Request) netting.Fit {
-	fit, err := wire.Parse(r.encoded, council.ReadChoice)
-	if err != nil {
+	next := wire.NewReader(r.encoded)
+	fit := council.ReadChoice(next)
+	if next.Failed() {
 		panic(blocked{error: errors.New("an attempt is made, and the history does not say what it excluded")})
 	}
+	r.encoded = next.Rest() // An attempt that sweeps may choose again.
 	c := newChoice(book, request, &fit)
-	err = c.check()
+	err := c.check()
 	if err == nil {
 		err = c.checkExcuses()
 	}
 	if err != nil {
 		panic(blocked{error: fmt.Errorf("an attempt's exclusions break the rules: %w", err)})
 	}
-	r.passesOver = c.passesOver
+	r.passesOver = r.passesOver || c.passesOver
 	return fit
 }
 
