@@ -1,14 +1,13 @@
-# .ci/release builds these into dist/. To publish, tag a commit and run `goreleaser release`.
+# .ci/release builds these into dist/. To publish, tag a commit and run `goreleaser release`, which refuses a Go with known faults.
 version: 2
 project_name: korvane
 
 env:
-  # Go 1.26.8 compiles some slices wrongly, so releases have a newer toolchain than go.mod needs. Keep it at the newest patch.
-  - GOTOOLCHAIN=go1.27.3
   - CGO_ENABLED=0
 
 before:
   hooks:
+    - "{{ if .IsSnapshot }}true{{ else }}.ci/check-go{{ end }}"
     - .ci/notices bin/THIRD-PARTY-NOTICES
 
 builds:
