@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -106,7 +107,7 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 	cmd.Flags().StringVar(&tolerance, "iso-tolerance", "0", "how much more a buyer's sese.023 may pay if it names no tolerance: an `amount` such as 2.00, or t2s")
 	certificate.define(cmd)
 	awaitFounding(cmd, &c.genesis)
-	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand())
+	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand(), gatewayUnlockCommand())
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		pair, err := certificate.read()
 		if err != nil {
@@ -217,7 +218,7 @@ currency's decimal places, or as unlimited.`,
 			return exitError{error: err, code: exitUsage}
 		}
 		words := fmt.Sprintf("cash %s and face value %s, in %s", cash, face, network.Currency.Code)
-		_, err = store.Update(ctx, s, func(tx *store.Tx) bool {
+		_, _, err = store.Change(ctx, s, func(tx *store.Tx) bool {
 			tx.SetDailySums(store.Sums{Cash: cashSum, Face: faceSum})
 			tx.Log(hostUser(), "set-sums", "", words)
 			return true
@@ -245,6 +246,51 @@ issued as ISSUER/ID. The clearing service itself is KORVANE.`,
 			return err
 		}
 		return tell(cmd.OutOrStdout(), folder.json, map[string]any{"member": args[0], "ids": args[1:]}, "Done\n")
+	})
+}
+
+func gatewayUnlockCommand() *cobra.Command {
+	var folder gatewayFolder
+	cmd := &cobra.Command{
+		Use:   "unlock [PERSON]",
+		Short: "Let a gateway act again after its folder was restored",
+		Long: `A gateway whose folder lacks the network's seal only serves reads. If the latest folder
+is lost, compare the firm's books with the network, and then have two persons who may
+approve each run this command and give their password. With no name it says why the
+folder is locked.
+
+The second person's consent closes every open instruction, removes all other callers, and
+counts today's sums as spent. Never repeat an instruction from before then. Give what
+you still want under a new reference.`,
+		Example: "  korvane gateway unlock olive && korvane gateway unlock peter",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, args []string) error {
+		why, err := gateway.DescribeLock(ctx, s)
+		if err != nil {
+			return err
+		}
+		if len(args) == 0 {
+			return tell(cmd.OutOrStdout(), folder.json, map[string]any{"unlocked": false, "why": why}, why+"\n")
+		}
+		password, err := readPassword(cmd)
+		if err != nil {
+			return err
+		}
+		u, err := gateway.Unlock(ctx, s, args[0], password, time.Now())
+		if err != nil {
+			return err
+		}
+		if !u.Done {
+			return tell(cmd.OutOrStdout(), folder.json, map[string]any{"unlocked": false, "why": why}, why+"\nA second person must now agree to unlock it.\n")
+		}
+		words := fmt.Sprintf("The folder is unlocked. Open instructions closed: %d. Today's sums count as spent. Check the sums and the parties.\n", u.Closed)
+		removed := map[string][]string{}
+		for _, c := range u.Removed {
+			removed[c.Name] = c.Rights
+			words += fmt.Sprintf("Removed %s, who could %s. Add it again once it will repeat nothing.\n", c.Name, strings.Join(c.Rights, ", "))
+		}
+		return tell(cmd.OutOrStdout(), folder.json, map[string]any{"unlocked": true, "closed": u.Closed, "removed": removed}, words)
 	})
 }
 

@@ -25,6 +25,9 @@ func (g *Gateway) Decline(ctx context.Context, request *gw.DeclineRequest) (*gw.
 
 func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, approve bool) (*gw.Result, error) {
 	e, err := g.decide(ctx, reference, approve)
+	if isUnsealed(err) {
+		return doubt(&gw.Result{Reference: reference}, err), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +36,6 @@ func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, appro
 	}
 	o := g.orderOf(e)
 	g.sendEarlier(ctx, []*order{o})
-	g.leaveNotesOf(ctx, []*order{o})
 	o.result.Reference = reference
 	return o.result, nil
 }
@@ -42,7 +44,7 @@ func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, appro
 func (g *Gateway) decide(ctx context.Context, reference string, approve bool) (*store.Entry, error) {
 	by := callerOf(ctx).Name
 	var e *store.Entry
-	fault, err := store.Update(ctx, g.store, func(tx *store.Tx) error {
+	fault, err := commit(ctx, g, func(tx *store.Tx) error {
 		if err := stillCalling(ctx, tx); err != nil {
 			return err
 		}
@@ -53,7 +55,7 @@ func (g *Gateway) decide(ctx context.Context, reference string, approve bool) (*
 		case approve && strings.EqualFold(e.Caller, by):
 			tx.Log(by, "denied", reference, string(samePerson))
 			return refuse(samePerson, "You gave this instruction, so somebody else must approve it.")
-		case e.Decider != "" && approve == (e.Outcome != declined && stopReason(e) != declining):
+		case e.Decider != "" && e.Outcome != store.Closed && approve == (e.Outcome != declined && stopReason(e) != declining):
 			tx.Log(by, "repeated", reference, "the decision")
 			return nil
 		case e.Outcome != store.AwaitingApproval:

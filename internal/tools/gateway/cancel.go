@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -65,7 +64,7 @@ func (n *names) recallable(o *order) bool {
 		why := protocol.Reason(resultOf(e).Reason)
 		return e.Outcome == provisional && (why == protocol.NotSaved || why == unknownReference) && n.Tries(carriedBySide(e)) == nil // Nothing of it was signed.
 	}
-	return e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == signed || n.mayBeLost(o)
+	return e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == signed || e.Outcome == store.Closed || n.mayBeLost(o)
 }
 
 // finishMeant finishes the instructions that some cancellations have stopped.
@@ -93,16 +92,13 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	if err := g.refuseReplays(ctx, orders, found); err != nil {
-		return err
-	}
 	var withdrawing, asking []*order
 	var sides []protocol.SideID
 	var theirs []*finding
 	var trades []protocol.Identity
 	for i, o := range orders {
 		f := found[i]
-		o.result = cmp.Or(g.cancelledAlready(o, f), o.result)
+		o.result = g.cancelledAlready(o, f)
 		switch {
 		case o.result != nil:
 		case f.saved():
@@ -122,7 +118,7 @@ func (g *Gateway) cancelOnce(ctx context.Context, orders []*order) error {
 			o.result = ofAnswer(answers[i], err)
 		}
 	}
-	requests, err := signAndSend(ctx, trades, g.firm.RequestCancellation)
+	requests, err := signAndSend(ctx, g, trades, g.firm.RequestCancellation)
 	for i, o := range asking {
 		o.result = ofCancellation(requests[i], err)
 		if o.entry.Outcome == saved && o.result.Outcome == refused {
@@ -140,7 +136,7 @@ func (g *Gateway) cancelledAlready(o *order, f *finding) *gw.Result {
 		}
 	}
 	byID := f.target.reference() == ""
-	// Before version 3 a signed whole trade cannot be taken back. Nor can a side whose reference is not known.
+	// A side whose reference is not known cannot be taken back, nor a row whose trade date the network does not take.
 	loose := slices.ContainsFunc(f.meant, isUnbarred) ||
 		byID && f.side.State != client.Unmatched && f.trade.UnmatchedSides&f.name.From != 0
 	allEnded := f.meant != nil && !slices.ContainsFunc(f.meant, func(m *order) bool { return !ended(&m.entry) })

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/tools/gateway/store"
@@ -47,7 +46,6 @@ func (g *Gateway) carryOut(ctx context.Context, orders []*order) {
 	running.Wait()
 	moved := movedBy(orders)
 	g.finish(ctx, those(stopped, func(o *order) bool { return o.amended && moved[o.entry.Number] == nil }))
-	g.confirmWords(ctx, sent)
 	g.conclude(ctx, those(sent, isAnswered), epochs)
 }
 
@@ -75,7 +73,6 @@ func (s *stages) split(ctx context.Context, orders []*order, wanted func(*order)
 
 // change carries out cancellations, holds, releases and marks.
 func (g *Gateway) change(ctx context.Context, orders []*order) {
-	ctx = context.WithValue(ctx, changingKey{}, true)
 	ofPairs := those(orders, func(o *order) bool { return protocol.IsPairID(o.target.id.TradeID) })
 	fail(ofPairs, g.noteSidesOfPairs(ctx, ofPairs))
 	var running stages
@@ -88,7 +85,7 @@ func (g *Gateway) change(ctx context.Context, orders []*order) {
 		for _, o := range local {
 			o.meantUnsent = !o.entry.Local
 		}
-		untilAnswered(ctx, orders, (&marking{Gateway: g, answers: map[modification]client.Answer{}, overtaken: map[store.Note]*gw.Result{}}).once)
+		untilAnswered(ctx, orders, (&marking{Gateway: g, answers: map[modification]client.Answer{}}).once)
 	})
 	running.Wait()
 }
@@ -115,6 +112,8 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 	}
 	// That a side or a trade is saved can be read from the network again, so its caller need not wait for a second sync.
 	rereadable := true
+	// Whatever else is saved needs no seal either: a folder that is restored to just before this has all that it takes to find that out.
+	sealed := false
 	point := pointsOf(ctx).latest().String()
 	entries := make([]store.Entry, len(orders))
 	for i, o := range orders {
@@ -122,6 +121,7 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 		o.entry.Point = point
 		entries[i] = o.entry
 		rereadable = rereadable && o.row != nil && !o.rivalled && o.result.Outcome == saved
+		sealed = sealed || o.rivalled || o.result.Outcome != saved
 	}
 	note := func(tx *store.Tx, e *store.Entry) bool {
 		first := tx.Conclude(e, provisional) || e.Outcome == signed && tx.Conclude(e, signed)
@@ -140,7 +140,13 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 		})
 		return
 	}
-	err := g.update(ctx, orders, func(n *names, orders []*order) {
+	transact := func(write func(*store.Tx) bool) (bool, error) {
+		if sealed {
+			return commit(ctx, g, write)
+		}
+		return store.Update(ctx, g.store, write)
+	}
+	err := g.updateBy(orders, func(n *names, orders []*order) {
 		for i, o := range orders {
 			if (recalled(n.reload(o)) || !note(n.Tx, &entries[i])) && o.result.Outcome != saved {
 				o.result = resultOf(&o.entry) // Another call was first.
@@ -148,11 +154,11 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 				n.outdoTwins(o)
 			}
 		}
-	})
-	if err != nil {
+	}, transact)
+	if err != nil && !isUnsealed(err) {
 		g.log.Error("the network's answers could not be noted, so their instructions stay unknown", "error", err)
-		fail(orders, err)
 	}
+	fail(orders, err)
 }
 
 // sendEarlier sends instructions that were taken earlier, if they are due to be sent. Each then has its result.

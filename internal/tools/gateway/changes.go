@@ -45,8 +45,6 @@ func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
 			return f.shows()
 		case f.saved() && f.trade.Final():
 			return tooLate(f.trade.Status)
-		case f.id.TradeDate.Valid() && g.note(ctx, wasOutdone(&order{entry: *e}, f.id.TradeDate)) != nil:
-			return ofError(errUnnoted)
 		case mayHaveActed(f):
 			return result(refused, overtaken, "It is not sent, but what it asks for is in force already.")
 		}
@@ -59,7 +57,9 @@ func tooLate(s client.Status) *gw.Result {
 }
 
 // stands reports whether a change is still the firm's word.
-func stands(e *store.Entry) bool { return !ended(e) && e.Outcome != store.Stopped }
+func stands(e *store.Entry) bool {
+	return !ended(e) && e.Outcome != store.Stopped && e.Outcome != store.Closed
+}
 
 // A subject is what changes are about: a saved trade, or until there is one the instruction or the name that may become it.
 type subject struct {

@@ -160,13 +160,6 @@ func (g *Gateway) look(ctx context.Context, findings []*finding) error {
 	if err != nil {
 		return err
 	}
-	owners := make([]*order, len(wholes))
-	for i, id := range wholes {
-		owners[i] = ownerOf(trades[id], claimants[id], sides)
-	}
-	if err := g.confirmOwners(ctx, owners, claimants); err != nil {
-		return err
-	}
 	for _, f := range findings {
 		if f.namesTrade() {
 			f.trade = trades[f.id]
@@ -282,7 +275,7 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 	var shown *gw.Result
 	switch m := f.maker; {
 	case m == nil && t.own != "":
-		return nil, nil, errNoSuchReference
+		return nil, nil, g.whyNoEntry(ctx)
 	case m == nil || t.reference() == "":
 		return f, nil, g.look(ctx, []*finding{f})
 	case m.row != nil && !m.entry.Unsent() && !ended(&m.entry):
@@ -290,7 +283,7 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 			return nil, nil, err
 		}
 		shown = f.shows()
-		if shown == nil && !m.row.IsSide() && underWay(&m.entry) {
+		if shown == nil && mayBeAbout(m) && stopReason(&m.entry) == protocol.OK {
 			shown, err = g.showsVeto(ctx, m)
 		}
 		if err != nil {
@@ -311,13 +304,28 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 	}
 	record, err := recordOf(&f.maker.entry)
 	record.Result = g.reconsider(ctx, f.maker, shown, doubted)
+	if record.Result.Outcome != saved {
+		record.Result = doubt(record.Result, g.vouch(ctx))
+	}
 	return f, record, err
+}
+
+// whyNoEntry is for a read of a reference that the folder lacks.
+func (g *Gateway) whyNoEntry(ctx context.Context) error {
+	unlocked, err := store.View(ctx, g.store, (*store.Tx).WasUnlocked)
+	if err := cmp.Or(err, g.vouch(ctx)); err != nil {
+		return err
+	}
+	if unlocked {
+		return refuse(unknownReference, "No instruction has that reference, unless the folder forgot it when it was restored. Name such a trade by its date and parties.")
+	}
+	return errNoSuchReference
 }
 
 // reconsider returns the result that holds for an instruction, given what the network shows of it. It notes a new one that will last.
 func (g *Gateway) reconsider(ctx context.Context, m *order, shown *gw.Result, doubted bool) *gw.Result {
 	e, outcome := &m.entry, shown.GetOutcome()
-	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved
+	sent := e.Outcome == store.Unknown || e.Outcome == provisional || e.Outcome == saved || e.Outcome == store.Closed
 	waitIsOver := m.row != nil && waitsForOther(e) && !protocol.Reason(shown.GetReason()).Kept()
 	switch {
 	case ended(e) && shown.GetReason() == string(protocol.SideWithdrawn): // It arrived just before its withdrawal.

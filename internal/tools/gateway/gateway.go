@@ -4,6 +4,7 @@
 // Its invariants:
 //
 //   - Nothing is signed before its instruction is on the disk, counted against the daily sums or approved.
+//   - Nothing is signed, and no answer but "unknown" or the network's "saved" is given, until the council has sealed the change that led to it.
 //   - A reference names one instruction for good, and every try of it signs the same thing, or one that can undo nothing later.
 //   - Only the network's verified answer makes an outcome "saved", "declined" or "cancelled". A recovery puts "saved" in doubt again.
 //   - An instruction has its place in the firm's order before the network is asked about it. The last word on a trade or a mandate wins.
@@ -44,6 +45,7 @@ type Gateway struct {
 	firm    *client.Handle
 	network network
 	store   *store.Store
+	sealer  *sealer
 	// timeout is how long a call waits for the network.
 	timeout time.Duration
 	log     *slog.Logger
@@ -57,9 +59,11 @@ type Gateway struct {
 
 	callers  callers
 	underWay *semaphore.Weighted
+	attended attended
+	bars     barSweep
 	// heard says that the council answered the last probe, and silent that it did not. Before the first, neither does.
 	heard, silent atomic.Bool
-	// reachable says that both ledgers answered it too, that the firm's key is good, and that the folder can be written.
+	// reachable says that both ledgers answered it too, that the firm's key is good, and that the folder is sealed and can be written.
 	reachable atomic.Bool
 }
 
@@ -77,10 +81,17 @@ type network interface {
 
 // New returns the gateway of a firm whose handle is of this client. A store serves only one firm on one network.
 func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.Store, timeout time.Duration, log *slog.Logger) (*Gateway, error) {
+	if err := checkVersion(ctx, c, s, timeout); err != nil {
+		return nil, err
+	}
 	self := fmt.Sprintf("%q on the network %x", firm.Name(), [32]byte(c.Network().ID))
 	owner, err := store.Update(ctx, s, func(tx *store.Tx) string {
 		tx.Entry("") // The first lookup brings the index up to date, which no call should wait for.
-		return tx.Claim(self)
+		owner := tx.Claim(self)
+		if owner == self {
+			tx.BeginSealing()
+		}
+		return owner
 	})
 	if err != nil {
 		return nil, err
@@ -96,7 +107,24 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	return &Gateway{
 		client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
 		evidenceLosses: uint32(losses), callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
+		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}}, bars: barSweep{turn: semaphore.NewWeighted(1)},
 	}, nil
+}
+
+// checkVersion leaves a folder to the earlier gateway while its network keeps no seals. One that has been sealed needs no network to start.
+func checkVersion(ctx context.Context, c *client.Client, s *store.Store, timeout time.Duration) error {
+	if sealing, err := store.View(ctx, s, (*store.Tx).IsSealing); err != nil || sealing || c.Network().SealsGateways() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := c.Refresh(ctx); err != nil {
+		return fmt.Errorf("the gateway needs protocol version 4, and the council has not said whether it has switched to that: %w", err)
+	}
+	if net := c.Network(); !net.SealsGateways() {
+		return fmt.Errorf("the gateway needs protocol version 4, and the network is on version %d: run the gateway of the release before until it has switched", net.ProtocolVersion())
+	}
+	return nil
 }
 
 func (g *Gateway) isVenue() bool {
@@ -106,6 +134,10 @@ func (g *Gateway) isVenue() bool {
 
 // unasked names in the log what the gateway does by itself. No caller's name can have a space.
 var unasked = &store.Caller{Name: "the gateway"}
+
+func (g *Gateway) byItself(ctx context.Context) context.Context {
+	return g.withPoints(context.WithValue(ctx, callerKey{}, unasked))
+}
 
 // watch probes the network until ctx ends. Meanwhile it looks there for what was sent and whose answer was lost, and has it bar what is stopped.
 func (g *Gateway) watch(ctx context.Context) {
@@ -118,19 +150,20 @@ func (g *Gateway) watch(ctx context.Context) {
 	})
 	probing.Go(func() {
 		for idle.For(ctx, probeInterval) == nil {
-			for more := true; more && g.reachable.Load(); {
-				more = g.sweep(g.withPoints(context.WithValue(ctx, callerKey{}, unasked)))
-			}
 			if g.heard.Load() {
-				g.leaveOwed(ctx)
+				_ = g.barAgain(g.byItself(ctx)) // The next turn tries again, and so does the next side.
+			}
+			for more := true; more && g.reachable.Load(); {
+				more = g.sweep(g.byItself(ctx))
 			}
 		}
 	})
+	probing.Go(func() { g.retry(ctx) })
 	var after uint64
 	var reconciled time.Time
 	for idle.For(ctx, probeInterval) == nil {
 		if g.heard.Load() && (after != 0 || time.Since(reconciled) > reconcileInterval) {
-			after = g.reconcile(g.withPoints(context.WithValue(ctx, callerKey{}, unasked)), after)
+			after = g.reconcile(g.byItself(ctx), after)
 			reconciled = time.Now()
 		}
 	}
@@ -142,6 +175,9 @@ func (g *Gateway) probe(ctx context.Context) {
 	cycle, err := g.client.LastCommitted(ctx)
 	g.heard.Store(err == nil)
 	g.silent.Store(err != nil)
+	if err == nil {
+		err = g.sealer.check(ctx)
+	}
 	if err == nil {
 		// This handle is its own, so that the firm's reads need not wait for what it has seen. It signs nothing.
 		err = g.client.As(g.firm.Name(), nil).CatchUp(ctx)

@@ -15,10 +15,9 @@ func (g *Gateway) planTransfer(f *form, reference string, t *gw.Transfer) plan {
 	posting := protocol.Posting{Member: t.To, Asset: t.Asset, Amount: f.amount(t.Asset, t.Amount)}
 	o := protocol.Transaction{Ledger: protocol.LedgerOf(t.Asset), Kind: protocol.Transfer, ID: reference, From: g.firm.Name(), Postings: []protocol.Posting{posting}}
 	f.check(f.CheckTransactionTerms(o.Ledger, &o))
-	return g.payment(o.Ledger, plan{
-		names: []string{o.From, t.To, t.Asset},
+	return plan{
 		worth: f.worth(t.Asset, posting.Amount), atLedger: true, send: g.transfer(o), read: g.readTransfer(o, false), bar: barByID(g.transfer(o.Void()), g.readTransfer(o, true)),
-	})
+	}
 }
 
 func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
@@ -37,13 +36,10 @@ func (g *Gateway) transfer(unsigned protocol.Transaction) sender {
 }
 
 func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
-	return func(ctx context.Context, e *store.Entry) *gw.Result {
+	return func(ctx context.Context, _ *store.Entry) *gw.Result {
 		asking, cancel := context.WithTimeout(ctx, g.timeout/3)
 		defer cancel()
 		switch statuses, err := g.network.Transactions(asking, o.Ledger, o.ID); {
-		case g.ledgerTooOld(err) && used:
-			return g.transfer(o)(ctx, e) // That can do nothing except get its answer.
-		case g.ledgerTooOld(err):
 		case err != nil:
 			return ofError(err)
 		case statuses[0].State == client.Waiting, statuses[0].State == client.Unknown && used:
@@ -54,14 +50,6 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 		return nil
 	}
 }
-
-// ledgerTooOld reports whether a ledger has no read by id.
-func (g *Gateway) ledgerTooOld(err error) bool {
-	return client.NodesTooOld(err) && !readsByID(g.client.Network())
-}
-
-// readsByID reports whether the ledgers are sure to have that read. Every release that can run version 3 has.
-func readsByID(net *protocol.Network) bool { return net.ProtocolVersion() >= 3 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
 	q := protocol.Request{Action: action, ID: reference, Member: r.Member, Beneficiary: r.Beneficiary, Asset: r.Asset, Amount: f.amount(r.Asset, r.Amount), Reservation: r.Id}
@@ -77,10 +65,9 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 	if !action.Reserves() {
 		whose = g.request(q) // No read tells its id. But that is used, so to send it can do nothing except get its answer.
 	}
-	return g.payment(protocol.LedgerOf(q.Asset), plan{
-		names: []string{q.Member, q.Beneficiary, q.Asset},
+	return plan{
 		worth: f.worth(q.Asset, q.Amount), atLedger: true, send: g.request(q), read: g.readRequest(q), bar: barByID(g.request(q.Void()), whose),
-	})
+	}
 }
 
 func (g *Gateway) request(unsigned protocol.Request) sender {

@@ -24,11 +24,11 @@ const (
 
 // Instruct implements the API.
 func (g *Gateway) Instruct(ctx context.Context, request *gw.InstructRequest) (*gw.InstructResponse, error) {
-	results, err := g.instruct(ctx, request.Instructions, origin{})
+	results, err := g.instruct(ctx, request.Instructions, "")
 	return &gw.InstructResponse{Results: results}, err
 }
 
-func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, from origin) ([]*gw.Result, error) {
+func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, source string) ([]*gw.Result, error) {
 	count := int64(len(instructions))
 	if count == 0 || count > MaxInstructions {
 		return nil, refuse(badField, "A call has from 1 to %d instructions.", MaxInstructions)
@@ -42,24 +42,21 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 
 	var orders []*order
 	inPlace, first := make([]*order, count), make(map[string]*order, count)
-	identities := map[protocol.Identity]bool{}
 	for i, in := range instructions {
-		o := &order{Instruction: in, origin: from, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
+		o := &order{Instruction: in, source: source, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
 		if same := first[in.Reference]; same != nil && bytes.Equal(same.entry.Body, o.entry.Body) {
 			inPlace[i] = same
 			continue
 		}
 		o.plan, o.fault = g.plan(in)
-		if o.row != nil && o.row.TradeID != "" {
-			o.repeatsInCall = identities[o.row.Identity]
-			identities[o.row.Identity] = true
-		}
 		first[in.Reference] = o
 		inPlace[i] = o
 		orders = append(orders, o)
 	}
 	g.refresh(ctx, orders)
-	g.recallRefusals(ctx, orders)
+	retried := those(orders, isRetried)
+	g.attended.add(retried, 1)
+	defer g.attended.add(retried, -1)
 	known := g.lastRecovery(&plan{atLedger: true})
 	var removed error
 	err := g.update(ctx, orders, func(n *names, orders []*order) {
@@ -68,6 +65,10 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 			n.take(orders)
 		}
 	})
+	if isUnsealed(err) {
+		fail(orders, err)
+		return resultsOf(ctx, inPlace), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +89,6 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		g.sendEarlier(ctx, remembered)
 	}
 	g.refreshSides(ctx, remembered)
-	g.markRefusals(ctx, orders)
-	g.leaveNotesOf(ctx, orders)
 	return resultsOf(ctx, inPlace), nil
 }
 
@@ -167,7 +166,7 @@ func (n *names) take(orders []*order) {
 	var earlier []*order
 	for _, o := range orders {
 		o.entry.At = now
-		if old := n.Entry(o.Reference); old != nil && !yieldsReference(old, o.entry.Body) {
+		if old := n.Entry(o.Reference); old != nil {
 			n.repeat(o, old)
 		} else {
 			n.admit(o, &day)
@@ -180,7 +179,6 @@ func (n *names) take(orders []*order) {
 	if day.used != before {
 		n.SetUsed(now, day.used)
 	}
-	n.outdo(orders)
 	words := append(earlier, orders...)
 	for _, o := range those(words, func(o *order) bool { return o.cancels }) {
 		amend(o, n.stopMeant)
@@ -252,16 +250,11 @@ func (n *names) admit(o *order, day *allowance) {
 		r := resultOf(&store.Entry{Result: earlier})
 		o.fault = refuse(protocol.Reason(r.Reason), "%s The same was refused before, so it needs a new reference.", r.Advice)
 	}
-	if r, _ := errors.AsType[*refusal](o.fault); r != nil && r.reason == tradeRepeated && o.repeatsInCall && o.unchecked && n.Refusal(e.Body) == nil && n.g.client.Network().TakesProvisos() {
-		o.turnAway(n.Tx, errors.New("it repeats a trade, unless the network shows that it was taken before a restore"))
-		return
-	}
 	// One that is in doubt keeps its place in the order, unless it cannot be counted against the daily sums.
 	if r, certain := errors.AsType[*refusal](o.fault); certain || o.fault != nil && o.worth.Face == protocol.NoLimit {
 		o.turnAway(n.Tx, o.fault)
 		if certain && (r.reason.Dated() || r.reason == tradeRepeated) {
 			n.Refuse(e.Body, encode(o.result)) // The cause can pass, and by then the firm may have booked it anew.
-			n.owe(o, wasRefused(o))
 		}
 		return
 	}
@@ -288,9 +281,7 @@ func (n *names) admit(o *order, day *allowance) {
 	n.Add(e)
 	n.firstAdded = cmp.Or(n.firstAdded, e.Number)
 	n.LogAdded(e, o.source)
-	if o.unchecked && o.target == nil {
-		n.AddTry(uncheckedIn(e), store.Try{Row: []byte(o.message.Name)})
-	}
+	n.noteRetry(o)
 	if e.Unsent() {
 		o.result = resultOf(e)
 	}
@@ -317,9 +308,6 @@ func (n *names) repeat(o *order, old *store.Entry) {
 		// Another release may encode the same instruction differently.
 		if first, err := instructionOf(old); err != nil || !proto.Equal(first, o.Instruction) {
 			o.turnAway(n.Tx, errReferenceReused)
-			if n.mayYieldReference(old) {
-				o.result = result(store.Unknown, referenceReused, "The reference names another instruction, unless that was refused before a restore. Send that one again, and then this.")
-			}
 			return
 		}
 	}
@@ -341,6 +329,9 @@ func (n *names) resume(o *order) {
 	o.result = nil
 	lost := n.mayBeLost(o)
 	switch {
+	case n.isClosed(o):
+		o.result = closedResult()
+		return
 	case e.Outcome == signed && o.fault == nil:
 		return // It is signed again, since the key may be another.
 	case o.fault == nil && n.barMayBeLost(o):
@@ -355,7 +346,6 @@ func (n *names) resume(o *order) {
 		if isStopped(o) {
 			o.result = barred(e)
 		}
-		n.owe(o, wasRefused(o))
 		setResult(e, o.result)
 		n.Save(e)
 		return
@@ -392,8 +382,6 @@ func (n *names) resume(o *order) {
 			n.AddTry(carriedBySide(&hold.entry), store.Try{Entry: hold.entry.Number})
 		}
 	}
-	if o.row != nil {
-		n.loadUnchecked(o)
-	}
+	n.noteRetry(o)
 	o.rivalled = o.row != nil && !o.row.IsSide() && len(n.makersOf(o.row.Identity)) > 1
 }

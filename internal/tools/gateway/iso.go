@@ -31,7 +31,7 @@ import (
 
 // SetParty lets just these BICs, LEIs and account numbers stand for a member. By says who does this, for the log.
 func SetParty(ctx context.Context, s *store.Store, by, member string, codes []string) error {
-	fault, err := store.Update(ctx, s, func(tx *store.Tx) error {
+	fault, _, err := store.Change(ctx, s, func(tx *store.Tx) error {
 		directory, _ := tx.Parties()
 		for _, code := range codes {
 			if other := directory[code]; other != "" && other != member {
@@ -188,11 +188,6 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		err = g.checkTradeDate(&read.Side)
 	}
 	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok {
-		if had, err := g.forgotSide(ctx, fault.Side); err != nil {
-			return 0, err
-		} else if had {
-			return http.StatusConflict, s.AdvisePending(w, fault.Reference, clauses("The network has a side with this TxId. Do not book it anew. Mend the directory, and send the same again", fault.Error()))
-		}
 		return http.StatusUnprocessableEntity, g.refuseMessage(ctx, w, s, key, fault)
 	} else if err != nil {
 		return 0, err
@@ -208,8 +203,7 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 		}
 	}
 	source := fmt.Sprintf("%s\nOnly noted: %s", bytes.TrimSpace(textfile.Decode(message)), strings.Join(read.Noted, " "))
-	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}},
-		origin{source: source, message: messageRefused(key, side.TradeDate)})
+	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}}, source)
 	if err != nil {
 		return 0, err
 	}
@@ -264,23 +258,15 @@ func (f *finding) standing() client.Status {
 func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.Statement, key []byte, fault *iso20022.Refusal) error {
 	reference, why := fault.Reference, encode(&gw.Result{Reason: fault.Code, Advice: fault.Error()})
 	lasting := fault.Path != "" && reference != ""
-	note := messageRefused(key, fault.Side.TradeDate)
-	var owed []store.Note
-	old, err := store.Update(ctx, g.store, func(tx *store.Tx) *store.Entry {
+	old, err := commit(ctx, g, func(tx *store.Tx) *store.Entry {
 		old := tx.Entry(reference)
 		if old == nil && lasting {
 			tx.Refuse(key, why) // The cause can pass, and by then the firm may have booked it anew.
-			if note.Date.Valid() && tx.Owe(note) {
-				owed = []store.Note{note}
-			}
 		}
 		return old
 	})
 	if err != nil {
 		return err
-	}
-	if g.leaveNotes(ctx, owed)[note] {
-		return fmt.Errorf("%s, but the network has yet to note that", fault.Error())
 	}
 	if old != nil {
 		fault.Code = duplicateCode
@@ -288,30 +274,6 @@ func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.S
 	}
 	g.store.Later(ctx, func(tx *store.Tx) { tx.Log(callerOf(ctx).Name, turnedAway, fault.Reference, fault.Error()) })
 	return s.AdviseRefusal(w, fault)
-}
-
-// forgotSide reports whether the network has had a side that the folder has no entry for. Its counterparty may be any member, if that could not be read.
-func (g *Gateway) forgotSide(ctx context.Context, id protocol.SideID) (bool, error) {
-	if e, err := g.entry(ctx, id.Reference); err != nil || e != nil || id.From == 0 {
-		return false, err
-	}
-	var ids []protocol.SideID
-	net := g.client.Network()
-	for _, member := range net.Members {
-		guess := id
-		guess.Buyer = cmp.Or(id.Buyer, member.Name)
-		guess.Seller = cmp.Or(id.Seller, member.Name)
-		if net.CheckSideID(&guess) == protocol.OK {
-			ids = append(ids, guess)
-		}
-	}
-	statuses, err := g.network.SideStatus(ctx, slices.Compact(ids)...)
-	return slices.ContainsFunc(statuses, func(s client.SideStatus) bool { return s.Terms != protocol.Terms{} }), err
-}
-
-// messageRefused is the note of a message's refusal.
-func messageRefused(key []byte, date protocol.Date) store.Note {
-	return store.Note{Name: pseudonym(string(key)), Date: date}
 }
 
 // refusedBefore returns the refusal that a message has had, unless an instruction has its reference by now.
@@ -341,6 +303,8 @@ func adviseUnsaved(w io.Writer, s *statement.Statement, r *gw.Result) (int, erro
 			fault.Code = duplicateCode
 		}
 		return http.StatusUnprocessableEntity, s.AdviseRefusal(w, fault)
+	case store.Closed:
+		return http.StatusConflict, s.AdvisePending(w, r.Reference, why)
 	case store.AwaitingApproval, store.Withheld:
 		return http.StatusAccepted, s.AdvisePending(w, r.Reference, why)
 	case forgotten:

@@ -22,14 +22,14 @@ func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1}
 	m.Limits = protocol.Limits{Cash: f.limit("cash", given.Cash), Face: f.limit("face", given.Face)}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{approval: true, mandate: &m, send: g.mandate(g.giveMandate(m, false)), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
+	return plan{approval: true, mandate: &m, send: g.giveMandate(m, false), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
 }
 
 // planRevocation needs no approval, since it is the member's stop button.
 func (g *Gateway) planRevocation(f *form, venue string) plan {
 	m := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: 1, Revoke: true}
 	f.check(f.CheckMandateTerms(&m))
-	return plan{mandate: &m, send: g.revocation(venue, g.giveMandate(m, false)), resend: g.revocation(venue, g.repeatRevocation(m))}
+	return plan{mandate: &m, send: g.giveMandate(m, false), resend: g.repeatRevocation(m)}
 }
 
 // repeatRevocation first places one that was taken in an outage, and so has no number, before or after the last mandate.
@@ -52,15 +52,11 @@ func awaitsNumber(o *order) bool {
 }
 
 // numberMandates notes where the network stands when mandates are instructed, so that a late approval undoes nothing that
-// another desk has done since. One for which that fails, or which was given before a restore, yields to whatever another desk has done at any time.
+// another desk has done since. One for which that fails yields to whatever another desk has done at any time.
 func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/2)
 	defer cancel()
 	all, err := g.firm.MandateTerms(ctx, "")
-	if err != nil {
-		return
-	}
-	given, err := g.givenBefore(ctx, orders, false)
 	if err != nil {
 		return
 	}
@@ -71,9 +67,6 @@ func (g *Gateway) numberMandates(ctx context.Context, orders []*order) {
 	bases := map[uint64]uint64{}
 	for _, o := range orders {
 		bases[o.entry.Number] = last[o.mandate.Venue] + 1
-	}
-	for _, o := range given {
-		delete(bases, o.entry.Number)
 	}
 	_, _ = store.Update(ctx, g.store, func(tx *store.Tx) bool {
 		for number, basis := range bases {
@@ -124,7 +117,7 @@ func (n *names) standing(e *store.Entry, venue string, last client.MandateStatus
 			s.successor = o
 		}
 		if sent && numbers[other.Number] == nil && other.Basis != store.NoBasis {
-			numbers[other.Number] = []uint64{other.Basis} // An earlier release noted no tries, and nor has an older copy of the folder.
+			numbers[other.Number] = []uint64{other.Basis} // An earlier release noted no tries.
 		}
 		for _, number := range numbers[other.Number] {
 			tried[number] = true
@@ -147,24 +140,19 @@ func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		// A revocation that has never been tried ends whatever it meets, unless that is known to be later.
 		firstTry := e.Basis == store.NoBasis && !lastIsLater
-		for mayRefuse := !terms.Revoke; ; {
+		for {
 			last, err := g.lastMandate(ctx, terms.Venue)
 			if err != nil {
 				return ofError(err)
 			}
-			next, err := store.Update(ctx, g.store, func(tx *store.Tx) mandateStep {
-				return g.names(tx).nextStep(e.Number, terms, last, firstTry, mayRefuse)
+			next, err := commit(ctx, g, func(tx *store.Tx) mandateStep {
+				return g.names(tx).nextStep(e.Number, terms, last, firstTry)
 			})
 			switch {
 			case err != nil:
 				return ofError(err)
 			case next.result != nil:
 				return next.result
-			case next.unnoted != nil:
-				if len(g.secureNotes(ctx, next.unnoted)) > 0 {
-					return ofError(errUnnoted)
-				}
-				mayRefuse = true
 			case next.successor != nil:
 				g.sendEarlier(ctx, []*order{next.successor})
 				if r := next.successor.result; r.Outcome == store.Unknown || r.Outcome == provisional {
@@ -181,15 +169,14 @@ func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 	}
 }
 
-// A mandateStep is a result, or a later instruction that must go first, or a note that must precede a refusal, or else the number under which to send.
+// A mandateStep is a result, or a later instruction that must go first, or else the number under which to send.
 type mandateStep struct {
 	result    *gw.Result
 	successor *order
-	unnoted   []store.Note
 	number    uint64
 }
 
-func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateStatus, firstTry, mayRefuse bool) mandateStep {
+func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateStatus, firstTry bool) mandateStep {
 	e := n.Numbered(entry)
 	if e == nil {
 		return mandateStep{} // The transaction has failed.
@@ -210,11 +197,6 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 	case yields && s.pending && s.successor != nil && (s.successor.entry.Outcome == store.Unknown || s.successor.entry.Outcome == provisional):
 		return mandateStep{successor: s.successor} // Only that can use up the number of its try.
 	case yields, own && !inForce: // The second has ended with the key that signed it.
-		note := n.g.wasGiven(e, m.Revoke)
-		if !mayRefuse {
-			return mandateStep{unnoted: []store.Note{note}}
-		}
-		n.Owe(note)
 		setResult(e, ofMandate(client.ErrOvertaken))
 		n.Save(e)
 		return mandateStep{result: resultOf(e)}
@@ -243,7 +225,7 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		case !stopped:
 			return nil
 		}
-		skipped, err := g.skipNumber(ctx, m.Venue, last)
+		err = g.skipNumber(ctx, m.Venue, last)
 		if errors.Is(err, client.ErrOvertaken) {
 			return g.readMandate(m, stopped)(ctx, e)
 		} else if err != nil {
@@ -253,9 +235,6 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 			return ofMandate(client.ErrOvertaken)
 		}
 		r := barred(e)
-		if !skipped {
-			r = unbarred(e)
-		}
 		if last.Live {
 			r.Advice = strings.TrimSpace(r.Advice + " The venue has a mandate all the same, which only a revocation ends.")
 		}
@@ -264,22 +243,16 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 }
 
 // skipNumber uses up the next number, which a mandate that is on its way must have, and leaves the venue's authority as it is.
-// It reports whether the protocol version lets it.
-func (g *Gateway) skipNumber(ctx context.Context, venue string, last client.MandateStatus) (bool, error) {
-	if last.Live {
-		if possible, err := g.switchedTo(ctx, (*protocol.Network).SkipsMandateNumbers); err != nil || !possible {
-			return false, err
-		}
-	}
+func (g *Gateway) skipNumber(ctx context.Context, venue string, last client.MandateStatus) error {
 	void := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: last.Number + 1, Skip: last.Live, Revoke: !last.Live}
-	_, err := store.Update(ctx, g.store, func(tx *store.Tx) bool {
+	_, err := commit(ctx, g, func(tx *store.Tx) bool {
 		tx.AddTry(triesFor(venue), store.Try{Version: void.Number, Row: wire.AppendBool(nil, void.Revoke)})
 		return true
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, g.firm.GiveMandate(ctx, &void)
+	return g.firm.GiveMandate(ctx, &void)
 }
 
 func ofMandate(err error) *gw.Result {

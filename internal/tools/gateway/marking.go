@@ -29,9 +29,6 @@ type modification struct {
 type marking struct {
 	*Gateway
 	answers map[modification]client.Answer
-	replays map[uint64]protocol.FoundModification
-	// overtaken has the refusals whose notes come first. The folder gets each note together with its refusal, since it heeds only those that it lacks.
-	overtaken map[store.Note]*gw.Result
 }
 
 // A tradeChanges is what a round of a marking has for one saved trade. All its changes go in one row.
@@ -44,8 +41,6 @@ type tradeChanges struct {
 	// places has those of its orders in the round, and riding those of them that wait for the row.
 	places, riding []int
 	row            modification
-	// unnoted has the notes that must be left before some of them are refused.
-	unnoted []store.Note
 }
 
 func (t *tradeChanges) subject() string { return string(t.id.Append([]byte("conditions "))) }
@@ -64,14 +59,7 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(m.heedOutdone(ctx, orders, found, overruled), m.refuseReplays(ctx, orders, found)); err != nil {
-		return err
-	}
 	trades := byTrade(found)
-	m.replays, err = m.findReplays(ctx, trades, orders)
-	if err != nil {
-		return err
-	}
 	earlier, err := store.View(ctx, m.store, func(tx *store.Tx) (rows []modification) {
 		for _, t := range trades {
 			rows = append(rows, m.unasked(t, m.triesOn(tx, t, orders), orders)...)
@@ -99,10 +87,6 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	var unnoted []store.Note
-	for _, t := range trades {
-		unnoted = append(unnoted, t.unnoted...)
-	}
 	trades = slices.DeleteFunc(trades, func(t *tradeChanges) bool { return t.riding == nil })
 	var rows []modification
 	for _, t := range trades {
@@ -121,9 +105,6 @@ func (m *marking) once(ctx context.Context, orders []*order) error {
 				o.result.Advice = fmt.Sprintf("Cycle %d was cut before the hold, and can still settle the trade if it is due.", first)
 			}
 		}
-	}
-	if err == nil && len(m.secureNotes(ctx, unnoted)) > 0 {
-		return errUnnoted
 	}
 	return err
 }
@@ -195,7 +176,7 @@ func (f *finding) firstVersion() uint64 {
 	return 1
 }
 
-// triesOn returns the tries on a trade. For a repeat it adds those that it would have made, which a restored folder may have forgotten.
+// triesOn returns the tries on a trade. For a repeat it adds those that it would have made, since 0856bba noted none.
 func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []store.Try {
 	tries := tx.Tries(t.subject())
 	tried := map[uint64]bool{}
@@ -240,8 +221,6 @@ func (m *marking) rowOf(t *tradeChanges, name string, c protocol.Conditions) mod
 // since returns the first version whose replacement by another desk overtakes a change.
 func (t *tradeChanges) since(o *order, tries []store.Try) uint64 {
 	switch {
-	case o.amendedBefore:
-		return t.first
 	case o.fresh && !o.meantUnsent: // What comes during its own call may be taken to have come before it.
 		return store.NoBasis
 	case o.entry.Basis == 0 && !slices.ContainsFunc(tries, func(try store.Try) bool { return try.Version == 0 }):
@@ -308,16 +287,10 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case done:
 			o.result = ofAnswer(a, nil)
 			continue
-		case t.stands(m.replays[o.entry.Number], tries):
-			o.result = &gw.Result{Outcome: saved, Cycle: m.replays[o.entry.Number].Cycle}
-			if *o.mark.in(&now) != o.on {
-				o.result.Advice = "That was at another desk, or before the gateway's folder was restored, and a later change has undone it."
-			}
-			continue
 		case t.status.Final():
 			o.result = tooLate(t.status)
 			if !o.fresh {
-				o.result.Advice += " A try from before an upgrade or a restore of the gateway may have taken effect."
+				o.result.Advice += " A try from before an upgrade of the gateway may have taken effect."
 			}
 		case overruled[i] && !pending[o.entry.Number]:
 			o.result = laterWord()
@@ -326,13 +299,13 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 			o.result = result(refused, overtaken, "The trade was held, released or marked meanwhile. Look at it, and give a new instruction if need be.")
 		default:
 			*o.mark.in(&wanted) = o.on
-			if name == "" || o.mark == holdMark { // A replay of that would do the most harm.
+			if name == "" || o.mark == holdMark {
 				name = o.rowName()
 			}
 		}
 		if o.result == nil {
 			t.riding = append(t.riding, i)
-		} else if !m.awaitsNote(n, t, o) {
+		} else {
 			setResult(&o.entry, o.result)
 			n.Save(&o.entry)
 		}
@@ -346,23 +319,6 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		}
 		n.AddTry(t.subject(), try)
 	}
-}
-
-// awaitsNote puts off the refusal of an overtaken change until the next round, which comes only if the network has noted it.
-func (m *marking) awaitsNote(n *names, t *tradeChanges, o *order) bool {
-	if o.result.Reason != string(overtaken) {
-		return false
-	}
-	note := wasOutdone(o, t.id.TradeDate)
-	if first := m.overtaken[note]; first != nil {
-		o.result = first
-		n.Owe(note)
-		return false
-	}
-	m.overtaken[note] = o.result
-	o.result = nil
-	t.unnoted = append(t.unnoted, note)
-	return true
 }
 
 // outrunByOwnRelease reports whether a hold may have lost a version to an earlier release that has no try, as none of 0856bba has.

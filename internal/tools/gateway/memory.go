@@ -8,7 +8,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A stored result is only a memory. A recovery of the network can lose what was saved, and a restored folder forgets what was sent.
+// A stored result is only a memory. A recovery of the network can lose what was saved, and another desk can send what this one has not.
 
 // lastRecovery returns the epoch of the last recovery that can have lost an instruction, or 0.
 // Each loss of the counterfoils adds one, since that is how a firm accepts that a group has gone back.
@@ -100,7 +100,7 @@ func (n *names) undoAmendments(m *order) {
 		if e := n.reload(c); e.Local {
 			e.Local = false
 			if e.Outcome == noted {
-				setResult(e, result(store.Unknown, protocol.OK, "Its target had been sent before the gateway's folder was restored. Send the same again."))
+				setResult(e, result(store.Unknown, protocol.OK, "Its target had been sent by another desk. Send the same again."))
 			}
 			n.Save(e)
 		}
@@ -119,7 +119,7 @@ func (g *Gateway) correct(ctx context.Context, orders []*order) {
 }
 
 // recheck asks the network about instructions that the folder takes for unsent, and corrects those that it has had.
-// One whose very trade is saved under another reference is refused, so that it keeps out no replay of that. An order is left with no result if it is truly unsent.
+// One whose very trade is saved under another reference is refused. An order is left with no result if it is truly unsent.
 func (g *Gateway) recheck(ctx context.Context, orders []*order) {
 	rows := those(orders, isRow)
 	found, err := g.findEach(ctx, rows, itself)

@@ -163,9 +163,6 @@ func (g *Gateway) noteSidesOfPairs(ctx context.Context, orders []*order) error {
 			side.TradeID = ""
 			if e := n.Entry(f.trade.OwnReference); e != nil && n.order(e).row != nil && n.order(e).row.Identity == side {
 				n.AddTry(pairOf(e.Reference), store.Try{Entry: orders[i].entry.Number})
-				if orders[i].mark != 0 {
-					n.outdoChangesOf(orders[i], n.order(e))
-				}
 			}
 		}
 	})

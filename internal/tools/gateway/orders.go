@@ -18,7 +18,8 @@ const sideBySide = 64
 type order struct {
 	*gw.Instruction
 	plan
-	origin
+	// source is the message that it was read from, if any, for the log.
+	source string
 	// fault says why it cannot be taken, unless it has been before.
 	fault  error
 	entry  store.Entry
@@ -27,14 +28,6 @@ type order struct {
 	fresh bool
 	// rivalled says that another instruction has the identity of its whole trade.
 	rivalled bool
-	// repeatsInCall says that an earlier instruction of its call has the identity of its row.
-	repeatsInCall bool
-	// admitted says that it is a whole trade which was taken beside its twins before the folder was restored.
-	admitted bool
-	// unchecked says that the network has yet to be asked whether it was refused before.
-	unchecked bool
-	// claimed says that it is a claimant which has taken over from the others.
-	claimed bool
 	// neverMatched says that it is a claimant's side which has ended without a trade.
 	neverMatched bool
 	// vetoed says that the network has just refused its whole trade for a veto, which may be the firm's own.
@@ -45,20 +38,10 @@ type order struct {
 	waits bool
 	// meantUnsent says that it is a change whose target the folder wrongly took for unsent.
 	meantUnsent bool
-	// amendedBefore says that it is a change which had acted on its unsent target before the folder was restored.
-	amendedBefore bool
 	// amended says that another instruction of its call has changed it.
 	amended bool
 	// moved has the instructions that it has sent or ended, with their results.
 	moved []*order
-	// owes has the notes that it has caused, and that have not been left.
-	owes []store.Note
-}
-
-// An origin is the message that an instruction was read from, if any: its text for the log, and the note that its refusal would have left.
-type origin struct {
-	source  string
-	message store.Note
 }
 
 func those(orders []*order, wanted func(*order) bool) (some []*order) {
@@ -118,9 +101,13 @@ func each(ctx context.Context, orders []*order, senderOf func(*order) sender) {
 	_ = group.Wait() // None fails.
 }
 
-// update lets a transaction change some orders. It works on copies, since a transaction may fail, or outlast its caller.
-// After an error the orders have no results: an answer that is not on the disk could be contradicted by the next.
+// update lets a transaction change some orders, and has that sealed. It works on copies, since a transaction may fail, or outlast its caller.
+// After an error the orders have no results: an answer that is not sealed could be contradicted by the next.
 func (g *Gateway) update(ctx context.Context, orders []*order, change func(*names, []*order)) error {
+	return g.updateBy(orders, change, func(write func(*store.Tx) bool) (bool, error) { return commit(ctx, g, write) })
+}
+
+func (g *Gateway) updateBy(orders []*order, change func(*names, []*order), transact func(func(*store.Tx) bool) (bool, error)) error {
 	if len(orders) == 0 {
 		return nil
 	}
@@ -128,7 +115,7 @@ func (g *Gateway) update(ctx context.Context, orders []*order, change func(*name
 	for i, o := range orders {
 		copies[i] = new(*o)
 	}
-	_, err := store.Update(ctx, g.store, func(tx *store.Tx) bool {
+	_, err := transact(func(tx *store.Tx) bool {
 		change(g.names(tx), copies)
 		return true
 	})

@@ -23,9 +23,6 @@ func (n *names) checkRepeated(o *order) error {
 	if len(makers) >= maxMakers {
 		return refuse(tradeRepeated, "%d instructions have the same date, parties and trade id.", len(makers))
 	}
-	if o.admitted {
-		return nil
-	}
 	if o.hold {
 		if err := signedAway(o, those(makers, mayBeAbout)); err != nil {
 			return err
@@ -48,7 +45,7 @@ func isSigned(m *order) bool { return m.entry.Outcome == signed }
 
 // mayBeAbout reports whether the firm's signature on a whole trade may have left the gateway, and has no veto.
 func mayBeAbout(m *order) bool {
-	return !m.row.IsSide() && (underWay(&m.entry) || recalled(&m.entry))
+	return !m.row.IsSide() && (underWay(&m.entry) || recalled(&m.entry) || m.entry.Outcome == store.Closed)
 }
 
 // signedAway fails if another of some instructions that have given out the firm's signature has the same trade. Nothing at the gateway can then keep it back.
@@ -77,7 +74,6 @@ func (n *names) claim(o *order) {
 	if tries := n.Tries(subject); tries == nil || tries[len(tries)-1].Entry != o.entry.Number {
 		n.AddTry(subject, store.Try{Entry: o.entry.Number, Version: uint64(len(tries) + 1)})
 	}
-	n.owe(o, hasClaimed(o))
 }
 
 // outdoTwins notes that a whole trade which is saved belongs to none of the others that could pass for its maker.
@@ -85,35 +81,12 @@ func (n *names) outdoTwins(owner *order) {
 	for _, m := range those(n.makersOf(owner.row.Identity), n.g.leavesTradeToOthers) {
 		if !m.is(owner) {
 			n.claim(owner)
-			n.owe(owner, wasOutdone(m, m.row.TradeDate))
 		}
 	}
-}
-
-// changingKey is true in the context of a change's own steps. Those name no owner, and must not wait for a note.
-type changingKey struct{}
-
-// confirmOwners comes before saved trades are said to belong to some claimants, which may be nil. It fails unless a restored folder would say the same.
-func (g *Gateway) confirmOwners(ctx context.Context, owners []*order, claimants map[protocol.Identity][]*order) error {
-	if ctx.Value(changingKey{}) == true {
-		return nil
-	}
-	var notes []store.Note
-	for _, owner := range those(owners, func(m *order) bool { return m != nil && (m.claimed || m.row.IsSide() && m.entry.Outcome == saved) }) {
-		for _, m := range those(claimants[owner.row.Identity], g.leavesTradeToOthers) {
-			if !m.is(owner) && (owner.claimed || !m.row.IsSide()) {
-				notes = append(notes, wasOutdone(m, m.row.TradeDate))
-			}
-		}
-	}
-	return g.note(ctx, notes...)
 }
 
 // leavesTradeToOthers reports whether something else must follow a row before there is a trade.
 func (g *Gateway) leavesTradeToOthers(m *order) bool { return m.row.IsSide() || g.onlySigned(m) }
-
-// claimedBefore is the subject of a try which says that an instruction had made its claim before the folder was restored.
-func claimedBefore(o *order) string { return "claimed " + o.entry.Reference }
 
 // claimants returns the instructions that could own the trade with an identity, the best claim first.
 func (n *names) claimants(id protocol.Identity) []*order {
@@ -128,9 +101,6 @@ func (n *names) claimants(id protocol.Identity) []*order {
 	for _, t := range n.Tries(claimsOn(id)) {
 		claims[t.Entry] = t.Version
 	}
-	for _, m := range makers {
-		m.claimed = claims[m.entry.Number] != 0
-	}
 	standing := func(m *order) int {
 		switch e := &m.entry; {
 		case e.Outcome == saved && claims[e.Number] != 0:
@@ -140,7 +110,7 @@ func (n *names) claimants(id protocol.Identity) []*order {
 		case e.Outcome == saved, m.row.IsSide() && bytes.Equal(e.Result, encode(mayBeLost())):
 			return 2
 		case e.Unsent() || ended(e):
-			return 0 // It can have been sent only before the folder was restored.
+			return 0 // It can have been sent only by another desk.
 		}
 		return 1
 	}
@@ -151,7 +121,7 @@ func (n *names) claimants(id protocol.Identity) []*order {
 }
 
 // dropDisowned is for whole trades that are saved, though not yet under a whole trade of the folder. It takes out the claimants that the network
-// shows to have been vetoed or outdone, and returns the numbers of the former.
+// shows to have been vetoed, and returns their numbers.
 func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Identity][]*order, trades []protocol.Identity) (vetoed map[uint64]bool, err error) {
 	var unconfirmed []*order
 	for _, id := range trades {
@@ -163,11 +133,10 @@ func (g *Gateway) dropDisowned(ctx context.Context, claimants map[protocol.Ident
 	if err != nil {
 		return nil, err
 	}
-	outdone, err := g.forgottenNotes(ctx, those(unconfirmed, g.leavesTradeToOthers), func(m *order) []store.Note { return []store.Note{wasOutdone(m, m.row.TradeDate)} })
-	for _, m := range slices.Concat(outdone, those(unconfirmed, func(m *order) bool { return vetoed[m.entry.Number] })) {
+	for _, m := range those(unconfirmed, func(m *order) bool { return vetoed[m.entry.Number] }) {
 		claimants[m.row.Identity] = those(claimants[m.row.Identity], func(other *order) bool { return !m.is(other) })
 	}
-	return vetoed, err
+	return vetoed, nil
 }
 
 // neverMatched reports whether the folder knows that a side which was saved has ended without a trade.

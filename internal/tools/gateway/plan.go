@@ -21,9 +21,6 @@ type plan struct {
 	hold, markable bool
 	// atLedger says that the recovery of a ledger can lose it, as well as that of the council.
 	atLedger bool
-	// paysAt is the ledger of a transfer or a reservation request, and names has its members and its asset.
-	paysAt protocol.Group
-	names  []string
 
 	// It has a row, which is signed and submitted together with others,
 	row *protocol.Obligation

@@ -30,8 +30,11 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 	if more && err == nil {
 		response.Next = entries[len(entries)-1].Number
 	}
+	unvouched := g.vouch(ctx)
+	response.Incomplete = response.Incomplete || unvouched != nil
 	for _, e := range entries {
 		record, unreadable := recordOf(e)
+		record.Result = doubt(record.Result, unvouched)
 		err = errors.Join(err, unreadable)
 		response.Records = append(response.Records, record)
 	}
@@ -68,7 +71,7 @@ func (g *Gateway) GetInfo(ctx context.Context, _ *gw.GetInfoRequest) (*gw.GetInf
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.GetInfoResponse {
 		limit, used := tx.DailySums(), tx.Used(g.now())
 		return &gw.GetInfoResponse{
-			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights,
+			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights, Locked: tx.Lock() != nil,
 			DailyCash: Money(net, limit.Cash), DailyFace: Money(net, limit.Face),
 			CashToday: amountText(net, protocol.CashName, used.Cash), FaceToday: amountText(net, protocol.CashName, used.Face),
 		}

@@ -30,7 +30,6 @@ const (
 	badField         protocol.Reason = "BAD_FIELD"
 	referenceReused  protocol.Reason = "REFERENCE_REUSED"
 	tradeRepeated    protocol.Reason = "TRADE_REPEATED"
-	refusedBefore    protocol.Reason = "REFUSED_BEFORE"
 	unknownReference protocol.Reason = "UNKNOWN_REFERENCE"
 	samePerson       protocol.Reason = "SAME_PERSON"
 	notAwaiting      protocol.Reason = "NOT_AWAITING_APPROVAL"
@@ -44,6 +43,9 @@ const (
 	notChecked       protocol.Reason = "NOT_CHECKED"
 	undecided        protocol.Reason = "UNDECIDED"
 	secondPerson     protocol.Reason = "SECOND_PERSON"
+	notYetSealed     protocol.Reason = "NOT_SEALED"
+	folderLocked     protocol.Reason = "FOLDER_LOCKED"
+	folderRestored   protocol.Reason = "FOLDER_RESTORED"
 )
 
 // A refusal is an error that says that nothing was done, and why.
@@ -75,6 +77,9 @@ func result(outcome string, reason protocol.Reason, advice string) *gw.Result {
 
 // ofError takes whatever is no refusal for unknown, since an earlier try may have got further than this one.
 func ofError(err error) *gw.Result {
+	if u, ok := errors.AsType[*unsealed](err); ok {
+		return result(store.Unknown, u.reason, u.advice)
+	}
 	r, ok := errors.AsType[*refusal](err)
 	switch {
 	case !ok:

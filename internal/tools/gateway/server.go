@@ -99,6 +99,7 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 		server.Close()
 	}
 	running.Wait()
+	g.sealer.stop()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -124,7 +125,7 @@ func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	})
 	discovery.Mount(mux, services, func() error {
 		if !g.reachable.Load() {
-			return errors.New("the council or a ledger does not answer, or the folder cannot be written")
+			return errors.New("the council or a ledger does not answer, or the folder is locked or cannot be written")
 		}
 		return nil
 	})
@@ -258,6 +259,9 @@ func coded(err error) error {
 			string(badField): connect.CodeInvalidArgument, string(unknownReference): connect.CodeNotFound, string(samePerson): connect.CodePermissionDenied,
 		}[string(r.reason)]
 		return connect.NewError(cmp.Or(code, connect.CodeFailedPrecondition), r.Error())
+	}
+	if u, ok := errors.AsType[*unsealed](err); ok {
+		return connect.NewError(connect.CodeUnavailable, u.Error())
 	}
 	if r, ok := errors.AsType[*client.RefusedError](err); ok {
 		return coded(check(r.Reason))

@@ -45,9 +45,13 @@ func inTime[T any](ctx context.Context, do func() (T, error)) (none T, _ error) 
 }
 
 // signAndSend is inTime for a write of the SDK, which gives an answer for each item even beside an error.
-func signAndSend[T, A any](ctx context.Context, items []T, write func(context.Context, ...T) ([]A, error)) ([]A, error) {
+// Its callers have chosen the items by reading the folder, so it first has that sealed.
+func signAndSend[T, A any](ctx context.Context, g *Gateway, items []T, write func(context.Context, ...T) ([]A, error)) ([]A, error) {
 	if len(items) == 0 {
 		return nil, nil
+	}
+	if err := g.sealer.awaitLatest(ctx); err != nil {
+		return make([]A, len(items)), err
 	}
 	answers, err := inTime(ctx, func() ([]A, error) { return write(ctx, items...) })
 	if answers == nil {

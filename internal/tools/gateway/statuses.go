@@ -153,16 +153,14 @@ func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) e
 	if err != nil {
 		return err
 	}
-	var owners []*order
 	for i := range outcomes {
 		o := &outcomes[i]
 		if owner := ownerOf(client.Trade{Terms: wholeTerms(o, claimants[o.Identity])}, claimants[o.Identity], sides); owner != nil {
 			own, _ := g.referencesOf(o)
 			*own = owner.entry.Reference
-			owners = append(owners, owner)
 		}
 	}
-	return g.confirmOwners(ctx, owners, claimants)
+	return nil
 }
 
 // wholeTerms returns the terms of the claimant of which an outcome is a part, or else its own.

@@ -12,8 +12,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// No folder can tell that it is an older copy, or has taken the place of one that was lost. So it proves that an instruction will
-// not be sent, and never that it was not. Stopping one needs no network, but only the network's answer makes it declined or cancelled.
+// A folder proves that an instruction will not be sent from here, and never that it was not: another desk may have sent the same, or this
+// one before an unlock. So only the network's answer makes a stopped instruction declined or cancelled.
 
 // Why an instruction was stopped. One that is recalled has been signed, or may have been.
 const (
@@ -51,25 +51,29 @@ func barred(e *store.Entry) *gw.Result {
 		return result(declined, protocol.OK, e.Decider+" declined it.")
 	}
 	if stopReason(e) == yielding {
-		return result(refused, protocol.Vetoed, "The firm has vetoed this very trade, at another desk or before the gateway's folder was restored. To lift that, give it again under a new reference.")
+		return result(refused, protocol.Vetoed, "The firm has vetoed this very trade, as at another desk. To lift that, give it again under a new reference.")
 	}
 	return &gw.Result{Outcome: cancelled}
 }
 
-// unbarred is the same for one that the network cannot bar, because its date is too old or the protocol version is.
+// unbarred is the same for one that the network cannot bar, because of its trade date.
 func unbarred(e *store.Entry) *gw.Result {
 	if recalled(e) {
 		return result(provisional, recalling, "It is not saved, and the gateway will not send it again. But it was signed, so whoever has seen it may yet have it saved.")
 	}
 	r := barred(e)
-	r.Advice = strings.TrimSpace(r.Advice + " Only a signature from before a restore of the gateway's folder could still have it saved.")
+	r.Advice = strings.TrimSpace(r.Advice + " Only a signature from another desk could still have it saved.")
 	return r
 }
 
 // finish has the network bar some stopped instructions. One that it has had after all gets the result of that.
 func (g *Gateway) finish(ctx context.Context, orders []*order) {
+	if len(orders) == 0 {
+		return
+	}
 	g.refresh(ctx, orders)
-	for _, o := range orders {
+	fail(orders, g.sealer.awaitLatest(ctx)) // Another call may have stopped them.
+	for _, o := range unanswered(orders) {
 		if o.neverGood() {
 			o.result = barred(&o.entry)
 		} else if o.fault != nil {
@@ -130,7 +134,7 @@ func (g *Gateway) barRows(ctx context.Context, orders []*order) error {
 }
 
 func (g *Gateway) withdraw(ctx context.Context, sides []protocol.SideID) ([]client.Answer, error) {
-	return signAndSend(ctx, sides, g.network.WithdrawSides)
+	return signAndSend(ctx, g, sides, g.network.WithdrawSides)
 }
 
 // barByID bars a transfer or a reservation request, whose id the network answers once. It sends a void one under that

@@ -16,8 +16,12 @@ import (
 
 // sweptDownTo returns the subject of the last recovery's tries, and the number below which entries are yet to be checked. That is 1 if none is.
 func (g *Gateway) sweptDownTo(tx *store.Tx) (subject string, number uint64) {
-	epoch := g.lastRecovery(&plan{atLedger: true})
-	subject = fmt.Sprint("swept ", epoch)
+	return progress(tx, "swept", g.lastRecovery(&plan{atLedger: true}))
+}
+
+// progress is the same for any pass over the entries after the recovery with an epoch.
+func progress(tx *store.Tx, pass string, epoch uint32) (subject string, number uint64) {
+	subject = fmt.Sprint(pass, " ", epoch)
 	if epoch == 0 {
 		return subject, 1
 	}
@@ -25,6 +29,14 @@ func (g *Gateway) sweptDownTo(tx *store.Tx) (subject string, number uint64) {
 		return subject, tries[0].Version
 	}
 	return subject, tx.LastNumber() + 1
+}
+
+func (g *Gateway) noteSwept(ctx context.Context, subject string, downTo uint64) error {
+	_, err := store.Update(ctx, g.store, func(tx *store.Tx) bool {
+		tx.AddTry(subject, store.Try{Version: downTo})
+		return true
+	})
+	return err
 }
 
 // sweep checks the next page, and reports whether it has, and there may be more.
@@ -44,6 +56,7 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 				continue
 			}
 			switch o := n.order(e); {
+			case n.isClosed(o):
 			case n.mayBeLost(o), n.barMayBeLost(o):
 				doubted = append(doubted, o)
 			case isSigned(o) && o.row != nil && n.twinsOf(o) != nil:
@@ -61,10 +74,7 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 		err = cmp.Or(g.heedVetoes(ctx, letIn), g.update(ctx, lost, (*names).resumeAll))
 	}
 	if err == nil {
-		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
-			tx.AddTry(subject, store.Try{Version: from})
-			return true
-		})
+		err = g.noteSwept(ctx, subject, from)
 		g.finish(ctx, those(unanswered(lost), isStopped))
 	}
 	return err == nil

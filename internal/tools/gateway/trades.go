@@ -5,7 +5,6 @@ import (
 	"context"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
-	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -47,7 +46,7 @@ func (g *Gateway) planTrade(f *form, reference string, t *gw.Trade) plan {
 func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 	worth := f.worth(o.ISIN, o.Quantity)
 	worth.Cash = sum(o.Cash, o.Side.Tolerance)
-	return plan{worth: worth, hold: hold, markable: o.IsSide() && f.TakesMarkedSides(), row: o}
+	return plan{worth: worth, hold: hold, markable: o.IsSide(), row: o}
 }
 
 // onlySigned reports whether an instruction is a whole trade that the counterparty is to send.
@@ -59,11 +58,11 @@ func (g *Gateway) onlySigned(o *order) bool {
 func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 	suspect := func(o *order) bool { return o.rivalled || o.vetoed }
 	glance := func(o *order) bool { return g.onlySigned(o) && !suspect(o) && !isStopped(o) }
-	doubtful := those(orders, func(o *order) bool { return o.unchecked && !glance(o) && !isStopped(o) })
-	fail(doubtful, g.heedRefusals(ctx, doubtful))
+	if sides := those(orders, func(o *order) bool { return o.row.IsSide() && !isStopped(o) }); sides != nil {
+		fail(sides, g.barAgain(ctx))
+	}
 	rivalled := those(unanswered(orders), func(o *order) bool { return o.rivalled || o.heldBack })
 	fail(rivalled, g.claimTrades(ctx, rivalled))
-	fail(g.withoutNotes(ctx, unanswered(orders)), errUnnoted)
 	suspects := those(unanswered(orders), suspect)
 	fail(suspects, g.heedVetoes(ctx, suspects))
 	unchecked := g.glanceAtVetoes(ctx, those(unanswered(orders), glance))
@@ -169,19 +168,8 @@ func (g *Gateway) claimTrades(ctx context.Context, orders []*order) error {
 	if err != nil {
 		return err
 	}
-	replayed, err := g.forgottenNotes(ctx, those(orders, func(o *order) bool { return o.rivalled }), func(o *order) []store.Note { return []store.Note{hasClaimed(o)} })
-	if err != nil {
-		return err
-	}
-	claimed := map[uint64]bool{}
-	for _, o := range replayed {
-		claimed[o.entry.Number] = true
-	}
 	return g.update(ctx, orders, func(n *names, orders []*order) {
 		for i, o := range orders {
-			if claimed[o.entry.Number] {
-				n.AddTry(claimedBefore(o), store.Try{})
-			}
 			switch f := found[i]; {
 			case f.taken != nil, f.forgotten():
 				o.result = f.shows()

@@ -89,7 +89,7 @@ func (g *Gateway) confirmHolds(ctx context.Context, orders []*order) error {
 	for _, o := range orders {
 		released = append(released, o.moved...)
 	}
-	g.sendEarlier(context.WithValue(ctx, changingKey{}, false), distinct(released))
+	g.sendEarlier(ctx, distinct(released))
 	for i, o := range orders {
 		if o.moved != nil && o.result != nil {
 			o.result = copyOf(o.moved[0].result)
@@ -139,8 +139,5 @@ func (n *names) confirmHold(o *order, f *finding, overruled bool) {
 	// A trade id can also stand for a side or a trade that the network has.
 	if f.target.reference() != "" || !f.saved() && f.trade.UnmatchedSides&f.name.From == 0 || f.side.State == client.Unmatched && f.maker.entry.Hold == o.on {
 		o.result = result(noted, protocol.OK, advice)
-		for _, m := range those(f.meant, isRow) {
-			n.owe(o, hasAmended(o, m.row.TradeDate))
-		}
 	}
 }

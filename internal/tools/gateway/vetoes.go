@@ -13,18 +13,11 @@ import (
 
 // A whole trade that is stopped gets a veto, since a signature may be about that the folder does not know of. A later instruction
 // with the very same terms has the same signature, so it lets the trade in again, and owns it. Each veto is named
-// after its instruction, so that a restored folder can tell a repeat of that one from a later one. A veto that the folder does not know of
-// may be later than a new instruction, since that may be a replay. So it is lifted only by one that follows a refusal.
+// after its instruction, so that it is sent only once. A veto that the folder does not know of is another desk's, and may be later than a
+// new instruction. So it is lifted only by one that follows a refusal.
 
 // vetoTrades gives stopped whole trades their results.
 func (g *Gateway) vetoTrades(ctx context.Context, orders []*order) error {
-	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
-		fail(orders, err)
-		for _, o := range unanswered(orders) {
-			o.result = unbarred(&o.entry)
-		}
-		return nil
-	}
 	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
 		if s.ReferenceUsed || slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return underWay(&m.entry) }) {
 			return provisoStep{result: barred(&o.entry)}
@@ -44,9 +37,6 @@ func liftsOf(o *order) string { return "lifts " + o.entry.Reference }
 
 // heedVetoes comes before whole trades are signed. It lifts the firm's earlier vetoes, and ends the instructions that a later one has cancelled.
 func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
-	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
-		return err
-	}
 	var overruled []*order
 	lifts, why := map[string]uint64{}, map[uint64]protocol.Reason{}
 	next := func(n *names, o *order, s client.VetoStatus) provisoStep {
@@ -56,7 +46,7 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 		}
 		// Such a twin's veto may still be on its way, so its version must be used up.
 		tries := n.Tries(liftsOf(o))
-		unlifted := tries == nil && !isSigned(o) && n.Tries(claimedBefore(o)) == nil || slices.ContainsFunc(tries, func(t store.Try) bool { return t.Version >= s.Version })
+		unlifted := tries == nil && !isSigned(o) || slices.ContainsFunc(tries, func(t store.Try) bool { return t.Version >= s.Version })
 		follows := unlifted && slices.ContainsFunc(n.twinsOf(o), func(m *order) bool { return !underWay(&m.entry) && !m.entry.Unsent() })
 		if s.ReferenceUsed || s.InForce && !follows {
 			overruled = append(overruled, o)
@@ -78,7 +68,7 @@ func (g *Gateway) heedVetoes(ctx context.Context, orders []*order) error {
 		return ofError(errors.New("an earlier veto could not be lifted: " + string(a.Reason)))
 	})
 	if err == nil && len(lifts) > 0 {
-		_, err = store.Update(ctx, g.store, func(tx *store.Tx) bool {
+		_, err = commit(ctx, g, func(tx *store.Tx) bool {
 			for subject, version := range lifts {
 				tx.AddTry(subject, store.Try{Version: version})
 			}
@@ -108,21 +98,18 @@ func (g *Gateway) overrule(ctx context.Context, overruled []*order, why func(*or
 	g.finish(ctx, unanswered(overruled))
 }
 
-// glanceAtVetoes is heedVetoes for trades that are only signed, which an outage must not keep back. It returns what their results must say.
+// glanceAtVetoes is heedVetoes for trades that are only signed, which the outage of a shard must not keep back. It returns what their results must say.
 func (g *Gateway) glanceAtVetoes(ctx context.Context, orders []*order) (advice string) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
 	defer cancel()
-	if g.silent.Load() || g.heedRefusals(ctx, orders) != nil || g.heedVetoes(ctx, unanswered(orders)) != nil {
+	if g.heedVetoes(ctx, orders) != nil {
 		return "The network could not be asked whether the firm has vetoed this trade. Send the same again to be sure."
 	}
 	return ""
 }
 
-// showsVeto returns the result of a whole trade that is not saved, if the folder has forgotten that it was cancelled.
+// showsVeto returns the result of a whole trade that is not saved, if another desk has cancelled it, or this one before an unlock.
 func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
-	if possible, err := g.takesProvisos(ctx, []*order{o}); err != nil || !possible {
-		return nil, err
-	}
 	statuses, err := g.network.Vetoes(ctx, g.provisos([]*order{o}, protocol.Veto)...)
 	if err != nil || !statuses[0].ReferenceUsed {
 		return nil, err
@@ -133,8 +120,8 @@ func (g *Gateway) showsVeto(ctx context.Context, o *order) (*gw.Result, error) {
 // everVetoed reports, by number, which of some instructions' whole trades have had a veto in their names.
 func (g *Gateway) everVetoed(ctx context.Context, orders []*order) (map[uint64]bool, error) {
 	orders = those(orders, func(o *order) bool { return !o.row.IsSide() })
-	if possible, err := g.takesProvisos(ctx, orders); err != nil || !possible {
-		return nil, err
+	if orders == nil {
+		return nil, nil
 	}
 	statuses, err := g.network.Vetoes(ctx, g.provisos(orders, protocol.Veto)...)
 	vetoed := map[uint64]bool{}
@@ -142,22 +129,6 @@ func (g *Gateway) everVetoed(ctx context.Context, orders []*order) (map[uint64]b
 		vetoed[orders[i].entry.Number] = s.ReferenceUsed
 	}
 	return vetoed, err
-}
-
-// takesProvisos reports whether there are orders, and the network's version has provisos.
-func (g *Gateway) takesProvisos(ctx context.Context, orders []*order) (bool, error) {
-	if orders == nil {
-		return false, nil
-	}
-	return g.switchedTo(ctx, (*protocol.Network).TakesProvisos)
-}
-
-// switchedTo learns of amendments before it says that the network lacks a rule.
-func (g *Gateway) switchedTo(ctx context.Context, rule func(*protocol.Network) bool) (_ bool, err error) {
-	if !rule(g.client.Network()) {
-		err = g.client.Refresh(ctx)
-	}
-	return rule(g.client.Network()), err
 }
 
 // twinsOf returns the other instructions that have the very same whole trade.
@@ -216,7 +187,7 @@ func (g *Gateway) setProvisos(ctx context.Context, orders []*order, p protocol.P
 				provisos = append(provisos, rows[i])
 			}
 		}
-		answers, err := signAndSend(ctx, provisos, g.network.SendProvisos)
+		answers, err := signAndSend(ctx, g, provisos, g.network.SendProvisos)
 		if err != nil {
 			fail(sent, err)
 			return err

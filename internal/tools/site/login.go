@@ -131,7 +131,7 @@ func (ss *Sessions) open(user, password string, from netip.Addr, mark string) (s
 		return "", errTooManyTries
 	}
 	users := ss.users.Current()
-	if !users.check(user, password) {
+	if !users.Check(user, password) {
 		return "", errWrongLogin
 	}
 	ss.mu.Lock()

@@ -109,7 +109,7 @@ func TestOnlyAHashIsSaved(t *testing.T) {
 	check(t, SetUser(path, "olive", password))
 	text, _ := os.ReadFile(path)
 	users, err := ReadUsers(path)
-	if err != nil || strings.Contains(string(text), password) || !users.check("olive", password) {
+	if err != nil || strings.Contains(string(text), password) || !users.Check("olive", password) {
 		t.Errorf("%v: %s", err, text)
 	}
 }

@@ -125,8 +125,8 @@ func SetUser(path, name, password string) error {
 	return disk.WriteOutput(path, text)
 }
 
-// check takes as long for a name that does not exist, by trying the password on another's hash.
-func (u Users) check(name, password string) bool {
+// Check reports whether a password is a user's. It takes as long for a name that does not exist, by trying the password on another's hash.
+func (u Users) Check(name, password string) bool {
 	hash, known := u[name]
 	for _, other := range u {
 		if !known {

@@ -341,8 +341,7 @@ type Trade struct {
 	MayHold bool `protobuf:"varint,13,opt,name=may_hold,json=mayHold,proto3" json:"may_hold,omitempty"`
 	// How far the seller's cash may be from that of a buyer's side.
 	Tolerance string `protobuf:"bytes,14,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
-	// Keeps it from settling until it is released. A side still matches. A whole trade, or a side on a network of
-	// version 1, is withheld at the gateway instead.
+	// Keeps it from settling until it is released. A side still matches. A whole trade is withheld at the gateway instead.
 	Hold bool `protobuf:"varint,15,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For a member's whole trade. Without it the outcome is "signed", with a signature to give to the counterparty.
 	CounterpartySignature []byte `protobuf:"bytes,16,opt,name=counterparty_signature,json=counterpartySignature,proto3" json:"counterparty_signature,omitempty"`
@@ -797,12 +796,13 @@ type Result struct {
 	// saved: the network has it.
 	// refused: it will not take effect.
 	// provisional: it is refused for now, and may yet take effect. Send the same again, or cancel it.
-	// unknown: send the same again.
+	// unknown: send the same again. With the reason FOLDER_LOCKED, first see to the gateway's folder.
 	// awaiting_approval, withheld: it is on the gateway's disk, and nothing is signed.
 	// declined, cancelled: it ended there, and the network has confirmed that it has not had it.
 	// noted: it changed an instruction that the network had not had.
 	// signed: give the signature to the counterparty. Find shows it only to a caller who may instruct.
 	// forgotten: the network no longer remembers its trade date, so look in ListOutcomes.
+	// closed: it was open when a restored folder was unlocked. It is never sent again, but may have been: find it, or cancel it.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// A stable code, such as UNMATCHED for a side that is saved and waits for the other.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1536,7 +1536,7 @@ type ListOpenResponse struct {
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// If there are more, give this as after.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// The gateway is still looking for what a recovery of the network has lost, so more may become unknown.
+	// The gateway is still looking for what a recovery of the network has lost, so more may become unknown. Or its folder is not sealed.
 	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3236,10 +3236,12 @@ type GetInfoResponse struct {
 	Caller   string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	Rights   []string               `protobuf:"bytes,5,rep,name=rights,proto3" json:"rights,omitempty"`
 	// What may be instructed in one day of UTC with nobody's approval, and how much of that has been today.
-	DailyCash     string `protobuf:"bytes,6,opt,name=daily_cash,json=dailyCash,proto3" json:"daily_cash,omitempty"`
-	DailyFace     string `protobuf:"bytes,7,opt,name=daily_face,json=dailyFace,proto3" json:"daily_face,omitempty"`
-	CashToday     string `protobuf:"bytes,8,opt,name=cash_today,json=cashToday,proto3" json:"cash_today,omitempty"`
-	FaceToday     string `protobuf:"bytes,9,opt,name=face_today,json=faceToday,proto3" json:"face_today,omitempty"`
+	DailyCash string `protobuf:"bytes,6,opt,name=daily_cash,json=dailyCash,proto3" json:"daily_cash,omitempty"`
+	DailyFace string `protobuf:"bytes,7,opt,name=daily_face,json=dailyFace,proto3" json:"daily_face,omitempty"`
+	CashToday string `protobuf:"bytes,8,opt,name=cash_today,json=cashToday,proto3" json:"cash_today,omitempty"`
+	FaceToday string `protobuf:"bytes,9,opt,name=face_today,json=faceToday,proto3" json:"face_today,omitempty"`
+	// The folder lacks the network's seal, as after a restore, so the gateway only serves reads.
+	Locked        bool `protobuf:"varint,10,opt,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3335,6 +3337,13 @@ func (x *GetInfoResponse) GetFaceToday() string {
 		return x.FaceToday
 	}
 	return ""
+}
+
+func (x *GetInfoResponse) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
 }
 
 var File_korvane_gateway_v1_gateway_proto protoreflect.FileDescriptor
@@ -3564,7 +3573,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\vinstruction\x18\a \x01(\v2\x1f.korvane.gateway.v1.InstructionR\vinstruction\"C\n" +
 	"\x0eGetLogResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\"\x10\n" +
-	"\x0eGetInfoRequest\"\x83\x02\n" +
+	"\x0eGetInfoRequest\"\x9b\x02\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05venue\x18\x02 \x01(\bR\x05venue\x12\x1a\n" +
@@ -3578,7 +3587,9 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"cash_today\x18\b \x01(\tR\tcashToday\x12\x1d\n" +
 	"\n" +
-	"face_today\x18\t \x01(\tR\tfaceToday2\xe6\r\n" +
+	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
+	"\x06locked\x18\n" +
+	" \x01(\bR\x06locked2\xe6\r\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +

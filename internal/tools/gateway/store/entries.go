@@ -21,6 +21,9 @@ const (
 	isStopped = "outcome = '" + Stopped + "'"
 )
 
+// Closed is the outcome of an entry that was open when the folder was unlocked.
+const Closed = "closed"
+
 // NoBasis is the basis of an entry about which the network has not yet answered.
 const NoBasis = math.MaxUint64
 

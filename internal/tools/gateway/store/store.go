@@ -6,6 +6,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,12 +17,14 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
 )
 
 const (
 	fileName = "gateway.db"
-	format   = 1
-	readers  = 4
+	// A folder has the first format until a gateway begins to seal it.
+	firstFormat, sealingFormat = 1, 2
+	readers                    = 4
 	// queueSize bounds the changes that wait for the disk, and so those in one commit.
 	queueSize = 4096
 	// lingering is how long a change that nobody waits for may wait for one that somebody does.
@@ -44,8 +47,9 @@ const additions = `
 CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, row BLOB, last INTEGER, PRIMARY KEY (subject, version, entry, row)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, date INTEGER NOT NULL, left_in INTEGER NOT NULL) WITHOUT ROWID;
-CREATE INDEX IF NOT EXISTS owed ON notes (left_in);
+CREATE TABLE IF NOT EXISTS changes (number INTEGER, name BLOB, PRIMARY KEY (number, name)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS lock (one INTEGER PRIMARY KEY, folder BLOB, number INTEGER, name BLOB, consent TEXT);
+CREATE TABLE IF NOT EXISTS retries (entry INTEGER PRIMARY KEY);
 CREATE INDEX IF NOT EXISTS failed ON entries (outcome, number) WHERE ` + isFailed + `;
 CREATE INDEX IF NOT EXISTS stopped ON entries (number) WHERE ` + isStopped + `;`
 
@@ -105,6 +109,9 @@ func Open(dir string) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkWAL(dir); err != nil {
+		return nil, err
+	}
 	s.writer, err = connect(path, s.finder)
 	if err != nil {
 		return nil, err
@@ -112,6 +119,7 @@ func Open(dir string) (_ *Store, err error) {
 	if err := s.commit([]change{{apply: (*Tx).prepareSchema}}); err != nil {
 		return nil, err
 	}
+	_ = s.countOpening() // A folder on a full disk can still be read.
 	for range readers {
 		reader, err := connect(path, s.finder)
 		if err != nil {
@@ -154,8 +162,12 @@ func (tx *Tx) prepareSchema() {
 	switch {
 	case tx.err != nil:
 	case found == 0:
-		tx.err = tx.conn.Exec(fmt.Sprint(schema, "PRAGMA user_version = ", format))
-	case found != format:
+		var id protocol.FolderID
+		rand.Read(id[:])
+		tx.err = tx.conn.Exec(schema)
+		tx.setFolderID(id)
+		tx.setPragma("user_version", firstFormat)
+	case found != firstFormat && found != sealingFormat:
 		tx.err = disk.UnknownFormat("the gateway's folder")
 	}
 	if tx.err == nil {

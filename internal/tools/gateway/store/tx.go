@@ -29,6 +29,8 @@ type transaction struct {
 	// The calls that share a commit read and write these once.
 	dailySums *Sums
 	used      map[string]Sums
+	// change is its number, once it has one.
+	change uint64
 }
 
 func connect(path string, f *finder) (*Tx, error) {
@@ -46,6 +48,9 @@ func connect(path string, f *finder) (*Tx, error) {
 	})
 	if err == nil {
 		err = conn.Exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -32768")
+	}
+	if err == nil {
+		err = keepWAL(conn)
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
@@ -72,6 +77,12 @@ func (tx *Tx) end() error {
 }
 
 func (tx *Tx) run(query string, args ...any) { tx.each(query, args, nil, func() {}) }
+
+func (tx *Tx) setPragma(name string, value uint64) {
+	if tx.err == nil {
+		tx.err = tx.conn.Exec(fmt.Sprintf("PRAGMA %s = %d", name, value))
+	}
+}
 
 // get reads a row, and reports whether there was one.
 func (tx *Tx) get(query string, args []any, columns ...any) (found bool) {

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"korvane.example/korvane/protocol"
+)
+
+// Each commit on which the gateway may act is a change, with the next number and a random name. The network keeps the latest
+// that has been sealed. A folder that lacks that one has gone back in time, and is locked.
+
+// Change is [Update] for what must be sealed before anything is signed or answered on the strength of it. It also returns the change's number.
+func Change[T any](ctx context.Context, s *Store, write func(*Tx) T) (_ T, number uint64, _ error) {
+	type numbered struct {
+		value  T
+		number uint64
+	}
+	done, err := Update(ctx, s, func(tx *Tx) numbered {
+		value := write(tx)
+		return numbered{value: value, number: tx.numberChange()}
+	})
+	return done.value, done.number, err
+}
+
+// numberChange returns the number of the transaction's change, which all its callers share.
+func (tx *Tx) numberChange() uint64 {
+	if tx.change == 0 {
+		next := protocol.FolderChange{Number: tx.LatestChange().Number + 1}
+		rand.Read(next.Name[:])
+		tx.addChange(next)
+		tx.change = next.Number
+	}
+	return tx.change
+}
+
+func (tx *Tx) addChange(c protocol.FolderChange) {
+	tx.run("INSERT OR IGNORE INTO changes VALUES (?, ?)", c.Number, c.Name[:])
+}
+
+// LatestChange returns the folder's, which is zero if it has had none.
+func (tx *Tx) LatestChange() (c protocol.FolderChange) {
+	var name []byte
+	tx.get("SELECT number, name FROM changes ORDER BY number DESC LIMIT 1", nil, &c.Number, &name)
+	copy(c.Name[:], name)
+	return c
+}
+
+// HasChange reports whether a change is one of the folder's, or is zero.
+func (tx *Tx) HasChange(c protocol.FolderChange) bool {
+	return c == protocol.FolderChange{} || tx.get("SELECT 1 FROM changes WHERE number = ? AND name = ?", []any{c.Number, c.Name[:]})
+}
+
+// FolderID returns the name under which the folder is sealed. That of a folder from before seals comes from the first line of its
+// log, which every backup of it has too. So such a backup cannot pass for a new folder.
+func (tx *Tx) FolderID() (id protocol.FolderID) {
+	var stored []byte
+	if !tx.get("SELECT value FROM settings WHERE name = 'folder'", nil, &stored) {
+		var first []byte
+		tx.get("SELECT at || ' ' || caller || ' ' || action || ' ' || detail FROM log ORDER BY number LIMIT 1", nil, &first)
+		hash := sha256.Sum256(first)
+		stored = hash[:]
+	}
+	copy(id[:], stored)
+	return id
+}
+
+func (tx *Tx) setFolderID(id protocol.FolderID) {
+	tx.run("REPLACE INTO settings VALUES ('folder', ?)", id[:])
+}
+
+// IsSealing reports whether [Tx.BeginSealing] has been called for the folder.
+func (tx *Tx) IsSealing() bool {
+	var format uint64
+	tx.get("PRAGMA user_version", nil, &format)
+	return format == sealingFormat
+}
+
+// BeginSealing gives the folder the format that no gateway without seals opens. One that has it open already can go on.
+func (tx *Tx) BeginSealing() {
+	if tx.IsSealing() {
+		return
+	}
+	tx.setFolderID(tx.FolderID())
+	tx.numberChange()
+	tx.setPragma("user_version", sealingFormat)
+}
+
+// A Lock says that the network has a seal which the folder lacks.
+type Lock struct {
+	// Folder is another folder's id if the firm has no room for this one's seal.
+	Folder protocol.FolderID
+	Sealed protocol.FolderChange
+	// Consent is the person who has agreed to unlock the folder, if one has.
+	Consent string
+}
+
+// Lock returns the folder's, or nil.
+func (tx *Tx) Lock() *Lock {
+	var l Lock
+	var folder, name []byte
+	if !tx.get("SELECT folder, number, name, consent FROM lock", nil, &folder, &l.Sealed.Number, &name, &l.Consent) {
+		return nil
+	}
+	copy(l.Folder[:], folder)
+	copy(l.Sealed.Name[:], name)
+	return &l
+}
+
+// SetLock locks the folder, or replaces its lock.
+func (tx *Tx) SetLock(l Lock) {
+	tx.run("REPLACE INTO lock VALUES (1, ?, ?, ?, ?)", l.Folder[:], l.Sealed.Number, l.Sealed.Name[:], l.Consent)
+}
+
+// Unlock makes the lock's seal one of the folder's own, so that the next seal replaces it. It gives a result to every
+// entry that has no lasting one, and returns how many those are.
+func (tx *Tx) Unlock(l Lock, result []byte) (closed uint64) {
+	tx.run("DELETE FROM lock")
+	tx.setFolderID(l.Folder)
+	tx.addChange(l.Sealed)
+	tx.change = 0 // Its number must be above the seal's.
+	tx.numberChange()
+	for _, open := range []string{isOpen, isStopped, isFailed + " AND outcome = 'provisional'"} {
+		tx.run("UPDATE entries SET outcome = '"+Closed+"', result = ? WHERE "+open, result)
+		closed += uint64(tx.conn.Changes())
+	}
+	tx.run("REPLACE INTO settings VALUES ('unlocked_after', ?)", tx.LastNumber())
+	return closed
+}
+
+// PrecedesUnlock reports whether an entry was made before the folder was last unlocked. The folder may have forgotten what became of it.
+func (tx *Tx) PrecedesUnlock(e *Entry) bool {
+	return tx.get("SELECT 1 FROM settings WHERE name = 'unlocked_after' AND value >= ?", []any{e.Number})
+}
+
+// WasUnlocked reports whether the folder may have forgotten instructions.
+func (tx *Tx) WasUnlocked() bool { return tx.PrecedesUnlock(new(Entry)) }
