@@ -11,7 +11,7 @@ import (
 // A SealedFolder is what the council keeps of a gateway's folder.
 type SealedFolder struct {
 	// Folder is the one that was asked about, unless the firm has no room for that among its [protocol.MaxSealedFolders].
-	// It is then the one that has gone longest without a seal.
+	// It is then the one that has gone longest without a seal, which loses its place to a seal that names its change.
 	Folder protocol.FolderID
 	// Latest is zero if the folder has no seal.
 	Latest protocol.FolderChange

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxSealedFolders is how many gateway folders of one member or venue can have a seal.
+	// MaxSealedFolders is how many gateway folders of one member or venue can have a seal. One more takes the place of the idlest.
 	MaxSealedFolders = 64
 	// MaxSealsPerBlock is how many seals of one member or venue a block takes. Others must be sent again.
 	MaxSealsPerBlock = 4

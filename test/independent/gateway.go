@@ -251,6 +251,12 @@ func (k *desk) payAcrossARestore() {
 	err = errors.Join(err, os.RemoveAll(k.folder), os.Rename(older, k.folder))
 	k.observe(commandsObey, "a gateway's folder is restored", err == nil, err)
 	k.start()
-	k.mustSave(k.despiteAKill, transfer)
-	k.mustSave(k.instruct, side)
+	k.killDuring(func(g gateway) { g.ask(k.ctx, k.token, "Instruct", transfer.call()) })
+	for _, i := range []instruction{transfer, side} {
+		r := reply{Outcome: "unknown"}
+		for r.Outcome == "unknown" && r.Reason != "FOLDER_LOCKED" && sleep(k.ctx, cycle/5) {
+			r = k.survivor.ask(k.ctx, k.token, "Instruct", i.call())
+		}
+		k.observe(gatewaySaves, "a folder that has gone back only serves reads", r.Outcome == "unknown", r)
+	}
 }

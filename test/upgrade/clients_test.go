@@ -3,14 +3,20 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -23,9 +29,15 @@ func TestTheLastReleasesClientsGoOnAfterTheSwitchUntilTheyAreUpgraded(t *testing
 	kill := o.startGateway()
 	o.instructEverything()
 
+	upgraded := *o
+	upgraded.program = harness.Korvane(t)
+	upgraded.wantNoGateway("the network is on version 3")
+	kill()
+	kill = o.startGateway()
+
 	sdk := client.New(local.Network())
 	defer sdk.Close()
-	must(t, local.Enact(o.ctx, sdk, protocol.SetVersion{Version: 3}))
+	must(t, local.Enact(o.ctx, sdk, protocol.SetVersion{Version: lastVersion + 1}))
 	for _, id := range []protocol.NodeID{protocol.Council.Node(6), protocol.ReserveLedger.Node(3)} {
 		must(t, local.Replace(o.ctx, sdk, id))
 		must(t, local.WaitReady(o.ctx, localnet.All()...))
@@ -34,11 +46,20 @@ func TestTheLastReleasesClientsGoOnAfterTheSwitchUntilTheyAreUpgraded(t *testing
 	o.useTheCommands()
 	o.wantCash("Bob", 100+7+10+20+5)
 
+	folder, backup := filepath.Join(o.dir, "korvane-gateway"), filepath.Join(o.dir, "backup")
 	kill()
-	o.program = harness.Korvane(t)
+	must(t, exec.Command("cp", "-a", folder, backup).Run())
+	kill = o.startGateway()
+
+	// The new gateway starts beside the old, which goes on until it is stopped.
+	old := *o
+	o.program = upgraded.program
 	o.pipe("", "verify T1.proof")
-	o.startGateway()
+	killNew := o.startGateway()
 	o.instructEverything()
+	old.instructEverything()
+	kill()
+	old.wantNoGateway("the gateway's folder")
 	o.instruct("the rest of the day's sum and a cent", payment("85.01"), "awaiting_approval")
 	for _, reference := range []string{"large payment", "large purchase", "mandate"} {
 		o.call("chief", "Approve", fmt.Sprintf(`{"reference": %q}`, reference), `"saved"`)
@@ -48,6 +69,17 @@ func TestTheLastReleasesClientsGoOnAfterTheSwitchUntilTheyAreUpgraded(t *testing
 	}
 	o.instruct("release", `"release": {"reference": "held"}`, "saved")
 	o.wantCash("Bob", 142+16000+400+800+32000)
+
+	killNew()
+	must(t, errors.Join(os.RemoveAll(folder), os.Rename(backup, folder)))
+	o.startGateway()
+	o.instruct("large payment", payment("160.00"), "FOLDER_LOCKED")
+}
+
+func (o *office) wantNoGateway(why string) {
+	o.t.Helper()
+	out, _ := o.command(fmt.Sprint("gateway --member Ada --listen 127.0.0.1:0 --timeout ", hung)).CombinedOutput() // What it says is the test.
+	has(o.t, "a gateway that must not start", string(out), why)
 }
 
 // useTheCommands has Ada pay Bob in each way that there is.
@@ -92,9 +124,27 @@ func TestOldGatewayFoldersHoldWhatTheyDid(t *testing.T) {
 		defer local.Close()
 		want := read[gatewayMemory](t, dir, "memory.json")
 		o := &office{t: t, ctx: t.Context(), program: harness.Korvane(t), dir: dir, tokens: want.Tokens}
+		s, err := store.Open(filepath.Join(dir, "korvane-gateway"))
+		must(t, err)
+		defer s.Close()
+		_, err = store.Update(o.ctx, s, func(tx *store.Tx) bool {
+			tx.BeginSealing() // A gateway does that once the network has switched.
+			return true
+		})
+		must(t, err)
 		defer o.startGateway()()
 		got := o.gatewayMemory()
 		includes(t, "the log", got.Log, want.Log)
+		// With no council to seal the folder, the gateway vouches for no result. So those are read from the folder.
+		for _, listed := range got.Waiting.(map[string]any)["records"].([]any) {
+			record := listed.(map[string]any)
+			reference := record["instruction"].(map[string]any)["reference"].(string)
+			e, err := store.View(o.ctx, s, func(tx *store.Tx) *store.Entry { return tx.Entry(reference) })
+			must(t, err)
+			result := new(gw.Result)
+			must(t, proto.Unmarshal(e.Result, result))
+			record["result"] = map[string]any{"reference": reference, "outcome": result.Outcome, "reason": result.Reason, "advice": result.Advice}
+		}
 		includes(t, "what awaits approval", got.Waiting, want.Waiting)
 	})
 }

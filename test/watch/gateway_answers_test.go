@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,18 +41,6 @@ func (g gateway) comesToHealth(want string) {
 		_, text, _ := g.request("POST", "grpc.health.v1.Health/Check", "{}")
 		return strings.Contains(text, `"`+want+`"`)
 	})
-}
-
-// forgetting restores the folder to what it was before something was done, and returns the gateway that then runs on it.
-func (g gateway) forgetting(do func(gateway)) gateway {
-	g.kill()
-	g.tool("cp", "-a", g.firm, "older")
-	meanwhile := g.gatewayWith(g.firm, hung)
-	do(meanwhile)
-	meanwhile.kill()
-	check(g.t, os.RemoveAll(filepath.Join(g.dir, g.firm)))
-	g.tool("mv", "older", g.firm)
-	return g.gatewayWith(g.firm, hung)
 }
 
 func oneReferenceForATrade(m market) {
@@ -246,7 +233,7 @@ func TestARequestToCancelTheRestOfATradeIsListed(t *testing.T) {
 	buyer.instruct("REST-end", "cancel", named("REST"), "saved ALREADY_ENDED")
 }
 
-func anOlderFolderAndOtherKinds(m market) {
+func anotherDeskAndOtherKinds(m market) {
 	g := m.gateway(cyd)
 	m.gateway(ada).instruct("K-surety", "guarantee", `{"beneficiary": "Cyd", "asset": "CASH", "amount": "4.00"}`, "saved")
 	m.admin(cyd, "sums", "--cash", "0", "--face", "0")
@@ -262,12 +249,14 @@ func anOlderFolderAndOtherKinds(m market) {
 		give(g, "K-unsent-"+kind, kind)
 		g.is(call[gw.DeclineResponse](g.by("chief"), "%s", named("K-unsent-"+kind)).Result, "declined")
 	}
-	g = g.forgetting(func(g gateway) {
+	g.atAnotherDesk(func(desk gateway) {
+		desk.admin(cyd, "sums", "--cash", "0", "--face", "0")
 		for kind := range kinds {
-			g.approve("K-"+kind, "saved")
+			give(desk, "K-"+kind, kind)
+			desk.approve("K-"+kind, "saved")
 		}
-		give(g, "K-lost", "transfer")
-		g.approve("K-lost", "saved")
+		give(desk, "K-lost", "transfer")
+		desk.approve("K-lost", "saved")
 	})
 	give(g, "K-lost", "transfer")
 	for _, reference := range []string{"K-transfer", "K-margin", "K-draw", "K-mandate", "K-lost"} {
@@ -340,7 +329,7 @@ func TestATradeThatIsPutOffStarvesNoHold(t *testing.T) {
 	await(t, "the hold", func() bool { return buyer.find("FITS").Status.OnHoldBy == "buyer" })
 }
 
-func TestAnOlderFolderCancelsNothingThatCanStillArrive(t *testing.T) {
+func TestNothingIsCancelledThatCanStillArrive(t *testing.T) {
 	t.Parallel()
 	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) { g.Venues = []protocol.VenueInfo{{Name: exchange, Limit: 10}} })
 	c.start(0)
@@ -351,7 +340,7 @@ func TestAnOlderFolderCancelsNothingThatCanStillArrive(t *testing.T) {
 		buyer.instruct(reference, "mandate", fmt.Sprintf(`{"venue": "XAMS", "cash": %q, "face": "0.00"}`, cash), "awaiting_approval SECOND_PERSON")
 	}
 	var agreed string
-	buyer = buyer.forgetting(func(g gateway) { agreed = countersigned(terms, g.instruct("GO", "release", named("W"), "signed")) })
+	buyer.atAnotherDesk(func(desk gateway) { agreed = countersigned(terms, desk.instruct("W", "trade", terms, "signed")) })
 	buyer.instruct("END", "cancel", named("W"), "noted CANCELLED")
 	seller.instruct("W", "trade", agreed, "provisional VETOED")
 	buyer.instruct("W-anew", "trade", terms, "signed")
@@ -444,7 +433,7 @@ func revokeAroundMandate(t *testing.T, givenBefore bool) {
 	check(t, err)
 }
 
-func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
+func TestAGatewayHeedsTheVetoesOfAnotherDesk(t *testing.T) {
 	t.Parallel()
 	c := create(t, localnet.Options{})
 	c.start(0)
@@ -459,8 +448,9 @@ func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
 	}
 	cancel(buyer, "C")
 	anew := buyer.instruct("C-anew", "trade", deal("C"), "signed")
-	buyer = buyer.forgetting(func(g gateway) {
-		for _, id := range []string{"D", "E", "F"} {
+	buyer.atAnotherDesk(func(g gateway) {
+		g.instruct("C-anew", "trade", deal("C"), "signed")
+		for _, id := range []string{"A", "B", "D", "E", "F"} {
 			g.instruct(id, "trade", deal(id), "signed")
 		}
 		for _, reference := range []string{"A", "B", "C-anew", "D", "E", "F"} {
@@ -475,14 +465,14 @@ func TestAnOlderFolderHeedsTheVetoesThatItHasForgotten(t *testing.T) {
 	seller.instruct("C", "trade", countersigned(deal("C"), anew), "provisional VETOED")
 	buyer.instruct("D", "trade", deal("D"), "cancelled")
 
-	// Nor does a new instruction, which may be the replay of one that was signed before the veto. The one after it does.
+	// Nor does a new instruction, which may have been given before the veto. The one after it does.
 	buyer.instruct("E-first", "trade", deal("E"), "refused VETOED")
 	buyer.instruct("F-first", "trade", deal("F"), "refused VETOED")
 	seller.instruct("E", "trade", countersigned(deal("E"), buyer.instruct("E-anew", "trade", deal("E"), "signed")), "saved")
 	buyer.instruct("F-anew", "trade", countersigned(deal("F"), seller.instruct("F", "trade", deal("F"), "signed")), "saved")
 }
 
-// After a restore the firm sends again, in order, all that it has instructed since the copy.
+// After a restore the firm sends again, against the manual, all that it has instructed since the copy.
 func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 	t.Parallel()
 	c := create(t, localnet.Options{})
@@ -502,35 +492,27 @@ func TestAReplayAfterARestoreDoesNothingNew(t *testing.T) {
 	margin := func(to string) string {
 		return fmt.Sprintf(`{"beneficiary": %q, "asset": "CASH", "amount": "2.00"}`, to)
 	}
-	day := []struct{ reference, kind, fields, first, again string }{
-		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED", "saved SIDE_WITHDRAWN"},
-		{"C1-end", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
-		{"C1-end-again", "cancel", byID("C"), "saved SIDE_WITHDRAWN", "refused OVERTAKEN"},
-		{"C1-go", "release", byID("C"), "provisional NOT_SAVED", "refused OVERTAKEN"},
-		{"C2", "side", onHold(deal("C", "1.00")), "saved", "saved"},
-		{"W1", "trade", onHold(whole), "withheld HELD", "withheld HELD"},
-		{"W1-end", "cancel", named("W1"), "noted CANCELLED", "noted CANCELLED"},
-		{"W2", "trade", whole, "saved", "saved"},
-		{"X1", "trade", deal("X", "9.00"), "signed", "cancelled"},
-		{"X1-end", "cancel", byID("X"), "noted CANCELLED", "refused OVERTAKEN"},
-		{"X2", "trade", other, "saved", "saved"},
-		{"P", "transfer", payment("Eve", "1.00"), "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"},
-		{"G", "margin", margin("Eve"), "refused UNKNOWN_MEMBER", "refused REFUSED_BEFORE"},
-		{"M", "margin", margin(bob), "saved", "saved"},
+	day := []step{
+		{"C1", "side", deal("C", "9.00"), "saved UNMATCHED"},
+		{"C1-end", "cancel", byID("C"), "saved SIDE_WITHDRAWN"},
+		{"C1-end-again", "cancel", byID("C"), "saved SIDE_WITHDRAWN"},
+		{"C1-go", "release", byID("C"), "provisional NOT_SAVED"},
+		{"C2", "side", onHold(deal("C", "1.00")), "saved"},
+		{"W1", "trade", onHold(whole), "withheld HELD"},
+		{"W1-end", "cancel", named("W1"), "noted CANCELLED"},
+		{"W2", "trade", whole, "saved"},
+		{"X1", "trade", deal("X", "9.00"), "signed"},
+		{"X1-end", "cancel", byID("X"), "noted CANCELLED"},
+		{"X2", "trade", other, "saved"},
+		{"P", "transfer", payment("Eve", "1.00"), "refused UNKNOWN_MEMBER"},
+		{"G", "margin", margin("Eve"), "refused UNKNOWN_MEMBER"},
+		{"M", "margin", margin(bob), "saved"},
 	}
-	buyer = buyer.forgetting(func(g gateway) {
-		for _, in := range day {
-			g.instruct(in.reference, in.kind, in.fields, in.first)
-		}
-	})
+	buyer = buyer.forgetting(func(g gateway) { g.play(day) })
 	seller.instruct("M-draw", "draw", `{"member": "Ada", "id": "M", "asset": "CASH", "amount": "2.00"}`, "saved")
 	check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
-	for _, in := range day {
-		r := call[gw.InstructResponse](buyer, "%s", instruction(in.reference, in.kind, in.fields)).Results[0]
-		if got := strings.TrimSpace(r.Outcome + " " + r.Reason); got != in.again {
-			t.Errorf("%s is now %s, and not %s", in.reference, got, in.again)
-		}
-	}
+	buyer.replay(day)
+	buyer = buyer.unlock()
 	buyer.instruct("P-anew", "transfer", payment("Eve", "1.00"), "saved")
 	if left := buyer.cash(); left != 97_00 {
 		t.Errorf("%d cents are left", left)
@@ -564,21 +546,21 @@ func TestAReplayedReleaseEndsNoLaterHold(t *testing.T) {
 		g.answers("POST", "iso20022", m.sese023("I"), 200)
 	})
 	for _, trade := range []string{"S", "W"} {
-		r := call[gw.InstructResponse](buyer, "%s", instruction(trade+"-go", "release", named(trade)))
+		buyer.instruct(trade+"-go", "release", named(trade), locked)
 		if buyer.find(trade).Status.OnHoldBy != "buyer" {
-			t.Errorf("%s is released: %v", trade, r)
+			t.Errorf("%s is released", trade)
 		}
-		buyer.instruct(trade+"-stop", "hold", named(trade), "saved")
+	}
+	// Nor is a message rejected that the network has had, though the directory is as old as the folder.
+	buyer.answers("POST", "iso20022", m.sese023("I"), 503, "FOLDER_LOCKED")
+
+	buyer = buyer.unlock()
+	for _, trade := range []string{"S", "W"} {
 		buyer.instruct(trade+"-go-anew", "release", named(trade), "saved")
 		if buyer.find(trade).Status.OnHoldBy != "" {
 			t.Errorf("%s stays on hold", trade)
 		}
 	}
-
-	// Nor is a message rejected that the network has had, though the directory is as old as the folder.
-	buyer.answers("POST", "iso20022", m.sese023("I"), 409, "directory")
-	m.listParties()
-	buyer.answers("POST", "iso20022", m.sese023("I"), 200)
 }
 
 func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
@@ -590,19 +572,12 @@ func TestAReplayedRevocationEndsNoLaterMandate(t *testing.T) {
 		g.instruct("GO", "mandate", `{"venue": "XAMS", "cash": "5.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
 		g.approve("GO", "saved")
 	})
-	g.instruct("STOP", "revokeMandate", `"XAMS"`, "refused OVERTAKEN")
-	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
-
-	// Nor does a replay leave an earlier one in force.
-	day := func(g gateway, approved string) {
-		g.instruct("FIRST", "mandate", `{"venue": "XAMS", "cash": "6.00", "face": "0.00"}`, "awaiting_approval SECOND_PERSON")
-		g.approve("FIRST", approved)
-		g.instruct("LAST", "revokeMandate", `"XAMS"`, "saved")
-		if all := call[gw.ListMandatesResponse](g, "{}").Mandates; all[0].Live {
-			t.Errorf("the mandates are %v", all)
-		}
+	g.instruct("STOP", "revokeMandate", `"XAMS"`, locked)
+	g = g.unlock()
+	if all := call[gw.ListMandatesResponse](g, "{}").Mandates; !all[0].Live {
+		t.Errorf("the mandates are %v", all)
 	}
-	day(g.forgetting(func(g gateway) { day(g, "saved") }), "refused OVERTAKEN")
+	g.instruct("STOP-anew", "revokeMandate", `"XAMS"`, "saved")
 }
 
 func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
@@ -614,9 +589,10 @@ func TestARefusedSideIsNotSentInAReplay(t *testing.T) {
 	g := m.gatewayWith(ada, hung).forgetting(func(g gateway) {
 		g.instruct("S", "side", terms, "refused UNKNOWN_MEMBER")
 		check(t, c.Enact(t.Context(), c.sdk, protocol.Admit{Member: "Eve", Key: cast.Key("Eve")}))
+		g.instruct("S", "side", terms, "refused UNKNOWN_MEMBER")
 		g.instruct("S-anew", "side", terms, "saved UNMATCHED")
 	})
-	g.instruct("S", "side", terms, "refused REFUSED_BEFORE")
+	g.instruct("S", "side", terms, locked)
 }
 
 func TestARefusedTradeThatIsBookedAnewIsNotCancelled(t *testing.T) {

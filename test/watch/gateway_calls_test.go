@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -161,29 +160,25 @@ func mandates(m market) {
 	two.instruct("M-last", "revokeMandate", `"XAMS"`, "saved")
 }
 
-func anOlderFolder(m market) {
+// Another desk has sent the very sides that await approval here.
+func anotherDeskWasFirst(m market) {
 	m.admin(ada, "sums", "--cash", "1.00", "--face", "unlimited")
 	g, later := m.gateway(ada), m.terms(ada, 5, "50.00", inAWeek())
 	sent := []string{"O-held", "O-cancelled", "O-declined"}
 	for _, reference := range append(sent, "O-unsent") {
 		g.instruct(reference, "side", later, "awaiting_approval OVER_DAILY_SUM")
 	}
-	g.kill()
 	m.admin(ada, "sums", "--cash", "unlimited", "--face", "unlimited")
-	m.tool("cp", "-a", ada, "older")
-	g = m.gateway(ada)
-	for i, reference := range sent {
-		g.approve(reference, "saved UNMATCHED")
-		if i == 0 {
-			m.gateway(bob).instruct("O-sold", "side", later, "saved")
-			g.comesTo(reference, "waiting")
+	g.atAnotherDesk(func(desk gateway) {
+		for i, reference := range sent {
+			desk.instruct(reference, "side", later, "saved UNMATCHED")
+			if i == 0 {
+				m.gateway(bob).instruct("O-sold", "side", later, "saved")
+				desk.comesTo(reference, "waiting")
+			}
 		}
-	}
-	g.kill()
-	check(m.t, os.RemoveAll(filepath.Join(m.dir, ada)))
-	m.tool("mv", "older", ada)
+	})
 
-	g = m.gateway(ada)
 	g.instruct("O-1", "cancel", named("O-cancelled"), "saved SIDE_WITHDRAWN")
 	g.instruct("O-2", "hold", named("O-held"), "saved")
 	if s := g.find("O-held").Status; s.GetOnHoldBy() != "buyer" {

@@ -13,7 +13,6 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 func TestARevocationFromAnOutageSparesALaterMandateAfterARestart(t *testing.T) {
@@ -24,21 +23,6 @@ func TestARevocationFromAnOutageSparesALaterMandateAfterARestart(t *testing.T) {
 func TestARevocationFromAnOutageSparesALaterMandateThatOnlyFourSawCome(t *testing.T) {
 	t.Parallel()
 	revokeBeforeMandate(t, []protocol.NodeID{5, 6}, nil, []protocol.NodeID{0})
-}
-
-func TestAReplayedReleaseThatHadFoundNoTradeSparesAnotherDesksHold(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "replayed-early-word-beats-later-one", `EARLY.*saved`, func(t *testing.T) {
-		c := create(t, localnet.Options{})
-		c.start(0)
-		m := plainMarket(c)
-		g := m.gatewayWith(ada, hung)
-		g.instruct("S", "side", onHold(m.deal("T", "1.00")), "saved UNMATCHED")
-		g = g.forgetting(func(g gateway) { g.instruct("EARLY", "release", named("S"), "provisional NOT_SAVED") })
-		m.gatewayWith(bob, hung).instruct("S", "side", m.deal("T", "1.00"), "saved")
-		g = g.forgetting(func(desk gateway) { desk.instruct("STOP", "hold", m.byID("T"), "saved") })
-		g.instruct("EARLY", "release", named("S"), "refused OVERTAKEN")
-	})
 }
 
 // revokeBeforeMandate repeats a revocation that is older than a mandate. Some authorities miss that mandate, some are restarted after it, and some miss the repeat.

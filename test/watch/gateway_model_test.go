@@ -21,7 +21,7 @@ import (
 
 var (
 	intentSeed     = flag.Uint64("intent-seed", 1, "`seed` of the instructions and faults that TestAGatewayKeepsToTheFirmsIntent deals")
-	gatewayProgram = flag.String("gateway-program", "", "`path` of another korvane, of protocol version 2 or later, for that test's gateway")
+	gatewayProgram = flag.String("gateway-program", "", "`path` of the last release's korvane, for that test's gateway")
 )
 
 // A story is one trade, payment or venue of which the firm keeps changing its mind. The seed decides what it says, and the host when that arrives.
@@ -40,12 +40,6 @@ type word struct {
 	result *gw.Result
 	// told has every outcome and reason that it was given.
 	told []string
-	// restored says that the folder has been restored since it was first said.
-	restored bool
-	// unplaced says that a restored folder cannot tell whether it came before a change that the folder has forgotten.
-	unplaced bool
-	// replayed says that the restored folder lacks it, and that it has yet to be said again.
-	replayed bool
 }
 
 func (w *word) wasTold(prefix string) bool {
@@ -55,20 +49,10 @@ func (w *word) wasTold(prefix string) bool {
 // A desk says a story's words as the manual tells it to.
 type desk struct {
 	*rand.Rand
-	g      *gateway
-	name   string
-	words  []*word
-	copied int // how many of them the folder's copy has
-	diary  []string
-	// hasty says that the gateway now gives up soon.
-	hasty bool
-	// known is how many words had been said when the folder was copied, and sinceCopy has those that were said after that.
-	known     int
-	sinceCopy []*word
-	// amnesic says that a restore has forgotten a change, and that the folder has made none since by which to date that.
-	amnesic bool
-	// unsure says that such a change was unanswered, and so may arrive late.
-	unsure bool
+	g     *gateway
+	name  string
+	words []*word
+	diary []string
 }
 
 func (d *desk) desk() *desk { return d }
@@ -91,35 +75,10 @@ func (d *desk) decide(method string, on *word) *word {
 func (d *desk) add(w *word) *word {
 	d.words = append(d.words, w)
 	d.say(w)
-	w.unplaced = d.amnesic && d.unheard(w)
-	if r := w.result; w.changes() && w.method == "Instruct" && r.GetOutcome() == "saved" && r.Reason == "" && r.TradeId == "" {
-		d.amnesic = false
-	}
 	return w
 }
 
-// unheard reports whether the gateway may have recorded a word without an answer from the network.
-func (d *desk) unheard(w *word) bool {
-	return w.result == nil || w.result.Outcome == "unknown" || w.kind == "mandate" && d.hasty
-}
-
-// changes reports whether a word can sign a version of a trade's conditions, or a mandate.
-func (w *word) changes() bool {
-	return slices.Contains([]string{"hold", "release", "urgent", "notUrgent", "mandate", "revokeMandate"}, w.kind) || w.kind == "Approve" && w.reference[0] == 'V'
-}
-
 func (d *desk) say(w *word) {
-	if w.changes() && !slices.Contains([]string{"saved", "refused"}, w.result.GetOutcome()) {
-		d.sinceCopy = append(d.sinceCopy, w)
-	}
-	d.hear(w)
-	if w.replayed {
-		w.replayed = false
-		w.unplaced = d.amnesic && (d.unheard(w) || w.result.Outcome == "noted" || w.kind == "mandate" && d.unsure)
-	}
-}
-
-func (d *desk) hear(w *word) {
 	r, err := d.call(w)
 	if err != nil && strings.Contains(err.Error(), "NOT_AWAITING_APPROVAL") {
 		r = &gw.Result{Outcome: "too late"}
@@ -131,7 +90,7 @@ func (d *desk) hear(w *word) {
 	ended := slices.ContainsFunc([]string{"refused", "cancelled", "declined"}, w.wasTold)
 	w.result = r
 	w.told = append(w.told, r.Outcome+" "+r.Reason)
-	d.require(w.restored || !w.wasTold("saved") || !ended && (r.Outcome == "saved" || r.Outcome == "unknown"), "%s was told both %q", w.reference, w.told)
+	d.require(!w.wasTold("saved") || !ended && (r.Outcome == "saved" || r.Outcome == "unknown"), "%s was told both %q", w.reference, w.told)
 }
 
 func (d *desk) call(w *word) (*gw.Result, error) {
@@ -191,20 +150,12 @@ func (d *desk) toldEnded() bool {
 		slices.ContainsFunc([]string{"cancelled", "declined", "refused"}, d.words[0].wasTold)
 }
 
-// excused reports whether a last word was openly refused, by a restored folder that takes what it has forgotten for another desk's.
-func (w *word) excused() bool {
-	return w.unplaced && w.result.GetReason() == "OVERTAKEN" && !strings.Contains(w.result.Advice, "later instruction")
-}
-
 func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	t.Parallel()
 	const trades, payments, venues = 40, 12, 8
 	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
 		for i := range venues {
 			g.Venues = append(g.Venues, protocol.VenueInfo{Name: fmt.Sprint("V", i), Limit: 10})
-		}
-		if *gatewayProgram != "" {
-			g.Version = 2
 		}
 	})
 	c.start(0)
@@ -238,7 +189,7 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	dice := rand.New(rand.NewPCG(*intentSeed, 0))
 	faults := slices.Concat(slices.Repeat([]string{"none"}, 5), slices.Repeat([]string{"kill", "outage"}, 4), []string{"copy", "copy"})
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	folder, older := filepath.Join(c.dir, ada), filepath.Join(c.dir, "older")
+	folder, older := filepath.Join(c.dir, ada), filepath.Join(c.dir, ada+"-older")
 	for _, fault := range append([]string{"none"}, faults...) {
 		if _, err := os.Stat(older); fault == "copy" && err == nil {
 			fault = "restore"
@@ -248,13 +199,18 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 		case "copy":
 			m.tool("cp", "-a", folder, older)
 		case "restore":
-			check(t, os.RemoveAll(folder))
-			check(t, os.Rename(older, folder))
+			if m.program == "" { // The last release has no seal.
+				restored := m
+				restored.desk = "-older"
+				g = restored.gatewayWith(ada, hung)
+				together(func(s story) { s.desk().replayInVain() })
+				g.kill()
+			}
 		case "outage":
 			timeout = time.Second
 			away = [][]protocol.NodeID{localnet.All()[:3], localnet.All()[:5], reserve[:2]}[dice.IntN(3)]
 		}
-		together(func(s story) { s.desk().suffer(fault) })
+		together(func(s story) { s.desk().diary = append(s.desk().diary, "fault: "+fault) })
 		g = m.gatewayWith(ada, timeout)
 		var faulting sync.WaitGroup
 		delay := time.Duration(dice.IntN(150)) * time.Millisecond
@@ -289,31 +245,10 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	})
 }
 
-func (d *desk) suffer(fault string) {
-	d.diary = append(d.diary, "fault: "+fault)
-	d.hasty = fault == "outage"
-	if fault == "copy" {
-		d.sinceCopy = nil
-		d.known = len(d.words)
-		d.copied = len(d.words)
-		if i := slices.IndexFunc(d.words, func(w *word) bool { return w.result == nil }); i >= 0 {
-			d.copied = i
-		}
-	}
-	if fault != "restore" {
-		return
-	}
-	for _, w := range d.sinceCopy {
-		d.unsure = d.unsure || w.result == nil || w.result.Outcome == "unknown"
-		d.amnesic = d.amnesic || !slices.Contains([]string{"provisional", "noted", "awaiting_approval"}, w.result.GetOutcome())
-	}
-	for i, w := range d.words {
-		w.restored = true
-		w.replayed = i >= d.known
-		w.unplaced = d.amnesic && !w.replayed && !w.wasTold("refused")
-		// The back office replays its instructions. People do not, so they may now decline what they have approved.
-		if i >= d.copied && (w.method != "Approve" || d.words[0].kind == "mandate") {
-			w.result = nil
-		}
+// replayInVain says everything again to a gateway whose folder is restored. The firm then finds its latest folder, and goes on with that.
+func (d *desk) replayInVain() {
+	for _, w := range d.words {
+		r, err := d.call(w)
+		d.require(r.GetOutcome() == "unknown" && r.Reason == "FOLDER_LOCKED", "a restored folder answers %s with %v: %v", w.body, r, err)
 	}
 }

@@ -108,7 +108,7 @@ func (s *tradeStory) obeys(on, off string, want, got bool) {
 	if last != nil {
 		want = last.kind == on
 	}
-	s.require(got == want || last != nil && last.excused(), "%s is %t, against the firm's last word", on, got)
+	s.require(got == want, "%s is %t, against the firm's last word", on, got)
 }
 
 type paymentStory struct{ *clerk }
@@ -154,20 +154,17 @@ func (s *mandateStory) step(bool) {
 func (s *mandateStory) judge() {
 	s.repeatAll()
 	var want, got uint64
-	var excused bool
 	for i, w := range s.words {
 		approval := slices.IndexFunc(s.words, func(a *word) bool { return a.kind == "Approve" && a.reference == w.reference })
 		if w.kind == "revokeMandate" {
 			want = 0
-			excused = w.excused()
 		} else if w.kind == "mandate" && approval >= 0 {
 			want = uint64(100*i + 1)
-			excused = w.excused()
 		}
 	}
 	all, err := s.g.as(ada).Mandates(s.g.t.Context(), s.name)
 	if len(all) == 1 && all[0].Live {
 		got = all[0].Cash
 	}
-	s.require(err == nil && (got == want || excused), "the live mandate is for %d, and the firm's last word for %d: %v", got, want, err)
+	s.require(err == nil && got == want, "the live mandate is for %d, and the firm's last word for %d: %v", got, want, err)
 }

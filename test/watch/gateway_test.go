@@ -41,6 +41,8 @@ type market struct {
 	tokens map[[2]string]string // by firm and caller
 	// program runs its gateways, unless it is empty.
 	program string
+	// desk follows the firm's name in that of its folder.
+	desk string
 }
 
 // TestGateways has its parts share one cluster, one after another.
@@ -74,9 +76,9 @@ func TestGateways(t *testing.T) {
 		name string
 		run  func(market)
 	}{
-		{"StockClients", stockClients}, {"EveryKindOfCall", everyKindOfCall}, {"Mandates", mandates}, {"AnOlderFolder", anOlderFolder},
+		{"StockClients", stockClients}, {"EveryKindOfCall", everyKindOfCall}, {"Mandates", mandates}, {"AnotherDeskWasFirst", anotherDeskWasFirst},
 		{"OneReferenceForATrade", oneReferenceForATrade}, {"ChangesKeepTheirOrder", changesKeepTheirOrder}, {"MessagesTellThePresent", messagesTellThePresent},
-		{"AnOlderFolderAndOtherKinds", anOlderFolderAndOtherKinds},
+		{"AnotherDeskAndOtherKinds", anotherDeskAndOtherKinds},
 		{"SumsSideBySide", sumsSideBySide}, {"KilledUnderLoad", killedUnderLoad}, {"ThePage", theOperationsPage}, {"TheNetworkIsDown", theNetworkIsDown},
 	} {
 		t.Run(part.name, func(t *testing.T) {
@@ -105,7 +107,7 @@ func (m market) tool(name string, args ...string) string {
 
 func (m market) admin(firm string, args ...string) string {
 	m.t.Helper()
-	return m.tool(harness.Korvane(m.t), append(append([]string{"gateway"}, args...), "--dir", firm)...)
+	return m.tool(harness.Korvane(m.t), append(append([]string{"gateway"}, args...), "--dir", firm+m.desk)...)
 }
 
 func (m market) has(text string, phrases ...string) {
@@ -129,7 +131,7 @@ func (m market) gateway(firm string) gateway {
 }
 
 func (m market) gatewayWith(firm string, timeout time.Duration, flags ...string) gateway {
-	cmd := exec.Command(cmp.Or(m.program, harness.Korvane(m.t)), "gateway", "--member", firm, "--dir", firm, "--listen", "127.0.0.1:0", "--timeout", timeout.String(), "--json")
+	cmd := exec.Command(cmp.Or(m.program, harness.Korvane(m.t)), "gateway", "--member", firm, "--dir", firm+m.desk, "--listen", "127.0.0.1:0", "--timeout", timeout.String(), "--json")
 	cmd.Args = append(cmd.Args, flags...)
 	cmd.Dir, cmd.Stderr = m.dir, m.t.Output()
 	out, err := cmd.StdoutPipe()

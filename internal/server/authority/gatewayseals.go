@@ -23,12 +23,8 @@ func sealsOf(c *council.Lookahead) *sealsInForce {
 }
 
 func (b *sealsInForce) describe(firm string, id protocol.FolderID) *pb.SealedFolder {
-	latest, idlest := b.Find(b.net, firm, id)
-	if idlest != nil {
-		id = idlest.ID
-		latest = idlest.Latest
-	}
-	return &pb.SealedFolder{Folder: id[:], Latest: api.FromFolderChange(latest)}
+	found := b.Find(b.net, firm, id)
+	return &pb.SealedFolder{Folder: found.ID[:], Latest: api.FromFolderChange(found.Latest)}
 }
 
 // TimelySeals implements [replica.Role]. The council may be behind the log, so a seal need only be later than the one that it has.
@@ -37,8 +33,8 @@ func (a *authority) TimelySeals(seals []protocol.GatewaySeal) bool {
 	if now == nil || len(seals) != 1 { // An honest node forwards each by itself.
 		return false
 	}
-	latest, idlest := now.Find(now.net, seals[0].Firm, seals[0].Folder)
-	return idlest == nil && (latest == seals[0].Replaces || latest.Number < seals[0].Replaces.Number)
+	latest := now.Find(now.net, seals[0].Firm, seals[0].Folder).Latest
+	return latest == seals[0].Replaces || latest.Number < seals[0].Replaces.Number
 }
 
 // A sealService takes and reads gateways' seals. It goes by the lookahead, so that no gateway waits for netting or for a shard.

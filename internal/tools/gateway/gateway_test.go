@@ -25,7 +25,6 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/serving"
 	"korvane.example/korvane/internal/lab/localnet"
-	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -68,9 +67,7 @@ func (emptyNetwork) Vetoes(_ context.Context, trades ...protocol.Obligation) ([]
 }
 
 func (n emptyNetwork) SendProvisos(_ context.Context, trades ...protocol.Obligation) ([]client.Answer, error) {
-	if !strings.HasPrefix(trades[0].TradeID, notePrefix) {
-		n.key.askedForBars.Add(int64(len(trades)))
-	}
+	n.key.askedForBars.Add(int64(len(trades)))
 	return slices.Repeat([]client.Answer{{Answered: true}}, len(trades)), nil
 }
 
@@ -94,10 +91,12 @@ type fixture struct {
 	*testing.T
 	*Gateway
 	key      *jammedKey
+	council  *fakeCouncil
 	dir, url string
 	tokens   map[string]string
 	// ahead is how far the gateway's clock is past noon.
 	ahead atomic.Int64
+	stop  func()
 }
 
 func (f *fixture) must(err error) {
@@ -109,13 +108,8 @@ func (f *fixture) must(err error) {
 
 // start has daily sums of 100.00, and a bond whose unit has a face value of 1.00.
 func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
-	return startAmended(t, nil, changes...)
-}
-
-// startAmended is start with a first amendment, unless that is nil.
-func startAmended(t *testing.T, amendment protocol.Change, changes ...func(*protocol.Genesis)) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, key: new(jammedKey), dir: filepath.Join(t.TempDir(), "gateway"), tokens: map[string]string{}}
+	f := &fixture{T: t, key: new(jammedKey), council: new(fakeCouncil), dir: filepath.Join(t.TempDir(), "gateway"), tokens: map[string]string{}}
 	g := protocol.DefaultGenesis("test")
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{"XS0000000009"}
 	for _, change := range changes {
@@ -131,29 +125,27 @@ func startAmended(t *testing.T, amendment protocol.Change, changes ...func(*prot
 		f.must(err)
 	}
 	s.Later(t.Context(), func(tx *store.Tx) { tx.SetDailySums(store.Sums{Cash: 100_00, Face: 100_00}) })
-	net := cluster.Network()
-	if amendment != nil {
-		a := protocol.Amendment{ConfigVersion: 1, Cycle: 2, Motion: protocol.Motion{Lapses: 1, Changes: []protocol.Change{amendment}}}
-		for operator := range protocol.Council.Quorum() {
-			key, err := config.ReadKey(cluster.OperatorKeyPath(operator))
-			f.must(err)
-			signature, err := key.Sign(net.MotionDigest(a.Motion))
-			f.must(err)
-			a.Approvals = append(a.Approvals, protocol.SignatureShare{Signer: uint8(operator), Signature: signature})
-		}
-		net, err = net.Amend(a)
-		f.must(err)
-	}
-	c := client.New(net, client.FailFast())
-	f.Gateway, err = New(t.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
+	f.serve(client.New(cluster.Network(), client.FailFast()), s)
+	t.Cleanup(func() { f.stop() })
+	return f
+}
+
+// serve runs a gateway on a store, until stop closes that.
+func (f *fixture) serve(c *client.Client, s *store.Store) {
+	var err error
+	f.Gateway, err = New(f.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
 	f.network = emptyNetwork{f.firm, f.key}
+	f.sealer.notary = f.council
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
-	urls, ended := make(chan string), make(chan error)
-	go func() { ended <- f.Serve(t.Context(), "127.0.0.1:0", nil, func(url string) { urls <- url }) }()
-	t.Cleanup(func() { f.must(errors.Join(<-ended, s.Close())) })
+	ctx, cancel := context.WithCancel(f.Context())
+	urls, ended, g := make(chan string), make(chan error), f.Gateway
+	go func() { ended <- g.Serve(ctx, "127.0.0.1:0", nil, func(url string) { urls <- url }) }()
+	f.stop = sync.OnceFunc(func() {
+		cancel()
+		f.must(errors.Join(<-ended, s.Close()))
+	})
 	f.url = <-urls
-	return f
 }
 
 // post takes pairs of a header and its value.
@@ -313,15 +305,14 @@ func TestAProvisionalChangeYieldsToALaterOne(t *testing.T) {
 	}
 }
 
-func TestVersionOneInYen(t *testing.T) {
+func TestAGatewayInYen(t *testing.T) {
 	f := start(t, func(g *protocol.Genesis) {
-		g.Version, g.Currency = protocol.FirstVersion, protocol.Currency{Code: "JPY"}
+		g.Currency = protocol.Currency{Code: "JPY"}
 	})
 	f.give("cents", side(1, "1.00"), "cash must be an amount of JPY")
 	f.give("much", side(1, "10001"), "OVER_DAILY_SUM")
 	f.give("hold", `"hold": {"reference": "much"}`, "noted")
-	f.ask(Approve, "Approve", `{"reference": "much"}`, 200, "withheld")
-	f.give("held", strings.Replace(side(1, "10000"), "{", `{"hold": true,`, 1), "withheld")
+	f.give("held", strings.Replace(side(1, "10000"), `"side": {`, `"trade": {"hold": true,`, 1), "withheld")
 	f.signatures(0, 0)
 	f.give("release", `"release": {"reference": "held"}`, `"unknown"`)
 	f.signatures(1, 0)
@@ -410,7 +401,7 @@ func TestLongListsUnderWayHaveABound(t *testing.T) {
 	}
 }
 
-func TestAnOlderFolderDeclinesNoTransferThatMayBeSent(t *testing.T) {
+func TestNoTransferIsDeclinedThatMayBeSent(t *testing.T) {
 	f := start(t)
 	f.give("P", `"transfer": {"to": "Bob", "asset": "CASH", "amount": "500.00"}`, "awaiting_approval")
 	older, err := f.entry(t.Context(), "P")

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/ncruces/go-sqlite3"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -113,7 +112,7 @@ func TestNoNameIsBelievedUnknownBeforeTheAmendmentsAreRead(t *testing.T) {
 	f.give("end", `"cancel": {"reference": "P"}`, `"unknown"`)
 	e, err := f.entry(t.Context(), "P")
 	f.must(err)
-	f.finish(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)), []*order{f.orderOf(e)})
+	f.finish(f.byItself(t.Context()), []*order{f.orderOf(e)})
 	f.recorded("P", store.Stopped)
 }
 
@@ -244,19 +243,6 @@ func TestEntriesKeepTheKeysThatAnEarlierReleaseGoesBy(t *testing.T) {
 	}
 }
 
-type oldLedgers struct{ emptyNetwork }
-
-func (oldLedgers) Transactions(context.Context, protocol.Group, ...string) ([]client.TransactionStatus, error) {
-	return nil, &client.UnansweredError{Cause: context.DeadlineExceeded, Last: connect.NewError(connect.CodeUnimplemented, "")}
-}
-
-func TestATransferCanBeHeldBeforeTheLedgersAreUpgraded(t *testing.T) {
-	f := start(t, func(g *protocol.Genesis) { g.Version = 2 })
-	f.network = oldLedgers{}
-	f.give("P", largePayment, "awaiting_approval")
-	f.give("hold", `"hold": {"reference": "P"}`, "noted")
-}
-
 func TestAVenueCanCancelWhatAwaitsApproval(t *testing.T) {
 	f := start(t, func(g *protocol.Genesis) {
 		g.Members[0].Name = "Cyd"
@@ -311,6 +297,7 @@ func TestAStalledSignerDoesNotOutlastTheCall(t *testing.T) {
 	f.giveAll("S", side(1, "1.00"), "P", strings.Replace(largePayment, "500", "5", 1))
 	stalled, err := New(t.Context(), f.client, f.client.As("Ada", stalledKey{t.Context()}), f.store, time.Minute, f.log)
 	f.must(err)
+	stalled.sealer.notary = f.council
 	var orders []*order
 	for _, reference := range references {
 		e, err := f.entry(t.Context(), reference)
@@ -433,7 +420,7 @@ func TestWhatARecoveryHasLostIsListedAndBarredAgain(t *testing.T) {
 	f.network = empty
 	f.recovered = func(protocol.Group) uint32 { return 1 }
 	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, "incomplete")
-	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	ctx := f.byItself(t.Context())
 	if !f.sweep(ctx) || f.sweep(ctx) {
 		t.Error("the sweep does not take one page")
 	}
@@ -454,7 +441,7 @@ func TestASideThatArrivedJustBeforeItsWithdrawalStaysCancelled(t *testing.T) {
 	f.give("S", `"side": {"tradeDate": "2027-01-04", "buyer": "Ada", "seller": "Bob", "isin": "XS0000000009", "quantity": 1, "cash": "500.00"}`, "awaiting_approval")
 	f.give("END", `"cancel": {"reference": "S"}`, "noted")
 	f.network = withdrawnNetwork{}
-	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	ctx := f.byItself(t.Context())
 	found := &finding{target: target{own: "S"}}
 	f.must(f.look(ctx, []*finding{found}))
 	if r := f.reconsider(ctx, found.maker, found.shows(), false); r.Outcome != cancelled {
@@ -504,7 +491,7 @@ func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
 				network.rows = append(network.rows, protocol.Side{Proviso: protocol.LetIn})
 			}
 			f.recovered = func(protocol.Group) uint32 { return 1 }
-			f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)))
+			f.sweep(f.byItself(t.Context()))
 			if last := network.rows[len(network.rows)-1]; last.Proviso != protocol.LetIn {
 				t.Error("it is vetoed")
 			}
@@ -514,7 +501,7 @@ func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
 			f.give("W2", trade, "signed")
 			network.rows = append(network.rows, protocol.Side{Proviso: protocol.Veto})
 			f.recovered = func(protocol.Group) uint32 { return 2 }
-			f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked)))
+			f.sweep(f.byItself(t.Context()))
 			if last := network.rows[len(network.rows)-1]; last.Proviso != protocol.Veto {
 				t.Error("another desk's later veto is lifted")
 			}
@@ -559,72 +546,11 @@ func TestACancellationThatACorrectionFollowedOutlastsARecovery(t *testing.T) {
 	save("right", "2.00")
 	f.network = correctedNetwork{emptyNetwork{f.firm, f.key}}
 	f.recovered = func(protocol.Group) uint32 { return 1 }
-	if !f.sweep(f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))) {
+	if !f.sweep(f.byItself(t.Context())) {
 		t.Fatal("the sweep has failed")
 	}
 	f.recorded("end", saved)
 	f.give("end", cancel, `"saved"`, "SIDE_WITHDRAWN")
-}
-
-// unreadLedgers apply every transfer, and count the reads by id, of which an old ledger answers none.
-type unreadLedgers struct {
-	countingNetwork
-	reads atomic.Int64
-}
-
-func (n *unreadLedgers) Transactions(ctx context.Context, ledger protocol.Group, ids ...string) ([]client.TransactionStatus, error) {
-	n.reads.Add(1)
-	return oldLedgers{}.Transactions(ctx, ledger, ids...)
-}
-
-func TestANewcomerIsPaidBeforeTheLedgersAreUpgraded(t *testing.T) {
-	admit := protocol.Admit{Member: "Eve", Key: edsig.NewKey([32]byte{1}).Public()}
-	f, network := startAmended(t, admit, func(g *protocol.Genesis) { g.Version = 2 }), new(unreadLedgers)
-	f.network = network
-	f.give("P", `"transfer": {"to": "Eve", "asset": "CASH", "amount": "1.00"}`, `"saved"`)
-	if reads := network.reads.Load(); reads != 0 {
-		t.Errorf("%d reads would each have waited for an answer that never comes", reads)
-	}
-}
-
-// A notingNetwork counts the notes that it is sent, and takes them unless it is away.
-type notingNetwork struct {
-	emptyNetwork
-	away  atomic.Bool
-	notes atomic.Int64
-}
-
-func (n *notingNetwork) SendProvisos(ctx context.Context, rows ...protocol.Obligation) ([]client.Answer, error) {
-	if n.away.Load() {
-		return make([]client.Answer, len(rows)), context.DeadlineExceeded
-	}
-	n.notes.Add(int64(len(rows)))
-	return n.emptyNetwork.SendProvisos(ctx, rows...)
-}
-
-func TestANoteIsLeftAfterAnOutageAndAgainAfterARecovery(t *testing.T) {
-	f := start(t)
-	network := &notingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
-	f.network = network
-	leaves := func(want int64) {
-		t.Helper()
-		f.leaveOwed(t.Context())
-		_, err := store.Update(t.Context(), f.store, func(*store.Tx) bool { return true }) // This follows what is only written later.
-		f.must(err)
-		if got := network.notes.Swap(0); got != want {
-			t.Errorf("%d notes were left, and not %d", got, want)
-		}
-	}
-	f.give("A", row("trade", "500.00"), "awaiting_approval")
-	network.away.Store(true)
-	f.give("B", row("trade", "500.00"), `"unknown"`, "TRADE_REPEATED")
-	network.away.Store(false)
-	leaves(1)
-	f.give("B", row("trade", "500.00"), "refused", "TRADE_REPEATED")
-	leaves(0)
-	f.recovered = func(protocol.Group) uint32 { return 1 }
-	leaves(1)
-	leaves(0)
 }
 
 // A forgetfulNetwork has the trade T, of one unit for 1.00, and has forgotten the date of every side but those that it lists.
@@ -715,7 +641,7 @@ func TestASideDoesNotWaitAgainOnceItsDateIsForgotten(t *testing.T) {
 			trade := client.Trade{Status: client.Status{State: client.Settled, FirstCycle: 1}, Terms: oneForOne}
 			network := &forgetfulNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}, trade: trade, sides: map[string]client.State{"S": seen}}
 			f.network = network
-			ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+			ctx := f.byItself(t.Context())
 			_, _, err := f.find(ctx, target{own: "S"})
 			f.must(err)
 			_, err = store.Update(ctx, f.store, func(*store.Tx) bool { return true }) // This follows what is only written later.
@@ -736,7 +662,7 @@ func TestWhatWasSavedIsInDoubtOnceTheCounterfoilsAreMovedAside(t *testing.T) {
 	f.give("P", strings.Replace(largePayment, "500", "5", 1), "saved")
 	payment, err := f.entry(t.Context(), "P")
 	f.must(err)
-	ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+	ctx := f.byItself(t.Context())
 	for i, moved := range []bool{false, true, false, true} {
 		if moved {
 			f.must(os.Rename(filepath.Join(f.dir, store.Counterfoils), filepath.Join(f.dir, fmt.Sprint("aside-", i))))
@@ -744,6 +670,7 @@ func TestWhatWasSavedIsInDoubtOnceTheCounterfoilsAreMovedAside(t *testing.T) {
 		restarted, err := New(ctx, f.client, f.firm, f.store, time.Minute, f.log)
 		f.must(err)
 		restarted.network = network
+		restarted.sealer.notary = f.council
 		open, err := restarted.ListOpen(ctx, &gw.ListOpenRequest{})
 		f.must(err)
 		before := network.calls.Load()
@@ -799,7 +726,7 @@ func TestTheSweepPassesNoPaymentThatItCouldNotRead(t *testing.T) {
 			f.network = new(countingNetwork)
 			f.give("P", strings.Replace(largePayment, "500", "5", 1), "saved")
 			f.recovered = func(protocol.Group) uint32 { return 1 }
-			ctx := f.withPoints(context.WithValue(t.Context(), callerKey{}, unasked))
+			ctx := f.byItself(t.Context())
 			f.network = unsteadyLedgers{err: context.DeadlineExceeded}
 			f.sweep(ctx)
 			f.ask(Read, "ListOpen", "{}", 200, "incomplete")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,72 +141,98 @@ func (s *sealer) round() error {
 	}
 	ctx, cancel := context.WithTimeout(s.life, s.timeout)
 	defer cancel()
-	wanted, err := store.View(ctx, s.store, func(tx *store.Tx) client.SealedFolder {
-		return client.SealedFolder{Folder: tx.FolderID(), Latest: tx.LatestChange()}
-	})
+	read := func() (client.SealedFolder, error) {
+		return store.View(ctx, s.store, func(tx *store.Tx) client.SealedFolder {
+			return client.SealedFolder{Folder: tx.FolderID(), Latest: tx.LatestChange()}
+		})
+	}
+	wanted, err := read()
 	if err != nil {
 		return err
 	}
-	// ask reports whether the folder goes on from the seal that the council gives.
 	ask := func(call func() (client.SealedFolder, error)) error {
 		found, err := inTime(ctx, call)
-		if err == nil {
-			err = s.heed(ctx, wanted.Folder, found)
+		if err != nil {
+			return err
 		}
-		return err
+		return s.heed(ctx, found)
 	}
 	if s.reread.Swap(false) || s.last.Folder != wanted.Folder {
 		err = ask(func() (client.SealedFolder, error) { return s.notary.SealedFolder(ctx, wanted.Folder) })
 	}
-	for err == nil && s.last.Latest.Number < wanted.Latest.Number {
+	for err == nil && s.sealed.Load() < wanted.Latest.Number {
 		replaces := s.last.Latest
+		next, unread := read()
+		if unread != nil {
+			return unread
+		}
 		err = ask(func() (client.SealedFolder, error) {
-			return s.notary.SealFolder(ctx, wanted.Folder, replaces, wanted.Latest)
+			return s.notary.SealFolder(ctx, next.Folder, replaces, next.Latest)
 		})
 		s.taken.Store(err == nil)
 	}
 	return err
 }
 
-// heed goes on from a seal that the council has had, or locks the folder if it lacks that. A lock lasts even if a recovery loses that seal.
-func (s *sealer) heed(ctx context.Context, asked protocol.FolderID, found client.SealedFolder) error {
-	intact := func(tx *store.Tx) bool {
-		return tx.Lock() == nil && found.Folder == asked && tx.HasChange(found.Latest)
-	}
-	known := func(l *store.Lock) bool { return l != nil && l.Folder == found.Folder && l.Sealed == found.Latest }
-	var lock *store.Lock
-	goesOn, err := store.View(ctx, s.store, func(tx *store.Tx) bool {
-		lock = tx.Lock()
-		return intact(tx)
-	})
-	if err != nil {
-		return err
-	}
-	if goesOn {
-		s.last = found
-		s.sealed.Store(found.Latest.Number)
-		return nil
-	}
-	s.last = client.SealedFolder{}
-	s.sealed.Store(0)
-	if known(lock) {
-		return errLocked
-	}
-	first, err := store.Update(ctx, s.store, func(tx *store.Tx) bool {
-		lock := tx.Lock()
-		if tx.FolderID() != asked || intact(tx) || known(lock) { // It has been unlocked meanwhile, or another process was first.
-			return false
+// A footing is how the folder stands to a seal that the council has had.
+type footing struct {
+	// own says that the seal is of this folder, and not of one whose place it would take.
+	own    bool
+	locked bool
+	// note, unless it is nil, is what the folder has yet to record of that.
+	note func()
+}
+
+// footingOn locks a folder that lacks a seal. The lock lasts even if a recovery loses that seal.
+func (s *sealer) footingOn(tx *store.Tx, found client.SealedFolder) footing {
+	f, old := footing{own: found.Folder == tx.FolderID()}, tx.Lock()
+	switch lock := (store.Lock{Sealed: found.Latest, Dropped: !f.own}); {
+	case old != nil:
+		f.locked = true
+		if old.Sealed != lock.Sealed {
+			f.note = func() { tx.SetLock(lock) }
 		}
-		tx.SetLock(store.Lock{Folder: found.Folder, Sealed: found.Latest})
-		if lock == nil {
+	case tx.HasChange(found.Latest):
+		if f.own && found.Latest.Number > 0 && !tx.WasSealed() {
+			f.note = tx.SetSealed
+		}
+	case !f.own && !tx.WasSealed():
+		f.note = func() { tx.Succeed(found.Latest) }
+	default:
+		f.locked = true
+		f.note = func() {
+			tx.SetLock(lock)
 			tx.Log(unasked.Name, "locked", "", describeLock(tx))
+			s.log.Error("the gateway only serves reads: see korvane gateway unlock --help", "why", describeLock(tx))
 		}
-		return lock == nil
-	})
-	if first {
-		s.log.Error("the folder lacks the network's seal, so the gateway only serves reads: see korvane gateway unlock --help", "sealed", found.Latest.Number)
 	}
-	return errors.Join(errLocked, err)
+	return f
+}
+
+// heed goes on from a seal that the council has had, unless the folder lacks that.
+func (s *sealer) heed(ctx context.Context, found client.SealedFolder) error {
+	f, err := store.View(ctx, s.store, func(tx *store.Tx) footing { return s.footingOn(tx, found) })
+	if err == nil && f.note != nil {
+		f, err = store.Update(ctx, s.store, func(tx *store.Tx) footing {
+			f := s.footingOn(tx, found)
+			if f.note != nil {
+				f.note()
+			}
+			return f
+		})
+	}
+	switch {
+	case err != nil || f.locked:
+		s.last = client.SealedFolder{}
+		s.sealed.Store(0)
+		return cmp.Or(err, error(errLocked))
+	case f.own:
+		s.sealed.Store(found.Latest.Number)
+	default:
+		s.sealed.Store(0)
+	}
+	s.last = found
+	return nil
 }
 
 // commit changes the folder, and returns once that is sealed. A locked folder is left as it is.

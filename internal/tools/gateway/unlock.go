@@ -11,6 +11,7 @@ import (
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/internal/tools/site"
+	"korvane.example/korvane/protocol"
 )
 
 // An Unlocking is what one person's consent has done.
@@ -39,8 +40,8 @@ func describeLock(tx *store.Tx) string {
 	switch l := tx.Lock(); {
 	case l == nil:
 		return ""
-	case l.Folder != tx.FolderID():
-		return "The firm has too many gateway folders. To unlock this one locks the one that has been idle longest."
+	case l.Dropped:
+		return fmt.Sprintf("The network has dropped this folder's seal, since %d other folders of the firm have been used after it.", protocol.MaxSealedFolders)
 	default:
 		return fmt.Sprintf("The network has sealed change %d of this folder, which this copy lacks.", l.Sealed.Number)
 	}

@@ -3,8 +3,9 @@
 // Its invariants:
 //
 //   - A folder's seal is replaced only by one that its firm has signed, that names it, and that has a higher number. So no seal is taken twice.
-//   - A seal is never dropped, not even when the firm's key is replaced.
-//   - A firm has at most [protocol.MaxSealedFolders] folders, and a block takes at most [protocol.MaxSealsPerBlock] of its seals.
+//   - A firm has at most [protocol.MaxSealedFolders] folders. The first seal of one more must name that of the idlest, which is dropped.
+//   - No other seal is ever dropped, not even when the firm's key is replaced.
+//   - A block takes at most [protocol.MaxSealsPerBlock] seals of one firm.
 package sealbook
 
 import (
@@ -57,27 +58,26 @@ func (b *Book) set(place int, folders []Folder) {
 	b.pages[number] = edited
 }
 
-// Find returns a folder's last sealed change, which is zero if it has none. If the firm then has no room for the folder,
-// it also returns the one that has gone longest without a seal.
-func (b Book) Find(net *protocol.Network, firm string, id protocol.FolderID) (latest protocol.FolderChange, idlest *Folder) {
+// Find returns the seal that a folder's next must name. That is its own, or zero if it has none. But if it has none, and
+// the firm has no room for another folder, it is that of the folder which has gone longest without a seal.
+func (b Book) Find(net *protocol.Network, firm string, id protocol.FolderID) Folder {
 	place, known := placeOf(net, firm)
 	if !known {
-		return latest, nil
+		return Folder{ID: id}
 	}
 	folders := b.at(place)
 	if i := slices.IndexFunc(folders, func(f Folder) bool { return f.ID == id }); i >= 0 {
-		return folders[i].Latest, nil
+		return folders[i]
 	}
 	if len(folders) == protocol.MaxSealedFolders {
-		idlest = new(folders[0])
+		return folders[0]
 	}
-	return latest, idlest
+	return Folder{ID: id}
 }
 
 // Awaits reports whether a seal that is good in itself would be taken now.
 func (b Book) Awaits(net *protocol.Network, s *protocol.GatewaySeal) bool {
-	latest, idlest := b.Find(net, s.Firm, s.Folder)
-	return latest == s.Replaces && idlest == nil
+	return b.Find(net, s.Firm, s.Folder).Latest == s.Replaces
 }
 
 // A Block takes the seals of one block into a book.
@@ -113,7 +113,8 @@ func (k *Block) Apply(net *protocol.Network, e machine.Entry) {
 
 func (k *Block) take(s *protocol.GatewaySeal) {
 	place, _ := placeOf(k.net, s.Firm)
-	others := slices.DeleteFunc(slices.Clone(k.book.at(place)), func(f Folder) bool { return f.ID == s.Folder })
+	replaced := k.book.Find(k.net, s.Firm, s.Folder)
+	others := slices.DeleteFunc(slices.Clone(k.book.at(place)), func(f Folder) bool { return f.ID == replaced.ID })
 	k.book.set(place, append(others, Folder{ID: s.Folder, Latest: s.Latest}))
 	k.taken[s.Firm]++
 }

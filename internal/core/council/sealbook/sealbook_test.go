@@ -29,13 +29,12 @@ func (w world) seal(firm string, folder byte, replaces, latest protocol.FolderCh
 	return w.sealBy(firm, firm, folder, replaces, latest)
 }
 
-func (w world) find(firm string, folder byte) (protocol.FolderChange, *sealbook.Folder) {
+func (w world) find(firm string, folder byte) sealbook.Folder {
 	return w.Council.GatewaySeals().Find(w.Council.Network(), firm, protocol.FolderID{folder})
 }
 
 func (w world) latest(firm string, folder byte) protocol.FolderChange {
-	latest, _ := w.find(firm, folder)
-	return latest
+	return w.find(firm, folder).Latest
 }
 
 func TestASealIsReplacedOnlyByWhoeverNamesIt(t *testing.T) {
@@ -96,9 +95,12 @@ func TestAFirmsSealsHaveBounds(t *testing.T) {
 		w.Block(protocol.Council, flood...)
 	}
 	w.Block(protocol.Council, w.seal("ada", 0, change(1, 'a'), change(2, 'a')))
-	latest, idlest := w.find("ada", protocol.MaxSealedFolders)
-	story.Want(t, "one folder too many", latest, none)
-	story.Want(t, "the idlest", idlest, &sealbook.Folder{ID: protocol.FolderID{1}, Latest: change(1, 'a')})
+	const extra = protocol.MaxSealedFolders
+	story.Want(t, "what one folder too many must name", w.find("ada", extra), sealbook.Folder{ID: protocol.FolderID{1}, Latest: change(1, 'a')})
+	w.Block(protocol.Council, w.seal("ada", extra, change(1, 'a'), change(2, 'x')))
+	w.Block(protocol.Council, flood...)
+	story.Want(t, "its seal", w.latest("ada", extra), change(2, 'x'))
+	story.Want(t, "what the dropped folder must name, after a replay of its first seal", w.find("ada", 1).ID, protocol.FolderID{2})
 }
 
 func TestVersionThreeTakesNoSeal(t *testing.T) {
@@ -114,7 +116,7 @@ func TestALookaheadTakesSealsAndLeavesTheCouncilAlone(t *testing.T) {
 	ahead := w.Council.Lookahead()
 	loaded, _ := machine.Load(w.Net, protocol.Council, 0, [][]byte{w.seal("ada", 1, change(1, 'a'), change(2, 'b'))}, machine.Streams(ahead.Reads), w.Blob)
 	ahead.Apply(2, loaded.Entries)
-	latest, _ := ahead.GatewaySeals().Find(w.Net, "ada", protocol.FolderID{1})
+	latest := ahead.GatewaySeals().Find(w.Net, "ada", protocol.FolderID{1}).Latest
 	story.Want(t, "the lookahead's", latest, change(2, 'b'))
 	story.Want(t, "the council's", w.latest("ada", 1), change(1, 'a'))
 }

@@ -89,9 +89,9 @@ func (tx *Tx) BeginSealing() {
 
 // A Lock says that the network has a seal which the folder lacks.
 type Lock struct {
-	// Folder is another folder's id if the firm has no room for this one's seal.
-	Folder protocol.FolderID
 	Sealed protocol.FolderChange
+	// Dropped says that this is another folder's, since this one has lost its place among the firm's.
+	Dropped bool
 	// Consent is the person who has agreed to unlock the folder, if one has.
 	Consent string
 }
@@ -99,28 +99,37 @@ type Lock struct {
 // Lock returns the folder's, or nil.
 func (tx *Tx) Lock() *Lock {
 	var l Lock
-	var folder, name []byte
-	if !tx.get("SELECT folder, number, name, consent FROM lock", nil, &folder, &l.Sealed.Number, &name, &l.Consent) {
+	var name []byte
+	if !tx.get("SELECT dropped, number, name, consent FROM lock", nil, &l.Dropped, &l.Sealed.Number, &name, &l.Consent) {
 		return nil
 	}
-	copy(l.Folder[:], folder)
 	copy(l.Sealed.Name[:], name)
 	return &l
 }
 
 // SetLock locks the folder, or replaces its lock.
 func (tx *Tx) SetLock(l Lock) {
-	tx.run("REPLACE INTO lock VALUES (1, ?, ?, ?, ?)", l.Folder[:], l.Sealed.Number, l.Sealed.Name[:], l.Consent)
+	tx.run("REPLACE INTO lock VALUES (1, ?, ?, ?, ?)", l.Dropped, l.Sealed.Number, l.Sealed.Name[:], l.Consent)
 }
 
-// Unlock makes the lock's seal one of the folder's own, so that the next seal replaces it. It gives a result to every
+// Succeed makes a change from elsewhere one of the folder's own, and makes a later one, so that the next seal can replace it.
+func (tx *Tx) Succeed(c protocol.FolderChange) {
+	tx.addChange(c)
+	tx.change = 0
+	tx.numberChange()
+}
+
+// WasSealed reports whether [Tx.SetSealed] has been called.
+func (tx *Tx) WasSealed() bool { return tx.get("SELECT 1 FROM settings WHERE name = 'sealed'", nil) }
+
+// SetSealed notes that the network has had a seal of the folder.
+func (tx *Tx) SetSealed() { tx.run("REPLACE INTO settings VALUES ('sealed', 1)") }
+
+// Unlock lets the next seal replace the lock's. It gives a result to every
 // entry that has no lasting one, and returns how many those are.
 func (tx *Tx) Unlock(l Lock, result []byte) (closed uint64) {
 	tx.run("DELETE FROM lock")
-	tx.setFolderID(l.Folder)
-	tx.addChange(l.Sealed)
-	tx.change = 0 // Its number must be above the seal's.
-	tx.numberChange()
+	tx.Succeed(l.Sealed)
 	for _, open := range []string{isOpen, isStopped, isFailed + " AND outcome = 'provisional'"} {
 		tx.run("UPDATE entries SET outcome = '"+Closed+"', result = ? WHERE "+open, result)
 		closed += uint64(tx.conn.Changes())
