@@ -1,10 +1,5 @@
 # refused-side-outdoes-release: a side that was refused has a replayed release refused too
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that restore a gateway's data directory from a backup.
-- **What happens:** A resent release can be refused as `OVERTAKEN` if another of the member's systems made the trade. The trade stays on hold.
-- **What to do:** Send a new release.
-
 ## Record
 
 **Found by.** `TestAGatewayKeepsToTheFirmsIntent`, with `-intent-seed` 101 and 104, of 15 new seeds.
@@ -21,3 +16,7 @@ If another desk has made the trade, the folder cannot tell that from a forgotten
 **Test.** `TestReplays/ARefusedSideOutdoesNothing` failed first.
 
 No test shows this yet.
+
+## Fix
+
+[The seal](../103-the-seal.md) ended replays, and the notes are deleted: a restored folder answers `unknown` and signs nothing. The tests are now `TestRestoredFolders/ARefusedSideOutdoesNothing` and `TestAGatewayKeepsToTheFirmsIntent`.

@@ -1,10 +1,5 @@
 # replay-hides-own-note: after a restore, a provisional cancellation or release can reach the trade that followed it
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that restore a gateway's data directory from a backup.
-- **What happens:** An old cancellation or release can affect a later trade. It must have named a trade id that did not exist yet, and the later instruction with that id must be resent before it or in the same call. A released trade can then settle.
-- **What to do:** Resend instructions in their first order, one in each call.
-
 ## Record
 
 Found by the eleventh hunt, as batched-replay-ignores-notes, and open.
@@ -14,3 +9,7 @@ Found by the eleventh hunt, as batched-replay-ignores-notes, and open.
 - **Fix.** [Two attempts](replayed-early-word-beats-later-one.md) cured the release, and were taken out. To heed every note would refuse a new cancellation of another desk's trade, if its correction came in the same call. To read each note before it is recorded would put a read before every such side.
 - **Cost.** The request cannot be taken back, but the trade ends only if the counterparty asks too. The answer says that it was made. A released trade can settle.
 - **Test.** `TestAReplayedSideHidesNoNoteFromACancellation`, expected to fail.
+
+## Fix
+
+[The seal](../103-the-seal.md) ended replays, and the notes are deleted: a restored folder answers `unknown` and signs nothing. The tests are now `TestAFolderThatHasGoneBackOnlyServesReads`, with a side that follows a word.

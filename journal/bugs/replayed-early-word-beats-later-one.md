@@ -1,10 +1,5 @@
 # replayed-early-word-beats-later-one: after a restore, a word that had still been open can undo another desk's
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that restore a gateway's data directory from a backup.
-- **What happens:** A resent hold, release or priority that had been `provisional`, or a mandate that had awaited approval, can undo a later instruction from another of the member's systems. A held trade can then settle.
-- **What to do:** After resending, check the holds and mandates that your other systems gave since the backup, and give them again.
-
 ## Record
 
 Found by the eleventh hunt, and open. A `provisional` release ended another desk's later hold, and a mandate that had awaited approval outlived another desk's revocation. A mark now [yields to the desk's own later one](replayed-mark-beats-last-word.md).
@@ -14,3 +9,7 @@ Found by the eleventh hunt, and open. A `provisional` release ended another desk
 - **Second attempt.** 45257f98 noted only releases, and each trade that a gateway marks, whose release then acts as before. It passed its own tests, and the two seeds that were read. It was taken out, because it puts a note before every mark and came too late for a review. It is the one to go on from.
 - **Cost.** A held trade can settle. That takes a restore, a word that was never repeated to its end, and a second desk.
 - **Test.** `TestAReplayedReleaseThatHadFoundNoTradeSparesAnotherDesksHold`, expected to fail.
+
+## Fix
+
+[The seal](../103-the-seal.md) ended replays, and the notes are deleted: a restored folder answers `unknown` and signs nothing. The tests are now `TestRestoredFolders/AnEarlyReleaseSparesAnotherDesksHold` and `MandatesThatWereOverStaySo`.

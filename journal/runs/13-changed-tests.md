@@ -390,3 +390,10 @@ A newly started council now [confirms nothing to members until it has heard a le
 
 From version 4 a beneficiary's draw on other terms is [`RESERVATION_DIFFERS`](../bugs/partial-release-called-unknown.md). The row "Bob draws more" in test/hostile and the judge of test/independent now want that, and the council's two such cases moved to a test of versions 3 and 4.
 The side in `TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood` that wanted `FUTURE_TRADE_DATE` moved to `TestASideOfATradeThatWasCancelledEarlyIsARetryOrAConflict`, which wants that of version 3.
+
+[The seal](../103-the-seal.md) replaced the rule that a restored gateway answers a replay as it did at first. The tests of that rule changed as follows.
+
+- `TestReplays` is `TestRestoredFolders`. Each day is played as before, and its replay must now be `unknown FOLDER_LOCKED`, with nothing logged and the trades unchanged. Where an older folder stood for another desk, a real second folder does. So it is in `TestGateways` (two parts), `TestNothingIsCancelledThatCanStillArrive`, `TestAGatewayHeedsTheVetoesOfAnotherDesk` (both had `AnOlderFolder` in their names), the four other tests of replays in test/watch, and the clerk's `payAcrossARestore`.
+- `TestAGatewayKeepsToTheFirmsIntent` keeps its seed and faults. At the restore it says every word to the older copy, wants `FOLDER_LOCKED` for each, and goes on with the latest folder. Its judge has lost all its excuses for a restore.
+- The seven tests of the notes themselves in internal/tools/gateway went with the notes, and the three expected failures became cases of `TestAFolderThatHasGoneBackOnlyServesReads` and `TestRestoredFolders`. `TestNothingIsSignedOrAnsweredUntilItIsSealed` says for every kind of call what they said for some.
+- The gateway refuses versions 1 to 3, so its two tests with old ledgers are gone, and `TestVersionOneInYen` is `TestAGatewayInYen`. `TestOldGatewayFoldersHoldWhatTheyDid` has no council, so it reads the stored results from the folder.

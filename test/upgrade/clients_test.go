@@ -37,7 +37,7 @@ func TestTheLastReleasesClientsGoOnAfterTheSwitchUntilTheyAreUpgraded(t *testing
 
 	sdk := client.New(local.Network())
 	defer sdk.Close()
-	must(t, local.Enact(o.ctx, sdk, protocol.SetVersion{Version: lastVersion + 1}))
+	must(t, local.Enact(o.ctx, sdk, protocol.SetVersion{Version: protocol.Version}))
 	for _, id := range []protocol.NodeID{protocol.Council.Node(6), protocol.ReserveLedger.Node(3)} {
 		must(t, local.Replace(o.ctx, sdk, id))
 		must(t, local.WaitReady(o.ctx, localnet.All()...))

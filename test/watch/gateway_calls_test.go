@@ -118,6 +118,14 @@ func mandates(m market) {
 		return call[gw.InstructResponse](venue, "%s", instruction("X-1", "trade", trade)).Results[0].Outcome == "saved"
 	})
 	venue.comesTo("X-1", "settled")
+	for fields, want := range map[string]uint32{mandate: protocol.MaxAllowance, `{"allowance": 0, ` + mandate[1:]: 0} {
+		seller.instruct(fmt.Sprint("M-cap-", want), "mandate", fields, "awaiting_approval SECOND_PERSON")
+		seller.approve(fmt.Sprint("M-cap-", want), "saved")
+		if all := call[gw.ListMandatesResponse](seller, "{}").Mandates; all[0].Mandate.GetAllowance() != want {
+			m.t.Errorf("after %s the mandates are %v", fields, all)
+		}
+	}
+	seller.instruct("M-over", "mandate", `{"allowance": 289, `+mandate[1:], "refused BAD_FIELD")
 
 	// Neither a repeat nor a late approval undoes a revocation.
 	one.instruct("M-2", "mandate", mandate, "awaiting_approval SECOND_PERSON")

@@ -118,7 +118,7 @@ func theNetworkIsDown(m market) {
 		answer, _ = try[gw.InstructResponse](hasty, instruction("D-1", "side", side))
 		return answer != nil
 	})
-	hasty.is(answer.Results[0], "unknown")
+	hasty.is(answer.Results[0], "unknown NOT_SEALED")
 	hasty.kill()
 	g := m.gateway(ada)
 	m.has(call[gw.ListOpenResponse](g, `{"outcome": "unknown"}`).String(), "D-1")

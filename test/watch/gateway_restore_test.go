@@ -357,7 +357,7 @@ func twoPersonsUnlock(m market) {
 	g.is(g.find("u-unpaid").Record.Result, closed)
 	g.is(g.find("u-paid").Record.Result, "saved")
 	g.instruct("u-end-sent", "cancel", named("u-sent"), "saved SIDE_WITHDRAWN")
-	g.instruct("u-end-unsent", "cancel", named("u-unsent"), "noted CANCELLED")
+	g.instruct("u-end-unsent", "cancel", named("u-unsent"), "saved SIDE_WITHDRAWN")
 	g.instruct("u-end-unpaid", "cancel", named("u-unpaid"), "noted CANCELLED")
 	g.instruct("u-anew", "transfer", payment(bob, "0.01"), waits)
 	g.approve("u-anew", "saved")

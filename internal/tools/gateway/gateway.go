@@ -56,6 +56,8 @@ type Gateway struct {
 	recovered func(protocol.Group) uint32
 	// evidenceLosses counts the times that the folder's counterfoils have been given up.
 	evidenceLosses uint32
+	// inherited is the number of the last entry that an earlier release has taken.
+	inherited uint64
 
 	callers  callers
 	underWay *semaphore.Weighted
@@ -103,10 +105,14 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	if err != nil {
 		return nil, err
 	}
+	inherited, err := store.View(ctx, s, (*store.Tx).Inherited)
+	if err != nil {
+		return nil, err
+	}
 	recovered := func(group protocol.Group) uint32 { return c.Network().Roster().Recovered(group) }
 	return &Gateway{
 		client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
-		evidenceLosses: uint32(losses), callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
+		evidenceLosses: uint32(losses), inherited: inherited, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
 		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}}, bars: barSweep{turn: semaphore.NewWeighted(1)},
 	}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -19,9 +20,13 @@ import (
 // instructions, and each takes the next number when it is sent. Its tries tell the folder's own numbers from another desk's.
 
 func (g *Gateway) planMandate(f *form, given *gw.Mandate) plan {
-	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1}
+	m := protocol.Mandate{Member: g.firm.Name(), Venue: given.Venue, Number: 1, Allowance: protocol.MaxAllowance}
 	m.Limits = protocol.Limits{Cash: f.limit("cash", given.Cash), Face: f.limit("face", given.Face)}
-	f.check(f.CheckMandateTerms(&m))
+	f.check(f.CheckMandateTerms(&protocol.Mandate{Member: m.Member, Venue: m.Venue, Number: 1, Limits: m.Limits})) // The client may not yet know of version 4.
+	if given.Allowance != nil {
+		m.Allowance = *given.Allowance
+	}
+	f.require(m.Allowance <= protocol.MaxAllowance, "allowance", fmt.Sprint("must be at most ", protocol.MaxAllowance))
 	return plan{approval: true, mandate: &m, send: g.giveMandate(m, false), read: g.readMandate(m, false), bar: g.readMandate(m, true)}
 }
 
@@ -98,7 +103,27 @@ type standing struct {
 
 func triesFor(venue string) string { return "mandates " + venue }
 
-func sameTerms(a, b *protocol.Mandate) bool { return a.Revoke == b.Revoke && a.Limits == b.Limits }
+// termsOf returns an entry's mandate. One that an earlier release has taken has no allowance, since nobody has agreed to any.
+func (g *Gateway) termsOf(e *store.Entry, m protocol.Mandate) *protocol.Mandate {
+	if e.Number <= g.inherited {
+		m.Allowance = 0
+	}
+	return &m
+}
+
+// signMandate gives a mandate under a number. It says when the firm instructed it, so that another desk's earlier revocation yields to it.
+func (g *Gateway) signMandate(ctx context.Context, e *store.Entry, terms protocol.Mandate, number uint64) error {
+	m := g.termsOf(e, terms)
+	m.Number = number
+	if !m.Revoke {
+		next, err := g.firm.NextMandate(ctx, m.Venue, m.Limits)
+		if err != nil {
+			return err
+		}
+		m.DecidedAtMS = min(uint64(e.At.UnixMilli()), next.DecidedAtMS)
+	}
+	return g.firm.GiveMandate(ctx, m)
+}
 
 func (n *names) standing(e *store.Entry, venue string, last client.MandateStatus) (s standing) {
 	numbers, tried := map[uint64][]uint64{}, map[uint64]bool{}
@@ -123,7 +148,7 @@ func (n *names) standing(e *store.Entry, venue string, last client.MandateStatus
 			tried[number] = true
 			s.pending = s.pending || number > last.Number && other.Number == e.Number
 			s.earlierPending = s.earlierPending || number == last.Number+1 && other.Number < e.Number
-			if given <= number && number <= last.Number-last.Skipped && o.mandate != nil && sameTerms(o.mandate, &last.Mandate) {
+			if given <= number && number <= last.Number-last.Skipped && o.mandate != nil && last.SameTerms(n.g.termsOf(other, *o.mandate)) {
 				s.author = o
 			}
 		}
@@ -159,9 +184,7 @@ func (g *Gateway) giveMandate(terms protocol.Mandate, lastIsLater bool) sender {
 					return copyOf(r)
 				}
 			default:
-				m := terms
-				m.Number = next.number
-				if err := g.firm.GiveMandate(ctx, &m); !errors.Is(err, client.ErrOvertaken) {
+				if err := g.signMandate(ctx, e, terms, next.number); !errors.Is(err, client.ErrOvertaken) {
 					return ofMandate(err)
 				}
 			}
@@ -186,7 +209,7 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 	}
 	s := n.standing(e, m.Venue, last)
 	own, later := s.author != nil && s.author.entry.Number == entry, s.author != nil && s.author.entry.Number > entry
-	inForce := last.Number > 0 && sameTerms(&m, &last.Mandate) && (last.Live || last.Revoke)
+	inForce := last.Number > 0 && last.SameTerms(n.g.termsOf(e, m)) && (last.Live || last.Revoke)
 	yields := s.successor != nil || s.foreign
 	if m.Revoke {
 		yields = last.Live && (later || s.author == nil && s.foreign && !firstTry)
@@ -220,7 +243,7 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		switch {
 		case err != nil:
 			return ofError(err)
-		case s.foreign && s.author == nil && last.Live && sameTerms(&m, &last.Mandate):
+		case s.foreign && s.author == nil && last.Live && last.SameTerms(g.termsOf(e, m)):
 			return ofMandate(nil)
 		case !stopped:
 			return nil
@@ -272,7 +295,7 @@ func (g *Gateway) ListMandates(ctx context.Context, _ *gw.ListMandatesRequest) (
 	response, net := new(gw.ListMandatesResponse), g.client.Network()
 	for _, m := range all {
 		response.Mandates = append(response.Mandates, &gw.MandateStatus{
-			Member: m.Member, Mandate: &gw.Mandate{Venue: m.Venue, Cash: Money(net, m.Cash), Face: Money(net, m.Face)},
+			Member: m.Member, Mandate: &gw.Mandate{Venue: m.Venue, Cash: Money(net, m.Cash), Face: Money(net, m.Face), Allowance: &m.Allowance},
 			Live: m.Live, CashLeft: Money(net, m.Left().Cash), FaceLeft: Money(net, m.Left().Face), Incomplete: m.Incomplete, Approximate: m.Approximate,
 		})
 	}

@@ -593,7 +593,9 @@ type Mandate struct {
 	// The most cash of open trades, bought or sold, or "unlimited".
 	Cash string `protobuf:"bytes,2,opt,name=cash,proto3" json:"cash,omitempty"`
 	// The most face amount that the member is to deliver under them, written in the same way.
-	Face          string `protobuf:"bytes,3,opt,name=face,proto3" json:"face,omitempty"`
+	Face string `protobuf:"bytes,3,opt,name=face,proto3" json:"face,omitempty"`
+	// After an outage the venue may catch up with so many times the limits: from 0 to 288, which is the default.
+	Allowance     *uint32 `protobuf:"varint,4,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +649,13 @@ func (x *Mandate) GetFace() string {
 		return x.Face
 	}
 	return ""
+}
+
+func (x *Mandate) GetAllowance() uint32 {
+	if x != nil && x.Allowance != nil {
+		return *x.Allowance
+	}
+	return 0
 }
 
 type Transfer struct {
@@ -3397,11 +3406,14 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x05buyer\x18\x03 \x01(\tR\x05buyer\x12\x16\n" +
 	"\x06seller\x18\x04 \x01(\tR\x06seller\x12\x19\n" +
 	"\btrade_id\x18\x05 \x01(\tR\atradeId\x12\x14\n" +
-	"\x05venue\x18\x06 \x01(\tR\x05venue\"G\n" +
+	"\x05venue\x18\x06 \x01(\tR\x05venue\"x\n" +
 	"\aMandate\x12\x14\n" +
 	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
 	"\x04cash\x18\x02 \x01(\tR\x04cash\x12\x12\n" +
-	"\x04face\x18\x03 \x01(\tR\x04face\"H\n" +
+	"\x04face\x18\x03 \x01(\tR\x04face\x12!\n" +
+	"\tallowance\x18\x04 \x01(\rH\x00R\tallowance\x88\x01\x01B\f\n" +
+	"\n" +
+	"_allowance\"H\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -3783,6 +3795,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_Draw)(nil),
 		(*Instruction_ReleaseReservation)(nil),
 	}
+	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[36].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),

@@ -83,8 +83,15 @@ func (tx *Tx) BeginSealing() {
 		return
 	}
 	tx.setFolderID(tx.FolderID())
+	tx.run("REPLACE INTO settings VALUES ('inherited', ?)", tx.LastNumber())
 	tx.numberChange()
 	tx.setPragma("user_version", sealingFormat)
+}
+
+// Inherited returns the number of the last entry from before [Tx.BeginSealing], or 0.
+func (tx *Tx) Inherited() (number uint64) {
+	tx.get("SELECT value FROM settings WHERE name = 'inherited'", nil, &number)
+	return number
 }
 
 // A Lock says that the network has a seal which the folder lacks.

@@ -31,7 +31,7 @@ const kinds = {
   side: describeTrade, trade: describeTrade,
   hold: t => `Hold ${describeTarget(t)}`, release: t => `Release ${describeTarget(t)}`, cancel: t => `Cancel ${describeTarget(t)}`,
   urgent: t => `Mark as urgent ${describeTarget(t)}`, notUrgent: t => `Mark as not urgent ${describeTarget(t)}`,
-  mandate: (m, info) => `Let ${m.venue} send our trades, for cash of ${money(m.cash, info)} and a face amount of ${money(m.face, info)}`,
+  mandate: (m, info) => `Let ${m.venue} send our trades, for cash of ${money(m.cash, info)} and a face amount of ${money(m.face, info)}, and after an outage up to ${m.allowance ?? 288} times that besides`,
   revokeMandate: venue => `Revoke the mandate of ${venue}`,
   transfer: (t, info) => `Transfer ${goods(t, info)} to ${t.to}`,
   margin: (r, info) => `Reserve ${goods(r, info)} as margin for ${r.beneficiary}`,
@@ -59,6 +59,8 @@ const change = (info, label, subject, target, caution) => button(info, label, su
 function recordButtons(record, info) {
   const { instruction, instructedBy, decidedBy, result } = record, { reference } = instruction, subject = `${reference}: ${describe(record, info)}`;
   switch (result.outcome) {
+  case "closed":
+    return change(info, "Cancel", subject, { reference });
   case "awaiting_approval":
     return instructedBy === info.caller ? change(info, "Cancel", subject, { reference }) :
       ["Approve", "Decline"].map(method => button(info, method, `${subject}, as ${instructedBy} instructed`, method, { reference }));
@@ -135,7 +137,7 @@ function records({ records = [], next, incomplete }, none, info, explained) {
   const found = list(["Reference", "Instruction", ...explained ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
     r.instruction.reference, describe(r, info), ...explained ? [explain(r)] : [], `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
   ]), Boolean(next), none);
-  return incomplete ? [h("p", "The gateway is still looking for what a recovery has lost."), found] : found;
+  return incomplete ? [h("p", "This list may be incomplete: the gateway is looking for what a recovery has lost, or its folder is not sealed."), found] : found;
 }
 
 // listed returns every side and trade that the page shows.
@@ -164,7 +166,7 @@ function needs(all = [], info) {
 const hasAny = feed => feed.trouble || feed.answer?.records;
 
 export const sections = {
-  account: (feeds, info) => [h("strong", info.firm), h("span.muted",
+  account: (feeds, info) => [h("strong", info.firm), info.locked && h("strong.short", "Locked: the folder has gone back, so this gateway only serves reads"), h("span.muted",
     `Today without approval: cash ${figure(info.cashToday)} of ${money(info.dailyCash, info)}, face ${figure(info.faceToday)} of ${money(info.dailyFace, info)}`),
     h("span.spacer"), h("span", `${info.caller} may ${info.rights.join(", ")}`)],
   funding: ({ funding }, info) => funding && section("To fund before the next cut-off", funding, f => [
