@@ -85,11 +85,11 @@ func TestPatienceDoesNotDependOnWhichNodeIsDown(t *testing.T) {
 	t.Parallel()
 	for down := range 7 {
 		far := (down + 1) % 7
-		t.Run(fmt.Sprint("node ", down), func(t *testing.T) { hurryBesideOneDown(t, far, down) })
+		t.Run(fmt.Sprint("node ", down), func(t *testing.T) { hurryWithOneDown(t, far, down) })
 	}
 }
 
-func hurryBesideOneDown(t *testing.T, far, down int) {
+func hurryWithOneDown(t *testing.T, far, down int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 7)
 		others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.index == far || n.index == down })
