@@ -81,20 +81,31 @@ func openToken(module, label, keyName, pin string, generate bool) (*token, error
 	return t, t.checkKey(handle)
 }
 
-// checkKey refuses a key that anybody with the PIN can read, and two halves that share only their label.
-func (t *token) checkKey(handle pkcs11.SessionHandle) error {
+// checkKept refuses a key that anybody with the PIN can read, or can wrap with a key of their own. Only the security officer can make a key trusted.
+func (t *token) checkKept(handle pkcs11.SessionHandle) error {
 	key, err := t.find(handle, pkcs11.CKO_PRIVATE_KEY)
 	if err != nil {
 		return err
 	}
-	flags, err := t.module.GetAttributeValue(handle, key, []*pkcs11.Attribute{
-		pkcs11.NewAttribute(pkcs11.CKA_SENSITIVE, nil), pkcs11.NewAttribute(pkcs11.CKA_EXTRACTABLE, nil),
-	})
-	if err != nil {
+	is := func(flag uint) (bool, error) {
+		values, err := t.module.GetAttributeValue(handle, key, []*pkcs11.Attribute{pkcs11.NewAttribute(flag, nil)})
+		return err == nil && bytes.ContainsFunc(values[0].Value, func(r rune) bool { return r != 0 }), err
+	}
+	if extractable, err := is(pkcs11.CKA_EXTRACTABLE); err != nil || !extractable {
 		return err
 	}
-	if no := []byte{0}; bytes.Equal(flags[0].Value, no) && !bytes.Equal(flags[1].Value, no) {
-		return fmt.Errorf("the key %q can be read out of the token: set its CKA_SENSITIVE", t.keyName)
+	sensitive, _ := is(pkcs11.CKA_SENSITIVE) // A token that lacks a flag does not have it set.
+	onlyTrusted, _ := is(pkcs11.CKA_WRAP_WITH_TRUSTED)
+	if sensitive && onlyTrusted {
+		return nil
+	}
+	return fmt.Errorf("the key %q can be taken out of the token with the PIN: clear its CKA_EXTRACTABLE, or set both CKA_SENSITIVE and CKA_WRAP_WITH_TRUSTED", t.keyName)
+}
+
+// checkKey refuses a key that can leave the token, and two halves that share only their label.
+func (t *token) checkKey(handle pkcs11.SessionHandle) error {
+	if err := t.checkKept(handle); err != nil {
+		return err
 	}
 	digest := make([]byte, crypto.SHA256.Size()) // Nothing is known to have this one.
 	signature, err := t.Sign(nil, digest, nil)
