@@ -21,6 +21,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/wary"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -292,19 +293,10 @@ func (c *Client) saveCounterfoil(g protocol.Group) {
 	}
 }
 
-// replaceFile may run in several processes at once.
+// replaceFile outlasts a power cut, and may run in several processes at once.
 func replaceFile(name, text string) error {
-	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+	if err := disk.MkdirAll(filepath.Dir(name)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(name), ".new-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.WriteString(text)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), name)
+	return disk.WriteOutput(name, []byte(text))
 }
