@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/big"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,23 @@ func (o *fileFlags) checkWhole(c *caller, f *tradefile.File) error {
 		c.warn("%s", doubt)
 	}
 	return err
+}
+
+// checkPrices is for a file whose rows are signed and sent at once. A total in minor units vouches for them.
+func (o *fileFlags) checkPrices(c *caller, f *tradefile.File, p purpose) error {
+	if !p.books || p.offline || o.expectCash != "" {
+		return nil
+	}
+	refresh := sync.OnceFunc(func() { _ = c.refresh(c.cmd.Context()) }) // If the authorities are away, nothing can be sent either.
+	return f.CheckPrices(p.signs, c.network.Currency.MajorUnit(), func(isin string) uint64 {
+		if _, listed := c.network.Asset(isin); !listed {
+			refresh()
+		}
+		if _, listed := c.network.Asset(isin); !listed {
+			return 0
+		}
+		return c.network.FaceValue(isin)
+	})
 }
 
 // faceValue returns that of a unit of a security, which a motion may have listed. It is 0 if none has.

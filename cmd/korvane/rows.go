@@ -112,7 +112,10 @@ func (r *rowFlags) read(c *caller, args []string, p purpose) (*tradefile.File, e
 	if err != nil {
 		return nil, err
 	}
-	return f, c.vet(c.cmd.Context(), f, p)
+	if err := c.vet(c.cmd.Context(), f, p); err != nil || r.given(c.cmd) {
+		return f, err
+	}
+	return f, r.checkPrices(c, f, p)
 }
 
 func (r *rowFlags) parse(c *caller, args []string, p purpose) (f *tradefile.File, err error) {
